@@ -1,0 +1,1 @@
+//! Blocking object store client with retries and conditional writes.

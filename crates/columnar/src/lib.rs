@@ -1,0 +1,1 @@
+//! Encoded in-memory columns.

@@ -1,0 +1,190 @@
+//! Cluster-wide settings and the list of nodes.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lakeshared_types::{ShardId, ShardMap};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    LogSettings, ObjectStoreConfig, ScanSettings, StorageSettings, TestStoreSettings,
+    WriterSettings,
+};
+
+const CONFIG_FORMAT_VERSION: u32 = 1;
+
+/// The number of storage nodes, and of scan nodes, that follow each shard.
+const FOLLOWERS_PER_SHARD: usize = 2;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read {path}: {cause}")]
+    Read {
+        path: PathBuf,
+        cause: std::io::Error,
+    },
+    #[error("invalid configuration in {path}: {message}")]
+    Invalid { path: PathBuf, message: String },
+    #[error("the configuration has no node named {0:?}")]
+    UnknownNode(String),
+    #[error("environment variable {0} is not set")]
+    MissingVariable(&'static str),
+}
+
+/// A string that `Debug` does not print.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(pub String);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<secret>")
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Store,
+    Log,
+    Storage,
+    Scan,
+    Writer,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(["store", "log", "storage", "scan", "writer"][*self as usize])
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub name: String,
+    pub role: Role,
+    /// The `host:port` on which the node listens and at which other nodes reach it.
+    pub address: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub format_version: u32,
+    /// Authenticates connections between nodes.
+    pub cluster_secret: Secret,
+    /// How long replaced objects, and WAL that manifests cover, are kept.
+    #[serde(with = "humantime_serde")]
+    pub retention: Duration,
+    pub shard_map: ShardMap,
+    pub object_store: ObjectStoreConfig,
+    #[serde(default)]
+    pub test_store: TestStoreSettings,
+    #[serde(default)]
+    pub log: LogSettings,
+    #[serde(default)]
+    pub storage: StorageSettings,
+    #[serde(default)]
+    pub scan: ScanSettings,
+    #[serde(default)]
+    pub writer: WriterSettings,
+    pub nodes: Vec<NodeConfig>,
+}
+
+impl ClusterConfig {
+    /// Returns a configuration with default settings and no nodes.
+    pub fn new(cluster_secret: Secret, object_store: ObjectStoreConfig) -> ClusterConfig {
+        ClusterConfig {
+            format_version: CONFIG_FORMAT_VERSION,
+            cluster_secret,
+            retention: Duration::from_secs(300),
+            shard_map: ShardMap {
+                shard_count: 4,
+                blocks_per_stripe: 4096,
+            },
+            object_store,
+            test_store: TestStoreSettings::default(),
+            log: LogSettings::default(),
+            storage: StorageSettings::default(),
+            scan: ScanSettings::default(),
+            writer: WriterSettings::default(),
+            nodes: Vec::new(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<ClusterConfig, ConfigError> {
+        let text = std::fs::read_to_string(path).map_err(|cause| ConfigError::Read {
+            path: path.to_owned(),
+            cause,
+        })?;
+        ClusterConfig::parse(&text).map_err(|message| ConfigError::Invalid {
+            path: path.to_owned(),
+            message,
+        })
+    }
+
+    /// Parses and validates TOML. An error names the line but does not quote it, because the line
+    /// can hold a secret.
+    pub fn parse(text: &str) -> Result<ClusterConfig, String> {
+        let config: ClusterConfig = toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = text
+                .bytes()
+                .take(offset)
+                .filter(|&byte| byte == b'\n')
+                .count()
+                + 1;
+            format!("line {line_number}: {}", error.message())
+        })?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn validate(&self) -> Result<(), String> {
+        if self.format_version != CONFIG_FORMAT_VERSION {
+            return Err(format!(
+                "format_version is {}, but this release reads {CONFIG_FORMAT_VERSION}",
+                self.format_version
+            ));
+        }
+        if !(1..=1024).contains(&self.shard_map.shard_count) {
+            return Err("shard_map.shard_count must be between 1 and 1024".to_owned());
+        }
+        if !(16..=32768).contains(&self.shard_map.blocks_per_stripe) {
+            return Err("shard_map.blocks_per_stripe must be between 16 and 32768".to_owned());
+        }
+        let mut names = HashSet::new();
+        if let Some(node) = self.nodes.iter().find(|node| !names.insert(&node.name)) {
+            return Err(format!("two nodes are named {:?}", node.name));
+        }
+        for role in [Role::Log, Role::Storage, Role::Scan, Role::Writer] {
+            if self.list_nodes(role).is_empty() {
+                return Err(format!("at least one node must have the role {role}"));
+            }
+        }
+        self.test_store.validate()
+    }
+
+    pub fn get_node(&self, name: &str) -> Result<&NodeConfig, ConfigError> {
+        let node = self.nodes.iter().find(|node| node.name == name);
+        node.ok_or_else(|| ConfigError::UnknownNode(name.to_owned()))
+    }
+
+    pub fn list_nodes(&self, role: Role) -> Vec<&NodeConfig> {
+        self.nodes.iter().filter(|node| node.role == role).collect()
+    }
+
+    /// Returns the nodes of `role` that follow `shard`, the preferred one first.
+    pub fn list_shard_followers(&self, role: Role, shard: ShardId) -> Vec<&NodeConfig> {
+        let nodes = self.list_nodes(role);
+        let follower_count = nodes.len().min(FOLLOWERS_PER_SHARD);
+        nodes
+            .into_iter()
+            .cycle()
+            .skip(usize::from(shard.0))
+            .take(follower_count)
+            .collect()
+    }
+}

@@ -1,0 +1,70 @@
+//! The identity of the running node.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+
+use lakeshared_types::ShardId;
+
+use crate::{ClusterConfig, ConfigError, Role};
+
+const CONFIG_VARIABLE: &str = "LAKESHARED_CONFIG";
+const NODE_VARIABLE: &str = "LAKESHARED_NODE";
+const DATA_DIRECTORY_VARIABLE: &str = "LAKESHARED_DATA_DIR";
+
+#[derive(Clone, Debug)]
+pub struct NodeContext {
+    pub config: ClusterConfig,
+    pub name: String,
+    pub role: Role,
+    pub address: String,
+    pub data_directory: PathBuf,
+}
+
+impl NodeContext {
+    pub fn new(
+        config: ClusterConfig,
+        name: &str,
+        data_directory: PathBuf,
+    ) -> Result<NodeContext, ConfigError> {
+        let node = config.get_node(name)?.clone();
+        Ok(NodeContext {
+            config,
+            name: node.name,
+            role: node.role,
+            address: node.address,
+            data_directory,
+        })
+    }
+
+    /// Returns the variables with which [`NodeContext::load_from_environment`] restores this
+    /// context in a child process that can read the configuration at `config_path`.
+    pub fn build_environment(&self, config_path: &Path) -> [(&'static str, OsString); 3] {
+        [
+            (CONFIG_VARIABLE, config_path.into()),
+            (NODE_VARIABLE, self.name.clone().into()),
+            (DATA_DIRECTORY_VARIABLE, self.data_directory.clone().into()),
+        ]
+    }
+
+    pub fn load_from_environment() -> Result<NodeContext, ConfigError> {
+        let get_variable = |name| std::env::var_os(name).ok_or(ConfigError::MissingVariable(name));
+        NodeContext::new(
+            ClusterConfig::load(Path::new(&get_variable(CONFIG_VARIABLE)?))?,
+            &get_variable(NODE_VARIABLE)?.to_string_lossy(),
+            get_variable(DATA_DIRECTORY_VARIABLE)?.into(),
+        )
+    }
+
+    /// Returns the shards that this storage or scan node follows.
+    pub fn list_followed_shards(&self) -> Vec<ShardId> {
+        let is_followed = |shard: &ShardId| {
+            let followers = self.config.list_shard_followers(self.role, *shard);
+            followers.iter().any(|follower| follower.name == self.name)
+        };
+        self.config
+            .shard_map
+            .list_shards()
+            .filter(is_followed)
+            .collect()
+    }
+}

@@ -1,0 +1,1 @@
+//! Proposer and acceptor state machines without I/O.

@@ -1,0 +1,1 @@
+//! Vectorized execution of pushdown plans with PostgreSQL semantics.

@@ -1,0 +1,6 @@
+//! The storage manager that reads pages from storage nodes.
+
+use lakeshared_config::NodeContext;
+
+/// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
+pub fn install_hooks(_node: &'static NodeContext) {}

@@ -1,0 +1,21 @@
+//! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
+
+use lakeshared_config::NodeContext;
+use pgrx::prelude::*;
+
+pgrx::pg_module_magic!();
+
+#[pg_guard]
+pub extern "C-unwind" fn _PG_init() {
+    // SAFETY: PostgreSQL sets this flag on the thread that loads libraries.
+    if !unsafe { pg_sys::process_shared_preload_libraries_in_progress } {
+        error!("lakeshared must be loaded through shared_preload_libraries");
+    }
+    let node = match NodeContext::load_from_environment() {
+        Ok(node) => Box::leak(Box::new(node)),
+        Err(error) => error!("{error}"),
+    };
+    lakeshared_extension_commit::install_hooks(node);
+    lakeshared_extension_pages::install_hooks(node);
+    lakeshared_extension_pushdown::install_hooks(node);
+}

@@ -1,0 +1,1 @@
+//! Manifests, log files, page images, pins and the file cache.

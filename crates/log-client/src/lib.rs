@@ -1,0 +1,1 @@
+//! The log protocol, the writer's proposer and WAL subscriptions.

@@ -1,0 +1,89 @@
+//! Mutual challenge-response authentication with the cluster secret.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Connection, NetError};
+
+/// The message size limit before the peer is authenticated.
+pub(crate) const MAX_HANDSHAKE_BYTES: usize = 1024;
+const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A protocol that a server speaks. Both ends must agree on its name and version.
+#[derive(Clone, Copy, Debug)]
+pub struct Service {
+    pub name: &'static str,
+    pub version: u32,
+}
+
+type Nonce = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+struct ServerChallenge {
+    service_name: String,
+    service_version: u32,
+    nonce: Nonce,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClientProof {
+    nonce: Nonce,
+    proof: [u8; 32],
+}
+
+/// `None` refuses the client.
+type ServerProof = Option<[u8; 32]>;
+
+/// The result compares in constant time.
+fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {
+    let key = blake3::derive_key("lakeshared node authentication 1", secret.as_bytes());
+    blake3::keyed_hash(&key, &[side.as_bytes(), &server, &client].concat())
+}
+
+fn build_secret_error() -> NetError {
+    NetError::Handshake("the peer has a different cluster_secret".to_owned())
+}
+
+pub(crate) fn run_client_handshake(
+    connection: &mut Connection,
+    service: Service,
+    secret: &str,
+    timeout: Duration,
+) -> Result<(), NetError> {
+    let challenge: ServerChallenge = connection.receiver.receive_within(timeout)?;
+    if (challenge.service_name.as_str(), challenge.service_version)
+        != (service.name, service.version)
+    {
+        return Err(NetError::Handshake(format!(
+            "expected protocol {} version {}, but the peer speaks {} version {}",
+            service.name, service.version, challenge.service_name, challenge.service_version
+        )));
+    }
+    let nonce = rand::random();
+    let proof = compute_proof(secret, "client", challenge.nonce, nonce).into();
+    connection.sender.send(&ClientProof { nonce, proof })?;
+    match connection.receiver.receive_within::<ServerProof>(timeout)? {
+        Some(proof) if compute_proof(secret, "server", challenge.nonce, nonce) == proof => Ok(()),
+        _ => Err(build_secret_error()),
+    }
+}
+
+pub(crate) fn run_server_handshake(
+    connection: &mut Connection,
+    service: Service,
+    secret: &str,
+) -> Result<(), NetError> {
+    let nonce = rand::random();
+    connection.sender.send(&ServerChallenge {
+        service_name: service.name.to_owned(),
+        service_version: service.version,
+        nonce,
+    })?;
+    let client: ClientProof = connection.receiver.receive_within(SERVER_TIMEOUT)?;
+    let is_valid = compute_proof(secret, "client", nonce, client.nonce) == client.proof;
+    let proof: ServerProof =
+        is_valid.then(|| compute_proof(secret, "server", nonce, client.nonce).into());
+    connection.sender.send(&proof)?;
+    is_valid.then_some(()).ok_or_else(build_secret_error)
+}

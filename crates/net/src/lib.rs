@@ -1,0 +1,33 @@
+//! Authenticated, checksummed message connections between nodes.
+//!
+//! A frame is a little-endian `u32` payload length, a `u32` CRC-32C of the payload, and the
+//! payload: one postcard-encoded message. Sockets are blocking unless a caller opts out, and a
+//! server runs one thread per connection.
+
+mod connection;
+mod frame;
+mod handshake;
+mod server;
+
+pub use connection::{Connection, Receiver, Sender};
+pub use frame::MAX_MESSAGE_BYTES;
+pub use handshake::Service;
+pub use server::{bind_listener, serve_connections};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("timed out waiting for the peer")]
+    Timeout,
+    #[error("a message of {byte_count} bytes exceeds the limit of {limit} bytes")]
+    TooLarge { byte_count: usize, limit: usize },
+    #[error("a message failed its checksum")]
+    Checksum,
+    #[error("malformed message: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("handshake failed: {0}")]
+    Handshake(String),
+}

@@ -1,0 +1,88 @@
+//! The accept loop.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::handshake::{Service, run_server_handshake};
+use crate::{Connection, NetError};
+
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
+    TcpListener::bind(address).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })
+}
+
+/// Runs `handle_connection` on a new thread for each connection that authenticates.
+pub fn serve_connections(
+    listener: TcpListener,
+    service: Service,
+    secret: &str,
+    handle_connection: impl Fn(Connection) -> Result<(), NetError> + Send + Sync + 'static,
+) -> ! {
+    let shared = Arc::new((secret.to_owned(), handle_connection));
+    loop {
+        let shared = shared.clone();
+        let spawn_result = listener.accept().and_then(|(stream, peer)| {
+            std::thread::Builder::new()
+                .name(format!("{}-client", service.name))
+                .spawn(move || {
+                    let (secret, handle_connection) = &*shared;
+                    let connection = Connection::establish(stream, |connection| {
+                        run_server_handshake(connection, service, secret)
+                    });
+                    match connection.and_then(handle_connection) {
+                        Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}
+                        Err(error) => tracing::warn!(%peer, %error, "closed a connection"),
+                    }
+                })
+        });
+        if let Err(error) = spawn_result {
+            tracing::warn!(%error, "cannot accept a connection");
+            std::thread::sleep(ACCEPT_RETRY_DELAY);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ECHO: Service = Service {
+        name: "echo",
+        version: 1,
+    };
+
+    #[test]
+    fn server_requires_matching_secret_and_version() {
+        let listener = bind_listener("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            serve_connections(listener, ECHO, "right", |mut connection| {
+                let message: String = connection.receiver.receive()?;
+                connection.sender.send(&message)
+            })
+        });
+        let connect = |service, secret| {
+            Connection::connect(&address, service, secret, Duration::from_secs(30))
+        };
+
+        let mut connection = connect(ECHO, "right").unwrap();
+        let message = "x".repeat(100_000);
+        connection.sender.send(&message).unwrap();
+        assert_eq!(connection.receiver.receive::<String>().unwrap(), message);
+
+        assert!(matches!(
+            connect(ECHO, "wrong"),
+            Err(NetError::Handshake(_))
+        ));
+        let newer_service = Service { version: 2, ..ECHO };
+        assert!(matches!(
+            connect(newer_service, "right"),
+            Err(NetError::Handshake(_))
+        ));
+    }
+}

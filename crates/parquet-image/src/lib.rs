@@ -1,0 +1,1 @@
+//! Lossless conversion between heap pages and Parquet.

@@ -1,0 +1,1 @@
+//! PostgreSQL page, tuple and WAL layouts, and redo.

@@ -1,0 +1,1 @@
+//! PostgreSQL state outside relation pages: transaction status, counters and relation sizes.

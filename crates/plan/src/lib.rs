@@ -1,0 +1,18 @@
+//! The pushdown plan and the scan protocol.
+//!
+//! Every operator and function has exactly PostgreSQL's semantics, including result scale, NULL
+//! handling and errors. A scan node that meets a value for which it cannot guarantee that refuses
+//! the query, and the extension uses the row path.
+
+mod expression;
+mod operator;
+mod protocol;
+
+pub use expression::{
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
+};
+pub use operator::{Aggregate, AggregateFunction, JoinKind, Plan, ScanColumn, TableScan};
+pub use protocol::{
+    DatumColumn, Query, ResultBatch, SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanError,
+    ScanRequest, ScanResponse, ScanStatistics,
+};

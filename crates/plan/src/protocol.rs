@@ -1,0 +1,84 @@
+//! Messages between PostgreSQL and the scan node that coordinates its query.
+//!
+//! A connection runs one query at a time. The response is any number of batches and then `Done` or
+//! `Failed`. Closing the connection cancels the query. Any scan node can coordinate.
+
+use lakeshared_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use crate::Plan;
+
+pub const SCAN_PROTOCOL_NAME: &str = "scan";
+pub const SCAN_PROTOCOL_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub lsn: Lsn,
+    pub plan: Plan,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScanRequest {
+    Execute(Query),
+    /// A request from a coordinating scan node, in an encoding private to scan nodes.
+    Peer(#[serde(with = "serde_bytes")] Vec<u8>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScanResponse {
+    Batch(ResultBatch),
+    /// Sent about once a second while there is nothing else to send, so that the client can
+    /// distinguish a long query from an unresponsive node.
+    Heartbeat,
+    Done(ScanStatistics),
+    Failed(ScanError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ScanError {
+    /// The scan nodes cannot answer this query exactly, but the row path can.
+    #[error("{0}")]
+    Refused(String),
+    /// An error that PostgreSQL raises for the same input, such as division by zero.
+    #[error("{message}")]
+    Sql { sqlstate: String, message: String },
+    /// A node, the log or the object store did not respond in time. A retry can succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the scan was cancelled")]
+    Cancelled,
+    /// Corrupt data or an invalid plan.
+    #[error("{0}")]
+    Internal(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanStatistics {
+    /// The longest time that any shard waited for the log to reach the query's LSN.
+    pub freshness_wait_micros: u64,
+    /// Visible rows that were loaded from Parquet images.
+    pub image_row_count: u64,
+    /// Visible rows that were ingested from WAL.
+    pub tail_row_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultBatch {
+    pub row_count: usize,
+    pub columns: Vec<DatumColumn>,
+}
+
+/// One output column, in the representation of [`lakeshared_types::Datum`]. A NULL row has a zero
+/// word or no bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatumColumn {
+    /// One byte per row, 1 for NULL. It is empty if no row is NULL.
+    #[serde(with = "serde_bytes")]
+    pub null_flags: Vec<u8>,
+    /// For a pass-by-value type, one little-endian `i64` per row. Otherwise, the concatenated
+    /// datums, without alignment.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+    /// For a pass-by-reference type, the offset in `data` at which each row ends.
+    pub end_offsets: Vec<u32>,
+}
