@@ -1,0 +1,159 @@
+//! Typed requests. The blocking ones take `check_interrupts`, which can unwind or jump out.
+
+use bytes::Bytes;
+use lakeshared_types::{BlockNumber, ForkId, Lsn, Oid, PAGE_SIZE, Page, PageId, ShardId};
+
+use crate::{
+    ClientError, MAX_PAGES_PER_REQUEST, ReadPosition, Request, Response, ShardStatus,
+    StorageClient, Ticket,
+};
+
+impl StorageClient {
+    /// Returns how many pages from `first_page` on fit in one request.
+    pub fn get_max_page_count(&self, first_page: PageId) -> u32 {
+        let stripe = self.shard_map.get_stripe(first_page);
+        let stripe_end = self.shard_map.get_block_range(stripe).end;
+        (stripe_end - first_page.block).clamp(1, MAX_PAGES_PER_REQUEST)
+    }
+
+    /// Requests pages without waiting. `page_count` is at most [`Self::get_max_page_count`].
+    pub fn send_page_request(
+        &mut self,
+        first_page: PageId,
+        page_count: u32,
+        position: ReadPosition,
+    ) -> Ticket {
+        let request = Request::Pages {
+            first_page,
+            page_count,
+            position,
+        };
+        self.send_request(self.shard_map.get_page_shard(first_page), request)
+    }
+
+    /// Returns the concatenated pages of a ticket from [`Self::send_page_request`].
+    pub fn wait_for_pages(
+        &mut self,
+        ticket: Ticket,
+        check_interrupts: &mut dyn FnMut(),
+    ) -> Result<Bytes, ClientError> {
+        match self.wait_for_response(ticket, check_interrupts)? {
+            Response::Pages { data, .. } => Ok(data),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Fills `pages` with consecutive blocks, which can span stripes.
+    pub fn read_pages(
+        &mut self,
+        first_page: PageId,
+        pages: &mut [&mut Page],
+        position: ReadPosition,
+        check_interrupts: &mut dyn FnMut(),
+    ) -> Result<(), ClientError> {
+        self.cancel_abandoned_call();
+        let mut ranges = Vec::new();
+        let mut start = 0;
+        while start < pages.len() {
+            let block = first_page.block.saturating_add(start as u32);
+            let page = first_page.fork.with_block(block);
+            let page_count = (self.get_max_page_count(page) as usize).min(pages.len() - start);
+            let ticket = self.send_page_request(page, page_count as u32, position);
+            self.call_tickets.push(ticket);
+            ranges.push((ticket, start..start + page_count));
+            start += page_count;
+        }
+        for (ticket, range) in ranges {
+            let data = self.wait_for_pages(ticket, check_interrupts)?;
+            if data.len() != range.len() * PAGE_SIZE {
+                return Err(ClientError::UnexpectedResponse);
+            }
+            for (page, source) in pages[range].iter_mut().zip(data.chunks_exact(PAGE_SIZE)) {
+                page.copy_from_slice(source);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the block count, or `None` if the fork does not exist.
+    pub fn get_fork_size(
+        &mut self,
+        fork: ForkId,
+        position: ReadPosition,
+        check_interrupts: &mut dyn FnMut(),
+    ) -> Result<Option<BlockNumber>, ClientError> {
+        let shard = self.shard_map.get_page_shard(fork.with_block(0));
+        let request = Request::ForkSize { fork, position };
+        match self.call_shard(shard, request, check_interrupts)? {
+            Response::ForkSize(block_count) => Ok(block_count),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns the size of the database's forks in bytes.
+    pub fn get_database_size(
+        &mut self,
+        database: Oid,
+        position: ReadPosition,
+        check_interrupts: &mut dyn FnMut(),
+    ) -> Result<u64, ClientError> {
+        let request = Request::DatabaseSize { database, position };
+        match self.call_shard(ShardId(0), request, check_interrupts)? {
+            Response::DatabaseSize(byte_count) => Ok(byte_count),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
+    pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
+        match self.call_shard(ShardId(0), Request::BaseBackup { lsn }, &mut || {})? {
+            Response::BaseBackup(data) => Ok(data),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    pub fn get_shard_status(&mut self, shard: ShardId) -> Result<ShardStatus, ClientError> {
+        match self.call_shard(shard, Request::Status, &mut || {})? {
+            Response::Status(status) => Ok(status),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
+    /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, no log file
+    /// that those manifests name holds a change at or below `lsn`.
+    pub fn flush_shards(&mut self, lsn: Lsn, image_all_stripes: bool) -> Result<(), ClientError> {
+        self.cancel_abandoned_call();
+        for shard in self.shard_map.list_shards() {
+            let request = Request::Flush {
+                lsn,
+                image_all_stripes,
+            };
+            let ticket = self.send_request(shard, request);
+            self.call_tickets.push(ticket);
+        }
+        for ticket in self.call_tickets.clone() {
+            if self.wait_for_response(ticket, &mut || {})? != Response::Flushed {
+                return Err(ClientError::UnexpectedResponse);
+            }
+        }
+        Ok(())
+    }
+
+    fn call_shard(
+        &mut self,
+        shard: ShardId,
+        request: Request,
+        check_interrupts: &mut dyn FnMut(),
+    ) -> Result<Response, ClientError> {
+        self.cancel_abandoned_call();
+        let ticket = self.send_request(shard, request);
+        self.call_tickets.push(ticket);
+        self.wait_for_response(ticket, check_interrupts)
+    }
+
+    fn cancel_abandoned_call(&mut self) {
+        while let Some(ticket) = self.call_tickets.pop() {
+            self.cancel_request(ticket);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Messages between clients and storage nodes.
+
+use bytes::Bytes;
+use lakeshared_net::Service;
+use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, Oid, PageId, ShardId};
+use serde::{Deserialize, Serialize};
+
+pub const STORAGE_SERVICE: Service = Service {
+    name: "storage",
+    version: 1,
+};
+
+pub const MAX_PAGES_PER_REQUEST: u32 = 256;
+
+/// The node answers at some LSN in `min_lsn..=max_lsn`. If `max_lsn` is below `min_lsn`, it
+/// answers at `min_lsn`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPosition {
+    /// The node waits until it has applied the log through this LSN.
+    pub min_lsn: Lsn,
+    /// The answer includes no change above this LSN.
+    pub max_lsn: Lsn,
+}
+
+impl ReadPosition {
+    pub fn exactly_at(lsn: Lsn) -> ReadPosition {
+        ReadPosition {
+            min_lsn: lsn,
+            max_lsn: lsn,
+        }
+    }
+
+    pub fn at_or_after(min_lsn: Lsn) -> ReadPosition {
+        ReadPosition {
+            min_lsn,
+            max_lsn: Lsn::MAX,
+        }
+    }
+}
+
+/// Every request is idempotent, so a client can send it to several nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// At most [`MAX_PAGES_PER_REQUEST`] consecutive pages of one stripe.
+    Pages {
+        first_page: PageId,
+        page_count: u32,
+        position: ReadPosition,
+    },
+    ForkSize {
+        fork: ForkId,
+        position: ReadPosition,
+    },
+    DatabaseSize {
+        database: Oid,
+        position: ReadPosition,
+    },
+    /// The serialized system state at exactly `lsn`, which must be the end of the log.
+    BaseBackup {
+        lsn: Lsn,
+    },
+    Status,
+    /// Succeeds once the shard's manifest covers `lsn`. With `image_all_stripes`, no log file of
+    /// that manifest holds a change at or below `lsn`.
+    Flush {
+        lsn: Lsn,
+        image_all_stripes: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// The concatenated pages as of `lsn`. A block that was never written is all zeros.
+    Pages {
+        lsn: Lsn,
+        data: Bytes,
+    },
+    /// The block count, or `None` if the fork does not exist.
+    ForkSize(Option<BlockNumber>),
+    /// The size of all forks of the database, in bytes.
+    DatabaseSize(u64),
+    BaseBackup(Bytes),
+    Status(ShardStatus),
+    Flushed,
+}
+
+/// One node's view of one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    /// The node that answered.
+    pub node: String,
+    /// The owner according to the newest manifest that the node has read.
+    pub owner: String,
+    pub generation: Generation,
+    pub applied_lsn: Lsn,
+    pub covered_lsn: Lsn,
+    pub gc_horizon: Lsn,
+    pub log_file_count: u64,
+    pub page_image_count: u64,
+    pub parquet_image_count: u64,
+    /// The size of the changes that the node holds in memory.
+    pub unpublished_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum StorageError {
+    /// The client retries, on this node or another.
+    #[error("{0}")]
+    NotReady(String),
+    #[error("LSN {lsn} is below the oldest retained LSN {horizon}")]
+    BelowHorizon { lsn: Lsn, horizon: Lsn },
+    #[error("fork {fork} does not exist at LSN {lsn}")]
+    MissingFork { fork: ForkId, lsn: Lsn },
+    #[error("cannot read {page}: the fork has {block_count} blocks at LSN {lsn}")]
+    BeyondEnd {
+        page: PageId,
+        block_count: BlockNumber,
+        lsn: Lsn,
+    },
+    #[error("invalid request: {0}")]
+    InvalidRequest(String),
+    /// A corrupt or missing object, or a failure of redo.
+    #[error("{0}")]
+    Failed(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestFrame {
+    pub id: u64,
+    pub shard: ShardId,
+    pub request: Request,
+}
+
+/// A node answers every request frame exactly once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResponseFrame {
+    pub id: u64,
+    pub result: Result<Response, StorageError>,
+}
