@@ -1,1 +1,22 @@
-//! Vectorized execution of pushdown plans with PostgreSQL semantics.
+//! Vectorized execution of pushdown plans with PostgreSQL's semantics. It does no I/O.
+//!
+//! The coordinating node calls [`execute_query`], which splits the plan into [`Fragment`]s and runs
+//! them one after another through a [`FragmentRunner`]. Each node that holds shards calls
+//! [`execute_fragment`] with a [`TableSource`] for them.
+//!
+//! Both functions block, and must be called from a thread outside the context's pool. They call
+//! sinks, the source and the runner only on the calling thread, so those may block for any time.
+
+mod context;
+mod coordinator;
+mod fragment;
+mod source;
+mod worker;
+
+pub use context::ExecutionContext;
+pub use coordinator::{FragmentRunner, execute_query};
+pub use fragment::{Fragment, FragmentOutput};
+pub use source::{Morsel, TableSource};
+pub use worker::execute_fragment;
+
+pub type Result<T> = std::result::Result<T, lakeshared_plan::ScanError>;

@@ -1,0 +1,200 @@
+//! An immutable encoded column.
+
+use std::sync::Arc;
+
+use lakeshared_types::{ColumnDescriptor, Datum, type_oids};
+use serde::{Deserialize, Serialize};
+
+use crate::builder::append_scaled_datum;
+use crate::{Bitmap, Bounds, Codes, ColumnBuilder, DatumList};
+
+/// The physical kind of a column's values. It selects the encodings that a builder tries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StorageClass {
+    /// A pass-by-value type, as a sign-extended `i64`. Floats hold their bits.
+    Word,
+    Numeric,
+    Varlena,
+    /// A pass-by-reference type with a fixed length, a C string, or any uninterpreted datum.
+    FixedBytes,
+}
+
+impl StorageClass {
+    pub fn from_descriptor(descriptor: &ColumnDescriptor) -> StorageClass {
+        match descriptor.layout.length {
+            _ if descriptor.layout.is_by_value => StorageClass::Word,
+            -1 if descriptor.type_oid == type_oids::NUMERIC => StorageClass::Numeric,
+            -1 => StorageClass::Varlena,
+            _ => StorageClass::FixedBytes,
+        }
+    }
+}
+
+/// Maps a column's integers to values.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interpretation {
+    /// The integer is a pass-by-value datum.
+    Word,
+    /// The value is the numeric `integer / 10^scale`, with display scale `scale`.
+    Scaled { scale: u16 },
+    /// The integer is an index into the list. A list that is shorter than the column is a
+    /// dictionary. Different entries can hold equal SQL values.
+    Datums(Arc<DatumList>),
+}
+
+/// One row of a column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Value<'a> {
+    Null,
+    Word(i64),
+    Scaled { mantissa: i64, scale: u16 },
+    Bytes(&'a [u8]),
+}
+
+impl Value<'_> {
+    pub fn to_datum(self) -> Datum {
+        match self {
+            Value::Null => Datum::Null,
+            Value::Word(word) => Datum::Word(word),
+            Value::Bytes(bytes) => Datum::Bytes(bytes.to_vec()),
+            Value::Scaled { mantissa, scale } => {
+                let mut bytes = Vec::new();
+                append_scaled_datum(mantissa, scale, &mut bytes);
+                Datum::Bytes(bytes)
+            }
+        }
+    }
+}
+
+impl<'a> From<&'a Datum> for Value<'a> {
+    fn from(datum: &'a Datum) -> Value<'a> {
+        match datum {
+            Datum::Null => Value::Null,
+            Datum::Word(word) => Value::Word(*word),
+            Datum::Bytes(bytes) => Value::Bytes(bytes),
+        }
+    }
+}
+
+/// Row `i` holds the integer `bounds.min + codes[i]`. The integer of a NULL row is unspecified but
+/// lies within the bounds. Share a column with `Arc<Column>`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Column {
+    pub(crate) class: StorageClass,
+    pub(crate) row_count: usize,
+    pub(crate) bounds: Bounds,
+    pub(crate) codes: Codes,
+    pub(crate) validity: Option<Bitmap>,
+    pub(crate) interpretation: Interpretation,
+    pub(crate) has_external_datums: bool,
+}
+
+impl Column {
+    /// Creates `row_count` copies of `datum`, such as the missing value of an added column.
+    pub fn from_constant(class: StorageClass, datum: &Datum, row_count: usize) -> Column {
+        let mut builder = ColumnBuilder::new(class);
+        builder.push_datum(datum);
+        Column {
+            row_count,
+            validity: (*datum == Datum::Null).then(|| Bitmap::new(row_count, false)),
+            ..builder.finish()
+        }
+    }
+
+    pub fn get_class(&self) -> StorageClass {
+        self.class
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn get_bounds(&self) -> Bounds {
+        self.bounds
+    }
+
+    pub fn get_codes(&self) -> &Codes {
+        &self.codes
+    }
+
+    /// Returns a bitmap of the rows that are not NULL, or `None` if no row is NULL.
+    pub fn get_validity(&self) -> Option<&Bitmap> {
+        self.validity.as_ref()
+    }
+
+    pub fn get_interpretation(&self) -> &Interpretation {
+        &self.interpretation
+    }
+
+    /// Tells whether any row holds a TOAST pointer.
+    pub fn has_external_datums(&self) -> bool {
+        self.has_external_datums
+    }
+
+    /// Returns the memory that the column occupies.
+    pub fn get_byte_size(&self) -> usize {
+        let datum_size = match &self.interpretation {
+            Interpretation::Datums(datums) => datums.get_byte_size(),
+            _ => 0,
+        };
+        let validity_size = self.validity.as_ref().map_or(0, Bitmap::get_byte_size);
+        size_of::<Column>() + self.codes.get_byte_size() + validity_size + datum_size
+    }
+
+    #[inline]
+    pub fn get_value(&self, row: usize) -> Value<'_> {
+        assert!(row < self.row_count);
+        if self.validity.as_ref().is_some_and(|valid| !valid.get(row)) {
+            return Value::Null;
+        }
+        let integer = self.bounds.min.wrapping_add(self.codes.get(row) as i64);
+        match &self.interpretation {
+            Interpretation::Word => Value::Word(integer),
+            &Interpretation::Scaled { scale } => Value::Scaled {
+                mantissa: integer,
+                scale,
+            },
+            Interpretation::Datums(datums) => Value::Bytes(datums.get(integer as usize)),
+        }
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let Bounds { min, max } = self.bounds;
+        let is_interpretable = match &self.interpretation {
+            Interpretation::Word => self.class == StorageClass::Word,
+            Interpretation::Scaled { scale } => {
+                self.class == StorageClass::Numeric && *scale <= crate::MAX_SCALE
+            }
+            Interpretation::Datums(datums) => {
+                self.class != StorageClass::Word
+                    && datums.is_well_formed()
+                    && Bounds::new(0, datums.len() as i64 - 1).contains(self.bounds)
+            }
+        };
+        let has_row_count =
+            |valid: &Bitmap| valid.is_well_formed() && valid.len() == self.row_count;
+        is_interpretable
+            && min <= max
+            && u32::try_from(self.row_count).is_ok()
+            && self
+                .codes
+                .is_well_formed(self.row_count, self.bounds.get_span())
+            && self.validity.as_ref().is_none_or(has_row_count)
+    }
+}
+
+impl Serialize for Column {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Column::serialize(self, serializer)
+    }
+}
+
+/// Rejects a column that violates the invariants on which readers rely.
+impl<'de> Deserialize<'de> for Column {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Column, D::Error> {
+        Some(Column::deserialize(deserializer)?)
+            .filter(Column::is_well_formed)
+            .ok_or_else(|| serde::de::Error::custom("the column's parts are inconsistent"))
+    }
+}

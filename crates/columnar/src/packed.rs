@@ -1,0 +1,121 @@
+//! Frame-of-reference encoding of 64-bit integers.
+
+use serde::{Deserialize, Serialize};
+
+/// An inclusive range that contains every value of a column: its zone map.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub min: i64,
+    pub max: i64,
+}
+
+impl Bounds {
+    pub fn new(min: i64, max: i64) -> Bounds {
+        Bounds { min, max }
+    }
+
+    /// Returns the tightest bounds of `values`, or zero bounds if there are none.
+    pub fn from_values(values: &[i64]) -> Bounds {
+        if values.is_empty() {
+            Bounds::default()
+        } else {
+            compute_bounds(values)
+        }
+    }
+
+    /// Returns `max - min`.
+    pub fn get_span(self) -> u64 {
+        self.max.abs_diff(self.min)
+    }
+
+    /// Returns the largest absolute value.
+    pub fn get_magnitude(self) -> u64 {
+        self.min.unsigned_abs().max(self.max.unsigned_abs())
+    }
+
+    pub fn contains(self, other: Bounds) -> bool {
+        self.min <= other.min && other.max <= self.max
+    }
+
+    pub fn union(self, other: Bounds) -> Bounds {
+        Bounds::new(self.min.min(other.min), self.max.max(other.max))
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn compute_bounds(values: &[i64]) -> Bounds {
+    let mut bounds = Bounds::new(i64::MAX, i64::MIN);
+    for &value in values {
+        bounds = Bounds::new(bounds.min.min(value), bounds.max.max(value));
+    }
+    bounds
+}
+
+/// The unsigned difference between each row's value and the column's minimum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Codes {
+    /// Every code is zero.
+    Constant,
+    /// The code of a row is its index.
+    Sequence,
+    U8(#[serde(with = "crate::raw_vec")] Vec<u8>),
+    U16(#[serde(with = "crate::raw_vec")] Vec<u16>),
+    U32(#[serde(with = "crate::raw_vec")] Vec<u32>),
+    U64(#[serde(with = "crate::raw_vec")] Vec<u64>),
+}
+
+impl Codes {
+    /// Chooses the narrowest encoding for `values`, whose tightest bounds are `bounds`.
+    pub(crate) fn encode(values: &[i64], bounds: Bounds) -> Codes {
+        let codes = values
+            .iter()
+            .map(|value| value.wrapping_sub(bounds.min) as u64);
+        match bounds.get_span() {
+            0 => Codes::Constant,
+            span if span == (values.len() - 1) as u64 && codes.clone().eq(0..=span) => {
+                Codes::Sequence
+            }
+            1..=0xff => Codes::U8(codes.map(|code| code as u8).collect()),
+            0x100..=0xffff => Codes::U16(codes.map(|code| code as u16).collect()),
+            0x1_0000..=0xffff_ffff => Codes::U32(codes.map(|code| code as u32).collect()),
+            _ => Codes::U64(codes.collect()),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> u64 {
+        match self {
+            Codes::Constant => 0,
+            Codes::Sequence => row as u64,
+            Codes::U8(codes) => codes[row].into(),
+            Codes::U16(codes) => codes[row].into(),
+            Codes::U32(codes) => codes[row].into(),
+            Codes::U64(codes) => codes[row],
+        }
+    }
+
+    pub(crate) fn get_byte_size(&self) -> usize {
+        match self {
+            Codes::Constant | Codes::Sequence => 0,
+            Codes::U8(codes) => codes.len(),
+            Codes::U16(codes) => codes.len() * 2,
+            Codes::U32(codes) => codes.len() * 4,
+            Codes::U64(codes) => codes.len() * 8,
+        }
+    }
+
+    /// Checks that there are `row_count` codes and that the largest equals `span`.
+    pub(crate) fn is_well_formed(&self, row_count: usize, span: u64) -> bool {
+        fn check<T: Copy + Ord + Into<u64>>(codes: &[T], row_count: usize, span: u64) -> bool {
+            codes.len() == row_count && codes.iter().copied().max().map_or(0, T::into) == span
+        }
+        match self {
+            Codes::Constant => span == 0,
+            Codes::Sequence => span.checked_add(1) == Some(row_count as u64),
+            Codes::U8(codes) => check(codes, row_count, span),
+            Codes::U16(codes) => check(codes, row_count, span),
+            Codes::U32(codes) => check(codes, row_count, span),
+            Codes::U64(codes) => check(codes, row_count, span),
+        }
+    }
+}
