@@ -1,0 +1,112 @@
+//! The files of a local cluster.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use lakeshared_config::{ClusterConfig, NodeConfig};
+
+use crate::node::create_private_directory;
+
+const CONFIG_FILE_NAME: &str = "cluster.toml";
+/// Exists from before the first file is written until the cluster is complete. Only then may
+/// `nodes` be discarded.
+const INCOMPLETE_MARKER_NAME: &str = "incomplete";
+
+pub struct ClusterDirectory {
+    root: PathBuf,
+}
+
+impl ClusterDirectory {
+    pub fn new(path: &Path) -> anyhow::Result<ClusterDirectory> {
+        Ok(ClusterDirectory {
+            root: std::path::absolute(path)?,
+        })
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.root.join(CONFIG_FILE_NAME)
+    }
+
+    pub fn get_data_directory(&self, node: &NodeConfig) -> PathBuf {
+        self.root.join("nodes").join(&node.name)
+    }
+
+    pub fn get_log_path(&self, node: &NodeConfig) -> PathBuf {
+        self.root.join("logs").join(format!("{}.log", node.name))
+    }
+
+    pub fn get_lock_path(&self, node: &NodeConfig) -> PathBuf {
+        self.root.join("locks").join(&node.name)
+    }
+
+    /// Returns a directory for temporary files, which is discarded with an incomplete cluster.
+    pub fn get_work_directory(&self) -> PathBuf {
+        self.root.join("nodes").join(".import")
+    }
+
+    /// Creates the directory, and keeps other `up` commands out until the result is dropped.
+    pub fn lock(&self) -> anyhow::Result<File> {
+        create_private_directory(&self.root)?;
+        let directory = File::open(&self.root)?;
+        directory.lock()?;
+        Ok(directory)
+    }
+
+    pub fn has_config(&self) -> bool {
+        self.get_config_path().exists()
+    }
+
+    pub fn is_created(&self) -> bool {
+        self.has_config() && !self.root.join(INCOMPLETE_MARKER_NAME).exists()
+    }
+
+    /// Discards what an interrupted creation left, or checks that the directory is unused.
+    pub fn begin_creation(&self) -> anyhow::Result<()> {
+        let marker_path = self.root.join(INCOMPLETE_MARKER_NAME);
+        let nodes_directory = self.root.join("nodes");
+        if nodes_directory.exists() {
+            ensure!(
+                marker_path.exists(),
+                "{} exists, but {} is missing; restore that file or choose another --data-dir",
+                nodes_directory.display(),
+                self.get_config_path().display()
+            );
+            std::fs::remove_dir_all(nodes_directory)?;
+        }
+        File::create(marker_path)?;
+        self.sync_root()
+    }
+
+    pub fn finish_creation(&self) -> anyhow::Result<()> {
+        std::fs::remove_file(self.root.join(INCOMPLETE_MARKER_NAME))?;
+        self.sync_root()
+    }
+
+    pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {
+        ensure!(
+            self.has_config(),
+            "{} holds no cluster; create one with `lakeshared local up`",
+            self.root.display()
+        );
+        Ok(ClusterConfig::load(&self.get_config_path())?)
+    }
+
+    /// Replaces the configuration atomically. Only its owner can read it.
+    pub fn save_config(&self, config: &ClusterConfig) -> anyhow::Result<()> {
+        let path = self.get_config_path();
+        let write_file = || -> anyhow::Result<()> {
+            let mut file = tempfile::NamedTempFile::new_in(&self.root)?;
+            file.write_all(toml::to_string(config)?.as_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            self.sync_root()
+        };
+        write_file().with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    fn sync_root(&self) -> anyhow::Result<()> {
+        Ok(File::open(&self.root)?.sync_all()?)
+    }
+}

@@ -1,0 +1,238 @@
+//! The options of `local up`, and the configuration that they produce.
+
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use clap::value_parser;
+use lakeshared_config::{ClusterConfig, NodeConfig, Role, Secret};
+use rand::distr::{Alphanumeric, SampleString};
+
+const DEFAULT_BASE_PORT: u16 = 15432;
+
+/// An option that is not given keeps the value from the previous `up`.
+#[derive(clap::Args)]
+pub struct UpOptions {
+    /// The writer's port. The other nodes use the ports that follow it. [default: 15432]
+    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Fixed when the cluster is created. [default: 3]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=7))]
+    log_nodes: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=64))]
+    storage_nodes: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=256))]
+    scan_nodes: Option<u16>,
+    /// Read-only PostgreSQL nodes. Only 0 is supported.
+    #[arg(long, value_name = "COUNT")]
+    readers: Option<u16>,
+    /// Writers that take over when the active one fails. [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=8))]
+    standby_writers: Option<u16>,
+    /// The latency of each object store request. [default: 30..100]
+    #[arg(long, value_name = "MIN..MAX", value_parser = parse_range)]
+    store_latency_ms: Option<(u64, u64)>,
+    /// The fraction of uploads that fail or are slow. [default: 0.01]
+    #[arg(long, value_name = "FRACTION")]
+    store_failure_rate: Option<f64>,
+    /// How long replaced objects and old WAL are kept, such as 30s. [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
+    /// A PostgreSQL setting. Repeatable.
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_assignment)]
+    postgres_settings: Vec<(String, String)>,
+    /// A key of cluster.toml, such as storage.flush_interval=5s. Repeatable.
+    #[arg(long = "config", value_name = "KEY=VALUE", value_parser = parse_assignment)]
+    config_overrides: Vec<(String, String)>,
+}
+
+fn parse_range(text: &str) -> Result<(u64, u64), String> {
+    let (minimum, maximum) = text.split_once("..").unwrap_or((text, text));
+    let bounds = minimum.parse().ok().zip(maximum.parse().ok());
+    bounds.ok_or_else(|| "expected a number or a range, such as 30..100".to_owned())
+}
+
+fn parse_assignment(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some((name, value)) if !name.trim().is_empty() => {
+            Ok((name.trim().to_owned(), value.trim().to_owned()))
+        }
+        _ => Err("expected a name, an equals sign and a value".to_owned()),
+    }
+}
+
+fn generate_secret() -> Secret {
+    Secret(Alphanumeric.sample_string(&mut rand::rng(), 32))
+}
+
+impl UpOptions {
+    /// Returns `previous`, or a new configuration, with these options applied.
+    pub fn build_config(&self, previous: Option<&ClusterConfig>) -> anyhow::Result<ClusterConfig> {
+        ensure!(
+            self.readers.unwrap_or(0) == 0,
+            "this release has no readers; use --readers 0"
+        );
+        let mut config = previous.cloned().unwrap_or_else(|| {
+            let object_store = lakeshared_test_store::build_client_config("", generate_secret());
+            let mut config = ClusterConfig::new(generate_secret(), object_store);
+            config.writer.superuser_password = Some(generate_secret());
+            config
+        });
+        self.assign_nodes(&mut config)?;
+        let store = &mut config.test_store;
+        if let Some(latency) = self.store_latency_ms {
+            (store.min_latency_ms, store.max_latency_ms) = latency;
+        }
+        store.failure_rate = self.store_failure_rate.unwrap_or(store.failure_rate);
+        config.retention = self.retention.unwrap_or(config.retention);
+        config
+            .writer
+            .postgres
+            .extend(self.postgres_settings.iter().cloned());
+        for (key, value) in &self.config_overrides {
+            config = override_key(&config, key, value)
+                .with_context(|| format!("invalid --config {key}"))?;
+        }
+        config.validate().map_err(|message| anyhow!(message))?;
+
+        if let Some(previous) = previous {
+            let log_node_count = previous.list_nodes(Role::Log).len();
+            ensure!(
+                config.list_nodes(Role::Log).len() == log_node_count,
+                "--log-nodes cannot change: the cluster has {log_node_count}"
+            );
+            ensure!(
+                config.shard_map == previous.shard_map,
+                "shard_map cannot change"
+            );
+        }
+        Ok(config)
+    }
+
+    /// Rebuilds the node list if an option changes it, so that an edited list is otherwise kept.
+    fn assign_nodes(&self, config: &mut ClusterConfig) -> anyhow::Result<()> {
+        let previous_port = config
+            .nodes
+            .first()
+            .and_then(|node| node.address.rsplit_once(':')?.1.parse().ok());
+        let base_port = self
+            .base_port
+            .or(previous_port)
+            .unwrap_or(DEFAULT_BASE_PORT);
+        let mut is_changed = Some(base_port) != previous_port;
+        let mut ports = base_port..=u16::MAX;
+        let mut nodes = Vec::new();
+        for (role, requested_count, default_count) in [
+            (Role::Writer, self.standby_writers.map(|count| count + 1), 1),
+            (Role::Store, None, 1),
+            (Role::Log, self.log_nodes, 3),
+            (Role::Storage, self.storage_nodes, 2),
+            (Role::Scan, self.scan_nodes, 2),
+        ] {
+            let previous_nodes = config.list_nodes(role);
+            let unchanged_count = if config.nodes.is_empty() {
+                default_count
+            } else {
+                previous_nodes.len()
+            };
+            let count = requested_count.map_or(unchanged_count, usize::from);
+            is_changed |= count != unchanged_count;
+            for index in 0..count {
+                let port = ports
+                    .next()
+                    .context("--base-port leaves too few ports below 65536")?;
+                let name = match (previous_nodes.get(index), role) {
+                    (Some(node), _) => node.name.clone(),
+                    (None, Role::Store) => role.to_string(),
+                    (None, _) => format!("{role}{}", index + 1),
+                };
+                nodes.push(NodeConfig {
+                    name,
+                    role,
+                    address: format!("127.0.0.1:{port}"),
+                });
+            }
+        }
+        if is_changed {
+            if let Some(store) = nodes.iter().find(|node| node.role == Role::Store) {
+                config.object_store.endpoint = format!("http://{}", store.address);
+            }
+            config.nodes = nodes;
+        }
+        Ok(())
+    }
+}
+
+/// Sets a dotted `key`. The text is a string unless the key's current value has another type.
+fn override_key(config: &ClusterConfig, key: &str, text: &str) -> anyhow::Result<ClusterConfig> {
+    let mut document = toml::Table::try_from(config)?;
+    let (section_names, name) = key.rsplit_once('.').unwrap_or(("", key));
+    let mut table = &mut document;
+    for section_name in section_names.split_terminator('.') {
+        let section = table
+            .get_mut(section_name)
+            .and_then(toml::Value::as_table_mut);
+        table = section.with_context(|| format!("there is no section {section_name:?}"))?;
+    }
+    let value = match table.get(name) {
+        Some(toml::Value::String(_)) => text.into(),
+        _ => text.parse().unwrap_or_else(|_| toml::Value::from(text)),
+    };
+    table.insert(name.to_owned(), value);
+    document
+        .try_into()
+        .map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct TestArguments {
+        #[command(flatten)]
+        options: UpOptions,
+    }
+
+    fn build_config(line: &str, previous: Option<&ClusterConfig>) -> anyhow::Result<ClusterConfig> {
+        let arguments = TestArguments::try_parse_from(["up"].into_iter().chain(line.split(' ')))?;
+        arguments.options.build_config(previous)
+    }
+
+    #[test]
+    fn omitted_options_keep_previous_values() {
+        let line = "--scan-nodes 3 --retention 7s --config shard_map.shard_count=9 --set a=b=c";
+        let first = build_config(line, None).unwrap();
+        let second = build_config("--config storage.flush_interval=2s", Some(&first)).unwrap();
+        assert_eq!(second.nodes, first.nodes);
+        assert_eq!(second.cluster_secret, first.cluster_secret);
+        assert_eq!(second.list_nodes(Role::Scan).len(), 3);
+        assert_eq!(second.retention, Duration::from_secs(7));
+        assert_eq!(second.shard_map.shard_count, 9);
+        assert_eq!(second.storage.flush_interval, Duration::from_secs(2));
+        assert_eq!(second.writer.postgres["a"], "b=c");
+    }
+
+    #[test]
+    fn invalid_options_name_the_cause() {
+        let previous = build_config("--log-nodes 3", None).unwrap();
+        for (line, expected_text) in [
+            ("--log-nodes 5", "--log-nodes cannot change"),
+            ("--base-port 65533", "too few ports"),
+            ("--store-latency-ms 9..1", "minimum latency"),
+            ("--store-failure-rate 2", "between 0 and 1"),
+            ("--config storage.flush=1s", "unknown field `flush`"),
+            (
+                "--config shard_map.shard_count=2",
+                "shard_map cannot change",
+            ),
+            ("--set work_mem", "equals sign"),
+        ] {
+            let message = format!("{:#}", build_config(line, Some(&previous)).unwrap_err());
+            assert!(message.contains(expected_text), "{line}: {message}");
+        }
+    }
+}

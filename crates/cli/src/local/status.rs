@@ -1,0 +1,66 @@
+//! The `local status` command.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use lakeshared_config::Role;
+use serde::Serialize;
+
+use super::directory::ClusterDirectory;
+use super::process::find_process;
+use crate::dsn::build_writer_dsn;
+
+#[derive(Serialize)]
+struct ClusterStatus {
+    writer_dsn: String,
+    reader_dsn: String,
+    nodes: Vec<NodeStatus>,
+}
+
+#[derive(Serialize)]
+struct NodeStatus {
+    name: String,
+    role: Role,
+    pid: Option<i32>,
+    address: String,
+    data_dir: PathBuf,
+}
+
+pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Result<()> {
+    let config = directory.load_config()?;
+    let mut nodes = Vec::new();
+    for node in &config.nodes {
+        nodes.push(NodeStatus {
+            name: node.name.clone(),
+            role: node.role,
+            pid: find_process(directory, node)?.map(|pid| pid.as_raw()),
+            address: node.address.clone(),
+            data_dir: directory.get_data_directory(node),
+        });
+    }
+    let writer_dsn = build_writer_dsn(&config);
+    let status = ClusterStatus {
+        reader_dsn: writer_dsn.clone(),
+        writer_dsn,
+        nodes,
+    };
+
+    let mut output = std::io::stdout().lock();
+    if is_json {
+        return Ok(writeln!(
+            output,
+            "{}",
+            serde_json::to_string_pretty(&status)?
+        )?);
+    }
+    writeln!(output, "{:<10} {:<8} {:<16} PID", "NAME", "ROLE", "ADDRESS")?;
+    for node in &status.nodes {
+        let pid = node.pid.map_or("stopped".to_owned(), |pid| pid.to_string());
+        writeln!(
+            output,
+            "{:<10} {:<8} {:<16} {pid}",
+            node.name, node.role, node.address
+        )?;
+    }
+    Ok(writeln!(output, "\npsql \"{}\"", status.writer_dsn)?)
+}

@@ -1,0 +1,105 @@
+//! The `node` command.
+
+use std::fs::{DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use lakeshared_config::{ClusterConfig, NodeContext, Role};
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::Pid;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's name in the configuration.
+    name: String,
+    /// The cluster's configuration file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The directory for the node's files. It is created if it is missing.
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// A file that stays locked while the node runs.
+    #[arg(long, value_name = "FILE")]
+    lock_file: Option<PathBuf>,
+}
+
+pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+    abort_on_panic();
+    let _lock = arguments
+        .lock_file
+        .as_deref()
+        .map(acquire_process_lock)
+        .transpose()?;
+    let (_, max_open_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, max_open_files, max_open_files)?;
+
+    let config = ClusterConfig::load(&arguments.config)?;
+    let node = NodeContext::new(
+        config,
+        &arguments.name,
+        std::path::absolute(&arguments.data_dir)?,
+    )?;
+    create_private_directory(&node.data_directory)?;
+    tracing::info!(name = node.name, role = %node.role, address = node.address, "starting");
+    match node.role {
+        Role::Store => lakeshared_test_store::run_node(&node),
+        Role::Log => lakeshared_log::run_node(&node),
+        Role::Storage => lakeshared_storage::run_node(&node),
+        Role::Scan => lakeshared_scan::run_node(&node),
+        Role::Writer => lakeshared_compute::run_node(&node),
+    }
+}
+
+pub fn create_private_directory(path: &Path) -> anyhow::Result<()> {
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    result.with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+/// A node that lost one thread would keep answering with state that no longer advances.
+fn abort_on_panic() {
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        default_hook(information);
+        std::process::abort();
+    }));
+}
+
+/// A POSIX record lock names its holder and ends with it, so a recycled process ID is never
+/// mistaken for the node.
+const WHOLE_FILE_LOCK: libc::flock = libc::flock {
+    l_type: libc::F_WRLCK as _,
+    l_whence: libc::SEEK_SET as _,
+    l_start: 0,
+    l_len: 0,
+    l_pid: 0,
+};
+
+fn acquire_process_lock(path: &Path) -> anyhow::Result<File> {
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    fcntl(&file, FcntlArg::F_SETLK(&WHOLE_FILE_LOCK))
+        .with_context(|| format!("another process has locked {}", path.display()))?;
+    Ok(file)
+}
+
+/// Returns the node process that holds the lock file at `path`.
+pub fn find_lock_holder(path: &Path) -> anyhow::Result<Option<Pid>> {
+    let file = match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        result => result.with_context(|| format!("cannot open {}", path.display()))?,
+    };
+    let mut lock = WHOLE_FILE_LOCK;
+    fcntl(&file, FcntlArg::F_GETLK(&mut lock))?;
+    if i32::from(lock.l_type) == libc::F_UNLCK {
+        return Ok(None);
+    }
+    anyhow::ensure!(
+        lock.l_pid > 0,
+        "a process in another PID namespace holds {}",
+        path.display()
+    );
+    Ok(Some(Pid::from_raw(lock.l_pid)))
+}

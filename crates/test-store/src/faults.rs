@@ -1,0 +1,80 @@
+//! Latency and upload faults.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lakeshared_config::TestStoreSettings;
+use rand::seq::IndexedRandom;
+use serde::Deserialize;
+
+/// While this file exists in the data directory, it overrides the configured faults.
+const OVERRIDE_FILE_NAME: &str = "faults.json";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UploadFault {
+    /// The upload is not stored.
+    Failed,
+    /// The upload succeeds after a long delay.
+    Slow,
+    /// The upload is stored, and the client is told that it failed.
+    StoredThenFailed,
+    /// The client is told that the upload failed, and it is stored after a long delay.
+    FailedThenStored,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Overrides {
+    failure_rate: Option<f64>,
+    #[serde(default)]
+    block_uploads: bool,
+}
+
+pub struct FaultInjector {
+    settings: TestStoreSettings,
+    override_path: PathBuf,
+}
+
+impl FaultInjector {
+    pub fn new(settings: TestStoreSettings, data_directory: &Path) -> FaultInjector {
+        FaultInjector {
+            settings,
+            override_path: data_directory.join(OVERRIDE_FILE_NAME),
+        }
+    }
+
+    pub async fn inject_latency(&self) {
+        let milliseconds =
+            rand::random_range(self.settings.min_latency_ms..=self.settings.max_latency_ms);
+        tokio::time::sleep(Duration::from_millis(milliseconds)).await;
+    }
+
+    /// Returns 10 to 30 times the maximum latency.
+    pub fn draw_long_delay(&self) -> Duration {
+        Duration::from_millis(self.settings.max_latency_ms.max(1) * rand::random_range(10..=30))
+    }
+
+    pub fn draw_upload_fault(&self) -> Option<UploadFault> {
+        use UploadFault::{Failed, FailedThenStored, Slow, StoredThenFailed};
+        let overrides = self.read_overrides();
+        if overrides.block_uploads {
+            return Some(Failed);
+        }
+        if rand::random::<f64>() >= overrides.failure_rate.unwrap_or(self.settings.failure_rate) {
+            return None;
+        }
+        [Failed, Slow, StoredThenFailed, FailedThenStored]
+            .choose(&mut rand::rng())
+            .copied()
+    }
+
+    fn read_overrides(&self) -> Overrides {
+        let Ok(text) = std::fs::read(&self.override_path) else {
+            return Overrides::default();
+        };
+        serde_json::from_slice(&text).unwrap_or_else(|error| {
+            tracing::warn!(%error, "ignoring invalid {}", self.override_path.display());
+            Overrides::default()
+        })
+    }
+}

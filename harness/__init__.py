@@ -1,0 +1,1 @@
+"""Drives a local cluster as a user would, for the tests and the benchmarks."""

@@ -1,0 +1,196 @@
+"""A local cluster, managed through the `lakeshared` command."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+import psycopg
+from psycopg.abc import Params
+
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+DIST_DIRECTORY = Path(os.environ.get("LAKESHARED_DIST", REPOSITORY_ROOT / "dist"))
+
+# Port ranges lie below the kernel's ephemeral ports, so outgoing connections cannot take them.
+FIRST_PORT = 24000
+LAST_PORT = 32000
+PORTS_PER_CLUSTER = 100
+
+Row = tuple[Any, ...]
+Connection = psycopg.Connection[Row]
+Result = TypeVar("Result")
+
+
+def get_program(name: str) -> str:
+    """Returns the path of a program in the release tree."""
+    return str(DIST_DIRECTORY / "bin" / name)
+
+
+def run_program(name: str, *arguments: object, timeout: float | None = None) -> str:
+    """Runs a program from the release tree and returns its standard output."""
+    command = [get_program(name), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout)
+    if result.returncode != 0:
+        raise RuntimeError(f"{name} exited with {result.returncode}: {result.stderr}")
+    return result.stdout
+
+
+def wait_until(
+    get_result: Callable[[], Result | None], description: str, timeout: float = 120
+) -> Result:
+    """Returns the first true result of `get_result`."""
+    deadline = time.monotonic() + timeout
+    while not (result := get_result()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout} s waiting until {description}")
+        time.sleep(0.05)
+    return result
+
+
+def is_port_free(port: int) -> bool:
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+@contextmanager
+def reserve_port_range() -> Iterator[int]:
+    """Yields the first of PORTS_PER_CLUSTER ports that no other caller gets meanwhile."""
+    for base_port in range(FIRST_PORT, LAST_PORT, PORTS_PER_CLUSTER):
+        lock_path = Path(tempfile.gettempdir(), f"lakeshared-ports-{os.getuid()}-{base_port}")
+        with lock_path.open("w") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                continue
+            if all(map(is_port_free, range(base_port, base_port + PORTS_PER_CLUSTER))):
+                yield base_port
+                return
+    raise RuntimeError(f"no free port range between {FIRST_PORT} and {LAST_PORT}")
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    role: str
+    pid: int | None
+    address: str
+    data_directory: Path
+
+
+class Cluster:
+    """Nodes are named store, writer1, log1, storage1, scan1 and so on."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.config_path = directory / "cluster.toml"
+        self.bucket_directory = directory / "nodes" / "store" / "objects" / "lakeshared"
+        self.dsn = ""
+
+    def run_local_command(self, *arguments: object) -> str:
+        return run_program("lakeshared", "local", *arguments, "--data-dir", self.directory)
+
+    def start(self, *options: object) -> None:
+        """Runs `local up`, which also starts the stopped nodes of a running cluster."""
+        self.run_local_command("up", *options)
+        self.dsn = self.get_status()["writer_dsn"]
+
+    def stop(self) -> None:
+        if self.config_path.exists():
+            self.run_local_command("down")
+
+    def get_status(self) -> dict[str, Any]:
+        status: dict[str, Any] = json.loads(self.run_local_command("status", "--json"))
+        return status
+
+    def list_nodes(self, *roles: str) -> list[Node]:
+        """Returns the nodes with one of `roles`, or all nodes."""
+        return [
+            Node(node["name"], node["role"], node["pid"], node["address"], Path(node["data_dir"]))
+            for node in self.get_status()["nodes"]
+            if not roles or node["role"] in roles
+        ]
+
+    def get_node(self, name: str) -> Node:
+        return next(node for node in self.list_nodes() if node.name == name)
+
+    def start_node(self, name: str) -> None:
+        self.run_local_command("start", name)
+
+    def kill_nodes(self, *names: str, empty_disks: bool = False) -> None:
+        """Sends SIGKILL to all of `names` at once and waits for them to exit."""
+        nodes = [node for node in self.list_nodes() if node.name in names]
+        if len(nodes) != len(names):
+            raise ValueError(f"not all of {names} are nodes")
+        for node in nodes:
+            if node.pid is not None:
+                os.kill(node.pid, signal.SIGKILL)
+        wait_until(
+            lambda: all(node.pid is None for node in self.list_nodes() if node.name in names),
+            f"{names} have exited",
+        )
+        if empty_disks:
+            for node in nodes:
+                shutil.rmtree(node.data_directory)
+                node.data_directory.mkdir()
+
+    def restart_from_empty_disks(self) -> None:
+        """Leaves the log nodes and the object store as the only copies of the data."""
+        names = [node.name for node in self.list_nodes("writer", "storage", "scan")]
+        self.kill_nodes(*names, empty_disks=True)
+        self.start()
+
+    def flush(self, *, image_all_stripes: bool = False) -> None:
+        """Publishes every acknowledged commit to the object store."""
+        options = ["--image"] if image_all_stripes else []
+        run_program("lakeshared", "flush", "--config", self.config_path, *options)
+
+    def set_store_faults(self, **overrides: object) -> None:
+        """Overrides `failure_rate` or `block_uploads` of the running object store."""
+        path = self.get_node("store").data_directory / "faults.json"
+        path.with_suffix(".new").write_text(json.dumps(overrides))
+        path.with_suffix(".new").replace(path)
+
+    def connect(self, dbname: str = "postgres", columnar: str | None = None) -> Connection:
+        """Opens an autocommit connection, optionally with `lakeshared.columnar` set."""
+        options = f"-c lakeshared.columnar={columnar}" if columnar else None
+        return psycopg.connect(self.dsn, dbname=dbname, options=options, autocommit=True)
+
+    def query(self, sql: str, parameters: Params | None = None) -> list[Row]:
+        """Runs `sql` on a new connection and returns its rows, if it has any."""
+        with self.connect() as connection:
+            cursor = connection.execute(sql, parameters)
+            return cursor.fetchall() if cursor.description else []
+
+    def read_log(self, name: str) -> str:
+        return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
+
+
+@contextmanager
+def run_temporary_cluster(*options: object) -> Iterator[Cluster]:
+    """Runs a cluster in a temporary directory, which LAKESHARED_KEEP_DATA=1 keeps afterwards."""
+    with reserve_port_range() as base_port:
+        cluster = Cluster(Path(tempfile.mkdtemp(prefix="lakeshared-")))
+        try:
+            cluster.start("--base-port", base_port, *options)
+            yield cluster
+        finally:
+            cluster.stop()
+            if os.environ.get("LAKESHARED_KEEP_DATA"):
+                print(f"kept {cluster.directory}")
+            else:
+                shutil.rmtree(cluster.directory)

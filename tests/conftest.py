@@ -1,0 +1,59 @@
+"""Fixtures that start real clusters from the release tree."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from harness.cluster import run_temporary_cluster
+
+# Small stripes spread even small tables over all shards, and frequent flushes exercise the files.
+TEST_OPTIONS = [
+    "--config=shard_map.blocks_per_stripe=256",
+    "--config=storage.flush_interval=3s",
+    "--set=shared_buffers=256MB",
+]
+REPORTED_LOG_LINE_COUNT = 25
+
+running_clusters = []
+
+
+def provide_cluster_factory():
+    with ExitStack() as stack:
+
+        def start_cluster(*options):
+            cluster = stack.enter_context(run_temporary_cluster(*TEST_OPTIONS, *options))
+            running_clusters.append(cluster)
+            stack.callback(running_clusters.remove, cluster)
+            return cluster
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster():
+    """Returns a function from `local up` options to a cluster that lasts for the test."""
+    yield from provide_cluster_factory()
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster():
+    """Like `start_cluster`, but the cluster lasts for the module."""
+    yield from provide_cluster_factory()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    """A cluster with default options, shared by the module's tests."""
+    return start_module_cluster()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Attaches the end of each node's log to a failure."""
+    report = yield
+    if report.failed:
+        for running_cluster in running_clusters:
+            for path in sorted((running_cluster.directory / "logs").iterdir()):
+                lines = running_cluster.read_log(path.stem).splitlines()
+                report.sections.append((path.name, "\n".join(lines[-REPORTED_LOG_LINE_COUNT:])))
+    return report
