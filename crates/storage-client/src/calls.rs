@@ -1,7 +1,7 @@
 //! Typed requests. The blocking ones take `check_interrupts`, which can unwind or jump out.
 
 use bytes::Bytes;
-use lakeshared_types::{BlockNumber, ForkId, Lsn, Oid, PAGE_SIZE, Page, PageId, ShardId};
+use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId, ShardId};
 
 use crate::{
     ClientError, MAX_PAGES_PER_REQUEST, ReadPosition, Request, Response, ShardStatus,
@@ -90,20 +90,6 @@ impl StorageClient {
         }
     }
 
-    /// Returns the size of the database's forks in bytes.
-    pub fn get_database_size(
-        &mut self,
-        database: Oid,
-        position: ReadPosition,
-        check_interrupts: &mut dyn FnMut(),
-    ) -> Result<u64, ClientError> {
-        let request = Request::DatabaseSize { database, position };
-        match self.call_shard(ShardId(0), request, check_interrupts)? {
-            Response::DatabaseSize(byte_count) => Ok(byte_count),
-            _ => Err(ClientError::UnexpectedResponse),
-        }
-    }
-
     /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
     pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
         match self.call_shard(ShardId(0), Request::BaseBackup { lsn }, &mut || {})? {
@@ -119,8 +105,8 @@ impl StorageClient {
         }
     }
 
-    /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, no log file
-    /// that those manifests name holds a change at or below `lsn`.
+    /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, every change at
+    /// or below `lsn` is also in an image.
     pub fn flush_shards(&mut self, lsn: Lsn, image_all_stripes: bool) -> Result<(), ClientError> {
         self.cancel_abandoned_call();
         for shard in self.shard_map.list_shards() {

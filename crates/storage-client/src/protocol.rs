@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use lakeshared_net::Service;
-use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, Oid, PageId, ShardId};
+use lakeshared_types::{
+    BlockNumber, ForkId, Generation, Lsn, Oid, PageId, RelationId, ShardId, TableDescriptor,
+};
 use serde::{Deserialize, Serialize};
 
 pub const STORAGE_SERVICE: Service = Service {
@@ -51,8 +53,16 @@ pub enum Request {
         fork: ForkId,
         position: ReadPosition,
     },
-    DatabaseSize {
-        database: Oid,
+    /// Totals over the forks that match both filters. It reflects the newest state, even if that is
+    /// above `position.max_lsn`.
+    Usage {
+        tablespace: Option<Oid>,
+        database: Option<Oid>,
+        position: ReadPosition,
+    },
+    /// The relation's newest descriptor, even if it was logged above `position.max_lsn`.
+    Descriptor {
+        relation: RelationId,
         position: ReadPosition,
     },
     /// The serialized system state at exactly `lsn`, which must be the end of the log.
@@ -60,8 +70,8 @@ pub enum Request {
         lsn: Lsn,
     },
     Status,
-    /// Succeeds once the shard's manifest covers `lsn`. With `image_all_stripes`, no log file of
-    /// that manifest holds a change at or below `lsn`.
+    /// Succeeds once the shard's manifest covers `lsn`. With `image_all_stripes`, every change at
+    /// or below `lsn` is also in an image, so only reads at earlier LSNs need its log file.
     Flush {
         lsn: Lsn,
         image_all_stripes: bool,
@@ -77,8 +87,11 @@ pub enum Response {
     },
     /// The block count, or `None` if the fork does not exist.
     ForkSize(Option<BlockNumber>),
-    /// The size of all forks of the database, in bytes.
-    DatabaseSize(u64),
+    Usage {
+        fork_count: u64,
+        byte_count: u64,
+    },
+    Descriptor(Option<TableDescriptor>),
     BaseBackup(Bytes),
     Status(ShardStatus),
     Flushed,

@@ -1,0 +1,169 @@
+//! The client against scripted storage nodes.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, NodeConfig, ObjectStoreConfig, Role, Secret};
+use lakeshared_net::{Connection, NetError, bind_listener, serve_connections};
+use lakeshared_storage_client::{
+    ClientError, ReadPosition, Request, RequestFrame, Response, ResponseFrame, STORAGE_SERVICE,
+    StorageClient, StorageError,
+};
+use lakeshared_types::{Fork, Lsn, PAGE_SIZE, PageId, RelationId};
+
+const SECRET: &str = "secret";
+
+enum Behavior {
+    Answer,
+    Ignore,
+    Disconnect,
+    Fail(StorageError),
+}
+
+/// Fills each page with the low byte of its block number.
+fn build_pages(request: &Request) -> Response {
+    let &Request::Pages {
+        first_page,
+        page_count,
+        position,
+    } = request
+    else {
+        panic!("unexpected request {request:?}");
+    };
+    let blocks = first_page.block..first_page.block + page_count;
+    Response::Pages {
+        lsn: position.min_lsn,
+        data: blocks.flat_map(|block| [block as u8; PAGE_SIZE]).collect(),
+    }
+}
+
+fn start_node(get_behavior: impl Fn() -> Behavior + Send + Sync + 'static) -> String {
+    let listener = bind_listener("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let handle_connection = move |mut connection: Connection| loop {
+        let RequestFrame { id, request, .. } = connection.receiver.receive()?;
+        let result = match get_behavior() {
+            Behavior::Answer => Ok(build_pages(&request)),
+            Behavior::Ignore => continue,
+            Behavior::Disconnect => return Err(NetError::Closed),
+            Behavior::Fail(error) => Err(error),
+        };
+        connection.sender.send(&ResponseFrame { id, result })?;
+    };
+    std::thread::spawn(move || {
+        serve_connections(listener, STORAGE_SERVICE, SECRET, handle_connection)
+    });
+    address
+}
+
+fn create_client(addresses: &[String]) -> StorageClient {
+    let unused_store = ObjectStoreConfig {
+        endpoint: String::new(),
+        region: String::new(),
+        bucket: String::new(),
+        prefix: String::new(),
+        access_key_id: String::new(),
+        secret_access_key: Secret(String::new()),
+    };
+    let mut config = ClusterConfig::new(Secret(SECRET.to_owned()), unused_store);
+    config.shard_map.blocks_per_stripe = 16;
+    config.storage.hedge_delay = Duration::from_millis(20);
+    for (index, address) in addresses.iter().enumerate() {
+        config.nodes.push(NodeConfig {
+            name: format!("storage-{index}"),
+            role: Role::Storage,
+            address: address.clone(),
+        });
+    }
+    StorageClient::new(&config)
+}
+
+fn get_page_id(block: u32) -> PageId {
+    let relation = RelationId {
+        tablespace: 1663,
+        database: 5,
+        relfilenumber: 16384,
+    };
+    relation.with_fork(Fork::Main).with_block(block)
+}
+
+/// Reads blocks 10 to 69, which lie on every shard, and checks their contents.
+fn read_pages(
+    client: &mut StorageClient,
+    check_interrupts: &mut dyn FnMut(),
+) -> Result<(), ClientError> {
+    let mut pages = vec![[0; PAGE_SIZE]; 60];
+    let mut references: Vec<_> = pages.iter_mut().collect();
+    let position = ReadPosition::exactly_at(Lsn(1));
+    client.read_pages(get_page_id(10), &mut references, position, check_interrupts)?;
+    for (block, page) in (10..).zip(&pages) {
+        assert_eq!(page, &[block; PAGE_SIZE]);
+    }
+    Ok(())
+}
+
+#[test]
+fn reads_succeed_while_one_follower_misbehaves() {
+    let behaviors: [fn() -> Behavior; 4] = [
+        || Behavior::Ignore,
+        || Behavior::Disconnect,
+        || Behavior::Fail(StorageError::NotReady("loading".to_owned())),
+        || Behavior::Fail(StorageError::Failed("corrupt".to_owned())),
+    ];
+    for get_behavior in behaviors {
+        let mut client =
+            create_client(&[start_node(get_behavior), start_node(|| Behavior::Answer)]);
+        for _ in 0..3 {
+            read_pages(&mut client, &mut || {}).unwrap();
+        }
+    }
+}
+
+#[test]
+fn requests_are_repeated_after_a_disconnection() {
+    let request_count = AtomicUsize::new(0);
+    let address = start_node(move || match request_count.fetch_add(1, Ordering::SeqCst) {
+        2 | 4 => Behavior::Disconnect,
+        _ => Behavior::Answer,
+    });
+    read_pages(&mut create_client(&[address]), &mut || {}).unwrap();
+}
+
+#[test]
+fn errors_and_timeouts_are_reported() {
+    let error = StorageError::Failed("corrupt".to_owned());
+    let expected_error = error.clone();
+    let mut client = create_client(&[start_node(move || Behavior::Fail(error.clone()))]);
+    let result = read_pages(&mut client, &mut || {});
+    assert!(matches!(result, Err(ClientError::Storage(error)) if error == expected_error));
+
+    let mut client = create_client(&[start_node(|| Behavior::Ignore)]);
+    client.set_timeout(Duration::from_millis(50));
+    let result = read_pages(&mut client, &mut || {});
+    assert!(matches!(result, Err(ClientError::Timeout { .. })));
+}
+
+#[test]
+fn client_is_usable_after_an_interrupt_unwinds() {
+    let is_ready = Arc::new(AtomicBool::new(false));
+    let node_is_ready = is_ready.clone();
+    let mut client = create_client(&[start_node(move || {
+        while !node_is_ready.load(Ordering::SeqCst) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Behavior::Answer
+    })]);
+    let position = ReadPosition::exactly_at(Lsn(1));
+    let prefetch = client.send_page_request(get_page_id(200), 1, position);
+    let interrupted_read = || read_pages(&mut client, &mut || panic!("query cancelled"));
+    assert!(catch_unwind(AssertUnwindSafe(interrupted_read)).is_err());
+
+    is_ready.store(true, Ordering::SeqCst);
+    read_pages(&mut client, &mut || {}).unwrap();
+    let page = client.wait_for_pages(prefetch, &mut || {}).unwrap();
+    assert_eq!(page[..], [200; PAGE_SIZE]);
+    let second_result = client.wait_for_pages(prefetch, &mut || {});
+    assert!(matches!(second_result, Err(ClientError::UnknownTicket)));
+}
