@@ -1,1 +1,27 @@
 //! PostgreSQL state outside relation pages: transaction status, counters and relation sizes.
+//!
+//! [`read_data_directory`] creates a [`SystemState`], [`SystemState::apply`] advances it by one WAL
+//! record, [`SystemState::list_chunks`] and [`SystemState::encode_base_backup`] serialize it, and
+//! [`SystemState::write_start_files`] turns it into a writer's data directory.
+
+mod apply;
+mod chunks;
+mod control;
+mod error;
+mod import;
+mod layout;
+mod multixact;
+mod relations;
+mod slru;
+mod start_files;
+mod state;
+mod transactions;
+mod versioned;
+
+pub use chunks::Chunk;
+pub use control::Counters;
+pub use error::StateError;
+pub use import::{ImportedDirectory, read_data_directory};
+pub use relations::{ForkState, RelationState};
+pub use state::{Effect, SystemState};
+pub use transactions::TransactionStatus;

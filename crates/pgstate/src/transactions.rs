@@ -1,0 +1,104 @@
+//! Transaction status: CLOG and prepared transactions.
+
+use lakeshared_types::{Lsn, PAGE_SIZE, Xid};
+use serde::{Deserialize, Serialize};
+
+use crate::SystemState;
+use crate::slru::{CLOG, PAGES_PER_SEGMENT};
+
+pub(crate) const XIDS_PER_PAGE: u32 = PAGE_SIZE as u32 * 4;
+pub(crate) const CLOG_COMMITTED: u8 = 1;
+pub(crate) const CLOG_ABORTED: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    /// Running or prepared. This includes the subtransactions of such a transaction that have not
+    /// been rolled back.
+    InProgress,
+    Committed,
+    /// Rolled back, or left unprepared by an earlier writer.
+    Aborted,
+    /// Older than the CLOG. Vacuum has frozen or removed every tuple that depended on it.
+    Truncated,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PreparedTransaction {
+    /// The top-level XID, followed by its subtransactions.
+    pub(crate) xids: Vec<Xid>,
+    /// The two-phase state file without its CRC.
+    #[serde(with = "serde_bytes")]
+    pub(crate) state_data: Vec<u8>,
+}
+
+impl SystemState {
+    /// Returns the status of a transaction or subtransaction at exactly [`SystemState::get_lsn`].
+    pub fn get_transaction_status(&self, xid: Xid) -> TransactionStatus {
+        let counters = &self.header.counters;
+        if xid == Xid::INVALID {
+            return TransactionStatus::Aborted;
+        } else if !xid.is_normal() {
+            return TransactionStatus::Committed;
+        } else if !xid.precedes(counters.next_xid.to_xid()) {
+            return TransactionStatus::InProgress;
+        }
+        let Some(page) = self.slrus[CLOG].get_page(xid.0 / XIDS_PER_PAGE) else {
+            return TransactionStatus::Truncated;
+        };
+        let (byte_index, shift) = locate_status_bits(xid);
+        let is_from_earlier_term = || xid.widen(counters.next_xid) < self.header.term_first_xid;
+        match page[byte_index] >> shift & 3 {
+            CLOG_COMMITTED => TransactionStatus::Committed,
+            CLOG_ABORTED => TransactionStatus::Aborted,
+            _ if is_from_earlier_term() && !self.is_prepared(xid) => TransactionStatus::Aborted,
+            _ => TransactionStatus::InProgress,
+        }
+    }
+
+    /// Returns the XIDs of prepared transactions and of their subtransactions.
+    pub fn list_prepared_xids(&self) -> impl Iterator<Item = Xid> + '_ {
+        (self.prepared.values()).flat_map(|transaction| transaction.xids.iter().copied())
+    }
+
+    fn is_prepared(&self, xid: Xid) -> bool {
+        self.list_prepared_xids().any(|prepared| prepared == xid)
+    }
+
+    pub(crate) fn set_clog_status(&mut self, xid: Xid, status: u8, lsn: Lsn) {
+        self.header.counters.advance_past_xid(xid);
+        let (byte_index, shift) = locate_status_bits(xid);
+        let byte = &mut self.slrus[CLOG].modify_page(xid.0 / XIDS_PER_PAGE, lsn)[byte_index];
+        *byte = *byte & !(3 << shift) | status << shift;
+    }
+
+    pub(crate) fn add_prepared(&mut self, transaction: PreparedTransaction, lsn: Lsn) {
+        for &xid in &transaction.xids {
+            self.header.counters.advance_past_xid(xid);
+        }
+        let full_xid = transaction.xids[0].widen(self.header.counters.next_xid);
+        self.prepared.modify(lsn).insert(full_xid, transaction);
+    }
+
+    pub(crate) fn remove_prepared(&mut self, xid: Xid, lsn: Lsn) {
+        let full_xid = xid.widen(self.header.counters.next_xid);
+        if self.prepared.contains_key(&full_xid) {
+            self.prepared.modify(lsn).remove(&full_xid);
+        }
+    }
+
+    /// Keeps only the segments from the one that holds `cutoff_page` through that of the next XID.
+    pub(crate) fn truncate_clog(&mut self, cutoff_page: u32) {
+        let xids_per_segment = XIDS_PER_PAGE * PAGES_PER_SEGMENT;
+        let cutoff_xid = (cutoff_page / PAGES_PER_SEGMENT).wrapping_mul(xids_per_segment);
+        // Measuring from the cutoff, assigned XIDs lie within 2^31 and all older ones beyond it.
+        self.slrus[CLOG].segments.retain(|number, _| {
+            let first_xid = number.wrapping_mul(xids_per_segment);
+            first_xid.wrapping_sub(cutoff_xid) <= 1 << 31
+        });
+    }
+}
+
+/// Returns the byte index within the CLOG page, and the bit shift within that byte.
+fn locate_status_bits(xid: Xid) -> (usize, u32) {
+    ((xid.0 % XIDS_PER_PAGE / 4) as usize, xid.0 % 4 * 2)
+}
