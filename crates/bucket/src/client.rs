@@ -1,0 +1,180 @@
+//! Blocking operations on immutable objects.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use lakeshared_config::ObjectStoreConfig;
+use object_store::aws::AmazonS3Builder;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::Runtime;
+
+use crate::retry::{Attempt, AttemptError};
+use crate::{BucketError, RetryPolicy};
+
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+/// The number of concurrent requests of one batch operation.
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    pub name: String,
+    pub byte_count: u64,
+    pub modification_time: SystemTime,
+}
+
+/// A handle that any number of threads can share. Its methods block, so they must not be called
+/// from asynchronous code. Object names are paths with `/` as the separator.
+#[derive(Clone)]
+pub struct Bucket {
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) runtime: Arc<Runtime>,
+    pub(crate) retry_policy: RetryPolicy,
+}
+
+impl Bucket {
+    /// Creates an S3 client. It sends no request.
+    pub fn connect(config: &ObjectStoreConfig) -> Result<Bucket, BucketError> {
+        // The library's retries are off: conditional writes must see each failed attempt.
+        let no_retries = RetryConfig {
+            max_retries: 0,
+            ..RetryConfig::default()
+        };
+        let client_options = ClientOptions::new()
+            .with_allow_http(config.endpoint.starts_with("http://"))
+            .with_timeout_disabled();
+        let store = AmazonS3Builder::new()
+            .with_endpoint(&config.endpoint)
+            .with_region(&config.region)
+            .with_bucket_name(&config.bucket)
+            .with_access_key_id(&config.access_key_id)
+            .with_secret_access_key(&config.secret_access_key.0)
+            .with_client_options(client_options)
+            .with_retry(no_retries)
+            .build()
+            .map_err(|error| BucketError::Setup(error.to_string()))?;
+        Bucket::new(Arc::new(PrefixStore::new(store, config.prefix.as_str())))
+    }
+
+    pub fn new(store: Arc<dyn ObjectStore>) -> Result<Bucket, BucketError> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(RUNTIME_THREAD_COUNT)
+            .thread_name("bucket")
+            .enable_all()
+            .build()
+            .map_err(|error| BucketError::Setup(error.to_string()))?;
+        Ok(Bucket {
+            store,
+            runtime: Arc::new(runtime),
+            retry_policy: RetryPolicy::default(),
+        })
+    }
+
+    /// Creates an empty bucket in this process's memory.
+    pub fn create_in_memory() -> Result<Bucket, BucketError> {
+        Bucket::new(Arc::new(InMemory::new()))
+    }
+
+    /// Returns a handle to the same objects that uses `retry_policy`.
+    #[must_use]
+    pub fn with_retry_policy(&self, retry_policy: RetryPolicy) -> Bucket {
+        Bucket {
+            retry_policy,
+            ..self.clone()
+        }
+    }
+
+    pub fn get_object(&self, name: &str) -> Result<Bytes, BucketError> {
+        self.download_bytes(name, GetOptions::default())
+    }
+
+    /// Returns fewer bytes than `range` has if the object ends inside it.
+    pub fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        self.download_bytes(name, GetOptions::default().with_range(Some(range)))
+    }
+
+    /// Stores an immutable object. An abandoned attempt can land at any later time, so every call
+    /// with the same `name` must pass the same `content`.
+    pub fn put_object(&self, name: &str, content: Bytes) -> Result<(), BucketError> {
+        let path = Path::from(name);
+        let upload = self.retry_policy.retry_operation(name, |attempt| {
+            let request = self.store.put(&path, content.clone().into());
+            attempt.run_request(content.len() as u64, request)
+        });
+        self.runtime.block_on(upload).map(drop)
+    }
+
+    /// Returns the objects at any depth below `directory`, sorted by name.
+    pub fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>, BucketError> {
+        let path = &Path::from(directory);
+        let list_once = |attempt: Attempt| async move {
+            let mut stream = self.store.list(Some(path));
+            let mut objects = Vec::new();
+            while let Some(object) = attempt.run_request(0, stream.try_next()).await? {
+                objects.push(ObjectInfo {
+                    name: object.location.into(),
+                    byte_count: object.size,
+                    modification_time: object.last_modified.into(),
+                });
+            }
+            objects.sort_by(|left, right| left.name.cmp(&right.name));
+            Ok(objects)
+        };
+        let listing = self.retry_policy.retry_operation(directory, list_once);
+        self.runtime.block_on(listing)
+    }
+
+    /// Succeeds also if the object does not exist.
+    pub fn delete_object(&self, name: &str) -> Result<(), BucketError> {
+        self.delete_objects(&[name])
+    }
+
+    /// Deletes the objects concurrently. After an error, any subset of them may be deleted.
+    pub fn delete_objects(&self, names: &[impl AsRef<str>]) -> Result<(), BucketError> {
+        let deletions = futures::stream::iter(names)
+            .map(|name| self.delete_with_retries(name.as_ref()))
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        self.runtime.block_on(deletions.try_collect())
+    }
+
+    async fn delete_with_retries(&self, name: &str) -> Result<(), BucketError> {
+        let path = Path::from(name);
+        let delete_once = |attempt: Attempt| attempt.run_request(0, self.store.delete(&path));
+        match self.retry_policy.retry_operation(name, delete_once).await {
+            Err(BucketError::NotFound { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn download_bytes(&self, name: &str, options: GetOptions) -> Result<Bytes, BucketError> {
+        let download = self.retry_policy.retry_operation(name, |attempt| {
+            self.download_once(name, options.clone(), attempt)
+        });
+        Ok(self.runtime.block_on(download)?.0)
+    }
+
+    /// Returns the content and the ETag.
+    pub(crate) async fn download_once(
+        &self,
+        name: &str,
+        options: GetOptions,
+        attempt: Attempt,
+    ) -> Result<(Bytes, Option<String>), AttemptError> {
+        let path = Path::from(name);
+        let request = self.store.get_opts(&path, options);
+        let response = attempt.run_request(0, request).await?;
+        let etag = response.meta.e_tag.clone();
+        let byte_count = response.range.end - response.range.start;
+        let content = attempt.run_request(byte_count, response.bytes()).await?;
+        Ok((content, etag))
+    }
+}

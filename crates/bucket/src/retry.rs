@@ -1,0 +1,120 @@
+//! Timeouts and retries of object store requests.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::BucketError;
+
+/// An attempt's timeout allows for a transfer at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 10e6;
+
+/// Timeouts and backoff delays double this many times at most.
+const MAX_DOUBLING_COUNT: u32 = 5;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RetryPolicy {
+    /// The timeout of a first attempt, without transfer time. It doubles after each timeout.
+    pub attempt_timeout: Duration,
+    /// The longest delay before the second attempt. It doubles after each attempt.
+    pub backoff: Duration,
+    /// No attempt starts later than this after the first.
+    pub total_timeout: Duration,
+}
+
+impl Default for RetryPolicy {
+    fn default() -> RetryPolicy {
+        RetryPolicy {
+            attempt_timeout: Duration::from_secs(1),
+            backoff: Duration::from_millis(20),
+            total_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+pub(crate) enum AttemptError {
+    TimedOut,
+    Store(object_store::Error),
+}
+
+/// The time limit of one attempt.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    base_timeout: Duration,
+    timeout_count: u32,
+    pub is_first: bool,
+}
+
+impl Attempt {
+    /// Runs `request`, which transfers about `byte_count` bytes, under this attempt's timeout.
+    pub async fn run_request<T>(
+        self,
+        byte_count: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T, AttemptError> {
+        let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
+        let timeout = double_duration(self.base_timeout + transfer_time, self.timeout_count);
+        match tokio::time::timeout(timeout, request).await {
+            Ok(result) => result.map_err(AttemptError::Store),
+            Err(_) => Err(AttemptError::TimedOut),
+        }
+    }
+}
+
+impl RetryPolicy {
+    /// Repeats `operation` on the object `name` until it succeeds or fails permanently.
+    pub(crate) async fn retry_operation<T, F>(
+        self,
+        name: &str,
+        mut operation: impl FnMut(Attempt) -> F,
+    ) -> Result<T, BucketError>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let start_time = Instant::now();
+        let mut attempt = Attempt {
+            base_timeout: self.attempt_timeout,
+            timeout_count: 0,
+            is_first: true,
+        };
+        let mut failure_count = 0;
+        loop {
+            let (message, is_permanent) = match operation(attempt).await {
+                Ok(value) => return Ok(value),
+                Err(AttemptError::Store(object_store::Error::NotFound { .. })) => {
+                    return Err(BucketError::NotFound { name: name.into() });
+                }
+                Err(AttemptError::Store(error)) => (error.to_string(), is_permanent_error(&error)),
+                Err(AttemptError::TimedOut) => {
+                    attempt.timeout_count += 1;
+                    ("the request timed out".to_owned(), false)
+                }
+            };
+            if is_permanent || start_time.elapsed() >= self.total_timeout {
+                let name = name.into();
+                return Err(BucketError::Unavailable { name, message });
+            }
+            tracing::debug!(name, failure_count, message, "retrying a request");
+            let delay = double_duration(self.backoff, failure_count);
+            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+            failure_count += 1;
+            attempt.is_first = false;
+        }
+    }
+}
+
+fn double_duration(duration: Duration, doubling_count: u32) -> Duration {
+    duration.saturating_mul(1 << doubling_count.min(MAX_DOUBLING_COUNT))
+}
+
+fn is_permanent_error(error: &object_store::Error) -> bool {
+    use object_store::Error;
+    matches!(
+        error,
+        Error::PermissionDenied { .. }
+            | Error::Unauthenticated { .. }
+            | Error::InvalidPath { .. }
+            | Error::NotSupported { .. }
+            | Error::NotImplemented { .. }
+    )
+}
