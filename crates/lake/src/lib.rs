@@ -1,1 +1,29 @@
-//! Manifests, log files, page images, pins and the file cache.
+//! The objects that hold a shard's data, and the protocols that publish and delete them.
+//!
+//! A shard's owner uploads immutable files with a [`FileUploader`] and names them in the
+//! [`Manifest`] with [`ShardOwner::publish`]. Readers follow it with a [`ManifestWatcher`], read
+//! files through a [`FileCache`], and keep history from deletion with a [`PinHolder`].
+
+mod cache;
+mod error;
+mod files;
+mod gc;
+mod log_file;
+mod manifest;
+mod owner;
+mod page_image;
+mod pins;
+mod watcher;
+
+pub use cache::FileCache;
+pub use error::LakeError;
+pub use files::{Extent, FileKind, FileRef, FileUploader};
+pub use log_file::{
+    EncodedLogFile, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange, StripeSummary,
+    Truncation, merge_log_files,
+};
+pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, TableEntry};
+pub use owner::{ShardOwner, create_manifest};
+pub use page_image::{PageImageWriter, decode_page_image};
+pub use pins::PinHolder;
+pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_min_covered_lsn};

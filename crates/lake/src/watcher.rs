@@ -1,0 +1,85 @@
+//! Reading of manifests.
+
+use std::sync::Arc;
+
+use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion, Versioned};
+use lakeshared_types::{Lsn, ShardId, ShardMap};
+
+use crate::files::get_manifest_name;
+use crate::{LakeError, Manifest};
+
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Follows one shard's manifest.
+#[derive(Clone)]
+pub struct ManifestWatcher {
+    pub(crate) bucket: Bucket,
+    pub(crate) manifest: Arc<Manifest>,
+    pub(crate) version: RecordVersion,
+}
+
+impl ManifestWatcher {
+    pub fn open(bucket: &Bucket, shard: ShardId) -> Result<ManifestWatcher, LakeError> {
+        let record = bucket.read_record(&get_manifest_name(shard))?;
+        let Versioned { value, version } = record.ok_or(LakeError::MissingManifest(shard))?;
+        Ok(ManifestWatcher {
+            bucket: bucket.clone(),
+            manifest: Arc::new(value),
+            version,
+        })
+    }
+
+    pub fn get_manifest(&self) -> &Arc<Manifest> {
+        &self.manifest
+    }
+
+    /// Returns whether the manifest was published again. If not, the response has no body.
+    pub fn poll_manifest(&mut self) -> Result<bool, LakeError> {
+        let name = get_manifest_name(self.manifest.shard);
+        let RecordUpdate::Changed(record) = self.bucket.poll_record(&name, &self.version)? else {
+            return Ok(false);
+        };
+        let has_changed = record.version != self.version;
+        self.manifest = Arc::new(record.value);
+        self.version = record.version;
+        Ok(has_changed)
+    }
+}
+
+pub fn read_manifest(bucket: &Bucket, shard: ShardId) -> Result<Arc<Manifest>, LakeError> {
+    Ok(ManifestWatcher::open(bucket, shard)?.manifest)
+}
+
+/// Returns the LSN up to which every shard's published manifest covers the WAL.
+pub fn read_min_covered_lsn(bucket: &Bucket, shard_map: ShardMap) -> Result<Lsn, LakeError> {
+    let shards: Vec<ShardId> = shard_map.list_shards().collect();
+    let manifests = read_manifests(bucket, &shards)?;
+    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
+    Ok(covered_lsns.min().unwrap_or(Lsn::INVALID))
+}
+
+/// Reads the manifests of `shards` concurrently.
+pub fn read_manifests(
+    bucket: &Bucket,
+    shards: &[ShardId],
+) -> Result<Vec<Arc<Manifest>>, LakeError> {
+    map_concurrently(shards, |&shard| read_manifest(bucket, shard))
+}
+
+/// Applies `read`, which waits for the object store, to several of `items` at a time.
+pub(crate) fn map_concurrently<I: Sync, O: Send>(
+    items: &[I],
+    read: impl Fn(&I) -> Result<O, LakeError> + Sync,
+) -> Result<Vec<O>, LakeError> {
+    let chunk_length = items.len().div_ceil(MAX_CONCURRENT_READS).max(1);
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = items
+            .chunks(chunk_length)
+            .map(|chunk| scope.spawn(|| chunk.iter().map(&read).collect::<Vec<_>>()))
+            .collect();
+        let results = threads.into_iter().map(|thread| thread.join());
+        results
+            .flat_map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}
