@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lakeshared_pgformat::varlena::is_external;
 use lakeshared_types::Datum;
 
 use crate::{
@@ -102,7 +103,7 @@ impl ColumnBuilder {
     pub fn push_scaled_numeric(&mut self, mantissa: i64, scale: u16) {
         if !self.try_push_scaled(mantissa, scale) {
             let mut datum = Vec::new();
-            append_scaled_datum(mantissa, scale, &mut datum);
+            Value::Scaled { mantissa, scale }.append_datum(&mut datum);
             self.push_list_entry(&datum);
         }
     }
@@ -112,7 +113,7 @@ impl ColumnBuilder {
     #[inline]
     pub fn push_datum_bytes(&mut self, datum: &[u8]) {
         if matches!(self.state, State::Scaled { .. })
-            && let Some((mantissa, scale)) = decode_scaled_datum(datum)
+            && let Some((mantissa, scale)) = Value::Bytes(datum).to_scaled()
             && self.try_push_scaled(mantissa, scale)
         {
             return;
@@ -268,16 +269,4 @@ impl ColumnBuilder {
         }
         Some(validity)
     }
-}
-
-pub(crate) fn append_scaled_datum(_mantissa: i64, _scale: u16, _bytes: &mut Vec<u8>) {
-    unimplemented!("needs the numeric encoder")
-}
-
-fn decode_scaled_datum(_datum: &[u8]) -> Option<(i64, u16)> {
-    None
-}
-
-fn is_external(datum: &[u8]) -> bool {
-    datum.first() == Some(&1)
 }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use lakeshared_types::{ColumnDescriptor, Datum, type_oids};
 use serde::{Deserialize, Serialize};
 
-use crate::builder::append_scaled_datum;
-use crate::{Bitmap, Bounds, Codes, ColumnBuilder, DatumList};
+use crate::{Bitmap, Bounds, Codes, ColumnBuilder, DatumList, Value};
 
 /// The physical kind of a column's values. It selects the encodings that a builder tries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,36 +41,16 @@ pub enum Interpretation {
     Datums(Arc<DatumList>),
 }
 
-/// One row of a column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Value<'a> {
-    Null,
-    Word(i64),
-    Scaled { mantissa: i64, scale: u16 },
-    Bytes(&'a [u8]),
-}
-
-impl Value<'_> {
-    pub fn to_datum(self) -> Datum {
+impl Interpretation {
+    #[inline]
+    pub fn get_value(&self, integer: i64) -> Value<'_> {
         match self {
-            Value::Null => Datum::Null,
-            Value::Word(word) => Datum::Word(word),
-            Value::Bytes(bytes) => Datum::Bytes(bytes.to_vec()),
-            Value::Scaled { mantissa, scale } => {
-                let mut bytes = Vec::new();
-                append_scaled_datum(mantissa, scale, &mut bytes);
-                Datum::Bytes(bytes)
-            }
-        }
-    }
-}
-
-impl<'a> From<&'a Datum> for Value<'a> {
-    fn from(datum: &'a Datum) -> Value<'a> {
-        match datum {
-            Datum::Null => Value::Null,
-            Datum::Word(word) => Value::Word(*word),
-            Datum::Bytes(bytes) => Value::Bytes(bytes),
+            Interpretation::Word => Value::Word(integer),
+            &Interpretation::Scaled { scale } => Value::Scaled {
+                mantissa: integer,
+                scale,
+            },
+            Interpretation::Datums(datums) => Value::Bytes(datums.get(integer as usize)),
         }
     }
 }
@@ -149,14 +128,7 @@ impl Column {
             return Value::Null;
         }
         let integer = self.bounds.min.wrapping_add(self.codes.get(row) as i64);
-        match &self.interpretation {
-            Interpretation::Word => Value::Word(integer),
-            &Interpretation::Scaled { scale } => Value::Scaled {
-                mantissa: integer,
-                scale,
-            },
-            Interpretation::Datums(datums) => Value::Bytes(datums.get(integer as usize)),
-        }
+        self.interpretation.get_value(integer)
     }
 
     fn is_well_formed(&self) -> bool {

@@ -9,12 +9,14 @@ mod column;
 mod datum_list;
 mod packed;
 mod raw_vec;
+mod value;
 
 pub use bitmap::Bitmap;
 pub use builder::ColumnBuilder;
-pub use column::{Column, Interpretation, StorageClass, Value};
+pub use column::{Column, Interpretation, StorageClass};
 pub use datum_list::{DatumList, Interner};
 pub use packed::{Bounds, Codes};
+pub use value::Value;
 
 /// The recommended row limit for a table segment. It bounds the time that one morsel takes and
 /// keeps zone maps selective. A column itself can have up to `u32::MAX` rows.
