@@ -108,7 +108,9 @@ impl<'a> Record<'a> {
             (Heap | Heap2, ..) if block.page.fork.fork == Fork::VisibilityMap => return Ok(None),
             (Heap | Heap2, ..) => return self.find_heap_role(block.block_id).map(Some),
             (Btree, ..) => return self.find_btree_role(block.block_id).map(Some),
-            (Sequence, _, 0) => ChangeKind::Sequence,
+            (Sequence, _, 0) => {
+                return Ok(Some(BlockRole::new(ChangeKind::Sequence, ALL_MAIN_DATA)));
+            }
             (Generic, ..) => ChangeKind::Generic,
             (Xlog, xlog::FPI_FOR_HINT, _) if block.image.is_none() => return Ok(None),
             (Xlog, xlog::FPI_FOR_HINT, _) => ChangeKind::HintImage,
@@ -122,7 +124,11 @@ impl<'a> Record<'a> {
             (Hash, hash::MOVE_PAGE_CONTENTS | hash::SQUEEZE_PAGE | hash::DELETE, 0) => {
                 return Ok(None);
             }
-            (Hash | Gin | Gist | SpGist | Brin, ..) => ChangeKind::Image,
+            // The page that receives tuples has no image if it is registered as unchanged.
+            (Hash, hash::SQUEEZE_PAGE, 1) if block.image.is_none() && block.data.is_empty() => {
+                return Ok(None);
+            }
+            (Hash | Gin | Gist | SpGist | Brin | Extension, ..) => ChangeKind::Image,
             _ => return Err(self.create_block_error(block.block_id)),
         };
         Ok(Some(BlockRole::new(kind, 0)))

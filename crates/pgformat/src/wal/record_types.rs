@@ -26,6 +26,8 @@ pub enum ResourceManager {
     ReplicationOrigin,
     Generic,
     LogicalMessage,
+    /// Any other extension's resource manager. Only the page images of its records are applied.
+    Extension = 128,
     Lakeshared = crate::custom::RESOURCE_MANAGER_ID,
 }
 
@@ -57,10 +59,11 @@ impl ResourceManager {
             Generic,
             LogicalMessage,
         ];
-        if id == Lakeshared as u8 {
-            return Some(Lakeshared);
+        match id {
+            crate::custom::RESOURCE_MANAGER_ID => Some(Lakeshared),
+            128.. => Some(Extension),
+            _ => BUILT_IN.get(usize::from(id)).copied(),
         }
-        BUILT_IN.get(usize::from(id)).copied()
     }
 
     /// Returns whether PostgreSQL 17 or this system defines the record type in the high bits of `info`.
@@ -80,10 +83,11 @@ impl ResourceManager {
             Heap => 0x15FF,
             Btree => 0x7FFF,
             Hash => 0x1FFF,
-            Gin => 0x03FC,
+            Gin => 0x03FE,
             Gist => 0x00CF,
             SpGist => 0x01FE,
-            Brin => 0x067F,
+            Brin => 0x063F,
+            Extension => 0xFFFF,
         };
         known_types >> (info >> 4) & 1 != 0
     }
