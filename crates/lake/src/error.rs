@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use lakeshared_bucket::BucketError;
-use lakeshared_types::{Generation, Lsn, ShardId, StripeId};
+use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LakeError {
@@ -39,6 +39,8 @@ pub enum LakeError {
     },
     #[error("{0} cannot be scanned until it has a newer Parquet image")]
     AwaitingImage(StripeId),
+    #[error("the manifest has no user table {0}")]
+    UnknownTable(RelationId),
 }
 
 impl LakeError {

@@ -8,6 +8,7 @@ mod cache;
 mod error;
 mod files;
 mod gc;
+mod history;
 mod log_file;
 mod manifest;
 mod owner;
@@ -18,6 +19,7 @@ mod watcher;
 pub use cache::FileCache;
 pub use error::LakeError;
 pub use files::{Extent, FileKind, FileRef, FileUploader};
+pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use log_file::{
     EncodedLogFile, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange, StripeSummary,
     Truncation, merge_log_files,

@@ -205,7 +205,7 @@ impl LogFile {
         Ok(start_lsn + distance)
     }
 
-    fn report_corruption(&self, message: impl ToString) -> LakeError {
+    pub(crate) fn report_corruption(&self, message: impl ToString) -> LakeError {
         LakeError::report_corruption(&self.entry.file.name, message)
     }
 }
