@@ -1,6 +1,24 @@
-//! The planner hook and the ColumnarScan executor node.
+//! The planner hooks and the ColumnarScan executor node.
+//!
+//! The planner records a [`fragment::Fragment`] of the query in each ColumnarScan, and keeps
+//! PostgreSQL's own plan for that fragment as the node's child, the *row path*. The executor
+//! translates the fragment into a [`lakeshared_plan::Plan`] with the current parameter values and
+//! sends it to a scan node, or runs the row path.
+
+mod client;
+mod executor;
+mod fragment;
+mod nodes;
+mod planner;
+mod settings;
+mod translate;
 
 use lakeshared_config::NodeContext;
 
 /// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
-pub fn install_hooks(_node: &'static NodeContext) {}
+pub fn install_hooks(node: &'static NodeContext) {
+    settings::define_settings();
+    client::configure_client(&node.config);
+    executor::register_scan_methods();
+    planner::install_planner_hooks();
+}

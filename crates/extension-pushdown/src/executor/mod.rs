@@ -1,0 +1,161 @@
+//! The executor callbacks of ColumnarScan.
+
+mod explain;
+mod rows;
+mod scan;
+mod snapshot;
+
+use std::ffi::{CStr, c_int};
+use std::fmt::Display;
+use std::ptr;
+
+use lakeshared_plan::ScanError;
+use pgrx::PgMemoryContexts;
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::pg_sys::{CustomScanState, Oid};
+use pgrx::prelude::*;
+
+use self::scan::ColumnarScan;
+use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
+
+pub const SCAN_NAME: &CStr = c"ColumnarScan";
+
+pub static SCAN_METHODS: SyncWrapper<pg_sys::CustomScanMethods> =
+    SyncWrapper(pg_sys::CustomScanMethods {
+        CustomName: SCAN_NAME.as_ptr(),
+        CreateCustomScanState: Some(create_state),
+    });
+
+static EXECUTION_METHODS: SyncWrapper<pg_sys::CustomExecMethods> =
+    SyncWrapper(pg_sys::CustomExecMethods {
+        CustomName: SCAN_NAME.as_ptr(),
+        BeginCustomScan: Some(begin_scan),
+        ExecCustomScan: Some(fetch_row),
+        EndCustomScan: Some(end_scan),
+        ReScanCustomScan: Some(restart_scan),
+        ExplainCustomScan: Some(explain_scan),
+        MarkPosCustomScan: None,
+        RestrPosCustomScan: None,
+        EstimateDSMCustomScan: None,
+        InitializeDSMCustomScan: None,
+        ReInitializeDSMCustomScan: None,
+        InitializeWorkerCustomScan: None,
+        ShutdownCustomScan: None,
+    });
+
+#[repr(C)]
+struct ColumnarScanState {
+    base: CustomScanState,
+    /// The query's memory context drops it, so an error also closes its connection.
+    scan: *mut ColumnarScan,
+}
+
+/// Lets PostgreSQL read a serialized plan that contains a ColumnarScan.
+pub fn register_scan_methods() {
+    // SAFETY: The table is static.
+    unsafe { pg_sys::RegisterCustomScanMethods(&SCAN_METHODS.0) };
+}
+
+fn raise_error(code: PgSqlErrorCode, message: String) -> ! {
+    ErrorReport::new(code, message, "ColumnarScan").report(PgLogLevel::ERROR);
+    unreachable!("an error report does not return")
+}
+
+pub fn raise_required_error(relation_oid: Oid, reason: &dyn Display) -> ! {
+    let name = get_relation_name(relation_oid);
+    raise_error(
+        PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
+        format!(
+            "lakeshared.columnar is \"require\", but \"{name}\" would be scanned from pages: {reason}"
+        ),
+    )
+}
+
+fn raise_scan_error(error: ScanError) -> ! {
+    let code = match &error {
+        ScanError::Sql { sqlstate, message } => {
+            raise_error(parse_sqlstate(sqlstate), message.clone())
+        }
+        ScanError::Refused(_) => PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
+        ScanError::Unavailable(_) => PgSqlErrorCode::ERRCODE_SYSTEM_ERROR,
+        ScanError::Cancelled => PgSqlErrorCode::ERRCODE_QUERY_CANCELED,
+        ScanError::Internal(_) => PgSqlErrorCode::ERRCODE_INTERNAL_ERROR,
+    };
+    raise_error(code, format!("columnar scan failed: {error}"))
+}
+
+/// Packs five characters as `MAKE_SQLSTATE` does.
+fn parse_sqlstate(sqlstate: &str) -> PgSqlErrorCode {
+    let digits = sqlstate.bytes().take(5).rev();
+    let code = digits.fold(0, |code, digit| {
+        code << 6 | i32::from(digit.wrapping_sub(b'0') & 0x3F)
+    });
+    code.into()
+}
+
+/// # Safety
+/// `node` must come from `create_state`, and `begin_scan` must have returned.
+unsafe fn get_scan<'a>(node: *mut CustomScanState) -> &'a mut ColumnarScan {
+    // SAFETY: The executor never enters one node twice at the same time.
+    unsafe { &mut *(*node.cast::<ColumnarScanState>()).scan }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn create_state(_plan: *mut pg_sys::CustomScan) -> *mut pg_sys::Node {
+    let mut base = CustomScanState {
+        methods: &EXECUTION_METHODS.0,
+        ..CustomScanState::default()
+    };
+    base.ss.ps.type_ = pg_sys::NodeTag::T_CustomScanState;
+    Pointer::allocate(ColumnarScanState {
+        base,
+        scan: ptr::null_mut(),
+    })
+    .as_ptr()
+    .cast()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_scan(
+    node: *mut CustomScanState,
+    executor: *mut pg_sys::EState,
+    flags: c_int,
+) {
+    // SAFETY: The node comes from `create_state`, and lives in the query's memory context.
+    unsafe {
+        let scan = ColumnarScan::new(Pointer::new(node), flags);
+        let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
+        (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut pg_sys::TupleTableSlot {
+    // SAFETY: The executor has begun the node.
+    unsafe { get_scan(node) }.fetch_row()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn restart_scan(node: *mut CustomScanState) {
+    // SAFETY: The executor has begun the node.
+    unsafe { get_scan(node) }.restart();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn end_scan(node: *mut CustomScanState) {
+    // SAFETY: The executor has begun the node.
+    unsafe { get_scan(node) }.end();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn explain_scan(
+    node: *mut CustomScanState,
+    ancestors: *mut pg_sys::List,
+    state: *mut pg_sys::ExplainState,
+) {
+    // SAFETY: The executor has begun the node, whose plan is a custom scan.
+    unsafe {
+        let plan = Pointer::new((*node).ss.ps.plan.cast());
+        explain::explain_scan(get_scan(node), plan, ancestors, Pointer::new(state));
+    }
+}

@@ -1,0 +1,279 @@
+//! Access to PostgreSQL's planner and executor structures.
+
+use std::ffi::{CStr, CString, c_char, c_void};
+use std::ops::{Deref, DerefMut};
+use std::ptr::{self, NonNull};
+
+use pgrx::pg_sys::{List, NodeTag, Oid};
+use pgrx::prelude::*;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A structure in a PostgreSQL memory context that outlives the current planner or executor run.
+///
+/// The pointers in its fields are null or valid for the same time, which the `unsafe` blocks of
+/// this crate rely on when they follow a field or pass it to PostgreSQL.
+#[repr(transparent)]
+pub struct Pointer<T>(NonNull<T>);
+
+impl<T> Pointer<T> {
+    /// # Safety
+    /// `pointer` must be null or meet the invariant of the type.
+    pub unsafe fn from_nullable(pointer: *mut T) -> Option<Pointer<T>> {
+        NonNull::new(pointer).map(Pointer)
+    }
+
+    /// # Safety
+    /// `pointer` must meet the invariant of the type.
+    pub unsafe fn new(pointer: *mut T) -> Pointer<T> {
+        Pointer(NonNull::new(pointer).expect("PostgreSQL passed a null pointer"))
+    }
+
+    /// Moves `value` into the current memory context. It is never dropped.
+    pub fn allocate(value: T) -> Pointer<T> {
+        // SAFETY: `palloc` returns enough memory, aligned for every PostgreSQL structure.
+        unsafe {
+            let pointer = pg_sys::palloc(size_of::<T>()).cast::<T>();
+            pointer.write(value);
+            Pointer::new(pointer)
+        }
+    }
+
+    pub fn as_ptr(self) -> *mut T {
+        self.0.as_ptr()
+    }
+}
+
+impl<T> Clone for Pointer<T> {
+    fn clone(&self) -> Pointer<T> {
+        *self
+    }
+}
+
+impl<T> Copy for Pointer<T> {}
+
+impl<T> Deref for Pointer<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        // SAFETY: See the invariant of the type.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl<T> DerefMut for Pointer<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: See the invariant of the type. A backend has one thread.
+        unsafe { self.0.as_mut() }
+    }
+}
+
+/// # Safety
+/// `list` must be empty or hold pointers to `T` that meet the invariant of [`Pointer`].
+pub unsafe fn read_list<T>(list: *mut List) -> Vec<Pointer<T>> {
+    // SAFETY: The caller guarantees the element type, and a list has `length` cells.
+    unsafe {
+        let length = list.as_ref().map_or(0, |list| list.length as usize);
+        (0..length)
+            .map(|index| Pointer::new((*(*list).elements.add(index)).ptr_value.cast()))
+            .collect()
+    }
+}
+
+/// # Safety
+/// `list` must be empty or hold expressions.
+pub unsafe fn read_expressions(list: *mut List) -> Vec<Expr> {
+    // SAFETY: The caller guarantees the element type.
+    unsafe { read_list(list).into_iter().map(Expr).collect() }
+}
+
+pub fn build_list<T>(elements: impl IntoIterator<Item = *mut T>) -> *mut List {
+    elements.into_iter().fold(ptr::null_mut(), |list, element| {
+        // SAFETY: `lappend` stores the pointer without reading through it.
+        unsafe { pg_sys::lappend(list, element.cast()) }
+    })
+}
+
+/// # Safety
+/// `text` must be null or a C string.
+pub unsafe fn read_c_string(text: *const c_char) -> String {
+    if text.is_null() {
+        return String::new();
+    }
+    // SAFETY: The caller guarantees the terminator.
+    unsafe { CStr::from_ptr(text).to_string_lossy().into_owned() }
+}
+
+pub fn get_relation_name(relation_oid: Oid) -> String {
+    // SAFETY: The function returns null or a C string.
+    unsafe { read_c_string(pg_sys::get_rel_name(relation_oid)) }
+}
+
+/// A node type that [`Expr::downcast`] can return.
+pub trait TaggedNode {
+    const TAG: NodeTag;
+}
+
+macro_rules! implement_tagged_node {
+    ($($name:ident = $tag:ident),* $(,)?) => {
+        $(impl TaggedNode for pg_sys::$name {
+            const TAG: NodeTag = NodeTag::$tag;
+        })*
+    };
+}
+
+implement_tagged_node! {
+    Aggref = T_Aggref,
+    BoolExpr = T_BoolExpr,
+    BooleanTest = T_BooleanTest,
+    CaseExpr = T_CaseExpr,
+    CoalesceExpr = T_CoalesceExpr,
+    Const = T_Const,
+    FuncExpr = T_FuncExpr,
+    NullTest = T_NullTest,
+    OpExpr = T_OpExpr,
+    Param = T_Param,
+    RelabelType = T_RelabelType,
+    ScalarArrayOpExpr = T_ScalarArrayOpExpr,
+    Var = T_Var,
+}
+
+/// A PostgreSQL expression tree. Equality is structural.
+#[derive(Clone, Copy)]
+pub struct Expr(Pointer<pg_sys::Node>);
+
+impl Expr {
+    /// # Safety
+    /// `node` must be an expression that meets the invariant of [`Pointer`].
+    pub unsafe fn new<T>(node: *mut T) -> Expr {
+        // SAFETY: Every expression starts with a node tag.
+        Expr(unsafe { Pointer::new(node.cast()) })
+    }
+
+    pub fn as_ptr<T>(self) -> *mut T {
+        self.0.as_ptr().cast()
+    }
+
+    pub fn get_tag(self) -> NodeTag {
+        self.0.type_
+    }
+
+    pub fn downcast<T: TaggedNode>(self) -> Option<Pointer<T>> {
+        // SAFETY: The tag identifies the node's type.
+        (self.get_tag() == T::TAG).then(|| unsafe { Pointer::new(self.as_ptr()) })
+    }
+
+    /// Returns the result type, with domains resolved.
+    pub fn get_base_type(self) -> Oid {
+        // SAFETY: The node is an expression.
+        unsafe { pg_sys::getBaseType(pg_sys::exprType(self.as_ptr())) }
+    }
+
+    pub fn get_collation(self) -> Oid {
+        // SAFETY: The node is an expression.
+        unsafe { pg_sys::exprCollation(self.as_ptr()) }
+    }
+
+    pub fn is_volatile(self) -> bool {
+        // SAFETY: The node is an expression.
+        unsafe { pg_sys::contain_volatile_functions(self.as_ptr()) }
+    }
+
+    pub fn copy_tree(self) -> Expr {
+        // SAFETY: The copy of an expression is an expression.
+        unsafe { Expr::new(pg_sys::copyObjectImpl(self.as_ptr())) }
+    }
+
+    /// Returns the nodes directly below this one, which can be lists.
+    pub fn list_children(self) -> Vec<Expr> {
+        unsafe extern "C-unwind" fn collect(node: *mut pg_sys::Node, output: *mut c_void) -> bool {
+            // SAFETY: `output` is the vector below, and `node` is null or part of the tree.
+            unsafe { (*output.cast::<Vec<Expr>>()).extend(Pointer::from_nullable(node).map(Expr)) };
+            false
+        }
+        let mut children = Vec::new();
+        // SAFETY: The walker calls `collect` with `children` before it returns.
+        unsafe {
+            let output = (&raw mut children).cast();
+            pg_sys::expression_tree_walker_impl(self.as_ptr(), Some(collect), output);
+        }
+        children
+    }
+
+    /// Visits the tree in preorder. `visit` returns whether to descend into the node.
+    pub fn walk(self, mut visit: impl FnMut(Expr) -> bool) {
+        let mut stack = vec![self];
+        while let Some(node) = stack.pop() {
+            if visit(node) {
+                stack.extend(node.list_children().into_iter().rev());
+            }
+        }
+    }
+
+    pub fn contains(self, mut predicate: impl FnMut(Expr) -> bool) -> bool {
+        let mut is_found = false;
+        self.walk(|node| {
+            is_found = is_found || predicate(node);
+            !is_found
+        });
+        is_found
+    }
+
+    /// Returns whether the value is the same for all rows of one execution.
+    pub fn is_runtime_constant(self) -> bool {
+        let depends_on_row = self.contains(|node| {
+            matches!(
+                node.get_tag(),
+                NodeTag::T_Var
+                    | NodeTag::T_PlaceHolderVar
+                    | NodeTag::T_CaseTestExpr
+                    | NodeTag::T_Aggref
+                    | NodeTag::T_GroupingFunc
+                    | NodeTag::T_WindowFunc
+                    | NodeTag::T_SubPlan
+                    | NodeTag::T_AlternativeSubPlan
+                    | NodeTag::T_CurrentOfExpr
+            )
+        });
+        // SAFETY: The node is an expression.
+        !depends_on_row
+            && !self.is_volatile()
+            && !unsafe { pg_sys::expression_returns_set(self.as_ptr()) }
+    }
+}
+
+impl PartialEq for Expr {
+    fn eq(&self, other: &Expr) -> bool {
+        // SAFETY: Both are nodes.
+        unsafe { pg_sys::equal(self.as_ptr(), other.as_ptr()) }
+    }
+}
+
+impl Serialize for Expr {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // SAFETY: `nodeToString` returns a C string.
+        unsafe { CStr::from_ptr(pg_sys::nodeToString(self.as_ptr())) }.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Expr {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Expr, D::Error> {
+        let text = CString::deserialize(deserializer)?;
+        // SAFETY: The text comes from `serialize`, so it describes an expression.
+        Ok(unsafe { Expr::new(pg_sys::stringToNode(text.as_ptr())) })
+    }
+}
+
+/// Appends `value` unless it is present, and returns its index.
+pub fn insert_unique<T: PartialEq>(values: &mut Vec<T>, value: T) -> usize {
+    let index = values.iter().position(|other| *other == value);
+    index.unwrap_or_else(|| {
+        values.push(value);
+        values.len() - 1
+    })
+}
+
+/// Allows a table of callbacks, whose name is a raw pointer, in a `static`.
+pub struct SyncWrapper<T>(pub T);
+
+// SAFETY: The tables are immutable, and their pointers refer to static data.
+unsafe impl<T> Sync for SyncWrapper<T> {}

@@ -1,0 +1,182 @@
+//! The planner hooks, which offer a ColumnarScan for each table, join and aggregation.
+
+mod candidate;
+mod grouping;
+mod join;
+mod path;
+mod path_tree;
+mod table;
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr;
+use std::sync::OnceLock;
+
+use pgrx::pg_sys::{
+    JoinPathExtraData, JoinType, List, PlannerInfo, RangeTblEntry, RelOptInfo, UpperRelationKind,
+};
+use pgrx::prelude::*;
+
+use crate::nodes::Pointer;
+use crate::settings::{ColumnarMode, MODE};
+
+type Root = Pointer<PlannerInfo>;
+type Rel = Pointer<RelOptInfo>;
+
+struct PreviousHooks {
+    planner: pg_sys::planner_hook_type,
+    set_rel_pathlist: pg_sys::set_rel_pathlist_hook_type,
+    set_join_pathlist: pg_sys::set_join_pathlist_hook_type,
+    join_search: pg_sys::join_search_hook_type,
+    create_upper_paths: pg_sys::create_upper_paths_hook_type,
+}
+
+static PREVIOUS_HOOKS: OnceLock<PreviousHooks> = OnceLock::new();
+
+thread_local! {
+    /// The query that is being planned for a cursor, if any.
+    static CURSOR_QUERY: Cell<*mut pg_sys::Query> = const { Cell::new(ptr::null_mut()) };
+}
+
+pub fn install_planner_hooks() {
+    // SAFETY: The postmaster has one thread.
+    PREVIOUS_HOOKS.get_or_init(|| unsafe {
+        PreviousHooks {
+            planner: (&raw mut pg_sys::planner_hook).replace(Some(plan_query)),
+            set_rel_pathlist: (&raw mut pg_sys::set_rel_pathlist_hook)
+                .replace(Some(add_base_paths)),
+            set_join_pathlist: (&raw mut pg_sys::set_join_pathlist_hook)
+                .replace(Some(observe_join)),
+            join_search: (&raw mut pg_sys::join_search_hook).replace(Some(search_joins)),
+            create_upper_paths: (&raw mut pg_sys::create_upper_paths_hook)
+                .replace(Some(add_upper_paths)),
+        }
+    });
+}
+
+fn get_previous_hooks() -> &'static PreviousHooks {
+    PREVIOUS_HOOKS.get().expect("the hooks are installed")
+}
+
+fn is_columnar_required() -> bool {
+    MODE.get() == ColumnarMode::Require
+}
+
+fn is_cursor_query(root: Root) -> bool {
+    CURSOR_QUERY.get() == root.parse
+}
+
+/// Calls a C function that can raise an error.
+macro_rules! call_hook {
+    ($hook:ident($($argument:expr),*)) => {
+        pg_sys::ffi::pg_guard_ffi_boundary(|| $hook($($argument),*))
+    };
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn plan_query(
+    query: *mut pg_sys::Query,
+    query_text: *const c_char,
+    cursor_options: c_int,
+    parameters: pg_sys::ParamListInfo,
+) -> *mut pg_sys::PlannedStmt {
+    let is_cursor = cursor_options & pg_sys::CURSOR_OPT_FAST_PLAN as c_int != 0;
+    // A value that an error leaves behind is only compared, and the next call replaces it.
+    let outer_query = CURSOR_QUERY.replace(if is_cursor { query } else { ptr::null_mut() });
+    // SAFETY: The arguments are passed on unchanged.
+    let statement = unsafe {
+        match get_previous_hooks().planner {
+            Some(hook) => call_hook!(hook(query, query_text, cursor_options, parameters)),
+            None => pg_sys::standard_planner(query, query_text, cursor_options, parameters),
+        }
+    };
+    CURSOR_QUERY.set(outer_query);
+    statement
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn add_base_paths(
+    root: *mut PlannerInfo,
+    rel: *mut RelOptInfo,
+    range_index: pg_sys::Index,
+    entry: *mut RangeTblEntry,
+) {
+    // SAFETY: The arguments are planner structures.
+    unsafe {
+        if let Some(hook) = get_previous_hooks().set_rel_pathlist {
+            call_hook!(hook(root, rel, range_index, entry));
+        }
+        table::add_table_path(Pointer::new(root), Pointer::new(rel));
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn observe_join(
+    root: *mut PlannerInfo,
+    rel: *mut RelOptInfo,
+    outer_rel: *mut RelOptInfo,
+    inner_rel: *mut RelOptInfo,
+    join_type: JoinType::Type,
+    extra: *mut JoinPathExtraData,
+) {
+    // SAFETY: The arguments are planner structures, and `restrictlist` holds `RestrictInfo` nodes.
+    unsafe {
+        if let Some(hook) = get_previous_hooks().set_join_pathlist {
+            call_hook!(hook(root, rel, outer_rel, inner_rel, join_type, extra));
+        }
+        let inputs = join::JoinInputs {
+            outer_rel: Pointer::new(outer_rel),
+            inner_rel: Pointer::new(inner_rel),
+            join_type,
+            restrict_list: (*extra).restrictlist,
+        };
+        join::record_join_inputs(Pointer::new(rel), inputs);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn search_joins(
+    root: *mut PlannerInfo,
+    level_count: c_int,
+    initial_rels: *mut List,
+) -> *mut RelOptInfo {
+    unsafe extern "C-unwind" {
+        fn geqo(root: *mut PlannerInfo, level_count: c_int, rels: *mut List) -> *mut RelOptInfo;
+    }
+    // SAFETY: The arguments are planner structures, and `initial_rels` holds relations.
+    unsafe {
+        if let Some(hook) = get_previous_hooks().join_search {
+            call_hook!(hook(root, level_count, initial_rels))
+        } else if pg_sys::enable_geqo && level_count >= pg_sys::geqo_threshold {
+            call_hook!(geqo(root, level_count, initial_rels))
+        } else {
+            join::search_joins(Pointer::new(root), initial_rels)
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn add_upper_paths(
+    root: *mut PlannerInfo,
+    stage: UpperRelationKind::Type,
+    input_rel: *mut RelOptInfo,
+    rel: *mut RelOptInfo,
+    extra: *mut c_void,
+) {
+    // SAFETY: The arguments are planner structures, and `stage` determines the type of `extra`.
+    unsafe {
+        if let Some(hook) = get_previous_hooks().create_upper_paths {
+            call_hook!(hook(root, stage, input_rel, rel, extra));
+        }
+        let (root, rel) = (Pointer::new(root), Pointer::new(rel));
+        match (stage, Pointer::from_nullable(input_rel)) {
+            (UpperRelationKind::UPPERREL_GROUP_AGG, Some(input_rel)) => {
+                grouping::add_aggregation_path(root, input_rel, rel, Pointer::new(extra.cast()));
+            }
+            (UpperRelationKind::UPPERREL_DISTINCT, Some(input_rel)) => {
+                grouping::add_distinct_path(root, input_rel, rel);
+            }
+            _ => {}
+        }
+    }
+}

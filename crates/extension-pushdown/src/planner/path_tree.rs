@@ -1,0 +1,56 @@
+//! Copying and searching PostgreSQL's paths.
+
+use pgrx::pg_sys::{self, NodeTag, Path};
+
+use crate::nodes::{Pointer, read_list};
+
+/// Returns a shallow copy of `path` and its direct inputs, or `None` for a path type that never
+/// implements a table scan, a join or an aggregation that scan nodes can replace.
+///
+/// The planner frees a path that a later one dominates, and changes the targets of paths in place,
+/// so a row path must not be the same node as an entry of a path list.
+pub fn copy_path(path: Pointer<Path>) -> Option<(Pointer<Path>, Vec<Pointer<Path>>)> {
+    macro_rules! copy {
+        ($path_type:ident, |$node:ident| $inputs:expr) => {{
+            let $node = Pointer::allocate(*path.as_ptr().cast::<pg_sys::$path_type>());
+            (Pointer::new($node.as_ptr().cast()), $inputs)
+        }};
+    }
+    // SAFETY: The tag identifies the type of the path, and each listed field holds paths.
+    Some(unsafe {
+        let list_one = |input| vec![Pointer::new(input)];
+        let list_sides = |join: pg_sys::JoinPath| {
+            vec![
+                Pointer::new(join.outerjoinpath),
+                Pointer::new(join.innerjoinpath),
+            ]
+        };
+        match path.type_ {
+            NodeTag::T_Path => copy!(Path, |_node| Vec::new()),
+            NodeTag::T_IndexPath => copy!(IndexPath, |_node| Vec::new()),
+            NodeTag::T_BitmapHeapPath => copy!(BitmapHeapPath, |_node| Vec::new()),
+            NodeTag::T_CustomPath => copy!(CustomPath, |node| read_list(node.custom_paths)),
+            NodeTag::T_AppendPath => copy!(AppendPath, |node| read_list(node.subpaths)),
+            NodeTag::T_MergeAppendPath => copy!(MergeAppendPath, |node| read_list(node.subpaths)),
+            NodeTag::T_NestPath => copy!(NestPath, |node| list_sides(node.jpath)),
+            NodeTag::T_MergePath => copy!(MergePath, |node| list_sides(node.jpath)),
+            NodeTag::T_HashPath => copy!(HashPath, |node| list_sides(node.jpath)),
+            NodeTag::T_MaterialPath => copy!(MaterialPath, |node| list_one(node.subpath)),
+            NodeTag::T_UniquePath => copy!(UniquePath, |node| list_one(node.subpath)),
+            NodeTag::T_GatherPath => copy!(GatherPath, |node| list_one(node.subpath)),
+            NodeTag::T_GatherMergePath => copy!(GatherMergePath, |node| list_one(node.subpath)),
+            NodeTag::T_ProjectionPath => copy!(ProjectionPath, |node| list_one(node.subpath)),
+            NodeTag::T_SortPath => copy!(SortPath, |node| list_one(node.subpath)),
+            NodeTag::T_GroupPath => copy!(GroupPath, |node| list_one(node.subpath)),
+            NodeTag::T_AggPath => copy!(AggPath, |node| list_one(node.subpath)),
+            NodeTag::T_UpperUniquePath => copy!(UpperUniquePath, |node| list_one(node.subpath)),
+            _ => return None,
+        }
+    })
+}
+
+/// Returns whether `path`, or one of its direct or indirect inputs, is a custom path.
+pub fn contains_custom_path(path: Pointer<Path>) -> bool {
+    path.type_ == NodeTag::T_CustomPath
+        || copy_path(path).is_some_and(|(_, inputs)| inputs.into_iter().any(contains_custom_path))
+}

@@ -1,0 +1,96 @@
+//! PostgreSQL settings.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+
+use pgrx::guc::{GucContext, GucFlags, GucRegistry, GucSetting, PostgresGucEnum};
+use pgrx::prelude::*;
+
+#[derive(Clone, Copy, PartialEq, Eq, PostgresGucEnum)]
+pub enum ColumnarMode {
+    #[name = c"auto"]
+    Auto,
+    #[name = c"off"]
+    Off,
+    #[name = c"require"]
+    Require,
+}
+
+pub static MODE: GucSetting<ColumnarMode> = GucSetting::<ColumnarMode>::new(ColumnarMode::Auto);
+pub static STARTUP_COST: GucSetting<f64> = GucSetting::<f64>::new(1000.0);
+pub static MIN_TABLE_BLOCK_COUNT: GucSetting<i32> = GucSetting::<i32>::new(1024);
+static LAST_FRESHNESS_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
+
+thread_local! {
+    /// The start time of the statement that `LAST_FRESHNESS_WAIT_MICROS` describes.
+    static LAST_SCAN_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
+}
+
+pub fn define_settings() {
+    // SAFETY: The assign hook has the signature that PostgreSQL expects, and raises no error.
+    unsafe {
+        GucRegistry::define_enum_guc_with_hooks(
+            c"lakeshared.columnar",
+            c"Selects when scan nodes read tables.",
+            c"auto chooses by cost, off uses pages, and require fails if a user table would be \
+              scanned sequentially from pages.",
+            &MODE,
+            GucContext::Userset,
+            GucFlags::EXPLAIN,
+            None,
+            Some(reset_plans_on_mode_change),
+            None,
+        );
+    }
+    GucRegistry::define_float_guc(
+        c"lakeshared.columnar_startup_cost",
+        c"Sets the planner's estimate of the cost of starting a columnar scan.",
+        c"",
+        &STARTUP_COST,
+        0.0,
+        f64::MAX,
+        GucContext::Userset,
+        GucFlags::EXPLAIN,
+    );
+    GucRegistry::define_int_guc(
+        c"lakeshared.min_columnar_table_size",
+        c"Sets the minimum table size for a columnar scan in auto mode.",
+        c"A join needs one table of this size.",
+        &MIN_TABLE_BLOCK_COUNT,
+        0,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_BLOCKS | GucFlags::EXPLAIN,
+    );
+    GucRegistry::define_int_guc(
+        c"lakeshared.last_freshness_wait_us",
+        c"Shows how long the session's last columnar scan waited for the log, in microseconds.",
+        c"If one statement runs several scans, this is the longest wait.",
+        &LAST_FRESHNESS_WAIT_MICROS,
+        0,
+        i32::MAX,
+        GucContext::Internal,
+        GucFlags::default(),
+    );
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn reset_plans_on_mode_change(new_mode: c_int, _extra: *mut c_void) {
+    // SAFETY: The setting still has its old value, and `ResetPlanCache` only marks plans invalid.
+    unsafe {
+        if new_mode != *MODE.as_ptr() {
+            pg_sys::ResetPlanCache();
+        }
+    }
+}
+
+pub fn record_freshness_wait(wait_micros: u64) {
+    // SAFETY: The function reads a global variable.
+    let statement_time = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+    let mut wait_micros = i32::try_from(wait_micros).unwrap_or(i32::MAX);
+    if LAST_SCAN_STATEMENT_TIME.replace(statement_time) == statement_time {
+        wait_micros = wait_micros.max(LAST_FRESHNESS_WAIT_MICROS.get());
+    }
+    // SAFETY: PostgreSQL only reads an internal setting, and only on this thread.
+    unsafe { *LAST_FRESHNESS_WAIT_MICROS.as_ptr() = wait_micros };
+}

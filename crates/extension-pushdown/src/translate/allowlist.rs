@@ -1,0 +1,181 @@
+//! The built-in types, operators and functions that scan nodes evaluate.
+
+use lakeshared_plan::{AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType};
+use pgrx::pg_sys::{self, Oid};
+
+use super::Unsupported;
+
+/// `bool_ops`, `datetime_ops`, `float_ops`, `integer_ops`, `numeric_ops` and `text_ops`.
+const BTREE_FAMILY_OIDS: [u32; 6] = [424, 434, 1970, 1976, 1988, 1994];
+
+unsafe extern "C-unwind" {
+    fn lc_collate_is_c(collation: Oid) -> bool;
+}
+
+pub fn get_data_type(base_type: Oid) -> DataType {
+    match base_type {
+        pg_sys::BOOLOID => DataType::Bool,
+        pg_sys::INT2OID => DataType::Int2,
+        pg_sys::INT4OID => DataType::Int4,
+        pg_sys::INT8OID => DataType::Int8,
+        pg_sys::FLOAT4OID => DataType::Float4,
+        pg_sys::FLOAT8OID => DataType::Float8,
+        pg_sys::NUMERICOID => DataType::Numeric,
+        pg_sys::DATEOID => DataType::Date,
+        pg_sys::TIMESTAMPOID => DataType::Timestamp,
+        pg_sys::TIMESTAMPTZOID => DataType::TimestampTz,
+        pg_sys::TEXTOID | pg_sys::VARCHAROID => DataType::Text,
+        // SAFETY: The function looks the type up in the system cache.
+        _ if unsafe { pg_sys::get_typbyval(base_type) } => DataType::OpaqueWord,
+        _ => DataType::OpaqueBytes,
+    }
+}
+
+pub fn is_integer(data_type: DataType) -> bool {
+    matches!(data_type, DataType::Int2 | DataType::Int4 | DataType::Int8)
+}
+
+pub fn is_opaque(data_type: DataType) -> bool {
+    matches!(data_type, DataType::OpaqueWord | DataType::OpaqueBytes)
+}
+
+/// Recognizes the built-in members of the allowed operator families, and their `<>` operators.
+pub fn get_comparison_operator(operator_oid: Oid) -> Option<ComparisonOperator> {
+    let get_strategy = |oid| {
+        let mut strategies = BTREE_FAMILY_OIDS.iter().map(|&family| {
+            // SAFETY: The function looks the operator up in the system cache.
+            unsafe { pg_sys::get_op_opfamily_strategy(oid, family.into()) as u32 }
+        });
+        strategies.find(|&strategy| strategy != 0)
+    };
+    if operator_oid.to_u32() >= pg_sys::FirstGenbkiObjectId {
+        return None;
+    }
+    match get_strategy(operator_oid) {
+        Some(pg_sys::BTLessStrategyNumber) => Some(ComparisonOperator::Less),
+        Some(pg_sys::BTLessEqualStrategyNumber) => Some(ComparisonOperator::LessOrEqual),
+        Some(pg_sys::BTEqualStrategyNumber) => Some(ComparisonOperator::Equal),
+        Some(pg_sys::BTGreaterEqualStrategyNumber) => Some(ComparisonOperator::GreaterOrEqual),
+        Some(pg_sys::BTGreaterStrategyNumber) => Some(ComparisonOperator::Greater),
+        _ => {
+            // SAFETY: The function looks the operator up in the system cache.
+            let negator_oid = unsafe { pg_sys::get_negator(operator_oid) };
+            (get_strategy(negator_oid) == Some(pg_sys::BTEqualStrategyNumber))
+                .then_some(ComparisonOperator::NotEqual)
+        }
+    }
+}
+
+/// Checks that comparing the bytes of text values gives the result of `operator` in `collation`.
+pub fn check_collation(
+    data_type: DataType,
+    operator: ComparisonOperator,
+    collation: Oid,
+) -> Result<(), Unsupported> {
+    if data_type != DataType::Text {
+        return Ok(());
+    }
+    if collation == Oid::INVALID {
+        return Err(Unsupported::new("text without a collation"));
+    }
+    if matches!(
+        operator,
+        ComparisonOperator::Equal | ComparisonOperator::NotEqual
+    ) {
+        // SAFETY: The function looks the collation up in the system cache.
+        if !unsafe { pg_sys::get_collation_isdeterministic(collation) } {
+            return Err(Unsupported::new("a nondeterministic collation"));
+        }
+    // SAFETY: The closure holds no value with a destructor.
+    } else if !unsafe { pg_sys::ffi::pg_guard_ffi_boundary(|| lc_collate_is_c(collation)) } {
+        return Err(Unsupported::new(
+            "text ordering in a collation other than C",
+        ));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy)]
+pub enum Function {
+    Arithmetic(ArithmeticOperator),
+    Negate,
+    Cast,
+    Round,
+    Like,
+    NotLike,
+    DateTrunc,
+    Extract,
+}
+
+pub fn get_function(function_oid: Oid) -> Option<Function> {
+    use ArithmeticOperator::{Add, Divide, Modulo, Multiply, Subtract};
+    use pg_sys::*;
+
+    Some(match function_oid.to_u32() {
+        F_INT2PL | F_INT24PL | F_INT28PL | F_INT42PL | F_INT4PL | F_INT48PL | F_INT82PL
+        | F_INT84PL | F_INT8PL | F_FLOAT4PL | F_FLOAT48PL | F_FLOAT84PL | F_FLOAT8PL
+        | F_NUMERIC_ADD => Function::Arithmetic(Add),
+        F_INT2MI | F_INT24MI | F_INT28MI | F_INT42MI | F_INT4MI | F_INT48MI | F_INT82MI
+        | F_INT84MI | F_INT8MI | F_FLOAT4MI | F_FLOAT48MI | F_FLOAT84MI | F_FLOAT8MI
+        | F_NUMERIC_SUB => Function::Arithmetic(Subtract),
+        F_INT2MUL | F_INT24MUL | F_INT28MUL | F_INT42MUL | F_INT4MUL | F_INT48MUL | F_INT82MUL
+        | F_INT84MUL | F_INT8MUL | F_FLOAT4MUL | F_FLOAT48MUL | F_FLOAT84MUL | F_FLOAT8MUL
+        | F_NUMERIC_MUL => Function::Arithmetic(Multiply),
+        F_INT2DIV | F_INT24DIV | F_INT28DIV | F_INT42DIV | F_INT4DIV | F_INT48DIV | F_INT82DIV
+        | F_INT84DIV | F_INT8DIV | F_FLOAT4DIV | F_FLOAT48DIV | F_FLOAT84DIV | F_FLOAT8DIV
+        | F_NUMERIC_DIV => Function::Arithmetic(Divide),
+        F_INT2MOD
+        | F_INT4MOD
+        | F_INT8MOD
+        | F_NUMERIC_MOD
+        | F_MOD_INT2_INT2
+        | F_MOD_INT4_INT4
+        | F_MOD_INT8_INT8
+        | F_MOD_NUMERIC_NUMERIC => Function::Arithmetic(Modulo),
+        F_INT2UM | F_INT4UM | F_INT8UM | F_FLOAT4UM | F_FLOAT8UM | F_NUMERIC_UMINUS => {
+            Function::Negate
+        }
+        F_INT2_INT4 | F_INT2_INT8 | F_INT2_NUMERIC | F_INT4_INT2 | F_INT4_INT8 | F_INT4_NUMERIC
+        | F_INT8_INT2 | F_INT8_INT4 | F_INT8_NUMERIC | F_NUMERIC_INT2 | F_NUMERIC_INT4
+        | F_NUMERIC_INT8 | F_FLOAT8_INT2 | F_FLOAT8_INT4 | F_FLOAT8_INT8 | F_FLOAT8_FLOAT4
+        | F_DATE_TIMESTAMP | F_TIMESTAMP_DATE => Function::Cast,
+        F_ROUND_NUMERIC | F_ROUND_NUMERIC_INT4 => Function::Round,
+        F_TEXTLIKE => Function::Like,
+        F_TEXTNLIKE => Function::NotLike,
+        F_DATE_TRUNC_TEXT_TIMESTAMP | F_DATE_TRUNC_TEXT_TIMESTAMPTZ => Function::DateTrunc,
+        F_EXTRACT_TEXT_DATE | F_EXTRACT_TEXT_TIMESTAMP | F_EXTRACT_TEXT_TIMESTAMPTZ => {
+            Function::Extract
+        }
+        _ => return None,
+    })
+}
+
+#[derive(Clone, Copy)]
+pub enum AggregateKind {
+    Direct(AggregateFunction),
+    Average,
+}
+
+pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
+    use AggregateFunction::{Count, Max, Min, Sum};
+    use pg_sys::*;
+
+    Some(match function_oid.to_u32() {
+        F_COUNT_ | F_COUNT_ANY => AggregateKind::Direct(Count),
+        F_SUM_INT2 | F_SUM_INT4 | F_SUM_INT8 | F_SUM_FLOAT4 | F_SUM_FLOAT8 | F_SUM_NUMERIC => {
+            AggregateKind::Direct(Sum)
+        }
+        F_MIN_INT2 | F_MIN_INT4 | F_MIN_INT8 | F_MIN_FLOAT4 | F_MIN_FLOAT8 | F_MIN_NUMERIC
+        | F_MIN_DATE | F_MIN_TIMESTAMP | F_MIN_TIMESTAMPTZ | F_MIN_TEXT | F_BOOL_AND | F_EVERY => {
+            AggregateKind::Direct(Min)
+        }
+        F_MAX_INT2 | F_MAX_INT4 | F_MAX_INT8 | F_MAX_FLOAT4 | F_MAX_FLOAT8 | F_MAX_NUMERIC
+        | F_MAX_DATE | F_MAX_TIMESTAMP | F_MAX_TIMESTAMPTZ | F_MAX_TEXT | F_BOOL_OR => {
+            AggregateKind::Direct(Max)
+        }
+        F_AVG_INT2 | F_AVG_INT4 | F_AVG_INT8 | F_AVG_FLOAT4 | F_AVG_FLOAT8 | F_AVG_NUMERIC => {
+            AggregateKind::Average
+        }
+        _ => return None,
+    })
+}

@@ -1,0 +1,218 @@
+//! Comparison operators.
+
+use std::ptr;
+
+use lakeshared_plan::{ComparisonOperator, DataType, Expression};
+use lakeshared_types::Datum;
+use pgrx::pg_sys::{self, Oid};
+
+use super::allowlist::{
+    check_collation, get_comparison_operator, get_data_type, is_integer, is_opaque,
+};
+use super::expression::{
+    build_boolean, build_null, build_type_error, get_expression_type, negate_if,
+};
+use super::table::{copy_datum, get_type_layout};
+use super::{Translator, Unsupported};
+use crate::nodes::{Expr, Pointer, read_c_string, read_expressions};
+
+pub(super) struct Operand {
+    pub expression: Expression,
+    pub data_type: DataType,
+}
+
+impl Operand {
+    pub fn cast_to(self, target_type: DataType) -> Expression {
+        if self.data_type == target_type {
+            return self.expression;
+        }
+        Expression::Cast {
+            operand: Box::new(self.expression),
+            target_type,
+        }
+    }
+}
+
+pub(super) fn build_operator_error(operator_oid: Oid) -> Unsupported {
+    // SAFETY: The function returns a C string.
+    let name = unsafe { read_c_string(pg_sys::format_operator(operator_oid)) };
+    Unsupported::new(format!("operator {name}"))
+}
+
+/// Converts the operands of a cross-type operator to types that scan nodes can compare.
+pub(super) fn unify_operand_types(
+    left: Operand,
+    right: Operand,
+) -> Result<(Expression, Expression), Unsupported> {
+    use DataType::{Date, Float4, Float8, Timestamp, TimestampTz};
+
+    let common_type = match (left.data_type, right.data_type) {
+        (left_type, right_type) if is_integer(left_type) && is_integer(right_type) => {
+            return Ok((left.expression, right.expression));
+        }
+        (left_type, right_type) if left_type == right_type && !is_opaque(left_type) => left_type,
+        (Float4, Float8) | (Float8, Float4) => Float8,
+        (Date, Timestamp) | (Timestamp, Date) => Timestamp,
+        (Date | Timestamp, TimestampTz) => {
+            return Ok((convert_constant_to_timestamptz(left)?, right.expression));
+        }
+        (TimestampTz, Date | Timestamp) => {
+            return Ok((left.expression, convert_constant_to_timestamptz(right)?));
+        }
+        _ => return Err(Unsupported::new("a comparison with type name")),
+    };
+    Ok((left.cast_to(common_type), right.cast_to(common_type)))
+}
+
+/// Converts a date or a timestamp in the session's time zone, as the cross-type operators do.
+fn convert_constant_to_timestamptz(operand: Operand) -> Result<Expression, Unsupported> {
+    let word = match operand.expression {
+        Expression::Constant {
+            value: Datum::Word(word),
+            ..
+        } => word,
+        Expression::Constant { .. } => return Ok(build_null(DataType::TimestampTz)),
+        _ => {
+            return Err(Unsupported::new(
+                "a comparison that converts a column to timestamptz",
+            ));
+        }
+    };
+    let mut overflow = 0;
+    // SAFETY: The pointer refers to a local variable.
+    let converted = unsafe {
+        match operand.data_type {
+            DataType::Date => pg_sys::date2timestamptz_opt_overflow(word as i32, &mut overflow),
+            _ => pg_sys::timestamp2timestamptz_opt_overflow(word, &mut overflow),
+        }
+    };
+    if overflow != 0 {
+        return Err(Unsupported::new(
+            "a constant outside the range of timestamptz",
+        ));
+    }
+    Ok(Expression::Constant {
+        data_type: DataType::TimestampTz,
+        value: Datum::Word(converted),
+    })
+}
+
+/// # Safety
+/// `array` must be an array of `element_type`.
+unsafe fn copy_array_elements(array: pg_sys::Datum, element_type: Oid) -> Vec<Datum> {
+    let layout = get_type_layout(element_type);
+    let (mut value, mut is_null) = (pg_sys::Datum::null(), false);
+    let mut elements = Vec::new();
+    // SAFETY: The caller guarantees the type of the array, and so that of its elements.
+    unsafe {
+        let array = pg_sys::pg_detoast_datum(array.cast_mut_ptr()).cast();
+        let iterator = pg_sys::array_create_iterator(array, 0, ptr::null_mut());
+        while pg_sys::array_iterate(iterator, &mut value, &mut is_null) {
+            elements.push(copy_datum((!is_null).then_some(value), layout));
+        }
+    }
+    elements
+}
+
+impl Translator {
+    pub(super) fn translate_operand(&mut self, node: Expr) -> Result<Operand, Unsupported> {
+        Ok(Operand {
+            expression: self.translate_expression(node)?,
+            data_type: get_expression_type(node),
+        })
+    }
+
+    pub(super) fn translate_operator(
+        &mut self,
+        operation: Pointer<pg_sys::OpExpr>,
+        node: Expr,
+    ) -> Result<Expression, Unsupported> {
+        // SAFETY: The arguments of an operator are expressions.
+        let operands = unsafe { read_expressions(operation.args) };
+        let Some(operator) = get_comparison_operator(operation.opno) else {
+            // SAFETY: The function looks the operator up in the system cache.
+            let function_oid = unsafe { pg_sys::get_opcode(operation.opno) };
+            return self.translate_function(function_oid, &operands, operation.inputcollid, node);
+        };
+        let left = self.translate_operand(operands[0])?;
+        let right = self.translate_operand(operands[1])?;
+        check_collation(left.data_type, operator, operation.inputcollid)?;
+        // The cast of a date can overflow, although the cross-type operator cannot.
+        self.can_raise_error |=
+            (left.data_type == DataType::Date) != (right.data_type == DataType::Date);
+        let (left, right) = unify_operand_types(left, right)?;
+        Ok(Expression::Compare {
+            operator,
+            left: Box::new(left),
+            right: Box::new(right),
+        })
+    }
+
+    pub(super) fn translate_null_if(&mut self, node: Expr) -> Result<Expression, Unsupported> {
+        // SAFETY: `NullIfExpr` is an alias of `OpExpr`, whose arguments are expressions.
+        let (operation, operands) = unsafe {
+            let operation = Pointer::<pg_sys::OpExpr>::new(node.as_ptr());
+            (operation, read_expressions(operation.args))
+        };
+        if get_comparison_operator(operation.opno).is_none() {
+            return Err(build_operator_error(operation.opno));
+        }
+        let otherwise = Box::new(self.translate_repeated_operand(operands[0])?);
+        let is_equal = self.translate_operator(operation, node)?;
+        let branches = vec![(is_equal, build_null(get_expression_type(node)))];
+        Ok(Expression::Case {
+            branches,
+            otherwise,
+        })
+    }
+
+    /// Translates `= ANY` and `<> ALL`, which `IN` and `NOT IN` lists become.
+    pub(super) fn translate_array_comparison(
+        &mut self,
+        operation: Pointer<pg_sys::ScalarArrayOpExpr>,
+    ) -> Result<Expression, Unsupported> {
+        let is_negated = match (get_comparison_operator(operation.opno), operation.useOr) {
+            (Some(ComparisonOperator::Equal), true) => false,
+            (Some(ComparisonOperator::NotEqual), false) => true,
+            (Some(_), _) => return Err(Unsupported::new("array comparisons other than IN lists")),
+            (None, _) => return Err(build_operator_error(operation.opno)),
+        };
+        // SAFETY: The arguments are an expression and an array expression.
+        let (operands, element_type) = unsafe {
+            let operands = read_expressions(operation.args);
+            let element_type = pg_sys::get_element_type(operands[1].get_base_type());
+            (operands, pg_sys::getBaseType(element_type))
+        };
+        let operand = self.translate_operand(operands[0])?;
+        check_collation(
+            operand.data_type,
+            ComparisonOperator::Equal,
+            operation.inputcollid,
+        )?;
+        let operand = match (operand.data_type, get_data_type(element_type)) {
+            (DataType::Int8, DataType::Int2 | DataType::Int4)
+            | (DataType::Int4, DataType::Int2) => operand.expression,
+            (from, to)
+                if (from == to && !is_opaque(to)) || (is_integer(from) && is_integer(to)) =>
+            {
+                operand.cast_to(to)
+            }
+            _ => return Err(build_type_error("this IN list of", element_type)),
+        };
+        let Some(array) = self.get_constant_value(operands[1])? else {
+            return Ok(build_null(DataType::Bool));
+        };
+        // SAFETY: The value has the type of its expression.
+        let values = unsafe { copy_array_elements(array, element_type) };
+        if values.is_empty() {
+            return Ok(build_boolean(is_negated));
+        }
+        Ok(negate_if(
+            is_negated,
+            Expression::InList {
+                operand: Box::new(operand),
+                values,
+            },
+        ))
+    }
+}

@@ -1,0 +1,181 @@
+//! Translation of a [`Fragment`] into the plan that scan nodes execute.
+//!
+//! The same code runs twice. The planner runs it to check a fragment and to find its run-time
+//! constants, which it treats as NULL. The executor runs it with their values.
+
+mod aggregate;
+mod allowlist;
+mod comparison;
+mod expression;
+mod function;
+mod source;
+mod table;
+mod time_zone;
+
+use std::fmt;
+
+use lakeshared_plan::{Expression, Plan};
+use pgrx::pg_sys::{self, AttrNumber};
+
+pub use self::aggregate::{AverageInput, check_equality_operator};
+pub use self::table::open_locked_relation;
+use crate::fragment::Fragment;
+use crate::nodes::{Expr, insert_unique};
+
+/// The construct that scan nodes cannot evaluate exactly.
+#[derive(Clone)]
+pub struct Unsupported(String);
+
+impl Unsupported {
+    pub fn new(construct: impl Into<String>) -> Unsupported {
+        Unsupported(construct.into())
+    }
+}
+
+impl fmt::Display for Unsupported {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "scan nodes do not support {}", self.0)
+    }
+}
+
+/// How to compute one column of the scan tuple from the columns that scan nodes return.
+#[derive(Clone, Copy)]
+pub enum Output {
+    Column(usize),
+    Average {
+        input: AverageInput,
+        sum_index: usize,
+        count_index: usize,
+    },
+}
+
+pub struct Translation {
+    pub plan: Plan,
+    pub outputs: Vec<Output>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ColumnId {
+    range_index: i32,
+    attribute_number: AttrNumber,
+}
+
+#[derive(Default)]
+struct Translator {
+    runtime_constants: Vec<Expr>,
+    /// The values of `runtime_constants`, or `None` during planning.
+    runtime_values: Option<Vec<Option<pg_sys::Datum>>>,
+    /// The input columns of the operator whose expressions are being translated.
+    input_columns: Vec<ColumnId>,
+    /// The build-side tables of anti joins. Above the join, their columns are NULL.
+    null_range_indexes: Vec<i32>,
+    /// The operand of the innermost `CASE operand WHEN`.
+    case_operand: Option<Expression>,
+    /// Whether the current expression is in a branch that PostgreSQL may never evaluate.
+    is_conditional: bool,
+    /// The number of expressions that enclose the current one.
+    depth: usize,
+    /// Whether an expression translated so far can raise an error.
+    can_raise_error: bool,
+}
+
+impl Translator {
+    fn is_planning(&self) -> bool {
+        self.runtime_values.is_none()
+    }
+
+    /// Returns the value of a constant or a run-time constant, or `None` if it is NULL.
+    fn get_constant_value(&mut self, node: Expr) -> Result<Option<pg_sys::Datum>, Unsupported> {
+        if let Some(constant) = node.downcast::<pg_sys::Const>() {
+            return Ok((!constant.constisnull).then_some(constant.constvalue));
+        }
+        if !node.is_runtime_constant() {
+            return Err(Unsupported::new(
+                "a pattern, list, unit or scale that varies by row",
+            ));
+        }
+        // Evaluating a subquery in advance could raise an error that the row path never raises.
+        if self.is_conditional && node.contains(is_executor_parameter) {
+            return Err(Unsupported::new(
+                "a subquery or outer reference in a conditional branch",
+            ));
+        }
+        let index = insert_unique(&mut self.runtime_constants, node);
+        match &self.runtime_values {
+            None => Ok(None),
+            Some(values) => (values.get(index).copied())
+                .ok_or_else(|| Unsupported::new("a function that changed since planning")),
+        }
+    }
+
+    fn translate_fragment(&mut self, fragment: &Fragment) -> Result<Translation, Unsupported> {
+        let required_columns = list_columns(&fragment.outputs);
+        let input = Box::new(self.translate_source(&fragment.source, &required_columns)?);
+        if fragment.is_grouped {
+            return self.translate_aggregation(input, &fragment.outputs);
+        }
+        let expressions = self.translate_expressions(&fragment.outputs)?;
+        Ok(Translation {
+            outputs: (0..expressions.len()).map(Output::Column).collect(),
+            plan: Plan::Project { input, expressions },
+        })
+    }
+}
+
+fn is_executor_parameter(node: Expr) -> bool {
+    let parameter = node.downcast::<pg_sys::Param>();
+    parameter.is_some_and(|parameter| parameter.paramkind != pg_sys::ParamKind::PARAM_EXTERN)
+}
+
+/// Returns the user columns that `expressions` read.
+fn list_columns<'a>(expressions: impl IntoIterator<Item = &'a Expr>) -> Vec<ColumnId> {
+    let mut columns = Vec::new();
+    for expression in expressions {
+        expression.walk(|node| {
+            if let Some(var) = node
+                .downcast::<pg_sys::Var>()
+                .filter(|var| var.varattno > 0)
+            {
+                let column = ColumnId {
+                    range_index: var.varno,
+                    attribute_number: var.varattno,
+                };
+                insert_unique(&mut columns, column);
+            }
+            true
+        });
+    }
+    columns
+}
+
+/// Checks that scan nodes can evaluate `predicate`, and returns whether it can raise an error.
+pub fn check_predicate(predicate: Expr) -> Result<bool, Unsupported> {
+    let mut translator = Translator {
+        input_columns: list_columns([&predicate]),
+        ..Translator::default()
+    };
+    translator.translate_expression(predicate)?;
+    Ok(translator.can_raise_error)
+}
+
+/// Checks that scan nodes can evaluate `fragment`, and sets its run-time constants.
+pub fn check_fragment(mut fragment: Fragment) -> Result<Fragment, Unsupported> {
+    let mut translator = Translator::default();
+    translator.translate_fragment(&fragment)?;
+    fragment.runtime_constants = translator.runtime_constants;
+    Ok(fragment)
+}
+
+/// # Safety
+/// `runtime_values` must be the values of the fragment's run-time constants, with `None` for NULL.
+pub unsafe fn translate_fragment(
+    fragment: &Fragment,
+    runtime_values: Vec<Option<pg_sys::Datum>>,
+) -> Result<Translation, Unsupported> {
+    let mut translator = Translator {
+        runtime_constants: fragment.runtime_constants.clone(),
+        runtime_values: Some(runtime_values),
+        ..Translator::default()
+    };
+    translator.translate_fragment(fragment)
+}

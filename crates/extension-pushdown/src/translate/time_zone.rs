@@ -1,0 +1,72 @@
+//! The session's time zone as a table of transitions.
+
+use std::cell::RefCell;
+
+use lakeshared_plan::TimeZone;
+use pgrx::pg_sys::{self, pg_tz};
+
+use super::Unsupported;
+
+/// 2000-01-01 00:00 UTC in Unix time.
+const POSTGRES_EPOCH_SECONDS: i64 = 946_684_800;
+/// A Unix time in 4716 BC, before every finite timestamp.
+const START_SECONDS: i64 = -210_930_000_000;
+/// 2300-01-01 00:00 UTC in Unix time. Daylight saving rules repeat forever, so the table ends here.
+const END_SECONDS: i64 = 10_413_792_000;
+
+thread_local! {
+    /// PostgreSQL never frees or changes a loaded zone, so its address identifies it.
+    static LAST_TIME_ZONE: RefCell<Option<(*mut pg_tz, TimeZone)>> = const { RefCell::new(None) };
+}
+
+pub fn get_session_time_zone() -> Result<TimeZone, Unsupported> {
+    // SAFETY: Only this thread sets the variable.
+    let zone = unsafe { pg_sys::session_timezone };
+    let time_zone = match LAST_TIME_ZONE.take() {
+        Some((last_zone, time_zone)) if last_zone == zone => time_zone,
+        _ => read_transitions(zone)?,
+    };
+    LAST_TIME_ZONE.set(Some((zone, time_zone.clone())));
+    Ok(time_zone)
+}
+
+fn read_transitions(zone: *mut pg_tz) -> Result<TimeZone, Unsupported> {
+    let mut time_zone = TimeZone {
+        initial_offset: 0,
+        transitions: Vec::new(),
+        valid_until: i64::MAX,
+    };
+    let mut time = START_SECONDS;
+    loop {
+        let (mut offset_before, mut offset_after, mut boundary) = (0, 0, 0);
+        let (mut is_dst_before, mut is_dst_after) = (0, 0);
+        // SAFETY: `zone` is a loaded zone, and the other pointers refer to local variables.
+        let status = unsafe {
+            pg_sys::pg_next_dst_boundary(
+                &time,
+                &mut offset_before,
+                &mut is_dst_before,
+                &mut boundary,
+                &mut offset_after,
+                &mut is_dst_after,
+                zone,
+            )
+        };
+        if time == START_SECONDS {
+            time_zone.initial_offset = offset_before as i32;
+        }
+        if status == 0 {
+            return Ok(time_zone);
+        }
+        if status < 0 || boundary <= time {
+            return Err(Unsupported::new("the session's time zone"));
+        }
+        if boundary >= END_SECONDS {
+            time_zone.valid_until = boundary - POSTGRES_EPOCH_SECONDS;
+            return Ok(time_zone);
+        }
+        let transition = (boundary - POSTGRES_EPOCH_SECONDS, offset_after as i32);
+        time_zone.transitions.push(transition);
+        time = boundary;
+    }
+}
