@@ -1,8 +1,21 @@
 //! Splits a plan into fragments and merges their outputs.
 
-use lakeshared_plan::{Plan, ResultBatch};
+use std::sync::Arc;
 
+use lakeshared_plan::{Plan, ResultBatch, ScanError};
+
+use crate::aggregate::{AggregationPlan, merge_partial_results};
+use crate::chunk::{Chunk, ChunkBuilder, ChunkList};
+use crate::context::Reservation;
+use crate::error::create_invalid_data_error;
+use crate::fragment::compile_root;
+use crate::pipeline::{BuildSide, CompiledPlan};
+use crate::result_batch::send_chunk;
 use crate::{ExecutionContext, Fragment, FragmentOutput, Result};
+
+/// Build rows have 32-bit indexes, and a fragment must fit in one message.
+const MAX_BUILD_ROW_COUNT: usize = 1 << 31;
+const MAX_BUILD_SIDE_BYTES: usize = 1 << 30;
 
 /// Runs fragments on all shards at the query's snapshot.
 pub trait FragmentRunner {
@@ -24,6 +37,108 @@ pub fn execute_query(
     context: &ExecutionContext,
     sink: &mut dyn FnMut(ResultBatch) -> Result<()>,
 ) -> Result<()> {
-    let _ = (context, sink);
-    runner.run_fragment(&Fragment { plan: plan.clone() }, &mut |_| Ok(()))
+    let (compiled, aggregation) = compile_root(plan)?;
+    let mut coordinator = Coordinator { runner, context };
+    let (fragment, _reservation) = coordinator.create_fragment(plan, &compiled)?;
+    if let Some(aggregation) = aggregation {
+        let rows = coordinator.run_aggregation(&fragment, &aggregation)?;
+        return rows
+            .as_slice()
+            .iter()
+            .try_for_each(|chunk| send_chunk(chunk, sink));
+    }
+    // The client can use the row path only if a refusal comes before the first batch.
+    if compiled.reads_text {
+        let dry_run = Fragment {
+            is_dry_run: true,
+            ..fragment.clone()
+        };
+        coordinator.runner.run_fragment(&dry_run, &mut |_| Ok(()))?;
+    }
+    coordinator.runner.run_fragment(&fragment, &mut |output| {
+        output.chunk.check_types(&compiled.output_types)?;
+        send_chunk(&output.chunk, sink)
+    })
+}
+
+struct Coordinator<'a> {
+    runner: &'a mut dyn FragmentRunner,
+    context: &'a ExecutionContext,
+}
+
+impl Coordinator<'_> {
+    /// Gathers the build sides of `plan`. The reservation covers them.
+    fn create_fragment(
+        &mut self,
+        plan: &Plan,
+        compiled: &CompiledPlan<'_>,
+    ) -> Result<(Fragment, Reservation)> {
+        let mut reservation = self.context.create_reservation();
+        let mut build_sides = Vec::new();
+        for build_side in &compiled.build_sides {
+            let chunk = self.gather_build_side(build_side)?;
+            reservation.grow(chunk.get_byte_size())?;
+            build_sides.push(chunk);
+        }
+        if build_sides.iter().map(Chunk::get_byte_size).sum::<usize>() > MAX_BUILD_SIDE_BYTES {
+            return Err(create_broadcast_error());
+        }
+        Ok((
+            Fragment {
+                plan: Arc::new(plan.clone()),
+                build_sides,
+                is_dry_run: false,
+            },
+            reservation,
+        ))
+    }
+
+    fn gather_build_side(&mut self, build_side: &BuildSide<'_>) -> Result<Chunk> {
+        let compiled = CompiledPlan::compile(build_side.plan)?;
+        let (fragment, _fragment_reservation) = self.create_fragment(build_side.plan, &compiled)?;
+        let mut builder = ChunkBuilder::new(&build_side.types);
+        let mut reservation = self.context.create_reservation();
+        self.runner.run_fragment(&fragment, &mut |output| {
+            output.chunk.check_types(&build_side.types)?;
+            if builder.row_count + output.chunk.row_count > MAX_BUILD_ROW_COUNT {
+                return Err(create_broadcast_error());
+            }
+            builder.append_chunk(&output.chunk);
+            reservation.grow_to(builder.get_byte_size())
+        })?;
+        if build_side.has_null_row {
+            builder.append_null_row();
+        }
+        Ok(builder.take_chunk())
+    }
+
+    fn run_aggregation(
+        &mut self,
+        fragment: &Fragment,
+        aggregation: &AggregationPlan,
+    ) -> Result<ChunkList> {
+        let groupings = &aggregation.partial_groupings;
+        let mut partial_results: Vec<ChunkList> = groupings
+            .iter()
+            .map(|_| ChunkList::new(self.context))
+            .collect();
+        self.runner.run_fragment(
+            fragment,
+            &mut |FragmentOutput {
+                      grouping_index,
+                      chunk,
+                  }| {
+                let grouping = groupings.get(grouping_index).ok_or_else(|| {
+                    create_invalid_data_error(format!("no grouping {grouping_index}"))
+                })?;
+                chunk.check_types(&grouping.list_output_types())?;
+                partial_results[grouping_index].push(chunk)
+            },
+        )?;
+        merge_partial_results(aggregation, partial_results, self.context)
+    }
+}
+
+fn create_broadcast_error() -> ScanError {
+    ScanError::Refused("the build side of a join is too large to send to every scan node".into())
 }

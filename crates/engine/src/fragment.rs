@@ -1,14 +1,46 @@
 //! The work that a coordinator sends to each node, and its output.
 
+use std::sync::Arc;
+
 use lakeshared_plan::Plan;
 use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::aggregate::AggregationPlan;
+use crate::chunk::Chunk;
+use crate::pipeline::CompiledPlan;
 
 /// The part of a query that each node runs on its own shards. Cloning it is cheap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragment {
-    pub(crate) plan: Plan,
+    /// Nodes skip the build inputs of its joins, and compute a root aggregation partially.
+    pub(crate) plan: Arc<Plan>,
+    /// The rows of each of [`CompiledPlan::build_sides`].
+    pub(crate) build_sides: Vec<Chunk>,
+    /// Outputs nothing, and fails only if a real run would be refused because of a TOAST pointer.
+    pub(crate) is_dry_run: bool,
 }
 
 /// A bounded part of a fragment's output. Only the coordinator interprets it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FragmentOutput {}
+pub struct FragmentOutput {
+    /// The index of the partial grouping that produced the rows, or 0 without aggregation.
+    pub(crate) grouping_index: usize,
+    pub(crate) chunk: Chunk,
+}
+
+/// Compiles `plan` below any root aggregation, and that aggregation. The coordinator and the nodes
+/// both do this, so they number build sides and groupings alike.
+pub(crate) fn compile_root(plan: &Plan) -> Result<(CompiledPlan<'_>, Option<AggregationPlan>)> {
+    let Plan::Aggregate {
+        input,
+        keys,
+        aggregates,
+    } = plan
+    else {
+        return Ok((CompiledPlan::compile(plan)?, None));
+    };
+    let input = CompiledPlan::compile(input)?;
+    let aggregation = AggregationPlan::compile(&input.output_types, keys, aggregates)?;
+    Ok((input, Some(aggregation)))
+}

@@ -7,10 +7,25 @@
 //! Both functions block, and must be called from a thread outside the context's pool. They call
 //! sinks, the source and the runner only on the calling thread, so those may block for any time.
 
+mod aggregate;
+mod batch;
+mod chunk;
 mod context;
 mod coordinator;
+mod error;
+mod expression;
 mod fragment;
+mod join;
+mod kernels;
+mod keys;
+mod numeric;
+mod pipeline;
+mod result_batch;
+mod row_output;
+mod scheduler;
 mod source;
+mod value;
+mod vector;
 mod worker;
 
 pub use context::ExecutionContext;

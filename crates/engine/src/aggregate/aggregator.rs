@@ -1,0 +1,131 @@
+//! Computes one grouping on one thread.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lakeshared_columnar::{Bitmap, ColumnBuilder};
+
+use super::accumulators::Accumulators;
+use super::grouper::{DISCARD_GROUP, GroupIds, Grouper};
+use super::specification::Grouping;
+use crate::batch::{Batch, is_sparse};
+use crate::chunk::Chunk;
+use crate::context::Reservation;
+use crate::expression::{evaluate_scalars, list_types};
+use crate::kernels::{collect_indexes, fill_masked, gather_values};
+use crate::value::get_storage_class;
+use crate::{ExecutionContext, Result};
+
+pub struct Aggregator<'a> {
+    grouping: &'a Grouping,
+    grouper: Grouper,
+    /// One for each filter set.
+    accumulators: Vec<Accumulators<'a>>,
+    reservation: Reservation,
+}
+
+impl<'a> Aggregator<'a> {
+    pub fn new(grouping: &'a Grouping, context: &ExecutionContext) -> Aggregator<'a> {
+        Aggregator {
+            grouping,
+            grouper: Grouper::new(&list_types(&grouping.keys)),
+            accumulators: grouping.filter_sets.iter().map(Accumulators::new).collect(),
+            reservation: context.create_reservation(),
+        }
+    }
+
+    /// `batch` has at least one selected row.
+    pub fn add_batch(&mut self, batch: &Batch<'_>) -> Result<()> {
+        let Some(filter) = &self.grouping.filter else {
+            return self.add_selected_rows(batch);
+        };
+        let selection = filter.evaluate(batch, &batch.selection)?.true_rows;
+        if !selection.has_ones() {
+            return Ok(());
+        }
+        self.add_selected_rows(
+            &Batch {
+                columns: batch.columns.clone(),
+                selection,
+            }
+            .compact(),
+        )
+    }
+
+    /// Returns one row for each group.
+    pub fn finish(mut self) -> Result<Vec<Chunk>> {
+        self.resize_accumulators();
+        let mut chunks = self.grouper.into_key_chunks();
+        let mut first_group = DISCARD_GROUP as usize + 1;
+        for chunk in &mut chunks {
+            for output in &self.grouping.outputs {
+                let mut builder = ColumnBuilder::with_capacity(
+                    get_storage_class(output.data_type),
+                    chunk.row_count,
+                );
+                let accumulators = &self.accumulators[output.set_index];
+                for group in first_group..first_group + chunk.row_count {
+                    accumulators.append_result(output, group, &mut builder)?;
+                }
+                chunk.columns.push(Arc::new(builder.finish()));
+            }
+            first_group += chunk.row_count;
+        }
+        Ok(chunks)
+    }
+
+    fn add_selected_rows(&mut self, batch: &Batch<'_>) -> Result<()> {
+        let keys = evaluate_scalars(&self.grouping.keys, batch)?;
+        let groups = self.grouper.assign_groups(&keys, &batch.selection)?;
+        self.resize_accumulators();
+        for (accumulators, set) in self.accumulators.iter_mut().zip(&self.grouping.filter_sets) {
+            match &set.filter {
+                None => accumulators.add_rows(batch, &groups, &batch.selection)?,
+                Some(filter) => {
+                    let rows = filter.evaluate(batch, &batch.selection)?.true_rows;
+                    add_filtered_rows(accumulators, batch, &groups, &rows)?;
+                }
+            }
+        }
+        let state_bytes: usize = self
+            .accumulators
+            .iter()
+            .map(Accumulators::get_byte_size)
+            .sum();
+        self.reservation
+            .grow_to(self.grouper.get_byte_size() + state_bytes)
+    }
+
+    fn resize_accumulators(&mut self) {
+        let group_count = self.grouper.get_slot_count();
+        self.accumulators
+            .iter_mut()
+            .for_each(|accumulators| accumulators.resize(group_count));
+    }
+}
+
+fn add_filtered_rows(
+    accumulators: &mut Accumulators<'_>,
+    batch: &Batch<'_>,
+    groups: &GroupIds,
+    rows: &Bitmap,
+) -> Result<()> {
+    match groups {
+        _ if !rows.has_ones() => Ok(()),
+        GroupIds::Single(_) => accumulators.add_rows(batch, groups, rows),
+        GroupIds::PerRow(groups) if is_sparse(rows) => {
+            let positions = Rc::new(collect_indexes(rows));
+            let batch = batch.gather(&positions);
+            accumulators.add_rows(
+                &batch,
+                &GroupIds::PerRow(gather_values(groups, &positions)),
+                &batch.selection,
+            )
+        }
+        GroupIds::PerRow(groups) => {
+            let mut groups = groups.clone();
+            fill_masked(&mut groups, rows, false, DISCARD_GROUP);
+            accumulators.add_rows(batch, &GroupIds::PerRow(groups), rows)
+        }
+    }
+}

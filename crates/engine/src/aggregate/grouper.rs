@@ -1,0 +1,321 @@
+//! Assigns rows to groups.
+//!
+//! A hash table defines the groups. When the keys have few possible values, a dense array in front
+//! of it answers all but the first lookup of each key.
+
+use std::rc::Rc;
+
+use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_plan::DataType;
+
+use crate::Result;
+use crate::chunk::{Chunk, ChunkBuilder};
+use crate::kernels::{build_mask, fill_masked, gather_values, map_values, zip_values};
+use crate::keys::{DictionaryCache, KeyEncoder, KeyTable};
+use crate::vector::Vector;
+
+/// Real groups start at 1. Unselected rows go to this one, so that kernels need no mask.
+pub const DISCARD_GROUP: u32 = 0;
+
+const MAX_DENSE_SLOT_COUNT: usize = 1 << 20;
+
+/// Clearing this many slots of a new dense array costs less than hashing one row.
+const DENSE_SLOTS_PER_ROW: usize = 16;
+
+/// The group of each row of a batch.
+pub enum GroupIds {
+    /// The group of all selected rows.
+    Single(u32),
+    PerRow(Vec<u32>),
+}
+
+impl GroupIds {
+    #[inline]
+    pub fn get(&self, row: usize) -> usize {
+        match self {
+            GroupIds::Single(group) => *group as usize,
+            GroupIds::PerRow(groups) => groups[row] as usize,
+        }
+    }
+}
+
+pub struct Grouper {
+    encoders: Vec<(KeyEncoder, DictionaryCache)>,
+    table: GroupTable,
+    dense_array: Option<DenseArray>,
+    /// Rows since the last change of `dense_array`. They pay for the next change.
+    row_count: usize,
+}
+
+struct GroupTable {
+    /// Holds a word for each key and then a bit for each NULL key. The group is the index plus 1.
+    keys: KeyTable,
+    key_buffer: Vec<i64>,
+    /// The key values of each group's first row. Words cannot reproduce a display scale or -0.
+    key_chunks: Vec<Chunk>,
+    key_chunk_bytes: usize,
+    key_builder: ChunkBuilder,
+}
+
+/// The group for each combination of key words, or `DISCARD_GROUP` if it is not known yet.
+struct DenseArray {
+    dimensions: Vec<Dimension>,
+    groups: Vec<u32>,
+}
+
+#[derive(Clone, Copy)]
+struct Dimension {
+    bounds: Bounds,
+    has_null: bool,
+}
+
+impl Grouper {
+    pub fn new(key_types: &[DataType]) -> Grouper {
+        let width = key_types.len() + key_types.len().div_ceil(64);
+        let mut table = GroupTable {
+            keys: KeyTable::with_capacity(width, 0),
+            key_buffer: vec![0; width],
+            key_chunks: Vec::new(),
+            key_chunk_bytes: 0,
+            key_builder: ChunkBuilder::new(key_types),
+        };
+        if key_types.is_empty() {
+            // Without keys, the only group exists even if there are no rows.
+            table.find_group(&[], &[], 0);
+        }
+        let create_encoder = |&data_type| (KeyEncoder::new(data_type), DictionaryCache::default());
+        Grouper {
+            encoders: key_types.iter().map(create_encoder).collect(),
+            table,
+            dense_array: None,
+            row_count: 0,
+        }
+    }
+
+    /// Returns the number of groups, including `DISCARD_GROUP`.
+    pub fn get_slot_count(&self) -> usize {
+        self.table.keys.get_len() + 1
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        let GroupTable {
+            keys,
+            key_chunk_bytes,
+            key_builder,
+            ..
+        } = &self.table;
+        let encoder_bytes: usize = self
+            .encoders
+            .iter()
+            .map(|(encoder, _)| encoder.get_byte_size())
+            .sum();
+        let dense_bytes = self
+            .dense_array
+            .as_ref()
+            .map_or(0, |array| array.groups.len() * 4);
+        keys.get_byte_size()
+            + key_chunk_bytes
+            + key_builder.get_byte_size()
+            + encoder_bytes
+            + dense_bytes
+    }
+
+    /// `selection` has at least one row.
+    pub fn assign_groups(&mut self, keys: &[Rc<Vector>], selection: &Bitmap) -> Result<GroupIds> {
+        let encode = |((encoder, cache), key): (&mut (KeyEncoder, _), _)| {
+            encoder.encode(key, selection, cache)
+        };
+        let words = self
+            .encoders
+            .iter_mut()
+            .zip(keys)
+            .map(encode)
+            .collect::<Result<Vec<_>>>()?;
+        let dimensions: Vec<Dimension> = words
+            .iter()
+            .map(|words| Dimension::from_vector(words))
+            .collect();
+        self.row_count += selection.len();
+        let groups = if count_slots(&dimensions) == 1 {
+            let row = selection
+                .iter_ones()
+                .next()
+                .expect("the selection has a row");
+            GroupIds::Single(self.table.find_group(keys, &words, row))
+        } else {
+            self.adapt_dense_array(&dimensions);
+            GroupIds::PerRow(
+                match self
+                    .dense_array
+                    .as_mut()
+                    .filter(|array| array.covers(&dimensions))
+                {
+                    Some(array) => array.find_groups(&mut self.table, keys, &words, selection),
+                    None => {
+                        let mut groups = vec![DISCARD_GROUP; selection.len()];
+                        selection
+                            .iter_ones()
+                            .for_each(|row| groups[row] = self.table.find_group(keys, &words, row));
+                        groups
+                    }
+                },
+            )
+        };
+        if self.table.key_builder.is_full() {
+            self.table.seal_key_chunk();
+        }
+        Ok(groups)
+    }
+
+    /// Returns the key values in group order.
+    pub fn into_key_chunks(mut self) -> Vec<Chunk> {
+        if self.table.key_builder.row_count > 0 {
+            self.table.seal_key_chunk();
+        }
+        self.table.key_chunks
+    }
+
+    /// Replaces a dense array that does not cover `needed`, if a new one is affordable. It prefers
+    /// one that also covers the old array.
+    fn adapt_dense_array(&mut self, needed: &[Dimension]) {
+        if self
+            .dense_array
+            .as_ref()
+            .is_some_and(|array| array.covers(needed))
+        {
+            return;
+        }
+        let current = self
+            .dense_array
+            .as_ref()
+            .map_or(needed, |array| &array.dimensions);
+        let extended = current
+            .iter()
+            .zip(needed)
+            .map(|(current, needed)| current.extend(*needed));
+        let max_slot_count = MAX_DENSE_SLOT_COUNT.min(self.row_count * DENSE_SLOTS_PER_ROW);
+        let candidates = [extended.collect(), needed.to_vec()];
+        if let Some(dimensions) = candidates
+            .into_iter()
+            .find(|candidate| count_slots(candidate) <= max_slot_count)
+        {
+            let groups = vec![DISCARD_GROUP; count_slots(&dimensions)];
+            self.dense_array = Some(DenseArray { dimensions, groups });
+            self.row_count = 0;
+        }
+    }
+}
+
+impl GroupTable {
+    #[inline]
+    fn find_group(&mut self, keys: &[Rc<Vector>], words: &[Rc<Vector>], row: usize) -> u32 {
+        let (key_words, null_words) = self.key_buffer.split_at_mut(words.len());
+        let mut null_bits = 0;
+        for (index, (word, vector)) in key_words.iter_mut().zip(words).enumerate() {
+            let is_valid = vector.is_valid(row);
+            *word = if is_valid { vector.values[row] } else { 0 };
+            // Each word holds the bits of its own 64 keys. Earlier bits are shifted out.
+            null_bits = null_bits << 1 | i64::from(!is_valid);
+            null_words[index / 64] = null_bits;
+        }
+        let group_count = self.keys.get_len();
+        let index = self.keys.insert(&self.key_buffer);
+        if index as usize == group_count {
+            self.key_builder.row_count += 1;
+            for (builder, key) in self.key_builder.columns.iter_mut().zip(keys) {
+                builder.push_value(key.get_value(row));
+            }
+        }
+        index + 1
+    }
+
+    fn seal_key_chunk(&mut self) {
+        let chunk = self.key_builder.take_chunk();
+        self.key_chunk_bytes += chunk.get_byte_size();
+        self.key_chunks.push(chunk);
+    }
+}
+
+impl DenseArray {
+    fn covers(&self, needed: &[Dimension]) -> bool {
+        let covers = |(own, needed): (&Dimension, &Dimension)| {
+            own.bounds.contains(needed.bounds) && own.has_null >= needed.has_null
+        };
+        self.dimensions.iter().zip(needed).all(covers)
+    }
+
+    fn find_groups(
+        &mut self,
+        table: &mut GroupTable,
+        keys: &[Rc<Vector>],
+        words: &[Rc<Vector>],
+        selection: &Bitmap,
+    ) -> Vec<u32> {
+        let slots = self.compute_slots(words);
+        let mut groups = gather_values(&self.groups, &slots);
+        let mut unknown_rows = build_mask(&groups, |group| group == DISCARD_GROUP);
+        unknown_rows.intersect(selection);
+        for row in unknown_rows.iter_ones() {
+            let group = &mut self.groups[slots[row] as usize];
+            if *group == DISCARD_GROUP {
+                *group = table.find_group(keys, words, row);
+            }
+            groups[row] = *group;
+        }
+        if selection.has_zeros() {
+            fill_masked(&mut groups, selection, false, DISCARD_GROUP);
+        }
+        groups
+    }
+
+    fn compute_slots(&self, words: &[Rc<Vector>]) -> Vec<u32> {
+        let mut slots: Option<Vec<u32>> = None;
+        for (dimension, vector) in self.dimensions.iter().zip(words) {
+            let (min, size) = (dimension.bounds.min, dimension.get_size() as u32);
+            let mut offsets = map_values(&vector.values, move |word| word.wrapping_sub(min) as u32);
+            if let Some(validity) = &vector.validity {
+                fill_masked(&mut offsets, validity, false, size - 1);
+            }
+            slots = Some(match slots {
+                Some(slots) => zip_values(&slots, &offsets, move |slot, offset| {
+                    slot.wrapping_mul(size).wrapping_add(offset)
+                }),
+                None => offsets,
+            });
+        }
+        slots.unwrap_or_default()
+    }
+}
+
+impl Dimension {
+    fn from_vector(words: &Vector) -> Dimension {
+        Dimension {
+            bounds: words.bounds,
+            has_null: words.validity.is_some(),
+        }
+    }
+
+    /// NULL has the last position.
+    fn get_size(self) -> usize {
+        (self.bounds.get_span() as usize).saturating_add(1 + usize::from(self.has_null))
+    }
+
+    /// Covers both, with a margin, because bounds differ slightly between morsels.
+    fn extend(self, other: Dimension) -> Dimension {
+        let union = self.bounds.union(other.bounds);
+        let margin = (union.get_span() / 8) as i64;
+        Dimension {
+            bounds: Bounds::new(
+                union.min.saturating_sub(margin),
+                union.max.saturating_add(margin),
+            ),
+            has_null: self.has_null || other.has_null,
+        }
+    }
+}
+
+fn count_slots(dimensions: &[Dimension]) -> usize {
+    dimensions.iter().fold(1, |count, dimension| {
+        count.saturating_mul(dimension.get_size())
+    })
+}

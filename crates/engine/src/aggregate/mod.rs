@@ -1,0 +1,16 @@
+//! Grouping and aggregation.
+//!
+//! A partial result is ordinary rows: the keys, and each aggregate's result for a part of the
+//! input. Merging is another aggregation over those rows, which sums counts and sums and takes the
+//! extremes of extremes. So threads, nodes and the coordinator all run the same code.
+
+mod accumulators;
+mod aggregator;
+mod extremum;
+mod grouper;
+mod parallel;
+mod specification;
+mod sum;
+
+pub use parallel::{aggregate_partially, merge_partial_results};
+pub use specification::AggregationPlan;

@@ -1,0 +1,347 @@
+//! Exact sums of integers and numerics.
+//!
+//! A sum has three parts for each group. Nearly all rows go to a 64-bit *lane* without an overflow
+//! check, because the vectors' bounds limit the lane's total. A lane moves to a 128-bit part before
+//! it could overflow. Values that fit neither go to an arbitrary-precision part.
+
+use std::rc::Rc;
+
+use lakeshared_columnar::{Bitmap, ColumnBuilder};
+
+use super::grouper::GroupIds;
+use crate::Result;
+use crate::kernels::{fill_masked, sum_masked};
+use crate::numeric::Numeric;
+use crate::vector::Vector;
+
+const MAX_BLOCK_WIDTH: usize = 4;
+
+/// A row count and several 64-bit sums for each group. Up to `MAX_BLOCK_WIDTH` of these lanes are
+/// interleaved in one block, which one pass over the rows updates.
+pub struct Lanes {
+    /// The row count is lane 0.
+    lane_count: usize,
+    blocks: Vec<Vec<i64>>,
+}
+
+impl Lanes {
+    pub const ROW_COUNT_LANE: usize = 0;
+
+    pub fn new(sum_count: usize) -> Lanes {
+        let lane_count = sum_count + 1;
+        Lanes {
+            lane_count,
+            blocks: vec![Vec::new(); lane_count.div_ceil(MAX_BLOCK_WIDTH)],
+        }
+    }
+
+    pub fn resize(&mut self, group_count: usize) {
+        for index in 0..self.blocks.len() {
+            let len = group_count * self.get_block_width(index);
+            self.blocks[index].resize(len, 0);
+        }
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        self.blocks.iter().map(|block| block.capacity() * 8).sum()
+    }
+
+    #[inline]
+    pub fn get(&self, lane: usize, group: usize) -> i64 {
+        let index = lane / MAX_BLOCK_WIDTH;
+        self.blocks[index][group * self.get_block_width(index) + lane % MAX_BLOCK_WIDTH]
+    }
+
+    /// Counts the `rows`, and adds `addends[i]` to lane `i + 1`. In `PerRow`, all other rows belong
+    /// to the discard group.
+    pub fn add_rows(&mut self, groups: &GroupIds, rows: &Bitmap, addends: &[&[i64]]) {
+        let groups = match groups {
+            GroupIds::PerRow(groups) => groups,
+            &GroupIds::Single(group) => {
+                let sums = addends.iter().map(|values| sum_masked(values, rows));
+                for (lane, sum) in [rows.count_ones() as i64]
+                    .into_iter()
+                    .chain(sums)
+                    .enumerate()
+                {
+                    *self.get_mut(lane, group as usize) += sum;
+                }
+                return;
+            }
+        };
+        let (first_addends, other_addends) =
+            addends.split_at(addends.len().min(MAX_BLOCK_WIDTH - 1));
+        let (first_block, other_blocks) = self.blocks.split_first_mut().expect("lane 0 exists");
+        match *first_addends {
+            [] => add_to_block::<1, 0>(first_block, groups, []),
+            [first] => add_to_block::<2, 1>(first_block, groups, [first]),
+            [first, second] => add_to_block::<3, 2>(first_block, groups, [first, second]),
+            [first, second, third, ..] => {
+                add_to_block::<4, 3>(first_block, groups, [first, second, third])
+            }
+        }
+        for (block, addends) in other_blocks
+            .iter_mut()
+            .zip(other_addends.chunks(MAX_BLOCK_WIDTH))
+        {
+            match *addends {
+                [] => {}
+                [first] => add_to_block::<1, 1>(block, groups, [first]),
+                [first, second] => add_to_block::<2, 2>(block, groups, [first, second]),
+                [first, second, third] => {
+                    add_to_block::<3, 3>(block, groups, [first, second, third])
+                }
+                [first, second, third, fourth, ..] => {
+                    add_to_block::<4, 4>(block, groups, [first, second, third, fourth])
+                }
+            }
+        }
+    }
+
+    pub fn get_group_count(&self) -> usize {
+        self.blocks[0].len() / self.get_block_width(0)
+    }
+
+    #[inline]
+    fn get_mut(&mut self, lane: usize, group: usize) -> &mut i64 {
+        let index = lane / MAX_BLOCK_WIDTH;
+        let width = self.get_block_width(index);
+        &mut self.blocks[index][group * width + lane % MAX_BLOCK_WIDTH]
+    }
+
+    #[inline]
+    fn get_block_width(&self, index: usize) -> usize {
+        (self.lane_count - index * MAX_BLOCK_WIDTH).min(MAX_BLOCK_WIDTH)
+    }
+}
+
+/// Adds `addends` to the last lanes of each row's group. If that leaves one lane, it counts rows.
+#[inline(never)]
+fn add_to_block<const WIDTH: usize, const ADDEND_COUNT: usize>(
+    block: &mut [i64],
+    groups: &[u32],
+    addends: [&[i64]; ADDEND_COUNT],
+) {
+    let (block, _) = block.as_chunks_mut::<WIDTH>();
+    let addends = addends.map(|values| &values[..groups.len()]);
+    for row in 0..groups.len() {
+        let mut increments = [1; WIDTH];
+        for index in 0..ADDEND_COUNT {
+            increments[WIDTH - ADDEND_COUNT + index] = addends[index][row];
+        }
+        for (lane, increment) in block[groups[row] as usize].iter_mut().zip(increments) {
+            *lane = lane.wrapping_add(increment);
+        }
+    }
+}
+
+/// The parts of one sum beside its lane.
+pub struct ExactSum {
+    lane: usize,
+    /// The scale of the lane and of `wide_sums`.
+    scale: u16,
+    /// A bound on the absolute value of the lane in any group.
+    lane_magnitude: u64,
+    /// These two are empty until they are needed, and can be shorter than the group count.
+    wide_sums: Vec<i128>,
+    numeric_sums: Vec<Option<Numeric>>,
+    display_scales: DisplayScales,
+}
+
+/// A sum's display scale is the largest among its inputs.
+enum DisplayScales {
+    NoInput,
+    /// Every input had the display scale `ExactSum::scale`.
+    Uniform,
+    PerGroup(Vec<u16>),
+}
+
+impl ExactSum {
+    pub fn new(lane: usize) -> ExactSum {
+        ExactSum {
+            lane,
+            scale: 0,
+            lane_magnitude: 0,
+            wide_sums: Vec::new(),
+            numeric_sums: Vec::new(),
+            display_scales: DisplayScales::NoInput,
+        }
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        // The factor covers the heap part of a typical `Numeric`.
+        self.wide_sums.capacity() * 16 + self.numeric_sums.capacity() * size_of::<Numeric>() * 2
+    }
+
+    /// Takes the `rows` of `vector`, none of which is NULL. Returns the values that the caller must
+    /// add to the lane, if any. `count_inputs` gives the number of earlier inputs of a group.
+    pub fn prepare_addend(
+        &mut self,
+        lanes: &mut Lanes,
+        groups: &GroupIds,
+        rows: &Bitmap,
+        vector: &Rc<Vector>,
+        is_numeric: bool,
+        count_inputs: impl Fn(&Lanes, usize) -> i64,
+    ) -> Result<Option<Rc<Vector>>> {
+        let mut addend = vector.clone();
+        if is_numeric {
+            let scaled = vector.to_scaled(rows);
+            let scale = scaled
+                .as_ref()
+                .and_then(|scaled| scaled.get_scale())
+                .unwrap_or(0);
+            if matches!(self.display_scales, DisplayScales::NoInput) {
+                (self.scale, self.display_scales) = (scale, DisplayScales::Uniform);
+            }
+            let is_uniform = scale == self.scale
+                && scaled
+                    .as_ref()
+                    .is_some_and(|scaled| scaled.display_scales.is_none());
+            if !is_uniform || matches!(self.display_scales, DisplayScales::PerGroup(_)) {
+                self.update_display_scales(lanes, groups, rows, scaled.as_deref(), count_inputs);
+            }
+            if scale > self.scale {
+                self.raise_scale(lanes, scale);
+            }
+            match scaled.and_then(|scaled| scaled.rescale(self.scale)) {
+                Some(scaled) => addend = scaled,
+                None => return self.add_numerics(groups, rows, vector).map(|()| None),
+            }
+        }
+        if !self.reserve_lane(lanes, &addend) {
+            self.wide_sums.resize(lanes.get_group_count(), 0);
+            rows.iter_ones()
+                .for_each(|row| self.wide_sums[groups.get(row)] += i128::from(addend.values[row]));
+            return Ok(None);
+        }
+        if let Some(validity) = &addend.validity {
+            let mut values = addend.values.clone();
+            fill_masked(&mut values, validity, false, 0);
+            addend = Rc::new(Vector::from_bounded_words(values, addend.bounds, None));
+        }
+        Ok(Some(addend))
+    }
+
+    /// Returns the sum at `self.scale`, without the arbitrary-precision part.
+    #[inline]
+    pub fn get_integer_sum(&self, lanes: &Lanes, group: usize) -> i128 {
+        i128::from(lanes.get(self.lane, group)) + self.wide_sums.get(group).unwrap_or(&0)
+    }
+
+    pub fn append_numeric_sum(
+        &self,
+        lanes: &Lanes,
+        group: usize,
+        builder: &mut ColumnBuilder,
+    ) -> Result<()> {
+        let integer_sum = self.get_integer_sum(lanes, group);
+        let display_scale = match &self.display_scales {
+            DisplayScales::PerGroup(scales) => scales[group],
+            _ => self.scale,
+        };
+        let numeric_sum = self.numeric_sums.get(group).and_then(Option::as_ref);
+        if let (Ok(mantissa), None, true) = (
+            i64::try_from(integer_sum),
+            numeric_sum,
+            display_scale == self.scale,
+        ) {
+            builder.push_scaled_numeric(mantissa, self.scale);
+            return Ok(());
+        }
+        let mut sum = Numeric::from_scaled(integer_sum, self.scale).round(display_scale.into());
+        if let Some(numeric_sum) = numeric_sum {
+            sum = sum.add(numeric_sum);
+        }
+        sum.append_to(builder)
+    }
+
+    /// Makes room in the lane for `addend`. Returns false if the lane would have to be emptied so
+    /// often that 128-bit additions are cheaper.
+    fn reserve_lane(&mut self, lanes: &mut Lanes, addend: &Vector) -> bool {
+        let (magnitude, row_count) = (addend.bounds.get_magnitude(), addend.values.len());
+        let max_magnitude = i64::MAX as u64;
+        if magnitude.saturating_mul(row_count.max(lanes.get_group_count()) as u64) > max_magnitude {
+            return false;
+        }
+        let added_magnitude = magnitude * row_count as u64;
+        if self.lane_magnitude + added_magnitude > max_magnitude {
+            self.empty_lane(lanes);
+        }
+        self.lane_magnitude += added_magnitude;
+        true
+    }
+
+    fn empty_lane(&mut self, lanes: &mut Lanes) {
+        self.wide_sums.resize(lanes.get_group_count(), 0);
+        for (group, wide_sum) in self.wide_sums.iter_mut().enumerate() {
+            *wide_sum += i128::from(std::mem::take(lanes.get_mut(self.lane, group)));
+        }
+        self.lane_magnitude = 0;
+    }
+
+    /// Moves the integer sums to the arbitrary-precision part. It happens at most `MAX_SCALE` times.
+    fn raise_scale(&mut self, lanes: &mut Lanes, scale: u16) {
+        self.empty_lane(lanes);
+        for (group, wide_sum) in std::mem::take(&mut self.wide_sums).into_iter().enumerate() {
+            if wide_sum != 0 {
+                self.add_numeric(
+                    group,
+                    Numeric::from_scaled(wide_sum, self.scale).trim_scale(),
+                );
+            }
+        }
+        self.scale = scale;
+    }
+
+    fn add_numerics(&mut self, groups: &GroupIds, rows: &Bitmap, vector: &Vector) -> Result<()> {
+        for row in rows.iter_ones() {
+            self.add_numeric(groups.get(row), Numeric::from_value(vector.get_value(row))?);
+        }
+        Ok(())
+    }
+
+    fn add_numeric(&mut self, group: usize, value: Numeric) {
+        if self.numeric_sums.len() <= group {
+            self.numeric_sums.resize(group + 1, None);
+        }
+        let sum = &mut self.numeric_sums[group];
+        *sum = Some(match sum {
+            Some(sum) => sum.add(&value),
+            None => value,
+        });
+    }
+
+    /// Inputs that are not `scaled` need no entry, because `Numeric` tracks their display scale.
+    fn update_display_scales(
+        &mut self,
+        lanes: &Lanes,
+        groups: &GroupIds,
+        rows: &Bitmap,
+        scaled: Option<&Vector>,
+        count_inputs: impl Fn(&Lanes, usize) -> i64,
+    ) {
+        let group_count = lanes.get_group_count();
+        let mut group_scales =
+            match std::mem::replace(&mut self.display_scales, DisplayScales::Uniform) {
+                DisplayScales::PerGroup(group_scales) => group_scales,
+                _ => (0..group_count)
+                    .map(|group| {
+                        if count_inputs(lanes, group) > 0 {
+                            self.scale
+                        } else {
+                            0
+                        }
+                    })
+                    .collect(),
+            };
+        group_scales.resize(group_count, 0);
+        if let Some(row_scales) = scaled.map(Vector::get_display_scales) {
+            for row in rows.iter_ones() {
+                let scale = &mut group_scales[groups.get(row)];
+                *scale = (*scale).max(row_scales[row] as u16);
+            }
+        }
+        self.display_scales = DisplayScales::PerGroup(group_scales);
+    }
+}

@@ -1,0 +1,156 @@
+//! Materialized intermediate rows.
+
+use std::sync::Arc;
+
+use lakeshared_columnar::{Column, ColumnBuilder, StorageClass};
+use lakeshared_plan::DataType;
+use serde::{Deserialize, Serialize};
+
+use crate::batch::Batch;
+use crate::context::Reservation;
+use crate::error::create_invalid_data_error;
+use crate::value::get_storage_class;
+use crate::{ExecutionContext, Morsel, Result};
+
+/// A builder is full at either limit. It can exceed them by one batch.
+const MAX_CHUNK_ROW_COUNT: usize = 32_768;
+const MAX_CHUNK_BYTES: usize = 2 << 20;
+
+/// Rows in encoded columns. They are cheap to clone and to serialize.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub row_count: usize,
+    pub columns: Vec<Arc<Column>>,
+}
+
+impl Chunk {
+    pub fn get_byte_size(&self) -> usize {
+        self.columns
+            .iter()
+            .map(|column| column.get_byte_size())
+            .sum()
+    }
+
+    pub fn into_morsel(self) -> Morsel {
+        Morsel {
+            row_count: self.row_count,
+            columns: self.columns,
+            visibility: None,
+        }
+    }
+
+    pub fn check_types(&self, types: &[DataType]) -> Result<()> {
+        check_columns(&self.columns, self.row_count, types)
+    }
+}
+
+/// Chunks that count against the memory budget.
+#[derive(Debug)]
+pub struct ChunkList {
+    chunks: Vec<Chunk>,
+    reservation: Reservation,
+}
+
+impl ChunkList {
+    pub fn new(context: &ExecutionContext) -> ChunkList {
+        ChunkList {
+            chunks: Vec::new(),
+            reservation: context.create_reservation(),
+        }
+    }
+
+    pub fn as_slice(&self) -> &[Chunk] {
+        &self.chunks
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.row_count).sum()
+    }
+
+    pub fn push(&mut self, chunk: Chunk) -> Result<()> {
+        self.reservation.grow(chunk.get_byte_size())?;
+        self.chunks.push(chunk);
+        Ok(())
+    }
+
+    pub fn extend(&mut self, chunks: impl IntoIterator<Item = Chunk>) -> Result<()> {
+        chunks.into_iter().try_for_each(|chunk| self.push(chunk))
+    }
+}
+
+/// Checks columns from outside the engine, so that operators can rely on their shape.
+pub fn check_columns(columns: &[Arc<Column>], row_count: usize, types: &[DataType]) -> Result<()> {
+    let is_match = |(column, &data_type): (&Arc<Column>, &DataType)| {
+        let is_compatible = match column.get_class() {
+            StorageClass::Word => data_type.is_by_value(),
+            StorageClass::Numeric => matches!(data_type, DataType::Numeric | DataType::OpaqueBytes),
+            StorageClass::Varlena | StorageClass::FixedBytes => !data_type.is_by_value(),
+        };
+        is_compatible && column.get_row_count() == row_count
+    };
+    let has_valid_size = columns.len() == types.len() && u32::try_from(row_count).is_ok();
+    if has_valid_size && columns.iter().zip(types).all(is_match) {
+        return Ok(());
+    }
+    let shapes = columns
+        .iter()
+        .map(|column| (column.get_class(), column.get_row_count()));
+    Err(create_invalid_data_error(format!(
+        "expected {row_count} rows of {types:?}, found {:?}",
+        shapes.collect::<Vec<_>>()
+    )))
+}
+
+#[derive(Debug)]
+pub struct ChunkBuilder {
+    pub row_count: usize,
+    pub columns: Vec<ColumnBuilder>,
+}
+
+impl ChunkBuilder {
+    pub fn new(types: &[DataType]) -> ChunkBuilder {
+        let classes = types.iter().map(|&data_type| get_storage_class(data_type));
+        ChunkBuilder {
+            row_count: 0,
+            columns: classes.map(ColumnBuilder::new).collect(),
+        }
+    }
+
+    pub fn append_batch(&mut self, batch: &Batch<'_>) {
+        self.row_count += batch.selection.count_ones();
+        for (builder, column) in self.columns.iter_mut().zip(&batch.columns) {
+            column.append_to(builder, &batch.selection);
+        }
+    }
+
+    pub fn append_chunk(&mut self, chunk: &Chunk) {
+        self.row_count += chunk.row_count;
+        for (builder, column) in self.columns.iter_mut().zip(&chunk.columns) {
+            builder.append_rows(column, 0..chunk.row_count);
+        }
+    }
+
+    pub fn append_null_row(&mut self) {
+        self.row_count += 1;
+        self.columns.iter_mut().for_each(ColumnBuilder::push_null);
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        self.columns.iter().map(ColumnBuilder::get_byte_size).sum()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.row_count >= MAX_CHUNK_ROW_COUNT || self.get_byte_size() >= MAX_CHUNK_BYTES
+    }
+
+    /// Returns the appended rows and leaves the builder empty.
+    pub fn take_chunk(&mut self) -> Chunk {
+        let take_column = |builder: &mut ColumnBuilder| {
+            Arc::new(std::mem::replace(builder, ColumnBuilder::new(builder.get_class())).finish())
+        };
+        Chunk {
+            row_count: std::mem::take(&mut self.row_count),
+            columns: self.columns.iter_mut().map(take_column).collect(),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Dates and timestamps. Days, seconds and microseconds count from 2000-01-01 00:00.
+
+use std::ops::Range;
+
+use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_plan::{DataType, DateUnit, ScanError, TimeZone};
+
+use super::calendar::{CivilDate, truncate_day};
+use crate::Result;
+use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
+use crate::kernels::build_mask;
+use crate::numeric::Numeric;
+use crate::vector::Vector;
+
+const MICROS_PER_SECOND: i64 = 1_000_000;
+const SECONDS_PER_DAY: i64 = 86_400;
+const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
+/// 4714-11-24 BC, the first valid date and timestamp.
+const MIN_DAY: i64 = -2_451_545;
+/// 294277-01-01, the first day that has no valid timestamp.
+const END_TIMESTAMP_DAY: i64 = 106_751_983;
+const NEGATIVE_INFINITE_DATE: i64 = i32::MIN as i64;
+const INFINITE_DATE: i64 = i32::MAX as i64;
+
+pub fn convert_date_to_timestamp(date: i64) -> Result<i64> {
+    match date {
+        NEGATIVE_INFINITE_DATE => Ok(i64::MIN),
+        INFINITE_DATE => Ok(i64::MAX),
+        MIN_DAY..END_TIMESTAMP_DAY => Ok(date * MICROS_PER_DAY),
+        _ => Err(create_datetime_overflow_error(
+            "date out of range for timestamp",
+        )),
+    }
+}
+
+#[inline]
+pub fn convert_timestamp_to_date(timestamp: i64) -> i64 {
+    match timestamp {
+        i64::MIN => NEGATIVE_INFINITE_DATE,
+        i64::MAX => INFINITE_DATE,
+        _ => timestamp.div_euclid(MICROS_PER_DAY),
+    }
+}
+
+/// `date_trunc` or `extract` with its unit and time zone.
+#[derive(Debug)]
+pub struct DateFunction {
+    unit: DateUnit,
+    time_zone: TimeZone,
+}
+
+/// A maximal range of seconds within one unit of local time and with one UTC offset. A function has
+/// the same result throughout it.
+struct Period {
+    seconds: Range<i64>,
+    /// The local time at which the unit starts.
+    local_start: i64,
+    offset: i64,
+}
+
+impl DateFunction {
+    pub fn new(unit: DateUnit, time_zone: Option<TimeZone>) -> DateFunction {
+        let utc = TimeZone {
+            initial_offset: 0,
+            transitions: Vec::new(),
+            valid_until: i64::MAX,
+        };
+        DateFunction {
+            unit,
+            time_zone: time_zone.unwrap_or(utc),
+        }
+    }
+
+    pub fn check_extractable(&self, data_type: DataType) -> Result<()> {
+        match self.unit {
+            DateUnit::Second | DateUnit::Week => Err(create_invalid_plan_error(format!(
+                "extract of {:?}",
+                self.unit
+            ))),
+            DateUnit::Minute | DateUnit::Hour if data_type == DataType::Date => Err(
+                ScanError::Refused("a date has no time of day to extract".into()),
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn truncate_vector(&self, operand: &Vector, active: &Bitmap) -> Result<Vector> {
+        let data_type = DataType::Timestamp;
+        self.map_periods(data_type, operand, active, |period| {
+            self.truncate_period(period)
+        })
+    }
+
+    pub fn extract_vector(
+        &self,
+        data_type: DataType,
+        operand: &Vector,
+        active: &Bitmap,
+    ) -> Result<Vector> {
+        let extract = |period: &Period| Ok(self.extract_field(period));
+        let fields = self.map_periods(data_type, operand, active, extract)?;
+        let is_finite = move |value| is_finite(data_type, value);
+        if is_finite(operand.bounds.min) && is_finite(operand.bounds.max) {
+            return Ok(fields.into_scaled(0, None));
+        }
+        let finite_rows = build_mask(&operand.values, is_finite);
+        Vector::try_from_rows(
+            DataType::Numeric,
+            &operand.get_valid_rows(active),
+            |row, builder| {
+                match (finite_rows.get(row), self.unit) {
+                    (true, _) => builder.push_scaled_numeric(fields.values[row], 0),
+                    (false, DateUnit::Year) if operand.values[row] < 0 => {
+                        Numeric::NegativeInfinity.append_to(builder)?
+                    }
+                    (false, DateUnit::Year) => Numeric::PositiveInfinity.append_to(builder)?,
+                    (false, _) => builder.push_null(),
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Applies `function` to the period of each finite value. Infinite values stay as they are.
+    fn map_periods(
+        &self,
+        data_type: DataType,
+        operand: &Vector,
+        active: &Bitmap,
+        function: impl Fn(&Period) -> Result<i64>,
+    ) -> Result<Vector> {
+        let get_second = |value: i64| match data_type {
+            DataType::Date => value * SECONDS_PER_DAY,
+            _ => value.div_euclid(MICROS_PER_SECOND),
+        };
+        let evaluate = |value: i64| {
+            let period = self.find_period(get_second(value))?;
+            Ok((function(&period)?, period.seconds))
+        };
+        let Bounds { min, max } = operand.bounds;
+        if is_finite(data_type, min)
+            && is_finite(data_type, max)
+            && let Ok((result, seconds)) = evaluate(min)
+            && seconds.contains(&get_second(max))
+        {
+            let (values, bounds) = (vec![result; active.len()], Bounds::new(result, result));
+            return Ok(Vector::from_bounded_words(
+                values,
+                bounds,
+                operand.validity.clone(),
+            ));
+        }
+        // Adjacent rows often fall in the same period.
+        let (mut result, mut seconds) = (0, 0..0);
+        operand.try_map_words(active, |_, value| {
+            if !is_finite(data_type, value) {
+                return Ok(value);
+            }
+            if !seconds.contains(&get_second(value)) {
+                (result, seconds) = evaluate(value)?;
+            }
+            Ok(result)
+        })
+    }
+
+    fn find_period(&self, second: i64) -> Result<Period> {
+        // Resolving a local time looks at transitions up to a day away from it.
+        let known_until = self
+            .time_zone
+            .valid_until
+            .saturating_sub(2 * SECONDS_PER_DAY);
+        if second >= known_until {
+            return Err(ScanError::Refused(
+                "a timestamp is later than the known time zone rules".into(),
+            ));
+        }
+        let (offset, offset_seconds) = self.find_offset(second);
+        let local_second = second + offset;
+        let truncate_to = |length: i64| {
+            let start = local_second - local_second.rem_euclid(length);
+            start..start + length
+        };
+        let local = match self.unit {
+            DateUnit::Second => truncate_to(1),
+            DateUnit::Minute => truncate_to(60),
+            DateUnit::Hour => truncate_to(3600),
+            unit => {
+                let days = truncate_day(unit, local_second.div_euclid(SECONDS_PER_DAY));
+                days.start * SECONDS_PER_DAY..days.end * SECONDS_PER_DAY
+            }
+        };
+        let start = (local.start - offset).max(offset_seconds.start);
+        let end = (local.end - offset)
+            .min(offset_seconds.end)
+            .min(known_until);
+        Ok(Period {
+            seconds: start..end,
+            local_start: local.start,
+            offset,
+        })
+    }
+
+    /// Returns the UTC offset at `second`, and the range of seconds in which it applies.
+    fn find_offset(&self, second: i64) -> (i64, Range<i64>) {
+        let TimeZone {
+            initial_offset,
+            transitions,
+            ..
+        } = &self.time_zone;
+        let (past, future) =
+            transitions.split_at(transitions.partition_point(|&(time, _)| time <= second));
+        let (start, offset) = past.last().copied().unwrap_or((i64::MIN, *initial_offset));
+        (
+            offset.into(),
+            start..future.first().map_or(i64::MAX, |&(time, _)| time),
+        )
+    }
+
+    /// `DetermineTimeZoneOffset`: a skipped local time takes the offset from before the transition,
+    /// and a repeated one takes the offset from after it.
+    fn resolve_offset(&self, local_second: i64) -> i64 {
+        let (offset_before, seconds) = self.find_offset(local_second - SECONDS_PER_DAY);
+        let (offset_after, _) = self.find_offset(seconds.end);
+        if local_second - offset_after >= seconds.end {
+            offset_after
+        } else {
+            offset_before
+        }
+    }
+
+    fn truncate_period(&self, period: &Period) -> Result<i64> {
+        let offset = match self.unit {
+            DateUnit::Second | DateUnit::Minute | DateUnit::Hour => period.offset,
+            _ => self.resolve_offset(period.local_start),
+        };
+        let second = period.local_start - offset;
+        if !(MIN_DAY..END_TIMESTAMP_DAY).contains(&second.div_euclid(SECONDS_PER_DAY)) {
+            return Err(create_datetime_overflow_error("timestamp out of range"));
+        }
+        Ok(second * MICROS_PER_SECOND)
+    }
+
+    fn extract_field(&self, period: &Period) -> i64 {
+        let second_of_day = period.local_start.rem_euclid(SECONDS_PER_DAY);
+        let date = CivilDate::from_day(period.local_start.div_euclid(SECONDS_PER_DAY));
+        match self.unit {
+            DateUnit::Minute => second_of_day / 60 % 60,
+            DateUnit::Hour => second_of_day / 3600,
+            DateUnit::Day => date.day,
+            DateUnit::Month => date.month,
+            DateUnit::Quarter => (date.month + 2) / 3,
+            // There is no year 0: 1 BC is -1.
+            DateUnit::Year => date.year - i64::from(date.year <= 0),
+            DateUnit::Second | DateUnit::Week => unreachable!("check_extractable rejects the unit"),
+        }
+    }
+}
+
+#[inline]
+fn is_finite(data_type: DataType, value: i64) -> bool {
+    match data_type {
+        DataType::Date => NEGATIVE_INFINITE_DATE < value && value < INFINITE_DATE,
+        _ => i64::MIN < value && value < i64::MAX,
+    }
+}

@@ -1,0 +1,139 @@
+//! Type-checked expressions and their evaluation on batches.
+//!
+//! Evaluation takes the set of *active* rows. No other row can raise an error, and the result for
+//! any other row is unspecified.
+
+mod arithmetic;
+mod calendar;
+mod cast;
+mod compile;
+mod conditional;
+mod datetime;
+mod like;
+mod predicate;
+mod value_test;
+
+use std::rc::Rc;
+
+use lakeshared_columnar::Bitmap;
+use lakeshared_plan::{ArithmeticOperator, DataType};
+
+pub use arithmetic::apply_to_floats;
+pub use compile::{ExpressionCompiler, check_compatible};
+pub use predicate::{Predicate, apply_predicates};
+
+use crate::Result;
+use crate::batch::Batch;
+use crate::vector::Vector;
+use datetime::DateFunction;
+
+/// An expression that yields a vector.
+#[derive(Debug)]
+pub struct Scalar {
+    pub data_type: DataType,
+    kind: ScalarKind,
+}
+
+#[derive(Debug)]
+enum ScalarKind {
+    Column(usize),
+    /// A single row.
+    Constant(Vector),
+    Predicate(Box<Predicate>),
+    Arithmetic {
+        operator: ArithmeticOperator,
+        left: Box<Scalar>,
+        right: Box<Scalar>,
+    },
+    Negate(Box<Scalar>),
+    Case {
+        branches: Vec<(Predicate, Scalar)>,
+        otherwise: Box<Scalar>,
+    },
+    Coalesce(Vec<Scalar>),
+    Cast(Box<Scalar>),
+    Round {
+        operand: Box<Scalar>,
+        scale: i32,
+    },
+    DateTrunc {
+        operand: Box<Scalar>,
+        function: DateFunction,
+    },
+    Extract {
+        operand: Box<Scalar>,
+        function: DateFunction,
+    },
+}
+
+impl Scalar {
+    pub fn as_column(&self) -> Option<usize> {
+        match self.kind {
+            ScalarKind::Column(index) => Some(index),
+            _ => None,
+        }
+    }
+
+    fn as_constant(&self) -> Option<&Vector> {
+        match &self.kind {
+            ScalarKind::Constant(constant) => Some(constant),
+            _ => None,
+        }
+    }
+
+    pub fn evaluate(&self, batch: &Batch<'_>, active: &Bitmap) -> Result<Rc<Vector>> {
+        let evaluate = |operand: &Scalar| operand.evaluate(batch, active);
+        let data_type = self.data_type;
+        let vector = match &self.kind {
+            ScalarKind::Column(index) => return Ok(batch.columns[*index].get_vector()),
+            ScalarKind::Constant(constant) => constant.repeat(active.len()),
+            ScalarKind::Predicate(predicate) => predicate.evaluate(batch, active)?.into_vector(),
+            ScalarKind::Arithmetic {
+                operator,
+                left,
+                right,
+            } => arithmetic::apply_operator(
+                *operator,
+                data_type,
+                &evaluate(left)?,
+                &evaluate(right)?,
+                active,
+            )?,
+            ScalarKind::Negate(operand) => {
+                arithmetic::negate_vector(data_type, &evaluate(operand)?, active)?
+            }
+            ScalarKind::Case {
+                branches,
+                otherwise,
+            } => conditional::evaluate_case(branches, otherwise, batch, active)?,
+            ScalarKind::Coalesce(operands) => {
+                conditional::evaluate_coalesce(data_type, operands, batch, active)?
+            }
+            ScalarKind::Cast(operand) => {
+                return cast::cast_vector(operand.data_type, data_type, evaluate(operand)?, active);
+            }
+            ScalarKind::Round { operand, scale } => {
+                cast::round_vector(&evaluate(operand)?, *scale, active)?
+            }
+            ScalarKind::DateTrunc { operand, function } => {
+                function.truncate_vector(&*evaluate(operand)?, active)?
+            }
+            ScalarKind::Extract { operand, function } => {
+                function.extract_vector(operand.data_type, &*evaluate(operand)?, active)?
+            }
+        };
+        Ok(Rc::new(vector))
+    }
+}
+
+/// Evaluates each of `scalars` for the selected rows of `batch`.
+pub fn evaluate_scalars(scalars: &[Scalar], batch: &Batch<'_>) -> Result<Vec<Rc<Vector>>> {
+    scalars
+        .iter()
+        .map(|scalar| scalar.evaluate(batch, &batch.selection))
+        .collect()
+}
+
+pub fn list_types(scalars: &[Scalar]) -> Vec<DataType> {
+    scalars.iter().map(|scalar| scalar.data_type).collect()
+}

@@ -1,0 +1,209 @@
+//! Boolean expressions, evaluated to bitmaps.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_plan::{ComparisonOperator, DataType};
+
+use super::Scalar;
+use super::value_test::{Operand, ValueTest};
+use crate::Result;
+use crate::batch::Batch;
+use crate::kernels::{
+    build_zipped_mask, fill_masked, intersect_validity, subtract_rows, try_filter_rows,
+};
+use crate::value::compare_values;
+use crate::vector::{Vector, align_scales, combine_validity};
+
+#[derive(Debug)]
+pub enum Predicate {
+    /// A test of one operand against constants.
+    Test {
+        operand: Scalar,
+        test: ValueTest,
+    },
+    Compare {
+        operator: ComparisonOperator,
+        left: Scalar,
+        right: Scalar,
+    },
+    And(Vec<Predicate>),
+    Or(Vec<Predicate>),
+    Not(Box<Predicate>),
+    IsNull(Scalar),
+}
+
+/// Disjoint subsets of the active rows. The remaining active rows are false.
+pub struct Truth {
+    pub true_rows: Bitmap,
+    pub null_rows: Option<Bitmap>,
+}
+
+impl Truth {
+    pub fn into_vector(self) -> Vector {
+        let len = self.true_rows.len();
+        let mut values = vec![0; len];
+        fill_masked(&mut values, &self.true_rows, true, 1);
+        let validity = self
+            .null_rows
+            .map(|nulls| subtract_rows(&Bitmap::new(len, true), &nulls));
+        Vector::from_bounded_words(values, Bounds::new(0, 1), validity)
+    }
+
+    fn negate(self, active: &Bitmap) -> Truth {
+        let mut true_rows = subtract_rows(active, &self.true_rows);
+        if let Some(null_rows) = &self.null_rows {
+            true_rows.subtract(null_rows);
+        }
+        Truth { true_rows, ..self }
+    }
+}
+
+impl Predicate {
+    pub fn evaluate(&self, batch: &Batch<'_>, active: &Bitmap) -> Result<Truth> {
+        match self {
+            Predicate::Test { operand, test } => test.evaluate(
+                operand.data_type,
+                &Operand::new(operand, batch, active)?,
+                active,
+            ),
+            Predicate::Compare {
+                operator,
+                left,
+                right,
+            } => {
+                let vectors = (
+                    left.evaluate(batch, active)?,
+                    right.evaluate(batch, active)?,
+                );
+                compare_vectors(*operator, left.data_type, vectors, active)
+            }
+            Predicate::And(operands) => evaluate_conjunction(operands, active, |operand, rows| {
+                operand.evaluate(batch, rows)
+            }),
+            Predicate::Or(operands) => {
+                let evaluate_negation = |operand: &Predicate, rows: &Bitmap| {
+                    Ok(operand.evaluate(batch, rows)?.negate(rows))
+                };
+                Ok(evaluate_conjunction(operands, active, evaluate_negation)?.negate(active))
+            }
+            Predicate::Not(operand) => Ok(operand.evaluate(batch, active)?.negate(active)),
+            Predicate::IsNull(operand) => {
+                let true_rows = match Operand::new(operand, batch, active)?.get_validity() {
+                    Some(validity) => subtract_rows(active, &validity),
+                    None => Bitmap::new(active.len(), false),
+                };
+                Ok(Truth {
+                    true_rows,
+                    null_rows: None,
+                })
+            }
+        }
+    }
+
+    /// Tells whether the predicate works on stored columns without decoding them. Such a predicate
+    /// is cheapest on a whole morsel.
+    pub fn runs_on_codes(&self) -> bool {
+        match self {
+            Predicate::Test { operand, .. } | Predicate::IsNull(operand) => {
+                operand.as_column().is_some()
+            }
+            Predicate::And(operands) | Predicate::Or(operands) => {
+                operands.iter().all(Predicate::runs_on_codes)
+            }
+            Predicate::Not(operand) => operand.runs_on_codes(),
+            Predicate::Compare { .. } => false,
+        }
+    }
+}
+
+/// Narrows the selection of `batch` to the rows that satisfy all `predicates`.
+pub fn apply_predicates(predicates: &[Predicate], batch: &mut Batch<'_>) -> Result<()> {
+    for predicate in predicates {
+        if !batch.selection.has_ones() {
+            break;
+        }
+        batch.selection = predicate.evaluate(batch, &batch.selection)?.true_rows;
+    }
+    Ok(())
+}
+
+pub fn is_satisfied(operator: ComparisonOperator, ordering: Ordering) -> bool {
+    match operator {
+        ComparisonOperator::Equal => ordering.is_eq(),
+        ComparisonOperator::NotEqual => ordering.is_ne(),
+        ComparisonOperator::Less => ordering.is_lt(),
+        ComparisonOperator::LessOrEqual => ordering.is_le(),
+        ComparisonOperator::Greater => ordering.is_gt(),
+        ComparisonOperator::GreaterOrEqual => ordering.is_ge(),
+    }
+}
+
+/// A row stays active for later operands until one of them is false.
+fn evaluate_conjunction(
+    operands: &[Predicate],
+    active: &Bitmap,
+    evaluate: impl Fn(&Predicate, &Bitmap) -> Result<Truth>,
+) -> Result<Truth> {
+    let mut undecided_rows = active.clone();
+    let mut true_rows = active.clone();
+    for operand in operands {
+        if !undecided_rows.has_ones() {
+            break;
+        }
+        let truth = evaluate(operand, &undecided_rows)?;
+        true_rows.intersect(&truth.true_rows);
+        undecided_rows = truth.true_rows;
+        if let Some(null_rows) = &truth.null_rows {
+            undecided_rows.unite(null_rows);
+        }
+    }
+    undecided_rows.subtract(&true_rows);
+    Ok(Truth {
+        true_rows,
+        null_rows: Some(undecided_rows).filter(Bitmap::has_ones),
+    })
+}
+
+fn compare_vectors(
+    operator: ComparisonOperator,
+    data_type: DataType,
+    (left, right): (Rc<Vector>, Rc<Vector>),
+    active: &Bitmap,
+) -> Result<Truth> {
+    let validity = combine_validity(&left, &right);
+    let valid_rows = intersect_validity(active, validity.as_ref());
+    let integers = match data_type {
+        DataType::Numeric => align_scales(&left, &right, &valid_rows),
+        DataType::Text => None,
+        _ => Some((left.to_sort_keys(data_type), right.to_sort_keys(data_type))),
+    };
+    let mut true_rows = match integers {
+        Some((left, right)) => compare_integers(operator, &left.values, &right.values),
+        None => try_filter_rows(&valid_rows, |row| {
+            compare_values(data_type, left.get_value(row), right.get_value(row))
+                .map(|ordering| is_satisfied(operator, ordering))
+        })?,
+    };
+    true_rows.intersect(&valid_rows);
+    Ok(Truth {
+        true_rows,
+        null_rows: validity.map(|validity| subtract_rows(active, &validity)),
+    })
+}
+
+fn compare_integers(operator: ComparisonOperator, left: &[i64], right: &[i64]) -> Bitmap {
+    match operator {
+        ComparisonOperator::Equal => build_zipped_mask(left, right, |left, right| left == right),
+        ComparisonOperator::NotEqual => build_zipped_mask(left, right, |left, right| left != right),
+        ComparisonOperator::Less => build_zipped_mask(left, right, |left, right| left < right),
+        ComparisonOperator::LessOrEqual => {
+            build_zipped_mask(left, right, |left, right| left <= right)
+        }
+        ComparisonOperator::Greater => compare_integers(ComparisonOperator::Less, right, left),
+        ComparisonOperator::GreaterOrEqual => {
+            compare_integers(ComparisonOperator::LessOrEqual, right, left)
+        }
+    }
+}

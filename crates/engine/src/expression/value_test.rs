@@ -1,0 +1,403 @@
+//! Tests of one operand against constants, evaluated on encoded columns where possible.
+//!
+//! A test is translated to the operand's integers: to ranges for ordered integers, and to a truth
+//! table for a dictionary. The zone map then decides many ranges without reading any row.
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+
+use lakeshared_columnar::{Bitmap, Bounds, Codes, Column, Interpretation, Value};
+use lakeshared_plan::{ComparisonOperator, DataType};
+use lakeshared_types::Datum;
+
+use super::Scalar;
+use super::like::LikePattern;
+use super::predicate::{Truth, is_satisfied};
+use crate::Result;
+use crate::batch::{Batch, BatchColumn};
+use crate::kernels::{build_mask, intersect_validity, subtract_rows, try_filter_rows};
+use crate::value::{compare_values, get_payload, get_power_of_ten, get_sort_key, is_float};
+use crate::vector::{Rows, Vector};
+
+/// With more ranges than this, one table lookup is cheaper than one pass for each range.
+const MAX_RANGE_COUNT: usize = 8;
+
+/// Testing one row separately costs about as much as testing this many in a vectorized pass.
+const ROW_TEST_COST: usize = 256;
+
+#[derive(Debug)]
+pub enum ValueTest {
+    /// `constant` is not NULL.
+    Compare {
+        operator: ComparisonOperator,
+        constant: Datum,
+    },
+    /// `values` is sorted and has no NULL.
+    InList {
+        values: Vec<Datum>,
+        has_null: bool,
+    },
+    Like(LikePattern),
+}
+
+/// The values to test.
+pub enum Operand<'a> {
+    Encoded {
+        column: &'a Column,
+        start: usize,
+        len: usize,
+    },
+    Decoded(Rc<Vector>),
+}
+
+/// Evaluates `$body` with `$codes` bound to the operand's codes, and `$base` to the integer that
+/// code zero represents.
+macro_rules! with_codes {
+    ($operand:expr, |$codes:ident, $base:ident| $body:expr) => {
+        match $operand {
+            &Operand::Encoded { column, start, len } => {
+                let (rows, $base) = (start..start + len, column.get_bounds().min);
+                match column.get_codes() {
+                    Codes::U8(codes) => {
+                        let $codes = &codes[rows];
+                        $body
+                    }
+                    Codes::U16(codes) => {
+                        let $codes = &codes[rows];
+                        $body
+                    }
+                    Codes::U32(codes) => {
+                        let $codes = &codes[rows];
+                        $body
+                    }
+                    Codes::U64(codes) => {
+                        let $codes = &codes[rows];
+                        $body
+                    }
+                    Codes::Constant | Codes::Sequence => {
+                        let $codes = &rows
+                            .map(|row| column.get_codes().get(row))
+                            .collect::<Vec<u64>>();
+                        $body
+                    }
+                }
+            }
+            Operand::Decoded(vector) => {
+                let ($codes, $base): (&[u64], i64) = (bytemuck::cast_slice(&vector.values), 0);
+                $body
+            }
+        }
+    };
+}
+
+/// An unsigned integer that holds codes.
+trait Code: Copy + Into<u64> {
+    fn select_range(codes: &[Self], first_code: u64, span: u64) -> Bitmap;
+}
+
+macro_rules! implement_code {
+    ($($code:ty),*) => {$(
+        impl Code for $code {
+            fn select_range(codes: &[$code], first_code: u64, span: u64) -> Bitmap {
+                let (first_code, span) = (first_code as $code, span as $code);
+                build_mask(codes, move |code| code.wrapping_sub(first_code) <= span)
+            }
+        }
+    )*};
+}
+implement_code!(u8, u16, u32, u64);
+
+impl<'a> Operand<'a> {
+    pub fn new(scalar: &Scalar, batch: &Batch<'a>, active: &Bitmap) -> Result<Operand<'a>> {
+        match scalar.as_column().map(|index| &batch.columns[index]) {
+            Some(&BatchColumn::Stored {
+                column,
+                rows: Rows::Range { start, len },
+                ..
+            }) => Ok(Operand::Encoded { column, start, len }),
+            _ => scalar.evaluate(batch, active).map(Operand::Decoded),
+        }
+    }
+
+    pub fn get_validity(&self) -> Option<Bitmap> {
+        match self {
+            &Operand::Encoded { column, start, len } => {
+                Some(column.get_validity()?.copy_range(start..start + len))
+            }
+            Operand::Decoded(vector) => vector.validity.clone(),
+        }
+    }
+
+    fn get_encoding(&self) -> (Bounds, &Interpretation) {
+        match self {
+            Operand::Encoded { column, .. } => (column.get_bounds(), column.get_interpretation()),
+            Operand::Decoded(vector) => (vector.bounds, &vector.interpretation),
+        }
+    }
+
+    fn get_value(&self, row: usize) -> Value<'_> {
+        match self {
+            Operand::Encoded { column, start, .. } => column.get_value(start + row),
+            Operand::Decoded(vector) => vector.get_value(row),
+        }
+    }
+
+    /// Returns the rows of `rows` whose integer is in one of `ranges`, which lie within the bounds.
+    fn select_ranges(&self, ranges: &[Bounds], rows: &Bitmap) -> Bitmap {
+        if ranges.contains(&self.get_encoding().0) {
+            return rows.clone();
+        }
+        let masks = ranges.iter().map(|range| {
+            with_codes!(self, |codes, base| Code::select_range(
+                codes,
+                range.min.wrapping_sub(base) as u64,
+                range.get_span()
+            ))
+        });
+        let union = masks.reduce(|mut union, mask| {
+            union.unite(&mask);
+            union
+        });
+        union.map_or_else(
+            || Bitmap::new(rows.len(), false),
+            |union| intersect_validity(rows, Some(&union)),
+        )
+    }
+
+    /// `table` has one entry for each integer within the bounds.
+    fn select_by_table(&self, table: &[bool], rows: &Bitmap) -> Bitmap {
+        fn look_up<T: Code>(codes: &[T], first_code: u64, table: &[bool]) -> Bitmap {
+            build_mask(codes, move |code| {
+                table[code.into().wrapping_sub(first_code) as usize]
+            })
+        }
+        let min = self.get_encoding().0.min;
+        let ranges = convert_table_to_ranges(table, min);
+        if ranges.len() <= MAX_RANGE_COUNT {
+            return self.select_ranges(&ranges, rows);
+        }
+        let mask = with_codes!(self, |codes, base| look_up(
+            codes,
+            min.wrapping_sub(base) as u64,
+            table
+        ));
+        intersect_validity(rows, Some(&mask))
+    }
+}
+
+impl ValueTest {
+    pub fn from_list(data_type: DataType, list: &[Datum]) -> Result<ValueTest> {
+        let mut values: Vec<Datum> = list
+            .iter()
+            .filter(|value| **value != Datum::Null)
+            .cloned()
+            .collect();
+        let compare =
+            |left: &Datum, right: &Datum| compare_values(data_type, left.into(), right.into());
+        // A value that can be compared with itself cannot make the sort fail.
+        values
+            .iter()
+            .try_for_each(|value| compare(value, value).map(drop))?;
+        values.sort_by(|left, right| compare(left, right).unwrap_or(Ordering::Equal));
+        Ok(ValueTest::InList {
+            has_null: values.len() < list.len(),
+            values,
+        })
+    }
+
+    pub fn evaluate(
+        &self,
+        data_type: DataType,
+        operand: &Operand<'_>,
+        active: &Bitmap,
+    ) -> Result<Truth> {
+        let validity = operand.get_validity();
+        let valid_rows = validity
+            .as_ref()
+            .map(|validity| intersect_validity(active, Some(validity)));
+        let true_rows =
+            self.select_rows(data_type, operand, valid_rows.as_ref().unwrap_or(active))?;
+        let null_rows = match self {
+            ValueTest::InList { has_null: true, .. } => Some(subtract_rows(active, &true_rows)),
+            _ => validity.map(|validity| subtract_rows(active, &validity)),
+        };
+        Ok(Truth {
+            true_rows,
+            null_rows,
+        })
+    }
+
+    /// Returns the subset of `rows`, none of which is NULL, that passes the test.
+    fn select_rows(
+        &self,
+        data_type: DataType,
+        operand: &Operand<'_>,
+        rows: &Bitmap,
+    ) -> Result<Bitmap> {
+        let (bounds, interpretation) = operand.get_encoding();
+        let row_count = rows.count_ones();
+        if row_count * ROW_TEST_COST >= rows.len() {
+            if let Some(ranges) = self.convert_to_ranges(data_type, bounds, interpretation) {
+                return Ok(operand.select_ranges(&ranges, rows));
+            }
+            // An entry that raises an error may belong to no active row, so only the row-by-row
+            // path reports errors.
+            let test_integer =
+                |integer| self.test_value(data_type, interpretation.get_value(integer));
+            if bounds.get_span() < row_count as u64 / 2
+                && let Ok(table) = (bounds.min..=bounds.max)
+                    .map(test_integer)
+                    .collect::<Result<Vec<bool>>>()
+            {
+                return Ok(operand.select_by_table(&table, rows));
+            }
+            if let (
+                ValueTest::Compare {
+                    operator,
+                    constant: Datum::Word(constant),
+                },
+                true,
+            ) = (self, is_float(data_type))
+            {
+                return Ok(select_floats(
+                    *operator, data_type, *constant, operand, rows,
+                ));
+            }
+        }
+        try_filter_rows(rows, |row| {
+            self.test_value(data_type, operand.get_value(row))
+        })
+    }
+
+    fn test_value(&self, data_type: DataType, value: Value<'_>) -> Result<bool> {
+        match self {
+            ValueTest::Compare { operator, constant } => Ok(is_satisfied(
+                *operator,
+                compare_values(data_type, value, constant.into())?,
+            )),
+            ValueTest::InList { values, .. } => {
+                let mut candidates = values.as_slice();
+                while let Some(middle) = candidates.get(candidates.len() / 2) {
+                    candidates = match compare_values(data_type, value, middle.into())? {
+                        Ordering::Equal => return Ok(true),
+                        Ordering::Less => &candidates[..candidates.len() / 2],
+                        Ordering::Greater => &candidates[candidates.len() / 2 + 1..],
+                    };
+                }
+                Ok(false)
+            }
+            ValueTest::Like(pattern) => Ok(pattern.is_match(&get_payload(value)?)),
+        }
+    }
+
+    /// Returns the ranges of passing integers within `bounds`, if integers are ordered like values.
+    fn convert_to_ranges(
+        &self,
+        data_type: DataType,
+        bounds: Bounds,
+        interpretation: &Interpretation,
+    ) -> Option<Vec<Bounds>> {
+        let locate = |constant: &Datum| match (interpretation, constant) {
+            (Interpretation::Word, &Datum::Word(word)) if !is_float(data_type) => {
+                Some((word.into(), word.into()))
+            }
+            (&Interpretation::Scaled { scale }, _) => locate_numeric(constant.into(), scale),
+            _ => None,
+        };
+        let mut ranges = Vec::new();
+        match self {
+            ValueTest::Compare { operator, constant } => {
+                append_ranges(*operator, locate(constant)?, bounds, &mut ranges)
+            }
+            ValueTest::InList { values, .. } => {
+                for value in values {
+                    append_ranges(
+                        ComparisonOperator::Equal,
+                        locate(value)?,
+                        bounds,
+                        &mut ranges,
+                    );
+                    if ranges.len() > MAX_RANGE_COUNT {
+                        return None;
+                    }
+                }
+            }
+            ValueTest::Like(_) => return None,
+        }
+        Some(ranges)
+    }
+}
+
+fn select_floats(
+    operator: ComparisonOperator,
+    data_type: DataType,
+    constant: i64,
+    operand: &Operand<'_>,
+    rows: &Bitmap,
+) -> Bitmap {
+    let floats = match operand {
+        &Operand::Encoded { column, start, len } => {
+            Rc::new(Vector::from_column(column, &Rows::Range { start, len }))
+        }
+        Operand::Decoded(vector) => vector.clone(),
+    };
+    let (keys, constant) = (
+        floats.to_sort_keys(data_type),
+        get_sort_key(data_type, constant).into(),
+    );
+    let mut ranges = Vec::new();
+    append_ranges(operator, (constant, constant), keys.bounds, &mut ranges);
+    Operand::Decoded(keys).select_ranges(&ranges, rows)
+}
+
+/// Returns the floor and the ceiling of `constant * 10^scale`.
+fn locate_numeric(constant: Value<'_>, scale: u16) -> Option<(i128, i128)> {
+    let (mantissa, constant_scale) = constant.to_scaled()?;
+    let dividend = i128::from(mantissa) * i128::from(get_power_of_ten(scale));
+    let divisor = i128::from(get_power_of_ten(constant_scale));
+    Some((
+        dividend.div_euclid(divisor),
+        -(-dividend).div_euclid(divisor),
+    ))
+}
+
+/// Appends the ranges within `bounds` that satisfy `operator` for a constant with the given floor
+/// and ceiling.
+fn append_ranges(
+    operator: ComparisonOperator,
+    (floor, ceiling): (i128, i128),
+    bounds: Bounds,
+    ranges: &mut Vec<Bounds>,
+) {
+    let (min, max) = (i128::from(bounds.min), i128::from(bounds.max));
+    let mut append_range = |first: i128, last: i128| {
+        let (first, last) = (first.max(min), last.min(max));
+        if first <= last {
+            ranges.push(Bounds::new(first as i64, last as i64));
+        }
+    };
+    match operator {
+        ComparisonOperator::Equal => append_range(ceiling, floor),
+        ComparisonOperator::Less => append_range(min, ceiling - 1),
+        ComparisonOperator::LessOrEqual => append_range(min, floor),
+        ComparisonOperator::Greater => append_range(floor + 1, max),
+        ComparisonOperator::GreaterOrEqual => append_range(ceiling, max),
+        ComparisonOperator::NotEqual => {
+            append_range(min, ceiling - 1);
+            append_range(floor + 1, max);
+        }
+    }
+}
+
+/// Returns the runs of true entries, where entry 0 represents the integer `min`.
+fn convert_table_to_ranges(table: &[bool], min: i64) -> Vec<Bounds> {
+    let mut ranges: Vec<Bounds> = Vec::new();
+    for offset in (0..table.len()).filter(|&offset| table[offset]) {
+        let integer = min + offset as i64;
+        match ranges.last_mut() {
+            Some(range) if range.max + 1 == integer => range.max = integer,
+            _ => ranges.push(Bounds::new(integer, integer)),
+        }
+    }
+    ranges
+}

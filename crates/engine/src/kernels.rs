@@ -1,0 +1,236 @@
+//! Loops that the compiler vectorizes for the instruction set found at run time.
+//!
+//! Each function inlines its closure into one copy of the loop for each instruction set, so the
+//! closures should be small and free of branches.
+
+use lakeshared_columnar::Bitmap;
+
+/// `kernel` must be marked `#[inline(always)]`, or it is compiled only for the baseline.
+#[multiversion::multiversion(targets(
+    "x86_64+avx512f+avx512bw+avx512dq+avx512vl+avx2+bmi1+bmi2+popcnt",
+    "x86_64+avx2+bmi1+bmi2+popcnt",
+))]
+pub fn run_vectorized<R>(kernel: impl FnOnce() -> R) -> R {
+    kernel()
+}
+
+/// Like `collect`, which is not reliably inlined into the vectorized copies.
+#[inline(always)]
+fn collect_inline<T>(len: usize, items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut output = Vec::with_capacity(len);
+    let mut written_count = 0;
+    for (slot, item) in output.spare_capacity_mut()[..len].iter_mut().zip(items) {
+        slot.write(item);
+        written_count += 1;
+    }
+    // SAFETY: The loop initialized the first `written_count` elements.
+    unsafe { output.set_len(written_count) };
+    output
+}
+
+pub fn map_values<T: Copy, U>(input: &[T], function: impl Fn(T) -> U) -> Vec<U> {
+    run_vectorized(
+        #[inline(always)]
+        move || collect_inline(input.len(), input.iter().map(move |&value| function(value))),
+    )
+}
+
+pub fn zip_values<T: Copy, U: Copy, V>(
+    left: &[T],
+    right: &[U],
+    function: impl Fn(T, U) -> V,
+) -> Vec<V> {
+    assert_eq!(left.len(), right.len());
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let pairs = left.iter().zip(right);
+            collect_inline(
+                left.len(),
+                pairs.map(move |(&left, &right)| function(left, right)),
+            )
+        },
+    )
+}
+
+pub fn gather_values<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
+    map_values(indexes, move |index| values[index as usize])
+}
+
+/// Returns the rows whose value satisfies `predicate`.
+pub fn build_mask<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> Bitmap {
+    build_zipped_mask(values, values, move |value, _| predicate(value))
+}
+
+pub fn build_zipped_mask<T: Copy>(
+    left: &[T],
+    right: &[T],
+    predicate: impl Fn(T, T) -> bool,
+) -> Bitmap {
+    assert_eq!(left.len(), right.len());
+    let (left_chunks, left_rest) = left.as_chunks::<64>();
+    let (right_chunks, right_rest) = right.as_chunks::<64>();
+    let mut words = vec![0; left.len().div_ceil(64)];
+    let output = words.as_mut_slice();
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            for ((word, left), right) in output.iter_mut().zip(left_chunks).zip(right_chunks) {
+                *word = build_mask_word(left, right, &predicate);
+            }
+            if let Some(word) = output.get_mut(left_chunks.len()) {
+                *word = build_mask_word(left_rest, right_rest, &predicate);
+            }
+        },
+    );
+    Bitmap::from_words(words, left.len())
+}
+
+#[inline(always)]
+fn build_mask_word<T: Copy>(left: &[T], right: &[T], predicate: &impl Fn(T, T) -> bool) -> u64 {
+    let mut flags = [0u8; 64];
+    for ((flag, &left), &right) in flags.iter_mut().zip(left).zip(right) {
+        *flag = if predicate(left, right) { 0xff } else { 0 };
+    }
+    pack_flags(flags)
+}
+
+/// Packs the high bit of each byte.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn pack_flags(flags: [u8; 64]) -> u64 {
+    use std::arch::x86_64::{__m128i, _mm_movemask_epi8};
+    let mut word = 0;
+    for (index, lane) in bytemuck::cast::<_, [__m128i; 4]>(flags)
+        .into_iter()
+        .enumerate()
+    {
+        // SAFETY: Every x86-64 processor has SSE2.
+        word |= u64::from(unsafe { _mm_movemask_epi8(lane) } as u16) << (16 * index);
+    }
+    word
+}
+
+/// Packs the high bit of each byte.
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn pack_flags(flags: [u8; 64]) -> u64 {
+    flags
+        .iter()
+        .rev()
+        .fold(0, |word, &flag| word << 1 | u64::from(flag >> 7))
+}
+
+/// Copies the rows in `mask` from `source` to `target`.
+pub fn blend_values<T: Copy>(target: &mut [T], source: &[T], mask: &Bitmap) {
+    assert!(target.len() == mask.len() && source.len() == mask.len());
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let chunks = target.chunks_mut(64).zip(source.chunks(64));
+            for ((target, source), &word) in chunks.zip(mask.as_words()) {
+                for (bit, (target, &source)) in target.iter_mut().zip(source).enumerate() {
+                    *target =
+                        std::hint::select_unpredictable(word >> bit & 1 != 0, source, *target);
+                }
+            }
+        },
+    );
+}
+
+/// Sets the rows of `target` whose bit in `mask` equals `bit_value` to `value`.
+pub fn fill_masked<T: Copy>(target: &mut [T], mask: &Bitmap, bit_value: bool, value: T) {
+    assert_eq!(target.len(), mask.len());
+    let inversion = if bit_value { 0 } else { u64::MAX };
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let (chunks, rest) = target.as_chunks_mut::<64>();
+            let last_word = mask.as_words().last().copied().unwrap_or(0);
+            fill_masked_chunk(rest, last_word ^ inversion, value);
+            for (chunk, &word) in chunks.iter_mut().zip(mask.as_words()) {
+                fill_masked_chunk(chunk, word ^ inversion, value);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+fn fill_masked_chunk<T: Copy>(chunk: &mut [T], word: u64, value: T) {
+    for (bit, target) in chunk.iter_mut().enumerate() {
+        *target = std::hint::select_unpredictable(word >> bit & 1 != 0, value, *target);
+    }
+}
+
+/// Returns the wrapping sum of the rows in `mask`.
+pub fn sum_masked(values: &[i64], mask: &Bitmap) -> i64 {
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let mut sum = 0i64;
+            for (chunk, &word) in values.chunks(64).zip(mask.as_words()) {
+                for (bit, &value) in chunk.iter().enumerate() {
+                    sum = sum.wrapping_add(if word >> bit & 1 != 0 { value } else { 0 });
+                }
+            }
+            sum
+        },
+    )
+}
+
+/// Returns the rows in `mask` in ascending order.
+pub fn collect_indexes(mask: &Bitmap) -> Vec<u32> {
+    /// Indexes are written in fixed-size steps, because a loop that ends after the exact number of
+    /// bits is mispredicted once for each word.
+    const STEP: usize = 8;
+    let index_count = mask.count_ones();
+    let mut indexes = vec![0; index_count + STEP];
+    let output = indexes.as_mut_slice();
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            let mut word_start = 0;
+            for (word_index, mut word) in mask.as_words().iter().copied().enumerate() {
+                let mut position = word_start;
+                word_start += word.count_ones() as usize;
+                while word != 0 {
+                    for slot in &mut output[position..position + STEP] {
+                        *slot = word_index as u32 * 64 + word.trailing_zeros();
+                        word &= word.wrapping_sub(1);
+                    }
+                    position += STEP;
+                }
+            }
+        },
+    );
+    indexes.truncate(index_count);
+    indexes
+}
+
+/// Returns the rows of `rows` that are also in `validity`, where `None` means all rows.
+pub fn intersect_validity(rows: &Bitmap, validity: Option<&Bitmap>) -> Bitmap {
+    let mut rows = rows.clone();
+    if let Some(validity) = validity {
+        rows.intersect(validity);
+    }
+    rows
+}
+
+/// Returns the rows of `rows` that are not in `excluded`.
+pub fn subtract_rows(rows: &Bitmap, excluded: &Bitmap) -> Bitmap {
+    let mut rows = rows.clone();
+    rows.subtract(excluded);
+    rows
+}
+
+/// Returns the rows in `rows` that satisfy `predicate`, calling it only for those rows.
+pub fn try_filter_rows<E>(
+    rows: &Bitmap,
+    mut predicate: impl FnMut(usize) -> Result<bool, E>,
+) -> Result<Bitmap, E> {
+    let mut matches = Bitmap::new(rows.len(), false);
+    for row in rows.iter_ones() {
+        matches.set(row, predicate(row)?);
+    }
+    Ok(matches)
+}

@@ -1,0 +1,208 @@
+//! Maps key values of any comparable type to words that are equal exactly if the values are.
+
+use std::hash::BuildHasher;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use foldhash::quality::FixedState;
+use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, Value};
+use lakeshared_plan::DataType;
+
+use crate::Result;
+use crate::kernels::{fill_masked, map_values};
+use crate::numeric::Numeric;
+use crate::value::{get_payload, get_power_of_ten};
+use crate::vector::Vector;
+
+/// The words of a dictionary with at most this many entries are cached between batches.
+const MAX_CACHED_DICTIONARY_LEN: usize = 16_384;
+
+/// A numeric is its own word if its mantissa at the encoder's scale lies within these bounds. The
+/// words of interned numerics are above them.
+const NUMERIC_WORD_BOUNDS: Bounds = Bounds {
+    min: -(1 << 62),
+    max: 1 << 62,
+};
+
+/// The word of a looked-up value that the encoder has not interned.
+const UNKNOWN_TEXT_WORD: i64 = -1;
+const UNKNOWN_NUMERIC_WORD: i64 = i64::MAX;
+
+/// Words from different encoders are not comparable.
+#[derive(Debug)]
+pub struct KeyEncoder {
+    data_type: DataType,
+    interner: Interner,
+    /// The scale of the first numeric vector.
+    scale: Option<u16>,
+}
+
+/// The words of the latest dictionary's entries. Zero marks an entry that no row has used yet.
+#[derive(Debug, Default)]
+pub struct DictionaryCache {
+    dictionary: Option<Arc<DatumList>>,
+    words: Vec<i64>,
+}
+
+impl KeyEncoder {
+    pub fn new(data_type: DataType) -> KeyEncoder {
+        KeyEncoder {
+            data_type,
+            interner: Interner::default(),
+            scale: None,
+        }
+    }
+
+    /// Returns the words of the `active` rows, and interns new values.
+    pub fn encode(
+        &mut self,
+        vector: &Rc<Vector>,
+        active: &Bitmap,
+        cache: &mut DictionaryCache,
+    ) -> Result<Rc<Vector>> {
+        let scale = *self.scale.get_or_insert(vector.get_scale().unwrap_or(0));
+        encode_vector(self.data_type, scale, vector, active, cache, |bytes| {
+            Some(self.interner.intern(bytes))
+        })
+    }
+
+    /// Like `encode`, but a new value gets a word that `encode` never returns.
+    pub fn look_up(&self, vector: &Rc<Vector>, active: &Bitmap) -> Result<Rc<Vector>> {
+        let (scale, cache) = (self.scale.unwrap_or(0), &mut DictionaryCache::default());
+        encode_vector(self.data_type, scale, vector, active, cache, |bytes| {
+            self.interner.find_index(bytes)
+        })
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        self.interner.get_byte_size()
+    }
+}
+
+/// Returns a word for each row. Equal values give equal words in every vector. NULL gives zero.
+pub fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Vec<i64>> {
+    let rows = Bitmap::new(vector.values.len(), true);
+    let hash_bytes = |bytes: &[u8]| Some(FixedState::default().hash_one(bytes) as u32 as usize);
+    let cache = &mut DictionaryCache::default();
+    let mut words = Rc::unwrap_or_clone(encode_vector(
+        data_type, 0, vector, &rows, cache, hash_bytes,
+    )?);
+    if let Some(validity) = &words.validity {
+        fill_masked(&mut words.values, validity, false, 0);
+    }
+    Ok(words.values)
+}
+
+/// `find_index` maps canonical bytes to a small integer.
+fn encode_vector(
+    data_type: DataType,
+    scale: u16,
+    vector: &Rc<Vector>,
+    active: &Bitmap,
+    cache: &mut DictionaryCache,
+    mut find_index: impl FnMut(&[u8]) -> Option<usize>,
+) -> Result<Rc<Vector>> {
+    let is_own_word =
+        vector.get_scale() == Some(scale) && NUMERIC_WORD_BOUNDS.contains(vector.bounds);
+    if data_type.is_by_value() || is_own_word {
+        return Ok(vector.to_sort_keys(data_type));
+    }
+    let mut encode_row = |row: usize| match (data_type, vector.get_value(row)) {
+        (DataType::Numeric, value) => encode_numeric(value, scale, &mut find_index),
+        (_, value) => Ok(
+            find_index(&get_payload(value)?).map_or(UNKNOWN_TEXT_WORD, |index| index as i64 + 1)
+        ),
+    };
+    let words = match &vector.interpretation {
+        Interpretation::Datums(dictionary)
+            if data_type == DataType::Text && dictionary.len() <= MAX_CACHED_DICTIONARY_LEN =>
+        {
+            cache.encode_rows(dictionary, vector, active, encode_row)?
+        }
+        _ => vector.try_map_words(active, |row, _| encode_row(row))?,
+    };
+    Ok(Rc::new(words))
+}
+
+fn encode_numeric(
+    value: Value<'_>,
+    word_scale: u16,
+    mut find_index: impl FnMut(&[u8]) -> Option<usize>,
+) -> Result<i64> {
+    let mut intern = |bytes: &[u8]| {
+        find_index(bytes).map_or(UNKNOWN_NUMERIC_WORD, |index| {
+            NUMERIC_WORD_BOUNDS.max + 1 + index as i64
+        })
+    };
+    let (mut mantissa, mut scale) = match value.to_scaled() {
+        Some(scaled) => scaled,
+        None => {
+            let trimmed = Numeric::from_value(value)?.trim_scale();
+            match trimmed.to_scaled() {
+                Some(scaled) => scaled,
+                None => return Ok(intern(&trimmed.to_datum()?)),
+            }
+        }
+    };
+    while scale > 0 && mantissa % 10 == 0 {
+        (mantissa, scale) = (mantissa / 10, scale - 1);
+    }
+    let word = word_scale
+        .checked_sub(scale)
+        .and_then(|added_digits| mantissa.checked_mul(get_power_of_ten(added_digits)));
+    Ok(word
+        .filter(|&word| NUMERIC_WORD_BOUNDS.contains(Bounds::new(word, word)))
+        .unwrap_or_else(|| {
+            // The odd length distinguishes these bytes from any numeric datum.
+            let mut bytes = [0; 11];
+            bytes[..8].copy_from_slice(&mantissa.to_le_bytes());
+            bytes[8..10].copy_from_slice(&scale.to_le_bytes());
+            intern(&bytes)
+        }))
+}
+
+impl DictionaryCache {
+    /// Calls `encode_row` for one active row of each entry that has no word yet.
+    fn encode_rows(
+        &mut self,
+        dictionary: &Arc<DatumList>,
+        vector: &Vector,
+        active: &Bitmap,
+        mut encode_row: impl FnMut(usize) -> Result<i64>,
+    ) -> Result<Vector> {
+        if !self
+            .dictionary
+            .as_ref()
+            .is_some_and(|cached| Arc::ptr_eq(cached, dictionary))
+        {
+            self.dictionary = Some(dictionary.clone());
+            self.words.clear();
+            self.words.resize(dictionary.len(), 0);
+        }
+        let entry_words = self.words.as_mut_slice();
+        let entries = vector.bounds.min as usize..=vector.bounds.max as usize;
+        let mut unencoded_count = entry_words[entries.clone()]
+            .iter()
+            .filter(|&&word| word == 0)
+            .count();
+        if unencoded_count > 0 {
+            for row in vector.get_valid_rows(active).iter_ones() {
+                let word = &mut entry_words[vector.values[row] as usize];
+                if *word == 0 {
+                    *word = encode_row(row)?;
+                    unencoded_count -= 1;
+                    if unencoded_count == 0 {
+                        break;
+                    }
+                }
+            }
+        }
+        let entry_words = &*entry_words;
+        let words = map_values(&vector.values, move |code| entry_words[code as usize]);
+        Ok(Vector::from_bounded_words(
+            words,
+            Bounds::from_values(&entry_words[entries]),
+            vector.validity.clone(),
+        ))
+    }
+}

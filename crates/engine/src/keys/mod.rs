@@ -1,0 +1,7 @@
+//! Keys of groups and joins.
+
+mod encoder;
+mod table;
+
+pub use encoder::{DictionaryCache, KeyEncoder, hash_values};
+pub use table::KeyTable;
