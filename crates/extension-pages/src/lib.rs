@@ -1,6 +1,38 @@
 //! The storage manager that reads pages from storage nodes.
+//!
+//! A write never ships a page. It records the LSN from which storage can rebuild the page, and a
+//! later read asks for at least that LSN. `docs/pages.md` describes the rules.
+//!
+//! Any call into PostgreSQL can raise an error or end the process, and exit callbacks read pages.
+//! So no `RefCell` in this crate stays borrowed across such a call.
+
+mod descriptor;
+mod descriptor_log;
+mod ffi;
+mod forks;
+mod read;
+mod read_ahead;
+mod relation_cache;
+mod shared_state;
+mod smgr;
+mod storage;
+mod wal;
+mod write_out;
+mod written_lsn;
 
 use lakeshared_config::NodeContext;
+use pgrx::{error, pg_sys};
 
 /// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
-pub fn install_hooks(_node: &'static NodeContext) {}
+pub fn install_hooks(node: &'static NodeContext) {
+    // SAFETY: the setting is fixed before libraries are preloaded.
+    if unsafe { pg_sys::wal_level } != pg_sys::WalLevel::WAL_LEVEL_LOGICAL as i32 {
+        error!("lakeshared requires wal_level = logical");
+    }
+    storage::set_cluster_config(&node.config);
+    shared_state::install_hooks();
+    wal::register_resource_manager();
+    read::install_hooks();
+    descriptor_log::install_hooks();
+    smgr::register_external_storage();
+}

@@ -1,0 +1,175 @@
+//! Decides when a table descriptor is logged.
+//!
+//! Shared memory holds a fingerprint of each relation's last logged descriptor, and each backend
+//! holds the fingerprint of the descriptor that it sees. A heap write logs the descriptor if they
+//! differ. That also repairs the log after another backend's change was rolled back, of which
+//! this backend gets no notice.
+
+use std::cell::RefCell;
+use std::ffi::{c_int, c_void};
+use std::sync::OnceLock;
+
+use foldhash::{HashMap, HashSet};
+use lakeshared_pgformat::custom::encode_descriptor;
+use lakeshared_storage_client::{Request, Response};
+use lakeshared_types::{RelationId, ShardId, TableDescriptor};
+use pgrx::pg_guard;
+use pgrx::pg_sys::{self, Oid, RelFileLocator, XactEvent};
+
+use crate::descriptor::{build_descriptor, is_user_object, is_user_table};
+use crate::ffi::to_relation_id;
+use crate::relation_cache::Property;
+use crate::shared_state::get_shared_state;
+use crate::{storage, wal};
+
+static PREVIOUS_ACCESS_HOOK: OnceLock<pg_sys::object_access_hook_type> = OnceLock::new();
+
+thread_local! {
+    /// By table OID. An entry lives at most as long as the relation cache entry.
+    static FINGERPRINTS: RefCell<HashMap<Oid, u64>> = RefCell::default();
+    /// The relations that DDL of the current transaction has touched.
+    static ALTERED_RELATIONS: RefCell<HashSet<Oid>> = RefCell::default();
+}
+
+pub fn install_hooks() {
+    // SAFETY: only the postmaster's thread runs at this time, and the callbacks take no context.
+    unsafe {
+        PREVIOUS_ACCESS_HOOK.get_or_init(|| pg_sys::object_access_hook);
+        pg_sys::object_access_hook = Some(record_object_access);
+        pg_sys::CacheRegisterRelcacheCallback(Some(forget_fingerprints), 0.into());
+        pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
+    }
+}
+
+#[pg_guard]
+pub unsafe extern "C-unwind" fn prepare_heap_write(
+    relation: pg_sys::Relation,
+    locator: *const RelFileLocator,
+) {
+    // SAFETY: the heap passes an open, locked relation and a valid locator.
+    unsafe { log_descriptor_if_changed(relation, to_relation_id(*locator)) };
+}
+
+unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: RelationId) {
+    // SAFETY: the caller passes an open relation.
+    let (oid, is_user_table) = unsafe { ((*relation).rd_id, is_user_table(&*relation)) };
+    if !is_user_table {
+        return;
+    }
+    let own_fingerprint = FINGERPRINTS.with_borrow(|fingerprints| fingerprints.get(&oid).copied());
+    if own_fingerprint.is_some_and(|fingerprint| is_logged(relation_id, fingerprint)) {
+        return;
+    }
+    // SAFETY: the caller passes an open, locked relation.
+    let fingerprint = ensure_logged(&unsafe { build_descriptor(relation, relation_id) });
+    FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.insert(oid, fingerprint));
+}
+
+fn is_logged(relation: RelationId, fingerprint: u64) -> bool {
+    let cache = &get_shared_state().relations;
+    cache.get_value(relation, Property::DescriptorFingerprint) == Some(fingerprint)
+}
+
+/// Returns the fingerprint, which covers the relation ID and is never 0.
+fn ensure_logged(descriptor: &TableDescriptor) -> u64 {
+    let data = encode_descriptor(descriptor);
+    let hash = blake3::hash(&data);
+    let hash_prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+    let fingerprint = u64::from_le_bytes(*hash_prefix) | 1;
+    let relation = descriptor.relation;
+    if !is_logged(relation, fingerprint) {
+        // The record comes first, so that it precedes the tuples of any backend that sees the entry.
+        wal::log_descriptor(&data);
+        let cache = &get_shared_state().relations;
+        cache.set_value(relation, Property::DescriptorFingerprint, fingerprint);
+    }
+    fingerprint
+}
+
+/// `CREATE DATABASE` cannot read the template's catalogs, so the descriptor comes from storage.
+#[pg_guard]
+pub unsafe extern "C-unwind" fn finish_relation_copy(
+    oid: Oid,
+    source: *const RelFileLocator,
+    destination: *const RelFileLocator,
+) {
+    if !is_user_object(oid) {
+        return;
+    }
+    // SAFETY: both locators are valid.
+    let (source, destination) = unsafe { (to_relation_id(*source), to_relation_id(*destination)) };
+    // The template has no running transactions, so its last committed descriptor is flushed.
+    let request = Request::Descriptor {
+        relation: source,
+        position: storage::prepare_read_position(wal::get_flush_lsn()),
+    };
+    let extract = |response| match response {
+        Response::Descriptor(descriptor) => Some(descriptor),
+        _ => None,
+    };
+    let subject = format_args!("the descriptor of relation {source}");
+    if let Some(mut descriptor) = storage::call_shard(ShardId(0), request, subject, extract) {
+        descriptor.relation = destination;
+        ensure_logged(&descriptor);
+    }
+}
+
+#[pg_guard]
+extern "C-unwind" fn forget_fingerprints(_context: pg_sys::Datum, oid: Oid) {
+    FINGERPRINTS.with_borrow_mut(|fingerprints| match oid {
+        Oid::INVALID => fingerprints.clear(),
+        _ => _ = fingerprints.remove(&oid),
+    });
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn record_object_access(
+    access: pg_sys::ObjectAccessType::Type,
+    catalog: Oid,
+    oid: Oid,
+    column_number: c_int,
+    argument: *mut c_void,
+) {
+    if let Some(Some(hook)) = PREVIOUS_ACCESS_HOOK.get() {
+        // SAFETY: the previous hook receives this call's arguments.
+        unsafe {
+            crate::ffi::pg_guard_ffi_boundary(|| {
+                hook(access, catalog, oid, column_number, argument)
+            });
+        }
+    }
+    if catalog == pg_sys::RelationRelationId && is_user_object(oid) {
+        ALTERED_RELATIONS.with_borrow_mut(|relations| relations.insert(oid));
+    }
+}
+
+#[pg_guard]
+extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _context: *mut c_void) {
+    let relations = ALTERED_RELATIONS.take();
+    let is_committing = matches!(
+        event,
+        XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE
+    );
+    if is_committing && !relations.is_empty() {
+        log_altered_descriptors(relations);
+    }
+}
+
+/// Keeps the logged descriptors current for tables that are not written after their DDL.
+fn log_altered_descriptors(relations: HashSet<Oid>) {
+    // SAFETY: the transaction is still in progress, and each relation is locked while it is open.
+    unsafe {
+        pg_sys::CommandCounterIncrement();
+        for oid in relations {
+            // Without a lock, the change was rolled back to a savepoint.
+            if !pg_sys::CheckRelationOidLockedByMe(oid, pg_sys::AccessShareLock as c_int, true) {
+                continue;
+            }
+            let relation = pg_sys::try_relation_open(oid, pg_sys::NoLock as c_int);
+            if !relation.is_null() {
+                log_descriptor_if_changed(relation, to_relation_id((*relation).rd_locator));
+                pg_sys::relation_close(relation, pg_sys::NoLock as c_int);
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! This process's connections to storage nodes.
+
+use std::cell::{Cell, RefCell};
+use std::fmt::Display;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_storage_client::{
+    ClientError, ReadPosition, Request, Response, StorageClient, Ticket,
+};
+use lakeshared_types::{Lsn, ShardId, ShardMap};
+use pgrx::{PgSqlErrorCode, ereport, pg_sys};
+
+use crate::shared_state::get_shared_state;
+use crate::wal;
+
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+static CLUSTER_CONFIG: OnceLock<&'static ClusterConfig> = OnceLock::new();
+
+thread_local! {
+    /// The postmaster never uses the client, so no process inherits a connection.
+    static CLIENT: RefCell<StorageClient> = RefCell::new(create_client());
+    /// The request of the current [`call_shard`]. An error can leave it behind.
+    static CALL_TICKET: Cell<Option<Ticket>> = const { Cell::new(None) };
+}
+
+pub fn set_cluster_config(config: &'static ClusterConfig) {
+    CLUSTER_CONFIG.get_or_init(|| config);
+}
+
+fn get_cluster_config() -> &'static ClusterConfig {
+    CLUSTER_CONFIG.get().expect("the hooks are installed")
+}
+
+pub fn get_shard_map() -> ShardMap {
+    get_cluster_config().shard_map
+}
+
+fn create_client() -> StorageClient {
+    let config = get_cluster_config();
+    for _ in config.list_nodes(Role::Storage) {
+        // SAFETY: the function only adjusts this process's file descriptor accounting.
+        unsafe { pg_sys::ReserveExternalFD() };
+    }
+    StorageClient::new(config)
+}
+
+/// `operation` must not call PostgreSQL.
+pub fn use_client<T>(operation: impl FnOnce(&mut StorageClient) -> T) -> T {
+    CLIENT.with_borrow_mut(operation)
+}
+
+/// Returns the position for reading data that last changed at or below `written_lsn`, after making
+/// sure that storage will receive the WAL through it.
+///
+/// The upper bound keeps a deposed writer from reading its successor's changes.
+pub fn prepare_read_position(written_lsn: Lsn) -> ReadPosition {
+    let min_lsn = written_lsn.max(get_shared_state().get_start_lsn());
+    ReadPosition {
+        min_lsn,
+        max_lsn: wal::flush_through(min_lsn),
+    }
+}
+
+/// Processes interrupts while it waits, unless the caller holds them off.
+pub fn wait_for_response(ticket: Ticket) -> Result<Response, ClientError> {
+    loop {
+        set_wait_event(pg_sys::WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
+        let result = use_client(|client| client.poll_response(ticket, INTERRUPT_CHECK_INTERVAL));
+        set_wait_event(0);
+        if let Some(result) = result {
+            return result;
+        }
+        pg_sys::check_for_interrupts!();
+    }
+}
+
+fn set_wait_event(event: u32) {
+    // SAFETY: PostgreSQL keeps the pointer valid, and only this process writes through it.
+    unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
+}
+
+/// Sends `request`, waits, and converts the response with `extract`. A failure raises an error
+/// that names `subject`.
+pub fn call_shard<T>(
+    shard: ShardId,
+    request: Request,
+    subject: impl Display,
+    extract: impl FnOnce(Response) -> Option<T>,
+) -> T {
+    let ticket = use_client(|client| {
+        let ticket = client.send_request(shard, request);
+        if let Some(previous_ticket) = CALL_TICKET.replace(Some(ticket)) {
+            client.cancel_request(previous_ticket);
+        }
+        ticket
+    });
+    wait_for_response(ticket)
+        .and_then(|response| extract(response).ok_or(ClientError::UnexpectedResponse))
+        .unwrap_or_else(|error| raise_read_error(subject, &error))
+}
+
+pub fn raise_read_error(subject: impl Display, error: &ClientError) -> ! {
+    let message = format!("could not read {subject} from storage: {error}");
+    ereport!(ERROR, PgSqlErrorCode::ERRCODE_IO_ERROR, message);
+}
