@@ -1,0 +1,157 @@
+//! One connection from PostgreSQL or from a coordinating scan node.
+//!
+//! One thread executes requests. Another reads the socket, so that it can send heartbeats and
+//! cancel the request when the client disconnects.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use lakeshared_engine::{ExecutionContext, execute_query};
+use lakeshared_net::{Connection, NetError, Receiver, Sender};
+use lakeshared_plan::{Query, ScanError, ScanRequest, ScanResponse};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use super::QueryServer;
+use super::coordinator::Coordinator;
+use super::local::{FragmentError, QueryControl};
+use super::peer::{PeerRequest, PeerResponse};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy)]
+enum RequestKind {
+    Query,
+    Fragment,
+}
+
+struct Output {
+    sender: Sender,
+    /// Changes together with the last response, so no heartbeat follows that.
+    running_request: Option<RequestKind>,
+}
+
+struct Session<'a> {
+    server: &'a QueryServer,
+    output: Mutex<Output>,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+pub fn serve_connection(server: &QueryServer, connection: Connection) -> Result<(), NetError> {
+    let Connection { sender, receiver } = connection;
+    let output = Mutex::new(Output {
+        sender,
+        running_request: None,
+    });
+    let session = &Session {
+        server,
+        output,
+        is_cancelled: Arc::default(),
+    };
+    let (request_sender, requests) = crossbeam_channel::bounded(1);
+    std::thread::scope(|scope| {
+        std::thread::Builder::new()
+            .name("scan-request".to_owned())
+            .spawn_scoped(scope, move || {
+                for request in requests {
+                    session.execute_request(request);
+                }
+            })?;
+        let result = session.read_requests(receiver, request_sender);
+        session.is_cancelled.store(true, Ordering::Relaxed);
+        result
+    })
+}
+
+impl Session<'_> {
+    fn read_requests(
+        &self,
+        mut receiver: Receiver,
+        requests: crossbeam_channel::Sender<ScanRequest>,
+    ) -> Result<(), NetError> {
+        loop {
+            match receiver.poll_message(HEARTBEAT_INTERVAL)? {
+                Some(request) => requests.send(request).map_err(|_| NetError::Closed)?,
+                None => self.send_heartbeat()?,
+            }
+        }
+    }
+
+    /// A locked output is busy with a response, which serves the same purpose.
+    fn send_heartbeat(&self) -> Result<(), NetError> {
+        let Some(mut output) = self.output.try_lock() else {
+            return Ok(());
+        };
+        match output.running_request {
+            Some(RequestKind::Query) => output.sender.send(&ScanResponse::Heartbeat),
+            Some(RequestKind::Fragment) => output.sender.send(&PeerResponse::Heartbeat),
+            None => Ok(()),
+        }
+    }
+
+    fn execute_request(&self, request: ScanRequest) {
+        let memory_limit_bytes = self.server.node.config.scan.query_memory_mb << 20;
+        let pool = self.server.pool.clone();
+        let context = ExecutionContext::new(pool, self.is_cancelled.clone(), memory_limit_bytes);
+        let control = QueryControl {
+            context: &context,
+            is_cancelled: &self.is_cancelled,
+        };
+        match request {
+            ScanRequest::Execute(query) => {
+                self.respond(RequestKind::Query, || self.run_query(&query, control))
+            }
+            ScanRequest::Peer(bytes) => {
+                self.respond(RequestKind::Fragment, || self.run_fragment(&bytes, control))
+            }
+        }
+    }
+
+    /// `produce_responses` sends all responses but the last one, which it returns.
+    fn respond<T: Serialize>(&self, kind: RequestKind, produce_responses: impl FnOnce() -> T) {
+        self.output.lock().running_request = Some(kind);
+        let last_response = produce_responses();
+        let mut output = self.output.lock();
+        output.running_request = None;
+        if output.sender.send(&last_response).is_err() {
+            output.sender.close();
+        }
+    }
+
+    fn run_query(&self, query: &Query, control: QueryControl<'_>) -> ScanResponse {
+        let mut coordinator = Coordinator::new(self.server, query.lsn, control);
+        let mut send_batch = |batch| self.send_response(&ScanResponse::Batch(batch));
+        match execute_query(
+            &query.plan,
+            &mut coordinator,
+            control.context,
+            &mut send_batch,
+        ) {
+            Ok(()) => ScanResponse::Done(coordinator.statistics),
+            Err(error) => ScanResponse::Failed(error),
+        }
+    }
+
+    fn run_fragment(&self, encoded_request: &[u8], control: QueryControl<'_>) -> PeerResponse {
+        let run = || -> Result<_, FragmentError> {
+            let request: PeerRequest = postcard::from_bytes(encoded_request)
+                .map_err(|error| ScanError::Internal(format!("malformed fragment: {error}")))?;
+            let mut send_output = |output| self.send_response(&PeerResponse::Output(output));
+            self.server
+                .run_local_fragment(&request, control, &mut send_output)
+        };
+        PeerResponse::Finished(run())
+    }
+
+    fn send_response(&self, response: &impl Serialize) -> Result<(), ScanError> {
+        self.output
+            .lock()
+            .sender
+            .send(response)
+            .map_err(|error| match error {
+                NetError::TooLarge { .. } => ScanError::Refused(error.to_string()),
+                _ => ScanError::Cancelled,
+            })
+    }
+}
