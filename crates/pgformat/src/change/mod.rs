@@ -114,12 +114,14 @@ impl<'a> BlockChange<'a> {
         self.body.will_initialize || self.body.image.is_some()
     }
 
-    /// Returns whether the change proves that the fork includes the block. If not, the change has
-    /// no effect on a page of zeros, and it must not create or extend the fork.
+    /// Returns whether the change proves that the fork includes the block. If not, the caller must
+    /// discard the change when the block lies beyond the end of the fork. A verbatim image, for one,
+    /// can be logged just after its fork was truncated or dropped.
     pub fn implies_block_exists(&self) -> bool {
         !matches!(
             self.body.kind,
-            ChangeKind::VisibilityMapClear
+            ChangeKind::VerbatimImage
+                | ChangeKind::VisibilityMapClear
                 | ChangeKind::VisibilityMapTruncate
                 | ChangeKind::FreeSpaceMapTruncate
         )
