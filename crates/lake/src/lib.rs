@@ -28,4 +28,6 @@ pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, Table
 pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{PageImageWriter, decode_page_image};
 pub use pins::PinHolder;
-pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_min_covered_lsn};
+pub use watcher::{
+    ManifestWatcher, map_concurrently, read_manifest, read_manifests, read_min_covered_lsn,
+};

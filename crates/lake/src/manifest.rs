@@ -25,7 +25,7 @@ pub struct Manifest {
     pub tables: BTreeMap<RelationId, TableEntry>,
     /// Each stripe's images in ascending LSN order. A stripe without one starts empty.
     pub images: BTreeMap<StripeId, Vec<ImageEntry>>,
-    /// In ascending LSN order, without overlap.
+    /// In ascending LSN order, without overlap. A gap holds nothing that is still needed.
     pub log_files: Vec<LogFileEntry>,
     /// The system state at `covered_lsn`, in chunks that storage nodes name and encode.
     pub state_chunks: BTreeMap<String, FileRef>,

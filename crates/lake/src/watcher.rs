@@ -67,7 +67,7 @@ pub fn read_manifests(
 }
 
 /// Applies `read`, which waits for the object store, to several of `items` at a time.
-pub(crate) fn map_concurrently<I: Sync, O: Send>(
+pub fn map_concurrently<I: Sync, O: Send>(
     items: &[I],
     read: impl Fn(&I) -> Result<O, LakeError> + Sync,
 ) -> Result<Vec<O>, LakeError> {
