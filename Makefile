@@ -1,18 +1,44 @@
 CARGO_PROFILE ?= release
 CARGO_TARGET_DIR ?= target
 CARGO_OUTPUT := $(CARGO_TARGET_DIR)/$(CARGO_PROFILE)
+PYTHON_TOOLS := build/venv/bin
+# Each test worker runs a whole cluster.
+TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build postgres packages
+.PHONY: build demo test lint postgres python-environment packages
 
 build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
 	install -m 755 $(CARGO_OUTPUT)/lakeshared dist/bin/lakeshared
 	install -m 755 $(CARGO_OUTPUT)/liblakeshared_extension.so dist/lib/lakeshared.so
 
+demo:
+	bench/run --data-dir demo-data --loans 500000 --payments 1000000 --seconds 10 --rate 2000 \
+		--write-clients 16 --scan-clients 2 --skip-duckdb \
+		--queries $(basename $(notdir $(wildcard bench/ledger/queries/*.sql)))
+
+test: lint build
+	cargo test --workspace
+	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --durations 10
+
+lint: postgres python-environment
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets -- -D warnings
+	$(PYTHON_TOOLS)/ruff format --check
+	$(PYTHON_TOOLS)/ruff check
+	$(PYTHON_TOOLS)/mypy
+
 postgres: build/postgres.stamp
 
 build/postgres.stamp: postgres/build.sh postgres/patches $(wildcard postgres/patches/*.patch) | packages
 	postgres/build.sh
+	touch $@
+
+python-environment: build/venv.stamp
+
+build/venv.stamp: requirements-dev.txt | packages
+	python3 -m venv build/venv
+	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
 	touch $@
 
 packages:

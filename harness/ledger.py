@@ -2,11 +2,12 @@
 
 import re
 import subprocess
-from collections.abc import Iterator
+import uuid
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from harness.cluster import REPOSITORY_ROOT, get_program, run_program
+from harness.cluster import REPOSITORY_ROOT, Cluster, Connection, get_program, run_program
 
 LEDGER_DIRECTORY = REPOSITORY_ROOT / "bench" / "ledger"
 QUERIES = {
@@ -67,3 +68,63 @@ def run_write_mix(dsn: str, loan_count: int, *options: object) -> Iterator[Write
         if write_mix.is_running():
             write_mix.process.kill()
             write_mix.process.communicate()
+
+
+def read_text_rows(connection: Connection, sql: str) -> list[list[bytes | None]]:
+    """Returns the rows as PostgreSQL prints them, so that a different scale is a difference."""
+    result = connection.execute(sql, prepare=False).pgresult
+    assert result is not None
+    return [
+        [result.get_value(row, column) for column in range(result.nfields)]
+        for row in range(result.ntuples)
+    ]
+
+
+def compare_scan_paths(connection: Connection, queries: Mapping[str, str]) -> list[str]:
+    """Returns the names of the queries whose columnar and page results differ in one snapshot."""
+    differing_names = []
+    with connection.transaction():
+        connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        for name, sql in queries.items():
+            connection.execute("SET LOCAL lakeshared.columnar = off")
+            expected_rows = read_text_rows(connection, sql)
+            connection.execute("SET LOCAL lakeshared.columnar = require")
+            if read_text_rows(connection, sql) != expected_rows:
+                differing_names.append(name)
+    return differing_names
+
+
+class FreshnessChecker:
+    """Commits a payment on one connection, and then expects it in a scan on another."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.writer = cluster.connect()
+        self.scanner = cluster.connect(columnar="require")
+        self.channel = f"check-{uuid.uuid4().hex}"
+        self.payment_count = 0
+
+    def commit_payment(self) -> None:
+        self.writer.execute(
+            """WITH updated AS (UPDATE loans SET balance = balance - 1 WHERE loan_id = 1
+                                RETURNING loan_id)
+               INSERT INTO payments (loan_id, amount, channel, paid_at)
+               SELECT loan_id, 1, %s, now() FROM updated""",
+            [self.channel],
+        )
+        self.payment_count += 1
+
+    def find_violations(self) -> list[str]:
+        """Scans for the committed payments and reconciles the ledger."""
+        violations = []
+        sql = "SELECT count(*) FROM payments WHERE channel = %s"
+        [(scanned_count,)] = self.scanner.execute(sql, [self.channel]).fetchall()
+        if scanned_count != self.payment_count:
+            violations.append(f"a scan saw {scanned_count} of {self.payment_count} payments")
+        rows = read_text_rows(self.scanner, QUERIES["reconciliation"])
+        if rows != [[b"0.00"]]:
+            violations.append(f"reconciliation returned {rows}")
+        return violations
+
+    def close(self) -> None:
+        self.writer.close()
+        self.scanner.close()

@@ -13,11 +13,11 @@ pub struct ScanSettings {
     /// Threads that execute queries. 0 means one for each core.
     pub worker_threads: usize,
     /// Memory for table data. 0 means a quarter of the machine's memory.
-    pub table_memory_mb: usize,
+    pub table_memory_mib: usize,
     /// Memory for one query's hash tables and intermediate results.
-    pub query_memory_mb: usize,
+    pub query_memory_mib: usize,
     /// Local disk space for files from the object store.
-    pub file_cache_mb: u64,
+    pub file_cache_mib: u64,
 }
 
 impl Default for ScanSettings {
@@ -25,9 +25,9 @@ impl Default for ScanSettings {
         ScanSettings {
             freshness_timeout: Duration::from_secs(30),
             worker_threads: 0,
-            table_memory_mb: 0,
-            query_memory_mb: 4096,
-            file_cache_mb: 8192,
+            table_memory_mib: 0,
+            query_memory_mib: 4096,
+            file_cache_mib: 8192,
         }
     }
 }

@@ -29,7 +29,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
     let load_pool = rayon::ThreadPoolBuilder::new()
         .num_threads(LOAD_THREAD_COUNT)
         .thread_name(|index| format!("scan-load-{index}"));
-    let table_memory_bytes = match settings.table_memory_mb {
+    let table_memory_bytes = match settings.table_memory_mib {
         0 => nix::sys::sysinfo::sysinfo()?.ram_total() as usize / 4,
         megabytes => megabytes << 20,
     };
@@ -39,7 +39,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
         cache: FileCache::open(
             bucket.clone(),
             &cache_directory,
-            settings.file_cache_mb << 20,
+            settings.file_cache_mib << 20,
         )?,
         bucket,
         load_pool: load_pool.build()?,

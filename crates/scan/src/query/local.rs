@@ -1,11 +1,13 @@
 //! Runs a fragment on this node's shards.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use lakeshared_engine::{ExecutionContext, FragmentOutput, Morsel, TableSource, execute_fragment};
 use lakeshared_plan::{ScanError, ScanStatistics, TableScan};
+use lakeshared_types::RelationId;
 use serde::{Deserialize, Serialize};
 
 use super::QueryServer;
@@ -39,14 +41,15 @@ struct ShardSource<'a> {
     shards: Vec<&'a Shard>,
     request: &'a PeerRequest,
     wait_limit: WaitLimit<'a>,
-    statistics: RefCell<ScanStatistics>,
+    /// Image and tail rows by relation, because the engine can ask for a table's rows repeatedly.
+    row_counts: RefCell<BTreeMap<RelationId, (u64, u64)>>,
     /// Set if a shard could not provide a snapshot.
     snapshot_error: RefCell<Option<ScanError>>,
 }
 
 impl TableSource for ShardSource<'_> {
     fn get_morsels(&self, scan: &TableScan) -> Result<Vec<Morsel>, ScanError> {
-        let mut statistics = self.statistics.borrow_mut();
+        let (mut image_row_count, mut tail_row_count) = (0, 0);
         let mut morsels = Vec::new();
         for shard in &self.shards {
             let snapshots = shard.take_snapshot(scan.relation, self.request.lsn, self.wait_limit);
@@ -54,12 +57,15 @@ impl TableSource for ShardSource<'_> {
                 .inspect_err(|error| *self.snapshot_error.borrow_mut() = Some(error.clone()))?
             {
                 *match snapshot.rows.origin {
-                    Origin::Image => &mut statistics.image_row_count,
-                    Origin::Tail => &mut statistics.tail_row_count,
+                    Origin::Image => &mut image_row_count,
+                    Origin::Tail => &mut tail_row_count,
                 } += snapshot.visible_count as u64;
                 morsels.push(snapshot.build_morsel(&scan.columns)?);
             }
         }
+        self.row_counts
+            .borrow_mut()
+            .insert(scan.relation, (image_row_count, tail_row_count));
         Ok(morsels)
     }
 }
@@ -92,14 +98,18 @@ impl QueryServer {
             shards,
             request,
             wait_limit,
-            statistics: RefCell::new(ScanStatistics {
-                freshness_wait_micros,
-                ..Default::default()
-            }),
+            row_counts: RefCell::default(),
             snapshot_error: RefCell::default(),
         };
         match execute_fragment(&request.fragment, &source, control.context, sink) {
-            Ok(()) => Ok(source.statistics.into_inner()),
+            Ok(()) => {
+                let row_counts = source.row_counts.into_inner();
+                Ok(ScanStatistics {
+                    freshness_wait_micros,
+                    image_row_count: row_counts.values().map(|counts| counts.0).sum(),
+                    tail_row_count: row_counts.values().map(|counts| counts.1).sum(),
+                })
+            }
             Err(error) => Err(source
                 .snapshot_error
                 .into_inner()

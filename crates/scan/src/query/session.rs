@@ -91,7 +91,7 @@ impl Session<'_> {
     }
 
     fn execute_request(&self, request: ScanRequest) {
-        let memory_limit_bytes = self.server.node.config.scan.query_memory_mb << 20;
+        let memory_limit_bytes = self.server.node.config.scan.query_memory_mib << 20;
         let pool = self.server.pool.clone();
         let context = ExecutionContext::new(pool, self.is_cancelled.clone(), memory_limit_bytes);
         let control = QueryControl {

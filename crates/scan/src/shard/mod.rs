@@ -125,7 +125,7 @@ impl Shard {
                     if since.elapsed() < OVERSIZE_RETRY_DELAY =>
                 {
                     return Err(ScanError::Refused(
-                        "the table exceeds scan.table_memory_mb".to_owned(),
+                        "the table exceeds scan.table_memory_mib".to_owned(),
                     ));
                 }
                 Some(Relation::Unloaded(load_state)) => *load_state = LoadState::Requested,

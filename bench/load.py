@@ -1,0 +1,102 @@
+"""One timed phase of write and scan load."""
+
+import random
+import tempfile
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from bench.measurement import read_cpu_seconds
+from harness.cluster import Cluster
+from harness.ledger import FreshnessChecker, run_write_mix
+
+CHECK_INTERVAL_SECONDS = 2
+CLIENTS_PER_PGBENCH_THREAD = 16
+
+
+@dataclass(frozen=True)
+class Load:
+    loan_count: int
+    seconds: int
+    write_client_count: int
+    # Offered commits per second. None runs the clients in a closed loop.
+    write_rate: int | None
+    scan_client_count: int = 0
+    think_seconds: float = 0
+    queries: Mapping[str, str] = field(default_factory=dict)
+
+    def list_pgbench_options(self) -> list[str]:
+        return [
+            f"--client={self.write_client_count}",
+            f"--jobs={max(self.write_client_count // CLIENTS_PER_PGBENCH_THREAD, 1)}",
+            f"--time={self.seconds}",
+            *([f"--rate={self.write_rate}"] if self.write_rate else []),
+        ]
+
+
+@dataclass
+class Measurements:
+    """Times are in milliseconds."""
+
+    commits_per_second: float = 0
+    # At a fixed rate, a latency counts from the transaction's scheduled start.
+    commit_latencies: list[float] = field(default_factory=list)
+    scan_latencies: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
+    freshness_waits: list[float] = field(default_factory=list)
+    scan_node_core_seconds: float = 0
+    check_count: int = 0
+    violations: list[str] = field(default_factory=list)
+
+
+def run_scan_client(
+    cluster: Cluster, load: Load, is_done: threading.Event, result: Measurements
+) -> None:
+    with cluster.connect(columnar="require") as connection:
+        while not is_done.wait(load.think_seconds * random.expovariate(1)):
+            name = random.choice(list(load.queries))
+            start_time = time.perf_counter()
+            connection.execute(load.queries[name], prepare=False).fetchall()
+            result.scan_latencies[name].append((time.perf_counter() - start_time) * 1000)
+            [(wait,)] = connection.execute("SHOW lakeshared.last_freshness_wait_us")
+            result.freshness_waits.append(int(wait) / 1000)
+
+
+def run_checker(cluster: Cluster, is_done: threading.Event, result: Measurements) -> None:
+    with closing(FreshnessChecker(cluster)) as checker:
+        while not is_done.wait(CHECK_INTERVAL_SECONDS):
+            checker.commit_payment()
+            result.violations += checker.find_violations()
+            result.check_count += 1
+
+
+def run_load(cluster: Cluster, load: Load) -> Measurements:
+    result = Measurements()
+    scan_pids = [node.pid for node in cluster.list_nodes("scan") if node.pid]
+    is_done = threading.Event()
+    with (
+        tempfile.TemporaryDirectory() as log_directory,
+        ThreadPoolExecutor(load.scan_client_count + 1) as executor,
+    ):
+        options = [*load.list_pgbench_options(), "--log", f"--log-prefix={log_directory}/log"]
+        start_cpu_seconds = read_cpu_seconds(scan_pids)
+        clients = [executor.submit(run_checker, cluster, is_done, result)] + [
+            executor.submit(run_scan_client, cluster, load, is_done, result)
+            for _ in range(load.scan_client_count)
+        ]
+        try:
+            with run_write_mix(cluster.dsn, load.loan_count, *options) as write_mix:
+                result.commits_per_second = write_mix.wait_for_result().commits_per_second
+        finally:
+            is_done.set()
+        for client in clients:
+            client.result()
+        result.scan_node_core_seconds = read_cpu_seconds(scan_pids) - start_cpu_seconds
+        for path in Path(log_directory).iterdir():
+            with path.open() as lines:
+                result.commit_latencies += (int(line.split()[2]) / 1000 for line in lines)
+    return result

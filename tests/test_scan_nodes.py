@@ -1,0 +1,140 @@
+"""Scan nodes that start cold, fail, or run without storage nodes."""
+
+import os
+import signal
+from contextlib import closing
+
+import psycopg
+import pytest
+
+from harness.cluster import wait_until
+from harness.ledger import FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
+
+TOTALS = {"totals": "SELECT count(*), sum(id), sum(amount), max(id) FROM entries"}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--set=max_prepared_transactions=4")
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect(columnar="require") as connection:
+        cluster.query("DROP TABLE IF EXISTS entries")
+        cluster.query("CREATE TABLE entries (id int PRIMARY KEY, amount numeric(10, 2))")
+        cluster.query("INSERT INTO entries SELECT id, id % 100 FROM generate_series(1, 300000) id")
+        yield connection
+
+
+def restart_scan_nodes(cluster, *, image_all_stripes):
+    cluster.flush(image_all_stripes=image_all_stripes)
+    cluster.kill_nodes("scan1", "scan2", empty_disks=True)
+    cluster.start()
+
+
+def count_entries(connection):
+    return connection.execute("SELECT count(*) FROM entries").fetchone()[0]
+
+
+def is_scannable(connection):
+    try:
+        count_entries(connection)
+    except psycopg.Error:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("image_all_stripes", [True, False])
+def test_transactions_that_span_a_cold_start(cluster, connection, image_all_stripes):
+    with cluster.connect() as committer, cluster.connect() as aborter, cluster.connect() as third:
+        committer.execute("BEGIN; DELETE FROM entries WHERE id % 10 = 0")
+        committer.execute("SAVEPOINT kept; INSERT INTO entries VALUES (-1, 1), (-2, 2)")
+        committer.execute("SAVEPOINT inner_kept; DELETE FROM entries WHERE id = -2")
+        committer.execute("SAVEPOINT undone; DELETE FROM entries WHERE id % 10 = 1")
+        aborter.execute("BEGIN; UPDATE entries SET amount = 0 WHERE id % 10 = 2")
+        third.execute("BEGIN; DELETE FROM entries WHERE id % 10 = 3; PREPARE TRANSACTION 'third'")
+
+        restart_scan_nodes(cluster, image_all_stripes=image_all_stripes)
+        assert count_entries(connection) == 300_000
+        committer.execute("ROLLBACK TO undone; COMMIT")
+        aborter.execute("ROLLBACK")
+        assert count_entries(connection) == 270_001
+        third.execute("COMMIT PREPARED 'third'")
+
+    assert count_entries(connection) == 240_001
+    assert compare_scan_paths(connection, TOTALS) == []
+    restart_scan_nodes(cluster, image_all_stripes=False)
+    assert count_entries(connection) == 240_001
+    assert compare_scan_paths(connection, TOTALS) == []
+
+
+def test_old_snapshot_outlives_updates_of_every_row(cluster, connection):
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    expected_rows = connection.execute(TOTALS["totals"]).fetchall()
+    for _ in range(3):
+        cluster.query("UPDATE entries SET amount = amount + 1")
+        cluster.query("VACUUM entries")
+        cluster.flush()
+        assert connection.execute(TOTALS["totals"]).fetchall() == expected_rows
+    connection.execute("COMMIT")
+    assert connection.execute(TOTALS["totals"]).fetchall() != expected_rows
+    assert compare_scan_paths(connection, TOTALS) == []
+
+
+@pytest.mark.parametrize("command", ["VACUUM FULL entries", "CLUSTER entries USING entries_pkey"])
+def test_rewritten_table_returns_to_scan_nodes(cluster, connection, command):
+    cluster.query("DELETE FROM entries WHERE id % 3 = 0")
+    cluster.query(command)
+    cluster.query("DELETE FROM entries WHERE id % 3 = 1")
+    assert cluster.query("SELECT count(*) FROM entries") == [(100_000,)]
+    wait_until(lambda: is_scannable(connection), "storage has imaged the new pages")
+    assert count_entries(connection) == 100_000
+    assert compare_scan_paths(connection, TOTALS) == []
+
+
+def test_scans_survive_a_killed_or_paused_scan_node(start_cluster):
+    cluster = start_cluster()
+    load_ledger(cluster.dsn, 20_000, 20_000)
+    with (
+        run_write_mix(cluster.dsn, 20_000, "--client=2", "--rate=1000", "--time=600"),
+        closing(FreshnessChecker(cluster)) as checker,
+    ):
+
+        def check_scans():
+            for _ in range(20):
+                checker.commit_payment()
+                assert checker.find_violations() == []
+
+        for name in ["scan1", "scan2"]:
+            cluster.kill_nodes(name, empty_disks=True)
+            check_scans()
+            cluster.start_node(name)
+            check_scans()
+            pid = cluster.get_node(name).pid
+            os.kill(pid, signal.SIGSTOP)
+            check_scans()
+            os.kill(pid, signal.SIGCONT)
+            check_scans()
+
+
+def test_tables_beyond_the_memory_limit_are_evicted_or_use_pages(start_cluster):
+    # Each of the four shards gets 2 MiB, and a row takes about 20 bytes.
+    cluster = start_cluster(
+        "--config=scan.table_memory_mib=8", "--config=shard_map.blocks_per_stripe=16"
+    )
+    row_counts = {"first": 250_000, "second": 250_000, "third": 250_000, "large": 1_000_000}
+    for name, row_count in row_counts.items():
+        cluster.query(f"CREATE TABLE {name} AS SELECT generate_series(1, {row_count}) AS id")
+    wait_until(lambda: "evicting a table" in cluster.read_log("scan1"), "a table is evicted")
+
+    with cluster.connect(columnar="require") as connection:
+        for name in ["first", "second", "third"] * 3:
+            cluster.query(f"INSERT INTO {name} VALUES (0)")
+            row_counts[name] += 1
+            assert connection.execute(f"SELECT count(*) FROM {name}").fetchone() == (
+                row_counts[name],
+            )
+        with pytest.raises(psycopg.Error, match=r"exceeds scan\.table_memory_mib"):
+            connection.execute("SELECT count(*) FROM large")
+    assert cluster.query("SELECT count(*) FROM large") == [(1_000_000,)]
