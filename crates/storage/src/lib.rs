@@ -1,17 +1,24 @@
-//! The storage node.
+//! The storage node. It follows the log, serves pages at any retained LSN, and publishes each
+//! shard's log files and images to the object store.
 
-use lakeshared_config::NodeContext;
+mod cache;
+mod catalog;
+mod context;
+mod head;
+mod images;
+mod import;
+mod ingest;
+mod layer;
+mod maintenance;
+mod node;
+mod read;
+mod rebuild;
+mod server;
+mod shard;
+mod size_history;
+mod state_files;
+mod threads;
+mod version;
 
-/// Runs the node until it fails or the process is terminated.
-pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
-    anyhow::bail!("node {} is not implemented", node.name)
-}
-
-/// Uploads a cleanly shut down data directory as the first manifest of every shard, and returns
-/// the LSN at which the log starts.
-pub fn import_data_directory(
-    _config: &lakeshared_config::ClusterConfig,
-    _data_directory: &std::path::Path,
-) -> anyhow::Result<lakeshared_types::Lsn> {
-    anyhow::bail!("not implemented")
-}
+pub use import::import_data_directory;
+pub use node::run_node;

@@ -1,0 +1,106 @@
+//! A manifest together with the storage node's own part of it. Nothing here does I/O.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use lakeshared_lake::{ImageEntry, LogFileEntry, Manifest};
+use lakeshared_types::{Lsn, StripeId, Xid};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// What one log file holds for one stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Activity {
+    /// The LSN of the last change or truncation.
+    pub(crate) last_lsn: Lsn,
+    /// The uncompressed size of the changes.
+    pub(crate) byte_count: u64,
+}
+
+pub(crate) type LogSummary = BTreeMap<StripeId, Activity>;
+
+/// Stored in [`Manifest::storage_state`], which the manifest's checksum covers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StorageState {
+    /// One for each log file, so that reads and policies open only the files that they need.
+    log_summaries: Vec<LogSummary>,
+    /// The transactions in progress at the covered LSN whose outcomes the shard must log.
+    pub(crate) open_xids: Vec<Xid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Catalog {
+    pub(crate) manifest: Manifest,
+    pub(crate) storage_state: StorageState,
+}
+
+impl Catalog {
+    pub(crate) fn new(manifest: Manifest) -> Catalog {
+        Catalog {
+            manifest,
+            storage_state: StorageState::default(),
+        }
+    }
+
+    pub(crate) fn decode(manifest: &Manifest) -> anyhow::Result<Catalog> {
+        let shard = manifest.shard;
+        let encoded_state = manifest.storage_state.strip_prefix(&[FORMAT_VERSION]);
+        let encoded_state = encoded_state.with_context(|| {
+            format!(
+                "the manifest of shard {shard} has no storage state of version {FORMAT_VERSION}"
+            )
+        })?;
+        let storage_state: StorageState = postcard::from_bytes(encoded_state)
+            .with_context(|| format!("the manifest of shard {shard} has invalid storage state"))?;
+        ensure!(
+            storage_state.log_summaries.len() == manifest.log_files.len(),
+            "the manifest of shard {shard} lacks a summary for each log file"
+        );
+        Ok(Catalog {
+            manifest: manifest.clone(),
+            storage_state,
+        })
+    }
+
+    pub(crate) fn into_manifest(self) -> Manifest {
+        let storage_state = postcard::to_extend(&self.storage_state, vec![FORMAT_VERSION]);
+        Manifest {
+            storage_state: storage_state.expect("the storage state is serializable"),
+            ..self.manifest
+        }
+    }
+
+    pub(crate) fn list_log_files(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (&LogFileEntry, &LogSummary)> {
+        let summaries = &self.storage_state.log_summaries;
+        self.manifest.log_files.iter().zip(summaries)
+    }
+
+    /// Adds a log file in LSN order, and removes those that it overlaps.
+    pub(crate) fn add_log_file(&mut self, entry: LogFileEntry, summary: LogSummary) {
+        let files = &mut self.manifest.log_files;
+        let start = files.partition_point(|other| other.end_lsn <= entry.start_lsn);
+        let end = files.partition_point(|other| other.start_lsn < entry.end_lsn);
+        files.splice(start..end, [entry]);
+        (self.storage_state.log_summaries).splice(start..end, [summary]);
+    }
+
+    pub(crate) fn remove_log_file(&mut self, index: usize) {
+        self.manifest.log_files.remove(index);
+        self.storage_state.log_summaries.remove(index);
+    }
+
+    /// Returns the newest image at or below `lsn`. A dropped relation's image is valid, too,
+    /// because the log files record the drop as a truncation.
+    pub(crate) fn find_image(&self, stripe: StripeId, lsn: Lsn) -> Option<&ImageEntry> {
+        self.manifest.find_image(stripe, Lsn::INVALID, lsn)
+    }
+
+    /// Returns the LSN of [`Catalog::find_image`], or `Lsn::INVALID` if there is no image.
+    pub(crate) fn get_image_lsn(&self, stripe: StripeId, lsn: Lsn) -> Lsn {
+        let image = self.find_image(stripe, lsn);
+        image.map_or(Lsn::INVALID, |image| image.lsn)
+    }
+}

@@ -1,0 +1,139 @@
+//! Conversion of frozen layers to log files, state chunks and table entries.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lakeshared_lake::{EncodedLogFile, FileUploader, LogFileWriter, Manifest, TableEntry};
+use lakeshared_pgstate::SystemState;
+use lakeshared_types::{Fork, Lsn};
+
+use crate::catalog::{Activity, Catalog, LogSummary};
+use crate::context::Context;
+use crate::head::FrozenLayer;
+use crate::state_files::upload_state;
+use crate::threads::{join_thread, map_concurrently};
+
+/// Uploads what `layers` hold above the covered LSN, and advances `catalog` to their end.
+///
+/// The first layer can start below the covered LSN, because each follower freezes at its own LSNs.
+pub(super) fn flush_layers(
+    context: &Context,
+    uploader: &FileUploader,
+    layers: &[Arc<FrozenLayer>],
+    catalog: &mut Catalog,
+) -> anyhow::Result<()> {
+    let (Some(first), Some(last)) = (layers.first(), layers.last()) else {
+        return Ok(());
+    };
+    let covered_lsn = catalog.manifest.covered_lsn;
+    assert!(
+        first.layer.start_lsn <= covered_lsn,
+        "the changes between {covered_lsn} and {} are missing",
+        first.layer.start_lsn
+    );
+    let upload_log_files = || {
+        map_concurrently(layers, context.io_concurrency, |frozen| {
+            let Some((file, summary)) = encode_layer(frozen, covered_lsn) else {
+                return anyhow::Ok(None);
+            };
+            let entry = uploader.upload_log_file(&file)?;
+            context.caches.files.insert_file(&entry.file, &file.content);
+            Ok(Some((entry, summary)))
+        })
+    };
+    let size_changes: Vec<_> = (layers.iter().flat_map(|frozen| &frozen.layer.size_changes))
+        .filter(|change| covered_lsn < change.lsn)
+        .copied()
+        .collect();
+    let old_chunks = &catalog.manifest.state_chunks;
+    let concurrency = context.io_concurrency;
+    let upload_chunks = || {
+        upload_state(
+            uploader,
+            concurrency,
+            old_chunks,
+            &last.state,
+            &size_changes,
+        )
+    };
+    let (log_files, state_chunks) = match concurrency {
+        1 => (upload_log_files(), upload_chunks()),
+        _ => std::thread::scope(|scope| {
+            let thread = scope.spawn(upload_chunks);
+            (upload_log_files(), join_thread(thread))
+        }),
+    };
+
+    catalog.manifest.state_chunks = state_chunks?;
+    for (entry, summary) in log_files?.into_iter().flatten() {
+        catalog.add_log_file(entry, summary);
+    }
+    update_tables(&mut catalog.manifest, layers, &last.state);
+    catalog.storage_state.open_xids = last.open_xids.clone();
+    catalog.manifest.covered_lsn = last.state.get_lsn();
+    Ok(())
+}
+
+/// Returns `None` if the layer has no change, truncation or outcome above `covered_lsn`.
+fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFile, LogSummary)> {
+    let layer = &frozen.layer;
+    let mut writer = LogFileWriter::new(layer.start_lsn.max(covered_lsn), frozen.state.get_lsn());
+    let mut summary = LogSummary::new();
+    for stripe in layer.list_stripes() {
+        let mut activity = Activity::default();
+        for &truncation in layer.get_truncations(stripe) {
+            if covered_lsn < truncation.lsn {
+                writer.add_truncation(stripe, truncation);
+                activity.last_lsn = truncation.lsn;
+            }
+        }
+        for block in layer.list_blocks(stripe) {
+            for (lsn, payload) in layer.list_changes(stripe, block, covered_lsn) {
+                writer.add_change(stripe, block, lsn, payload);
+                activity.last_lsn = activity.last_lsn.max(lsn);
+                activity.byte_count += payload.len() as u64;
+            }
+        }
+        if activity.last_lsn != Lsn::INVALID {
+            summary.insert(stripe, activity);
+        }
+    }
+    let outcomes = &layer.outcomes[layer
+        .outcomes
+        .partition_point(|(lsn, _)| *lsn <= covered_lsn)..];
+    for (lsn, outcome) in outcomes {
+        writer.add_outcome(*lsn, outcome.clone());
+    }
+    (!summary.is_empty() || !outcomes.is_empty()).then(|| (writer.finish_file(), summary))
+}
+
+fn update_tables(manifest: &mut Manifest, layers: &[Arc<FrozenLayer>], state: &SystemState) {
+    let mut tables = BTreeMap::new();
+    for (relation, relation_state) in state.list_relations() {
+        let main_fork = relation_state.forks[Fork::Main as usize];
+        if let Some((descriptor, fork)) = relation_state.descriptor.as_deref().zip(main_fork) {
+            let old_entry = manifest.tables.remove(&relation);
+            let old_entry = old_entry.filter(|old| old.creation_lsn == fork.creation_lsn);
+            let entry = TableEntry {
+                descriptor: descriptor.clone(),
+                creation_lsn: fork.creation_lsn,
+                block_count: fork.block_count,
+                required_image_lsns: old_entry
+                    .map(|old| old.required_image_lsns)
+                    .unwrap_or_default(),
+            };
+            tables.insert(relation, entry);
+        }
+    }
+    for (stripe, &lsn) in layers
+        .iter()
+        .flat_map(|frozen| &frozen.layer.required_images)
+    {
+        if let Some(table) = tables.get_mut(&stripe.fork.relation)
+            && lsn > table.creation_lsn.max(manifest.covered_lsn)
+        {
+            table.required_image_lsns.insert(stripe.index, lsn);
+        }
+    }
+    manifest.tables = tables;
+}

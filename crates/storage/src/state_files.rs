@@ -1,0 +1,119 @@
+//! The system state and the size history, as the state chunks of a manifest.
+//!
+//! A chunk of the system state has the key `NAME@VERSION`, so an unchanged chunk keeps its file.
+//! The size changes of one flush have the key `sizes/END_LSN`. Each file is a format version byte
+//! and an LZ4 block with its length. The manifest has the checksum.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context as _, ensure};
+use lakeshared_bucket::Bucket;
+use lakeshared_lake::{FileKind, FileRef, FileUploader, LakeError, Manifest};
+use lakeshared_pgstate::SystemState;
+use lakeshared_types::{BlockNumber, ForkId, Lsn};
+
+use crate::context::Context;
+use crate::size_history::SizeChange;
+use crate::threads::map_concurrently;
+
+const FORMAT_VERSION: u8 = 1;
+const SIZES_PREFIX: &str = "sizes/";
+
+fn upload_chunk(uploader: &FileUploader, name: &str, data: &[u8]) -> Result<FileRef, LakeError> {
+    let content = [
+        &[FORMAT_VERSION][..],
+        &lz4_flex::compress_prepend_size(data),
+    ]
+    .concat();
+    uploader.upload_file(FileKind::StateChunk { name }, content.into())
+}
+
+fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<Vec<u8>> {
+    let (name, content) = (&file.name, file.download_content(bucket)?);
+    let block = content.strip_prefix(&[FORMAT_VERSION]);
+    let block = block.with_context(|| format!("{name} is not of version {FORMAT_VERSION}"))?;
+    lz4_flex::decompress_size_prepended(block).with_context(|| format!("{name} is corrupt"))
+}
+
+fn parse_sizes_key(key: &str) -> Option<Lsn> {
+    let digits = key.strip_prefix(SIZES_PREFIX)?;
+    u64::from_str_radix(digits, 16).ok().map(Lsn)
+}
+
+/// Uploads what `old_chunks` lacks, and returns the state chunks of the next manifest.
+pub(crate) fn upload_state(
+    uploader: &FileUploader,
+    concurrency: usize,
+    old_chunks: &BTreeMap<String, FileRef>,
+    state: &SystemState,
+    size_changes: &[SizeChange],
+) -> anyhow::Result<BTreeMap<String, FileRef>> {
+    let mut chunks = old_chunks.clone();
+    chunks.retain(|key, _| parse_sizes_key(key).is_some());
+    let mut uploads = Vec::new();
+    for chunk in state.list_chunks() {
+        let key = format!("{}@{:X}", chunk.name, chunk.version.0);
+        match old_chunks.get(&key) {
+            Some(file) => drop(chunks.insert(key, file.clone())),
+            None => uploads.push((key, chunk.encode())),
+        }
+    }
+    if !size_changes.is_empty() {
+        let key = format!("{SIZES_PREFIX}{:016X}", state.get_lsn().0);
+        uploads.push((key, postcard::to_stdvec(size_changes)?));
+    }
+    let files = map_concurrently(&uploads, concurrency, |(key, data)| {
+        upload_chunk(uploader, key, data)
+    })?;
+    chunks.extend(uploads.into_iter().map(|(key, _)| key).zip(files));
+    Ok(chunks)
+}
+
+/// Returns the system state at the manifest's covered LSN.
+pub(crate) fn download_state(
+    context: &Context,
+    manifest: &Manifest,
+) -> anyhow::Result<SystemState> {
+    let files: Vec<(&str, &FileRef)> = (manifest.state_chunks.iter())
+        .filter_map(|(key, file)| Some((key.rsplit_once('@')?.0, file)))
+        .collect();
+    let contents = map_concurrently(&files, context.io_concurrency, |(_, file)| {
+        download_chunk(&context.caches.bucket, file)
+    })?;
+    let names = files.iter().map(|&(name, _)| name);
+    let state = SystemState::from_chunks(names.zip(contents.iter().map(Vec::as_slice)))?;
+    let (state_lsn, covered_lsn) = (state.get_lsn(), manifest.covered_lsn);
+    ensure!(
+        state_lsn == covered_lsn,
+        "the system state is at {state_lsn}, but its manifest covers {covered_lsn}"
+    );
+    Ok(state)
+}
+
+/// Returns the size of `fork` at `lsn`, or `None` if the manifest has no later change of it.
+pub(crate) fn find_published_size(
+    bucket: &Bucket,
+    manifest: &Manifest,
+    fork: ForkId,
+    lsn: Lsn,
+) -> anyhow::Result<Option<Option<BlockNumber>>> {
+    for (key, file) in &manifest.state_chunks {
+        if parse_sizes_key(key).is_some_and(|end_lsn| lsn < end_lsn) {
+            let changes: Vec<SizeChange> = postcard::from_bytes(&download_chunk(bucket, file)?)
+                .with_context(|| format!("{} is corrupt", file.name))?;
+            if let Some(change) = changes
+                .iter()
+                .find(|item| item.fork == fork && lsn < item.lsn)
+            {
+                return Ok(Some(change.old_size));
+            }
+        }
+    }
+    Ok(None)
+}
+
+pub(crate) fn remove_expired_size_changes(manifest: &mut Manifest) {
+    let history_floor = manifest.gc.history_floor;
+    let chunks = &mut manifest.state_chunks;
+    chunks.retain(|key, _| parse_sizes_key(key).is_none_or(|end_lsn| history_floor < end_lsn));
+}
