@@ -12,6 +12,7 @@ mod nodes;
 mod planner;
 mod settings;
 mod translate;
+mod unguarded;
 
 use lakeshared_config::NodeContext;
 

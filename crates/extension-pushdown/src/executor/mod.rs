@@ -12,11 +12,12 @@ use std::ptr;
 use lakeshared_plan::ScanError;
 use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::panic::ErrorReport;
-use pgrx::pg_sys::{CustomScanState, Oid};
+use pgrx::pg_sys::{CustomScanState, Oid, ScanState, TupleTableSlot};
 use pgrx::prelude::*;
 
 use self::scan::ColumnarScan;
 use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
+use crate::unguarded::{self, run_guarded};
 
 pub const SCAN_NAME: &CStr = c"ColumnarScan";
 
@@ -129,16 +130,45 @@ unsafe extern "C-unwind" fn begin_scan(
     }
 }
 
-#[pg_guard]
-unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut pg_sys::TupleTableSlot {
-    // SAFETY: The executor has begun the node.
-    unsafe { get_scan(node) }.fetch_row()
+/// This follows the rules of [`crate::unguarded`].
+unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut TupleTableSlot {
+    // SAFETY: The executor has begun the node, which starts with a scan state.
+    unsafe {
+        let scan = get_scan(node);
+        if !scan.is_started() {
+            scan.evaluate_runtime_constants();
+            run_guarded(|| scan.start_scan());
+        }
+        match scan.get_row_path_reason() {
+            Some(_) => scan.fetch_from_row_path(),
+            None => unguarded::ExecScan(node.cast(), Some(fetch_scan_row), Some(recheck_scan_row)),
+        }
+    }
 }
 
 #[pg_guard]
+unsafe extern "C-unwind" fn fetch_scan_row(node: *mut ScanState) -> *mut TupleTableSlot {
+    // SAFETY: `fetch_row` passed the node.
+    unsafe {
+        get_scan(node.cast()).store_next_row();
+        (*node).ss_ScanTupleSlot
+    }
+}
+
+/// A ColumnarScan never reads a table with row marks, so in EvalPlanQual it scans as usual.
+#[pg_guard]
+unsafe extern "C-unwind" fn recheck_scan_row(
+    node: *mut ScanState,
+    _slot: *mut TupleTableSlot,
+) -> bool {
+    // SAFETY: `fetch_row` passed the node.
+    unsafe { get_scan(node.cast()) }.store_next_row()
+}
+
+/// This follows the rules of [`crate::unguarded`].
 unsafe extern "C-unwind" fn restart_scan(node: *mut CustomScanState) {
     // SAFETY: The executor has begun the node.
-    unsafe { get_scan(node) }.restart();
+    unsafe { get_scan(node).restart() };
 }
 
 #[pg_guard]
@@ -156,6 +186,11 @@ unsafe extern "C-unwind" fn explain_scan(
     // SAFETY: The executor has begun the node, whose plan is a custom scan.
     unsafe {
         let plan = Pointer::new((*node).ss.ps.plan.cast());
-        explain::explain_scan(get_scan(node), plan, ancestors, Pointer::new(state));
+        let scan = get_scan(node);
+        explain::explain_scan(scan, plan, ancestors, Pointer::new(state));
+        // EXPLAIN prints the children next. An unused row path would look like a page read.
+        if scan.get_row_path_reason().is_none() && !(*state).verbose {
+            (*node).custom_ps = ptr::null_mut();
+        }
     }
 }

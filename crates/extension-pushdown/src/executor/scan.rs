@@ -17,6 +17,7 @@ use crate::fragment::{Fragment, Source};
 use crate::nodes::{Pointer, read_list};
 use crate::settings::{ColumnarMode, MODE, record_freshness_wait};
 use crate::translate::{Output, translate_fragment};
+use crate::unguarded::{self, run_guarded};
 
 thread_local! {
     /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
@@ -45,7 +46,8 @@ pub struct ColumnarScan {
     node: Pointer<CustomScanState>,
     pub fragment: Fragment,
     row_plan: Pointer<PlanState>,
-    runtime_constants: Vec<Pointer<ExprState>>,
+    /// Each expression with its value for the current scan, or `None` for NULL.
+    runtime_constants: Vec<(Pointer<ExprState>, Option<pg_sys::Datum>)>,
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
     lsn: Result<Lsn, String>,
@@ -84,7 +86,10 @@ impl ColumnarScan {
                 node,
                 fragment,
                 row_plan: Pointer::new(row_plan),
-                runtime_constants: read_list(constants),
+                runtime_constants: read_list(constants)
+                    .into_iter()
+                    .map(|state| (state, None))
+                    .collect(),
                 output_layouts,
                 lsn,
                 phase: Phase::NotStarted,
@@ -106,37 +111,58 @@ impl ColumnarScan {
         }
     }
 
-    /// Returns null after the last row.
-    pub fn fetch_row(&mut self) -> *mut TupleTableSlot {
-        loop {
-            match &mut self.phase {
-                Phase::NotStarted => self.start_scan(),
-                Phase::Finished => return ptr::null_mut(),
-                Phase::RowPath { .. } => return self.fetch_from_row_path(),
-                Phase::Streaming(stream) if stream.next_row_index == stream.batch.row_count => {
-                    match stream.remote_scan.receive_event() {
-                        Ok(ScanEvent::Batch(batch)) => {
-                            (stream.batch, stream.next_row_index) = (batch, 0)
-                        }
-                        Ok(ScanEvent::Done(statistics)) => self.finish_scan(statistics),
-                        Err(error) => raise_scan_error(error),
-                    }
-                }
-                Phase::Streaming(stream) => {
-                    if store_next_row(self.node, stream, &self.output_layouts).is_err() {
-                        raise_scan_error(ScanError::Internal(
-                            "a result batch is malformed".to_owned(),
-                        ));
-                    }
-                    if let Some(slot) = self.filter_and_project() {
-                        return slot;
-                    }
-                }
+    pub fn is_started(&self) -> bool {
+        !matches!(self.phase, Phase::NotStarted)
+    }
+
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn evaluate_runtime_constants(&mut self) {
+        if self.lsn.is_err() {
+            return;
+        }
+        let context = self.node.ss.ps.ps_ExprContext;
+        // SAFETY: This is `ExecEvalExprSwitchContext` on the node's own expressions.
+        unsafe {
+            let row_memory = (*context).ecxt_per_tuple_memory;
+            let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
+            for (constant, value) in &mut self.runtime_constants {
+                let mut is_null = false;
+                let evaluate = constant.evalfunc;
+                let datum =
+                    evaluate.map(|evaluate| evaluate(constant.as_ptr(), context, &mut is_null));
+                *value = datum.filter(|_| !is_null);
             }
+            pg_sys::CurrentMemoryContext = outer_memory;
         }
     }
 
-    fn start_scan(&mut self) {
+    /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
+    pub fn store_next_row(&mut self) -> bool {
+        // SAFETY: The slot belongs to the node.
+        unsafe { pg_sys::ExecClearTuple(self.node.ss.ss_ScanTupleSlot) };
+        while let Phase::Streaming(stream) = &mut self.phase {
+            if stream.next_row_index < stream.batch.row_count {
+                store_row(self.node, stream, &self.output_layouts).unwrap_or_else(
+                    |MalformedBatch| {
+                        raise_scan_error(ScanError::Internal(
+                            "a result batch is malformed".to_owned(),
+                        ))
+                    },
+                );
+                return true;
+            }
+            match stream.remote_scan.receive_event() {
+                Ok(ScanEvent::Batch(batch)) => (stream.batch, stream.next_row_index) = (batch, 0),
+                Ok(ScanEvent::Done(statistics)) => self.finish_scan(statistics),
+                Err(error) => raise_scan_error(error),
+            }
+        }
+        false
+    }
+
+    /// Sends the query with the evaluated run-time constants, or selects the row path.
+    pub fn start_scan(&mut self) {
         // SAFETY: The function reads a global variable.
         let statement_time = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
         let is_required = MODE.get() == ColumnarMode::Require;
@@ -163,21 +189,16 @@ impl ColumnarScan {
 
     fn send_query(&mut self) -> Result<(), ScanError> {
         let lsn = self.lsn.clone().map_err(ScanError::Refused)?;
-        // SAFETY: The expression states belong to this node, and compute the fragment's constants.
+        let values = self
+            .runtime_constants
+            .iter()
+            .map(|&(_, value)| value)
+            .collect();
+        // SAFETY: These are the values of the fragment's constants, and the context is the node's.
         let translation = unsafe {
-            let context = self.node.ss.ps.ps_ExprContext;
-            PgMemoryContexts::For((*context).ecxt_per_tuple_memory).switch_to(|memory| {
-                memory.reset();
-                let evaluate = |constant: &Pointer<ExprState>| {
-                    let mut is_null = false;
-                    let value = pg_sys::ExecEvalExpr(constant.as_ptr(), context, &mut is_null);
-                    (!is_null).then_some(value)
-                };
-                translate_fragment(
-                    &self.fragment,
-                    self.runtime_constants.iter().map(evaluate).collect(),
-                )
-            })
+            let mut row_memory =
+                PgMemoryContexts::For((*self.node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory);
+            row_memory.switch_to(|_| translate_fragment(&self.fragment, values))
         };
         let translation = translation.map_err(|reason| ScanError::Refused(reason.to_string()))?;
         let (mut remote_scan, mut event) = RemoteScan::start(Query {
@@ -229,56 +250,43 @@ impl ColumnarScan {
         self.phase = Phase::RowPath { reason };
     }
 
-    /// The parent node expects a virtual slot, so this does not return the row plan's own slot.
-    fn fetch_from_row_path(&mut self) -> *mut TupleTableSlot {
-        // SAFETY: The row plan has the node's target list, so both slots have the same columns.
+    /// Returns null after the last row.
+    ///
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn fetch_from_row_path(&mut self) -> *mut TupleTableSlot {
+        let row_plan = self.row_plan;
+        // SAFETY: This is `ExecProcNode`. The row plan has the node's target list.
         unsafe {
-            let source = pg_sys::ExecProcNode(self.row_plan.as_ptr());
-            if source.is_null() || u32::from((*source).tts_flags) & pg_sys::TTS_FLAG_EMPTY != 0 {
-                return ptr::null_mut();
+            if !row_plan.chgParam.is_null() {
+                unguarded::ExecReScan(row_plan.as_ptr());
             }
-            let slot = pg_sys::ExecClearTuple(self.node.ss.ps.ps_ResultTupleSlot);
-            let column_count = (*(*slot).tts_tupleDescriptor).natts;
-            pg_sys::slot_getsomeattrs(source, column_count);
-            (*slot)
-                .tts_values
-                .copy_from((*source).tts_values, column_count as usize);
-            (*slot)
-                .tts_isnull
-                .copy_from((*source).tts_isnull, column_count as usize);
-            pg_sys::ExecStoreVirtualTuple(slot)
+            let source = row_plan
+                .ExecProcNode
+                .map(|fetch_row| fetch_row(row_plan.as_ptr()));
+            match source.and_then(|slot| Pointer::from_nullable(slot)) {
+                Some(slot) if u32::from(slot.tts_flags) & pg_sys::TTS_FLAG_EMPTY == 0 => {
+                    // The parent node was initialized for the node's own, virtual slot.
+                    run_guarded(|| copy_values(slot, self.node.ss.ps.ps_ResultTupleSlot))
+                }
+                _ => ptr::null_mut(),
+            }
         }
     }
 
-    /// This replaces `ExecScan`, which in an EvalPlanQual recheck would not run the scan.
-    fn filter_and_project(&mut self) -> Option<*mut TupleTableSlot> {
-        let state = &self.node.ss.ps;
-        // SAFETY: The scan slot holds a row. The node always has a projection, because the scan
-        // tuple has a column that the target list lacks.
-        unsafe {
-            (*state.ps_ExprContext).ecxt_scantuple = self.node.ss.ss_ScanTupleSlot;
-            if state.qual.is_null() || pg_sys::ExecQual(state.qual, state.ps_ExprContext) {
-                return Some(pg_sys::ExecProject(state.ps_ProjInfo));
-            }
-            if let Some(instrumentation) = state.instrument.as_mut() {
-                instrumentation.nfiltered1 += 1.0;
-            }
-        }
-        check_for_interrupts!();
-        None
-    }
-
-    pub fn restart(&mut self) {
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn restart(&mut self) {
         let changed_parameters = self.node.ss.ps.chgParam;
         // SAFETY: The row plan is initialized. With changed parameters, its next fetch rescans it.
         unsafe {
-            if !changed_parameters.is_null() {
-                pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters);
-            }
-            if !matches!(self.phase, Phase::RowPath { .. }) {
+            run_guarded(|| {
+                pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
+            });
+            if self.get_row_path_reason().is_none() {
                 self.phase = Phase::NotStarted;
             } else if self.row_plan.chgParam.is_null() {
-                pg_sys::ExecReScan(self.row_plan.as_ptr());
+                unguarded::ExecReScan(self.row_plan.as_ptr());
             }
         }
     }
@@ -290,8 +298,31 @@ impl ColumnarScan {
     }
 }
 
-/// Stores the next row of `stream` in the scan slot, and frees the previous row.
-fn store_next_row(
+/// Makes the virtual slot `target` refer to the values of `source`, and returns it.
+///
+/// # Safety
+/// `source` must hold a row with the columns of `target`.
+unsafe fn copy_values(
+    source: Pointer<TupleTableSlot>,
+    target: *mut TupleTableSlot,
+) -> *mut TupleTableSlot {
+    // SAFETY: Both slots have arrays for `column_count` columns.
+    unsafe {
+        pg_sys::ExecClearTuple(target);
+        let column_count = (*(*target).tts_tupleDescriptor).natts;
+        pg_sys::slot_getsomeattrs(source.as_ptr(), column_count);
+        (*target)
+            .tts_values
+            .copy_from(source.tts_values, column_count as usize);
+        (*target)
+            .tts_isnull
+            .copy_from(source.tts_isnull, column_count as usize);
+        pg_sys::ExecStoreVirtualTuple(target)
+    }
+}
+
+/// Stores the next row of `stream` in the empty scan slot, in memory that `ExecScan` resets.
+fn store_row(
     node: Pointer<CustomScanState>,
     stream: &mut RowStream,
     layouts: &[OutputLayout],
@@ -304,9 +335,8 @@ fn store_next_row(
     // SAFETY: The slot is virtual, and has a column for each layout. An error restores the memory
     // context during abort.
     unsafe {
-        let slot = pg_sys::ExecClearTuple(node.ss.ss_ScanTupleSlot);
+        let slot = node.ss.ss_ScanTupleSlot;
         let row_memory = (*node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory;
-        pg_sys::MemoryContextReset(row_memory);
         let outer_memory = pg_sys::MemoryContextSwitchTo(row_memory);
         for (index, &layout) in layouts.iter().enumerate() {
             let output = stream.outputs.get(index);

@@ -50,12 +50,6 @@ pub fn record_join_inputs(rel: Rel, inputs: JoinInputs) {
 pub unsafe fn search_joins(mut root: Root, initial_rels: *mut List) -> *mut RelOptInfo {
     // SAFETY: The caller guarantees the element type.
     let rels = unsafe { read_list::<RelOptInfo>(initial_rels) };
-    if !rels.iter().any(|&rel| is_large(rel)) {
-        // SAFETY: These are the arguments of the hook.
-        return unsafe {
-            pg_sys::standard_join_search(root.as_ptr(), rels.len() as i32, initial_rels)
-        };
-    }
     for &rel in &rels {
         if get_candidate(rel).is_none() && is_user_table(root, rel) {
             // A small table gets no path of its own, so only the recorded candidate matters.

@@ -1,4 +1,6 @@
 //! The planner hooks, which offer a ColumnarScan for each table, join and aggregation.
+//!
+//! The hooks follow the rules of [`crate::unguarded`].
 
 mod candidate;
 mod grouping;
@@ -13,12 +15,13 @@ use std::ptr;
 use std::sync::OnceLock;
 
 use pgrx::pg_sys::{
-    JoinPathExtraData, JoinType, List, PlannerInfo, RangeTblEntry, RelOptInfo, UpperRelationKind,
+    self, JoinPathExtraData, JoinType, List, PlannerInfo, RangeTblEntry, RelOptInfo,
+    UpperRelationKind,
 };
-use pgrx::prelude::*;
 
-use crate::nodes::Pointer;
+use crate::nodes::{Pointer, read_list};
 use crate::settings::{ColumnarMode, MODE};
+use crate::unguarded::{self, run_guarded};
 
 type Root = Pointer<PlannerInfo>;
 type Rel = Pointer<RelOptInfo>;
@@ -66,14 +69,6 @@ fn is_cursor_query(root: Root) -> bool {
     CURSOR_QUERY.get() == root.parse
 }
 
-/// Calls a C function that can raise an error.
-macro_rules! call_hook {
-    ($hook:ident($($argument:expr),*)) => {
-        pg_sys::ffi::pg_guard_ffi_boundary(|| $hook($($argument),*))
-    };
-}
-
-#[pg_guard]
 unsafe extern "C-unwind" fn plan_query(
     query: *mut pg_sys::Query,
     query_text: *const c_char,
@@ -86,15 +81,14 @@ unsafe extern "C-unwind" fn plan_query(
     // SAFETY: The arguments are passed on unchanged.
     let statement = unsafe {
         match get_previous_hooks().planner {
-            Some(hook) => call_hook!(hook(query, query_text, cursor_options, parameters)),
-            None => pg_sys::standard_planner(query, query_text, cursor_options, parameters),
+            Some(hook) => hook(query, query_text, cursor_options, parameters),
+            None => unguarded::standard_planner(query, query_text, cursor_options, parameters),
         }
     };
     CURSOR_QUERY.set(outer_query);
     statement
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn add_base_paths(
     root: *mut PlannerInfo,
     rel: *mut RelOptInfo,
@@ -104,13 +98,12 @@ unsafe extern "C-unwind" fn add_base_paths(
     // SAFETY: The arguments are planner structures.
     unsafe {
         if let Some(hook) = get_previous_hooks().set_rel_pathlist {
-            call_hook!(hook(root, rel, range_index, entry));
+            hook(root, rel, range_index, entry);
         }
-        table::add_table_path(Pointer::new(root), Pointer::new(rel));
+        run_guarded(|| table::add_table_path(Pointer::new(root), Pointer::new(rel)));
     }
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn observe_join(
     root: *mut PlannerInfo,
     rel: *mut RelOptInfo,
@@ -122,7 +115,7 @@ unsafe extern "C-unwind" fn observe_join(
     // SAFETY: The arguments are planner structures, and `restrictlist` holds `RestrictInfo` nodes.
     unsafe {
         if let Some(hook) = get_previous_hooks().set_join_pathlist {
-            call_hook!(hook(root, rel, outer_rel, inner_rel, join_type, extra));
+            hook(root, rel, outer_rel, inner_rel, join_type, extra);
         }
         let inputs = join::JoinInputs {
             outer_rel: Pointer::new(outer_rel),
@@ -130,32 +123,29 @@ unsafe extern "C-unwind" fn observe_join(
             join_type,
             restrict_list: (*extra).restrictlist,
         };
-        join::record_join_inputs(Pointer::new(rel), inputs);
+        run_guarded(|| join::record_join_inputs(Pointer::new(rel), inputs));
     }
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn search_joins(
     root: *mut PlannerInfo,
     level_count: c_int,
     initial_rels: *mut List,
 ) -> *mut RelOptInfo {
-    unsafe extern "C-unwind" {
-        fn geqo(root: *mut PlannerInfo, level_count: c_int, rels: *mut List) -> *mut RelOptInfo;
-    }
     // SAFETY: The arguments are planner structures, and `initial_rels` holds relations.
     unsafe {
         if let Some(hook) = get_previous_hooks().join_search {
-            call_hook!(hook(root, level_count, initial_rels))
+            hook(root, level_count, initial_rels)
         } else if pg_sys::enable_geqo && level_count >= pg_sys::geqo_threshold {
-            call_hook!(geqo(root, level_count, initial_rels))
+            unguarded::geqo(root, level_count, initial_rels)
+        } else if read_list(initial_rels).into_iter().any(candidate::is_large) {
+            run_guarded(|| join::search_joins(Pointer::new(root), initial_rels))
         } else {
-            join::search_joins(Pointer::new(root), initial_rels)
+            unguarded::standard_join_search(root, level_count, initial_rels)
         }
     }
 }
 
-#[pg_guard]
 unsafe extern "C-unwind" fn add_upper_paths(
     root: *mut PlannerInfo,
     stage: UpperRelationKind::Type,
@@ -166,10 +156,10 @@ unsafe extern "C-unwind" fn add_upper_paths(
     // SAFETY: The arguments are planner structures, and `stage` determines the type of `extra`.
     unsafe {
         if let Some(hook) = get_previous_hooks().create_upper_paths {
-            call_hook!(hook(root, stage, input_rel, rel, extra));
+            hook(root, stage, input_rel, rel, extra);
         }
         let (root, rel) = (Pointer::new(root), Pointer::new(rel));
-        match (stage, Pointer::from_nullable(input_rel)) {
+        run_guarded(|| match (stage, Pointer::from_nullable(input_rel)) {
             (UpperRelationKind::UPPERREL_GROUP_AGG, Some(input_rel)) => {
                 grouping::add_aggregation_path(root, input_rel, rel, Pointer::new(extra.cast()));
             }
@@ -177,6 +167,6 @@ unsafe extern "C-unwind" fn add_upper_paths(
                 grouping::add_distinct_path(root, input_rel, rel);
             }
             _ => {}
-        }
+        });
     }
 }

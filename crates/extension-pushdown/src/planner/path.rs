@@ -17,6 +17,8 @@ use crate::translate::Unsupported;
 
 /// The cost of one vectorized operation on one row, as a fraction of `cpu_operator_cost`.
 const VECTORIZED_COST_FRACTION: f64 = 0.1;
+/// The planner treats costs within this ratio as equal.
+const COST_FUZZ_FACTOR: f64 = 1.01;
 
 static PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
     SyncWrapper(pg_sys::CustomPathMethods {
@@ -99,18 +101,18 @@ pub fn add_columnar_path(mut rel: Rel, row_path: Pointer<Path>, specification: S
     let path = &mut custom_path.path;
     (path.startup_cost, path.total_cost) = estimate_costs(&specification, &row_path);
 
-    if is_columnar_required() {
-        let is_sequential = row_path.pathtype == NodeTag::T_SeqScan;
-        let includes_columnar_scan = contains_custom_path(row_path);
-        if is_sequential || includes_columnar_scan {
-            // The planner then uses it wherever it would have used the row path.
-            path.total_cost = path.total_cost.min(row_path.total_cost);
-            path.startup_cost = path.startup_cost.min(row_path.startup_cost);
-        }
-        if includes_columnar_scan {
-            rel.pathlist = filter_paths(rel.pathlist, |path| !path.param_info.is_null());
-            rel.partial_pathlist = ptr::null_mut();
-        }
+    let has_columnar_input = contains_custom_path(row_path);
+    if is_columnar_required() && (has_columnar_input || row_path.pathtype == NodeTag::T_SeqScan) {
+        // The planner then uses it wherever it would have used the row path.
+        path.total_cost = path.total_cost.min(row_path.total_cost);
+        path.startup_cost = path.startup_cost.min(row_path.startup_cost);
+    }
+    // When few rows are expected, the start-up cost hides the difference between a smaller and a
+    // larger fragment. The larger one suffers less from an underestimate, so it wins ties.
+    if has_columnar_input && path.total_cost <= row_path.total_cost * COST_FUZZ_FACTOR {
+        let is_kept =
+            |path: &Pointer<Path>| !path.param_info.is_null() || !contains_custom_path(*path);
+        rel.pathlist = filter_paths(rel.pathlist, is_kept);
     }
     let specification = Some(Rc::new(specification));
     update_state(rel, |state| state.specification = specification);
