@@ -1,13 +1,25 @@
 //! Lossless conversion between the heap pages of one stripe and a Parquet file.
+//!
+//! The file has one row for each stored tuple, with a typed column for each attribute. Hidden
+//! `_ls_*` columns hold the tuple's address, header and visibility, the page layout, and the bytes
+//! of whatever the typed columns cannot reproduce.
 
+mod codec;
+mod decoder;
 mod encoder;
 mod error;
+mod file;
+mod layout;
+mod overflow;
+mod plain;
 mod reader;
+mod schema;
 mod values;
 mod visibility;
 
 pub use encoder::{EncodedImage, ImageSource, encode_image};
 pub use error::ImageError;
-pub use reader::{ImageMetadata, ImageReader, RowGroup, RowVersion};
+pub use file::ImageMetadata;
+pub use reader::{ImageReader, RowGroup, RowVersion};
 pub use values::{ColumnData, ColumnValues};
 pub use visibility::{TransactionResolver, TransactionStatus};

@@ -1,0 +1,206 @@
+//! The Parquet container: encodings, metadata and the checksum.
+//!
+//! The four bytes before the Parquet footer, which other readers skip, are the CRC-32C of all
+//! other bytes of the file.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow_array::RecordBatch;
+use arrow_schema::{Field, Schema, SchemaRef};
+use bytes::Bytes;
+use lakeshared_types::{BlockNumber, Lsn, TableDescriptor};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::{ArrowWriter, ProjectionMask};
+use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
+use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::ColumnPath;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, report_invalid};
+use crate::plain::{PlainColumn, get_arrow_type};
+use crate::schema::{FileColumn, Hidden, build_schema, list_file_columns};
+
+const FORMAT_VERSION: &str = "1";
+const VERSION_KEY: &str = "lakeshared.format_version";
+const LSN_KEY: &str = "lakeshared.lsn";
+const METADATA_KEY: &str = "lakeshared.image";
+
+/// A column with more distinct data than this falls back to plain encoding.
+const MAX_DICTIONARY_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImageMetadata {
+    pub descriptor: TableDescriptor,
+    pub lsn: Lsn,
+    pub first_block: BlockNumber,
+    pub block_count: u32,
+    /// The first page whose rows are incomplete, because it is corrupt or a visible tuple does not
+    /// match the descriptor. The image then yields pages, but no rows.
+    pub malformed_block: Option<BlockNumber>,
+}
+
+pub struct FileWriter {
+    writer: ArrowWriter<Vec<u8>>,
+    arrow_schema: SchemaRef,
+}
+
+impl FileWriter {
+    pub fn new(columns: &[FileColumn], attribute_count: usize) -> Result<FileWriter> {
+        let build_field = |column: &FileColumn| {
+            let data_type = get_arrow_type(column.codec.get_physical_type());
+            Field::new(&column.name, data_type, column.is_nullable)
+        };
+        let fields: Vec<Field> = columns.iter().map(build_field).collect();
+        let arrow_schema = Arc::new(Schema::new(fields));
+        let options = ArrowWriterOptions::new()
+            .with_properties(build_properties(columns, attribute_count))
+            .with_parquet_schema(build_schema(columns, true)?)
+            .with_skip_arrow_metadata(true);
+        Ok(FileWriter {
+            writer: ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)?,
+            arrow_schema,
+        })
+    }
+
+    pub fn write_row_group(&mut self, columns: Vec<PlainColumn>) -> Result<()> {
+        let arrays = columns.into_iter().map(PlainColumn::into_array);
+        let batch =
+            RecordBatch::try_new(self.arrow_schema.clone(), arrays.collect::<Result<_>>()?)?;
+        self.writer.write(&batch)?;
+        Ok(self.writer.flush()?)
+    }
+
+    pub fn finish_file(mut self, metadata: &ImageMetadata) -> Result<Bytes> {
+        let json = serde_json::to_string(metadata).map_err(report_invalid)?;
+        for (key, value) in [
+            (VERSION_KEY, FORMAT_VERSION.to_owned()),
+            (LSN_KEY, metadata.lsn.to_string()),
+            (METADATA_KEY, json),
+        ] {
+            let entry = KeyValue::new(key.to_owned(), value);
+            self.writer.append_key_value_metadata(entry);
+        }
+        self.writer.write_all(&[0; 4]).map_err(report_invalid)?;
+        let mut content = self.writer.into_inner()?;
+        let (range, checksum) = compute_checksum(&content)?;
+        content[range].copy_from_slice(&checksum);
+        Ok(content.into())
+    }
+}
+
+/// `journal/parquet-encoding.md` has the measurements behind these choices.
+fn build_properties(columns: &[FileColumn], attribute_count: usize) -> WriterProperties {
+    // Without page indexes, nothing lies between the checksum and the footer.
+    let mut builder = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_offset_index_disabled(true)
+        .set_data_page_row_count_limit(usize::MAX)
+        .set_dictionary_enabled(false)
+        .set_dictionary_page_size_limit(MAX_DICTIONARY_BYTES);
+    for (index, column) in columns.iter().enumerate() {
+        let path = ColumnPath::new(vec![column.name.clone()]);
+        let is_hidden = index >= attribute_count;
+        if is_hidden {
+            builder = builder.set_column_statistics_enabled(path.clone(), EnabledStatistics::None);
+        }
+        builder = match column.codec.get_physical_type() {
+            PhysicalType::INT32 | PhysicalType::INT64 => {
+                builder.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED)
+            }
+            PhysicalType::BYTE_ARRAY => builder.set_column_dictionary_enabled(path, !is_hidden),
+            _ => builder,
+        };
+    }
+    builder.build()
+}
+
+/// Returns where the checksum belongs, and its value.
+fn compute_checksum(content: &[u8]) -> Result<(Range<usize>, [u8; 4])> {
+    let locate_checksum = || {
+        let (content, footer_length) = content.strip_suffix(b"PAR1")?.split_last_chunk()?;
+        let footer_length = u32::from_le_bytes(*footer_length) as usize;
+        let end = content.len().checked_sub(footer_length)?;
+        Some(end.checked_sub(4)?..end)
+    };
+    let range = locate_checksum().ok_or_else(|| report_invalid("it has no footer"))?;
+    let checksum = crc32c::crc32c(&content[..range.start]);
+    let checksum = crc32c::crc32c_append(checksum, &content[range.end..]);
+    Ok((range, checksum.to_le_bytes()))
+}
+
+pub struct FileReader {
+    content: Bytes,
+    parquet_metadata: ArrowReaderMetadata,
+    pub columns: Vec<FileColumn>,
+    pub metadata: ImageMetadata,
+}
+
+impl FileReader {
+    pub fn open(content: Bytes) -> Result<FileReader> {
+        let (range, checksum) = compute_checksum(&content)?;
+        if content[range] != checksum {
+            return Err(report_invalid("its checksum does not match"));
+        }
+        let metadata = read_image_metadata(&content)?;
+        let columns = list_file_columns(&metadata.descriptor);
+        let schema = Arc::new(build_schema(&columns, false)?);
+        let options = ArrowReaderOptions::new().with_parquet_schema(schema);
+        Ok(FileReader {
+            parquet_metadata: ArrowReaderMetadata::load(&content, options)?,
+            content,
+            columns,
+            metadata,
+        })
+    }
+
+    pub fn get_row_group_count(&self) -> usize {
+        self.parquet_metadata.metadata().num_row_groups()
+    }
+
+    pub fn read_hidden_column(&self, row_group: usize, column: Hidden) -> Result<PlainColumn> {
+        let attribute_count = self.metadata.descriptor.columns.len();
+        self.read_column(row_group, attribute_count + column as usize)
+    }
+
+    /// All columns of a row group have the same number of rows.
+    pub fn read_column(&self, row_group: usize, column_index: usize) -> Result<PlainColumn> {
+        let metadata = &self.parquet_metadata;
+        let Some(group) = metadata.metadata().row_groups().get(row_group) else {
+            return Err(report_invalid(format!("it has no row group {row_group}")));
+        };
+        let row_count = group.num_rows() as usize;
+        let (content, metadata) = (self.content.clone(), metadata.clone());
+        let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
+        let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
+            .with_row_groups(vec![row_group])
+            .with_projection(projection)
+            .with_batch_size(row_count)
+            .build()?;
+        let batch = batches.next().transpose()?;
+        let batch = batch.filter(|batch| batch.num_rows() == row_count);
+        let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
+        let physical_type = self.columns[column_index].codec.get_physical_type();
+        PlainColumn::from_array(physical_type, batch.column(0))
+    }
+}
+
+fn read_image_metadata(content: &Bytes) -> Result<ImageMetadata> {
+    let metadata = ParquetMetaDataReader::new().parse_and_finish(content)?;
+    let find_value = |key| {
+        let mut entries = metadata.file_metadata().key_value_metadata()?.iter();
+        entries.find(|entry| entry.key == key)?.value.as_deref()
+    };
+    let version = find_value(VERSION_KEY).unwrap_or("absent");
+    if version != FORMAT_VERSION {
+        return Err(report_invalid(format!(
+            "its format version is {version}, but this release reads {FORMAT_VERSION}"
+        )));
+    }
+    serde_json::from_str(find_value(METADATA_KEY).unwrap_or_default()).map_err(report_invalid)
+}
