@@ -57,6 +57,11 @@ def wait_until(
     return result
 
 
+def parse_lsn(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
+
+
 def is_port_free(port: int) -> bool:
     with socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -154,10 +159,18 @@ class Cluster:
         self.kill_nodes(*names, empty_disks=True)
         self.start()
 
-    def flush(self, *, image_all_stripes: bool = False) -> None:
-        """Publishes every acknowledged commit to the object store."""
+    def run_admin_command(self, *arguments: object) -> str:
+        return run_program("lakeshared", *arguments, "--config", self.config_path)
+
+    def flush(self, *, image_all_stripes: bool = False) -> int:
+        """Publishes every acknowledged commit to the object store, and returns that LSN."""
         options = ["--image"] if image_all_stripes else []
-        run_program("lakeshared", "flush", "--config", self.config_path, *options)
+        return parse_lsn(self.run_admin_command("flush", *options))
+
+    def get_node_reports(self) -> dict[str, dict[str, Any]]:
+        """Returns `lakeshared status` by node name. Each has `log`, `shards` or `error`."""
+        reports = json.loads(self.run_admin_command("status", "--json"))
+        return {report["name"]: report for report in reports}
 
     def set_store_faults(self, **overrides: object) -> None:
         """Overrides `failure_rate` or `block_uploads` of the running object store."""

@@ -2,13 +2,12 @@
 
 import itertools
 import threading
-from datetime import date
-from decimal import Decimal
 
 import psycopg
 import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
+import pytest
 
 from harness.cluster import wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
@@ -72,3 +71,81 @@ def test_acknowledged_commits_survive_the_loss_of_all_but_two_log_nodes(start_cl
             assert len(stored_ids) <= len(acknowledged_ids) + (round_index + 1) * len(clients)
         with cluster.connect() as connection:
             assert compare_scan_paths(connection, QUERIES) == []
+
+
+def list_parquet_files(cluster, table):
+    [(path,)] = cluster.query("SELECT pg_relation_filepath(%s)", [table])
+    database, relfilenumber = path.split("/")[-2:]
+    return sorted(
+        cluster.bucket_directory.glob(f"shards/*/tables/*/{database}/{relfilenumber}/*.parquet")
+    )
+
+
+def read_parquet_table(cluster, table):
+    """Reads the newest image of each stripe. A name starts with the stripe index and the LSN."""
+    paths = sorted(list_parquet_files(cluster, table), key=lambda path: path.name)
+    newest_paths = {path.name.partition("-")[0]: path for path in paths}
+    rows = pyarrow.concat_tables(map(pyarrow.parquet.read_table, newest_paths.values()))
+    rows = rows.filter(pyarrow.compute.field("_ls_visible"))
+    return rows.select([name for name in rows.column_names if not name.startswith("_ls_")])
+
+
+def remove_covered_history(cluster):
+    """Returns once neither the log nodes nor a log file hold any change made before the call."""
+    last_change_lsn = cluster.flush(image_all_stripes=True)
+
+    def is_wal_removed():
+        # Log nodes trim whole segments, so WAL that changes no page has to close the current one.
+        cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 500000))")
+        cluster.flush()
+        logs = [report["log"] for report in cluster.get_node_reports().values() if "log" in report]
+        return len(logs) == 3 and all(log["start_lsn"] >= last_change_lsn for log in logs)
+
+    def are_log_files_removed():
+        cluster.flush(image_all_stripes=True)
+        paths = cluster.bucket_directory.glob("shards/*/log/*")
+        return all(int(path.name.partition("-")[0], 16) >= last_change_lsn for path in paths)
+
+    wait_until(is_wal_removed, "the log is trimmed")
+    wait_until(are_log_files_removed, "the log files are deleted")
+
+
+def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):
+    cluster = start_cluster(
+        "--retention=1s", "--config=log.segment_bytes=1048576", "--set=autovacuum=off"
+    )
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=8", "--transactions=3000") as write_mix:
+        write_mix.wait_for_result()
+    expected_tables = read_tables(cluster, "off")
+    expected_addresses = cluster.query("SELECT ctid, xmin, loan_id FROM loans ORDER BY loan_id")
+    remove_covered_history(cluster)
+
+    destroy_all_but_survivors(cluster)
+    cluster.start()
+    assert read_tables(cluster, "off") == expected_tables
+    assert read_tables(cluster, "require") == expected_tables
+    addresses = cluster.query("SELECT ctid, xmin, loan_id FROM loans ORDER BY loan_id")
+    assert addresses == expected_addresses
+
+    loans = read_parquet_table(cluster, "loans").sort_by("loan_id")
+    assert loans.schema.field("loan_id").type == pyarrow.int64()
+    assert loans.schema.field("credit_score").type == pyarrow.int16()
+    assert loans.schema.field("status").type == pyarrow.string()
+    assert loans.schema.field("balance").type == pyarrow.decimal128(14, 2)
+    assert loans.schema.field("originated_on").type == pyarrow.date32()
+    assert loans.schema.field("last_payment_at").type == pyarrow.timestamp("us", "UTC")
+    parquet_rows = [tuple(row.values()) for row in loans.to_pylist()]
+    assert parquet_rows == cluster.query("SELECT * FROM loans ORDER BY loan_id")
+
+    # Without those files the pages cannot be read, so no other copy of them exists.
+    parquet_paths = list_parquet_files(cluster, "loans")
+    destroy_all_but_survivors(cluster)
+    for path in parquet_paths:
+        path.unlink()
+    cluster.start("--config=storage.request_timeout=5s")
+    with (
+        cluster.connect(columnar="off") as connection,
+        pytest.raises(psycopg.Error, match="parquet"),
+    ):
+        connection.execute("SELECT count(balance) FROM loans")

@@ -27,8 +27,8 @@ enum Command {
     Local(local::LocalCommand),
     /// Run one node in the foreground.
     Node(node::NodeArguments),
-    /// Publish every acknowledged commit to the object store now.
-    Flush(admin::FlushArguments),
+    #[command(flatten)]
+    Admin(admin::AdminCommand),
 }
 
 fn main() -> ExitCode {
@@ -40,7 +40,7 @@ fn main() -> ExitCode {
     let result = match command {
         Command::Local(command) => local::run_command(command),
         Command::Node(arguments) => node::run_node(arguments),
-        Command::Flush(arguments) => admin::flush_cluster(&arguments),
+        Command::Admin(command) => admin::run_command(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

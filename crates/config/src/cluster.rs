@@ -187,4 +187,13 @@ impl ClusterConfig {
             .take(follower_count)
             .collect()
     }
+
+    /// Returns the shards that the storage or scan node `name` follows.
+    pub fn list_followed_shards(&self, role: Role, name: &str) -> Vec<ShardId> {
+        let is_followed = |shard: &ShardId| {
+            let followers = self.list_shard_followers(role, *shard);
+            followers.iter().any(|follower| follower.name == name)
+        };
+        self.shard_map.list_shards().filter(is_followed).collect()
+    }
 }

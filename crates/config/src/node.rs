@@ -57,14 +57,6 @@ impl NodeContext {
 
     /// Returns the shards that this storage or scan node follows.
     pub fn list_followed_shards(&self) -> Vec<ShardId> {
-        let is_followed = |shard: &ShardId| {
-            let followers = self.config.list_shard_followers(self.role, *shard);
-            followers.iter().any(|follower| follower.name == self.name)
-        };
-        self.config
-            .shard_map
-            .list_shards()
-            .filter(is_followed)
-            .collect()
+        self.config.list_followed_shards(self.role, &self.name)
     }
 }
