@@ -11,6 +11,7 @@ build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
 	install -m 755 $(CARGO_OUTPUT)/lakeshared dist/bin/lakeshared
 	install -m 755 $(CARGO_OUTPUT)/liblakeshared_extension.so dist/lib/lakeshared.so
+	install -m 644 crates/extension/lakeshared.control crates/extension/*.sql dist/share/extension/
 
 demo:
 	bench/run --data-dir demo-data --loans 500000 --payments 1000000 --seconds 10 --rate 2000 \

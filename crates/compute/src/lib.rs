@@ -1,17 +1,10 @@
 //! The writer node, which prepares and supervises PostgreSQL.
 
-use lakeshared_config::NodeContext;
+mod data_directory;
+mod initdb;
+mod installation;
+mod settings;
+mod supervisor;
 
-/// Runs the node until it fails or the process is terminated.
-pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
-    anyhow::bail!("node {} is not implemented", node.name)
-}
-
-/// Creates a cleanly shut down PostgreSQL data directory, ready for import, below
-/// `work_directory`, and returns its path.
-pub fn create_initial_data_directory(
-    _config: &lakeshared_config::ClusterConfig,
-    _work_directory: &std::path::Path,
-) -> anyhow::Result<std::path::PathBuf> {
-    anyhow::bail!("not implemented")
-}
+pub use initdb::create_initial_data_directory;
+pub use supervisor::run_node;

@@ -9,7 +9,8 @@ pgrx::pg_module_magic!();
 pub extern "C-unwind" fn _PG_init() {
     // SAFETY: PostgreSQL sets this flag on the thread that loads libraries.
     if !unsafe { pg_sys::process_shared_preload_libraries_in_progress } {
-        error!("lakeshared must be loaded through shared_preload_libraries");
+        // `CREATE FUNCTION` loads the library while the initial data directory is prepared.
+        return;
     }
     let node = match NodeContext::load_from_environment() {
         Ok(node) => Box::leak(Box::new(node)),

@@ -1,0 +1,113 @@
+//! Builds the writer's data directory from storage.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use lakeshared_config::ClusterConfig;
+use lakeshared_log_client::Leadership;
+use lakeshared_pgstate::SystemState;
+use lakeshared_storage_client::{ClientError, ReadPosition, StorageClient};
+use lakeshared_types::{BlockNumber, Fork, ForkId, PAGE_SIZE, Page};
+
+use crate::installation::recreate_directory;
+use crate::settings::{ACCESS_RULES, Settings};
+
+pub(crate) const CLUSTER_CONFIG_NAME: &str = "lakeshared.toml";
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Replaces `path` by a directory that holds only configuration files.
+pub(crate) fn write_configuration(
+    path: &Path,
+    config: &ClusterConfig,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    recreate_directory(path, 0o700)?;
+    std::fs::write(path.join("postgresql.conf"), &settings.file_contents)?;
+    std::fs::write(path.join("pg_hba.conf"), ACCESS_RULES)?;
+    std::fs::write(path.join("pg_ident.conf"), "")?;
+    std::fs::write(path.join(CLUSTER_CONFIG_NAME), toml::to_string(config)?)?;
+    Ok(())
+}
+
+/// What a writer needs from storage.
+pub(crate) struct StartState {
+    system_state: SystemState,
+    init_forks: Vec<(ForkId, Vec<Page>)>,
+}
+
+impl StartState {
+    /// Fetches the state at the end of the log, and retries while storage is unavailable. Returns
+    /// `None` if another writer wins an election meanwhile.
+    pub(crate) fn fetch(
+        config: &ClusterConfig,
+        leadership: &Leadership,
+    ) -> anyhow::Result<Option<StartState>> {
+        let mut client = StorageClient::new(config);
+        client.set_timeout(REQUEST_TIMEOUT);
+        while !leadership.is_deposed() {
+            match StartState::fetch_once(&mut client, leadership) {
+                Err(error) if error.is::<ClientError>() => {
+                    tracing::warn!(%error, "cannot fetch the base backup; retrying");
+                    std::thread::sleep(RETRY_DELAY);
+                }
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    fn fetch_once(
+        client: &mut StorageClient,
+        leadership: &Leadership,
+    ) -> anyhow::Result<StartState> {
+        let lsn = leadership.get_handover().get_log_end();
+        let system_state = SystemState::decode_base_backup(&client.fetch_base_backup(lsn)?)?;
+        ensure!(
+            system_state.get_lsn() == lsn,
+            "storage sent the state at {}, expected {lsn}",
+            system_state.get_lsn()
+        );
+        let position = ReadPosition {
+            min_lsn: lsn,
+            max_lsn: lsn,
+        };
+        let init_forks = (system_state.list_forks())
+            .filter(|(fork, _)| fork.fork == Fork::Init)
+            .map(|(fork, state)| Ok((fork, read_fork(client, fork, state.block_count, position)?)))
+            .collect::<Result<_, ClientError>>()?;
+        Ok(StartState {
+            system_state,
+            init_forks,
+        })
+    }
+
+    pub(crate) fn write_files(&self, path: &Path) -> anyhow::Result<()> {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+        self.system_state.write_start_files(path, unix_time)?;
+        // As after a crash, each unlogged relation restarts as a copy of its init fork.
+        for (init_fork, pages) in &self.init_forks {
+            for fork in [*init_fork, init_fork.relation.with_fork(Fork::Main)] {
+                File::create(path.join(self.system_state.get_fork_path(fork)))
+                    .and_then(|mut file| file.write_all(pages.as_flattened()))
+                    .with_context(|| format!("cannot write {fork}"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_fork(
+    client: &mut StorageClient,
+    fork: ForkId,
+    block_count: BlockNumber,
+    position: ReadPosition,
+) -> Result<Vec<Page>, ClientError> {
+    let mut pages = vec![[0; PAGE_SIZE]; block_count as usize];
+    let mut destinations: Vec<&mut Page> = pages.iter_mut().collect();
+    client.read_pages(fork.with_block(0), &mut destinations, position, &mut || {})?;
+    Ok(pages)
+}

@@ -1,0 +1,147 @@
+//! The writer's life cycle: campaign, build a data directory, run PostgreSQL, and start over.
+
+use std::path::PathBuf;
+use std::process::{Child, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lakeshared_config::{ClusterConfig, NodeContext, WriterSettings};
+use lakeshared_log_client::Leadership;
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::unistd::Pid;
+
+use crate::data_directory::{CLUSTER_CONFIG_NAME, StartState, write_configuration};
+use crate::installation::{Installation, run_to_completion};
+use crate::settings::Settings;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
+/// thread before any other starts, because later threads inherit its signal mask.
+pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
+    let stop_signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    stop_signals.thread_block()?;
+    let supervisor = Supervisor {
+        node,
+        installation: Installation::locate(&node.data_directory)?,
+        settings: Settings::build(&node.address, &node.config.writer.postgres)?,
+        data_directory: node.data_directory.join("pgdata"),
+        stop_signals: SignalFd::with_flags(
+            &stop_signals,
+            SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
+        )?,
+    };
+    while supervisor.run_term()? == Outcome::Restart {}
+    tracing::info!("stopped");
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    Restart,
+    Stop,
+}
+
+struct Supervisor<'a> {
+    node: &'a NodeContext,
+    installation: Installation,
+    settings: Settings,
+    data_directory: PathBuf,
+    stop_signals: SignalFd,
+}
+
+impl Supervisor<'_> {
+    fn run_term(&self) -> anyhow::Result<Outcome> {
+        self.prepare_configuration()?;
+        let config = self.node.config.clone();
+        let election = std::thread::spawn(move || win_term(&config));
+        if self
+            .wait_until(|| Ok(election.is_finished().then_some(())))?
+            .is_none()
+        {
+            return Ok(Outcome::Stop);
+        }
+        let (leadership, start_state) = election.join().expect("a panic aborts the process")?;
+        (start_state.write_files(&self.data_directory))
+            .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
+            .with_context(|| format!("cannot build {}", self.data_directory.display()))?;
+        drop(start_state);
+        let mut postmaster = self.start_postmaster(&leadership)?;
+        let Some(status) = self.wait_until(|| Ok(postmaster.try_wait()?))? else {
+            stop_postmaster(&mut postmaster)?;
+            return Ok(Outcome::Stop);
+        };
+        // The postmaster writes this file once it has loaded its libraries and opened its port.
+        ensure!(
+            self.data_directory.join("postmaster.opts").exists(),
+            "PostgreSQL could not start ({status}); its message is above"
+        );
+        tracing::warn!(%status, "PostgreSQL exited; campaigning again");
+        Ok(Outcome::Restart)
+    }
+
+    /// Runs before the election, so that a standby reports a wrong setting at once.
+    fn prepare_configuration(&self) -> anyhow::Result<()> {
+        write_configuration(&self.data_directory, &self.node.config, &self.settings)
+            .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
+            .with_context(|| format!("cannot create {}", self.data_directory.display()))?;
+        let mut command = self
+            .installation
+            .build_command("postgres", &self.data_directory);
+        run_to_completion(command.args(["-C", "port"]), "").context("invalid PostgreSQL settings")
+    }
+
+    fn start_postmaster(&self, leadership: &Leadership) -> anyhow::Result<Child> {
+        let access_path = self.installation.get_access_path(&self.data_directory);
+        let context = NodeContext {
+            data_directory: access_path.to_owned(),
+            ..self.node.clone()
+        };
+        let handover = serde_json::to_string(&leadership.get_handover())?;
+        (self
+            .installation
+            .build_command("postgres", &self.data_directory))
+        .args(&self.settings.arguments)
+        .envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)))
+        .env(WriterSettings::HANDOVER_VARIABLE, handover)
+        .spawn()
+        .context("cannot start PostgreSQL")
+    }
+
+    /// Polls `get_result` until it returns a value. Returns `None` if the node must stop.
+    fn wait_until<T>(
+        &self,
+        mut get_result: impl FnMut() -> anyhow::Result<Option<T>>,
+    ) -> anyhow::Result<Option<T>> {
+        while self.stop_signals.read_signal()?.is_none() {
+            if let Some(result) = get_result()? {
+                return Ok(Some(result));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+}
+
+/// A standby stays in this function for as long as another writer holds the lease.
+fn win_term(config: &ClusterConfig) -> anyhow::Result<(Leadership, StartState)> {
+    loop {
+        tracing::info!("campaigning");
+        let leadership = Leadership::campaign(config)?;
+        let handover = leadership.get_handover();
+        tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
+        if let Some(start_state) = StartState::fetch(config, &leadership)? {
+            return Ok((leadership, start_state));
+        }
+    }
+}
+
+/// Requests an immediate shutdown, because the data directory is never used again. The postmaster
+/// frees shared memory and exits after all of its children.
+fn stop_postmaster(postmaster: &mut Child) -> anyhow::Result<ExitStatus> {
+    for signal in [Signal::SIGQUIT, Signal::SIGCONT] {
+        kill(Pid::from_raw(postmaster.id().cast_signed()), signal)?;
+    }
+    Ok(postmaster.wait()?)
+}

@@ -1,0 +1,67 @@
+//! Declarations from `access/commit_hooks.h`, and others that pgrx does not generate.
+
+use std::ffi::{c_char, c_int};
+
+use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
+
+const PROC_ARRAY_LOCK_INDEX: usize = 4;
+
+/// Members that cannot raise an error use the `C` ABI, so that a panic in them aborts the process.
+#[repr(C)]
+pub(crate) struct CommitHooks {
+    pub(crate) get_flushed_lsn: extern "C" fn() -> XLogRecPtr,
+    pub(crate) wait_for_flush: extern "C" fn(XLogRecPtr),
+    pub(crate) begin_commit: extern "C" fn(),
+    pub(crate) finish_commit: extern "C" fn(*mut PGPROC, TransactionId, XLogRecPtr),
+    pub(crate) get_snapshot_lsn: extern "C" fn() -> XLogRecPtr,
+    pub(crate) check_snapshot: extern "C-unwind" fn(),
+    pub(crate) import_snapshot: extern "C" fn(XLogRecPtr),
+    pub(crate) wal_inserted: extern "C" fn(XLogRecPtr),
+    pub(crate) process_interrupts: extern "C-unwind" fn(),
+}
+
+/// `PQcommMethods` from `libpq/libpq.h`.
+#[repr(C)]
+pub(crate) struct ClientMethods {
+    _reset: unsafe extern "C" fn(),
+    _flush: unsafe extern "C" fn() -> c_int,
+    pub(crate) flush_if_writable: unsafe extern "C" fn() -> c_int,
+    pub(crate) is_send_pending: unsafe extern "C" fn() -> bool,
+    pub(crate) put_message: unsafe extern "C" fn(c_char, *const c_char, usize) -> c_int,
+}
+
+// None of these functions raises an error.
+unsafe extern "C" {
+    pub(crate) static mut commit_hooks: *const CommitHooks;
+    pub(crate) static PqCommMethods: *const ClientMethods;
+
+    pub(crate) fn XLogWaitForInsertions(end_lsn: XLogRecPtr);
+    pub(crate) fn ProcArrayEndTransactionLocked(process: *mut PGPROC, latest_xid: TransactionId);
+    fn PostmasterIsAliveInternal() -> bool;
+}
+
+/// Runs `action` with `ProcArrayLock` held exclusively, so that no snapshot is being taken.
+pub(crate) fn with_proc_array_lock<T>(action: impl FnOnce() -> T) -> T {
+    // SAFETY: the main lock array exists in every process that has shared memory, and the lock is
+    // released before returning. If `action` panics, the streamer's exit ends the server.
+    unsafe {
+        let lock = &raw mut (*pg_sys::MainLWLockArray.add(PROC_ARRAY_LOCK_INDEX)).lock;
+        pg_sys::LWLockAcquire(lock, pg_sys::LWLockMode::LW_EXCLUSIVE);
+        let result = action();
+        pg_sys::LWLockRelease(lock);
+        result
+    }
+}
+
+pub(crate) fn exit_if_postmaster_died() {
+    // SAFETY: the function only reads a pipe that every child of the postmaster inherits.
+    if !unsafe { PostmasterIsAliveInternal() } {
+        exit_as_crash();
+    }
+}
+
+/// Exits without cleanup. The postmaster then ends all other processes and itself.
+pub(crate) fn exit_as_crash() -> ! {
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(2) }
+}

@@ -1,0 +1,68 @@
+//! Snapshot LSNs.
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
+use pgrx::prelude::*;
+
+use crate::ffi::with_proc_array_lock;
+use crate::shared::{Shared, get_process_number, get_shared};
+
+/// Runs under `ProcArrayLock`, so the visible LSN matches the set of running transactions.
+pub(crate) extern "C" fn get_snapshot_lsn() -> XLogRecPtr {
+    let shared = get_shared();
+    let lsn = shared.get_visible_lsn();
+    // SAFETY: a process that takes a snapshot has a `PGPROC`.
+    if unsafe { (*pg_sys::MyProc).xmin } == TransactionId::INVALID {
+        shared.snapshot_lsns[get_process_number()].store(lsn, Relaxed);
+    }
+    lsn
+}
+
+/// Runs before PostgreSQL verifies, under `ProcArrayLock`, that the exporter still holds the
+/// snapshot. So `find_oldest_snapshot_lsn` sees the LSN in at least one of the two processes.
+pub(crate) extern "C" fn import_snapshot(lsn: XLogRecPtr) {
+    // The snapshot of a new logical replication slot has no LSN, and uses only the row path.
+    if lsn != 0 {
+        get_shared().snapshot_lsns[get_process_number()].fetch_min(lsn, SeqCst);
+    }
+}
+
+/// Returns an LSN at or below that of every snapshot that exists or is taken later.
+pub(crate) fn find_oldest_snapshot_lsn(shared: &Shared) -> u64 {
+    with_proc_array_lock(|| {
+        let snapshot_lsns = shared.snapshot_lsns.iter().enumerate();
+        snapshot_lsns
+            .filter(|&(process_number, _)| can_scan_at_snapshot(process_number))
+            .map(|(_, lsn)| lsn.load(Relaxed))
+            .fold(shared.get_visible_lsn(), u64::min)
+    })
+}
+
+fn can_scan_at_snapshot(process_number: usize) -> bool {
+    let excluded_flags = (pg_sys::PROC_IN_VACUUM | pg_sys::PROC_AFFECTS_ALL_HORIZONS) as u8;
+    // SAFETY: `allProcs` has an entry for each process number. Its owner can clear `xmin` at any
+    // time, and an old value only makes the result lower.
+    unsafe {
+        let process: *const PGPROC = (*pg_sys::ProcGlobal).allProcs.add(process_number);
+        (&raw const (*process).xmin).read_volatile() != TransactionId::INVALID
+            && (*process).statusFlags & excluded_flags == 0
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn pg_finfo_lakeshared_snapshot_lsn() -> &'static pg_sys::Pg_finfo_record {
+    &pg_sys::Pg_finfo_record { api_version: 1 }
+}
+
+/// Implements `lakeshared.snapshot_lsn()`.
+#[unsafe(no_mangle)]
+#[pg_guard]
+extern "C-unwind" fn lakeshared_snapshot_lsn(_call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    // SAFETY: the active snapshot is read only if there is one.
+    let lsn = unsafe { pg_sys::ActiveSnapshotSet().then(|| (*pg_sys::GetActiveSnapshot()).lsn) };
+    match lsn {
+        Some(lsn) if lsn != 0 => lsn.into(),
+        _ => error!("the current snapshot has no LSN"),
+    }
+}

@@ -1,0 +1,170 @@
+//! The background worker that sends WAL to the log nodes and publishes what they acknowledge.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use lakeshared_log_client::{Proposer, ProposerError, ProposerState};
+use lakeshared_types::Lsn;
+use nix::sys::signal::{SigHandler, Signal, signal};
+use pgrx::prelude::*;
+
+use crate::ffi::{exit_as_crash, exit_if_postmaster_died};
+use crate::publisher::Publisher;
+use crate::shared::{Shared, get_shared};
+use crate::snapshot::find_oldest_snapshot_lsn;
+use crate::{lag_monitor, wal_reader};
+
+/// WAL that no process waits for is sent this often.
+const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// While this many batches are unacknowledged, commits accumulate into the next one.
+const MAX_BATCHES_IN_FLIGHT: usize = 2;
+
+/// The server cannot continue without this worker, and a term cannot be resumed twice. So every
+/// exit is reported to the postmaster as a crash, after which the launcher campaigns again.
+#[unsafe(no_mangle)]
+#[pg_guard]
+extern "C-unwind" fn lakeshared_run_streamer(_argument: pg_sys::Datum) {
+    extern "C-unwind" fn handle_exit(_code: i32, _argument: pg_sys::Datum) {
+        exit_as_crash();
+    }
+    // SAFETY: the callback has the required signature, and no other thread exists yet. Death by
+    // SIGTERM, which a shutdown request causes, also counts as a crash.
+    unsafe {
+        pg_sys::before_shmem_exit(Some(handle_exit), pg_sys::Datum::null());
+        signal(Signal::SIGTERM, SigHandler::SigDfl).expect("SIGTERM is a valid signal");
+        pg_sys::BackgroundWorkerUnblockSignals();
+    }
+    let Err(error) = Streamer::start(get_shared()).and_then(Streamer::run);
+    error!("the WAL streamer stopped: {error:#}");
+}
+
+struct Streamer {
+    shared: &'static Shared,
+    proposer: Proposer,
+    proposer_state: ProposerState,
+    publisher: Publisher,
+    /// The end of each unacknowledged batch.
+    batch_ends: VecDeque<Lsn>,
+    /// Set while WAL is waiting only because the proposer's queue is full.
+    has_backlog: bool,
+    oldest_snapshot_lsn: u64,
+    tick_time: Instant,
+}
+
+impl Streamer {
+    fn start(shared: &'static Shared) -> anyhow::Result<Streamer> {
+        lag_monitor::start_thread(shared)?;
+        Ok(Streamer {
+            shared,
+            proposer: Proposer::resume(shared.config, shared.handover.clone())?,
+            proposer_state: ProposerState::Leading,
+            publisher: Publisher::default(),
+            batch_ends: VecDeque::new(),
+            has_backlog: true,
+            oldest_snapshot_lsn: shared.get_visible_lsn(),
+            tick_time: Instant::now(),
+        })
+    }
+
+    fn run(mut self) -> anyhow::Result<std::convert::Infallible> {
+        loop {
+            let is_tick = self.tick_time.elapsed() >= TICK_INTERVAL;
+            if is_tick {
+                self.run_periodic_work();
+            }
+            let flushed_lsn = self.proposer.get_flushed_lsn();
+            self.batch_ends.retain(|&end_lsn| end_lsn > flushed_lsn);
+            let is_requested = self.can_start_batch() && self.shared.take_request();
+            let is_batch_due = is_requested || is_tick || self.has_backlog;
+            let has_appended = is_batch_due && self.append_batch()?;
+            if is_requested || flushed_lsn.0 > self.shared.get_visible_lsn() {
+                self.publish(flushed_lsn);
+            }
+            if has_appended {
+                // The log nodes sync this batch while the committers of the last one are woken.
+                self.poll(Duration::ZERO)?;
+            }
+            self.publisher.wake_waiters();
+            if self.proposer.get_flushed_lsn() == flushed_lsn {
+                self.wait_for_work()?;
+            }
+        }
+    }
+
+    fn can_start_batch(&self) -> bool {
+        self.batch_ends.len() < MAX_BATCHES_IN_FLIGHT
+    }
+
+    fn run_periodic_work(&mut self) {
+        self.tick_time = Instant::now();
+        exit_if_postmaster_died();
+        let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
+        self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
+        self.announce();
+        // SAFETY: the streamer has a `PGPROC` and holds no lock.
+        unsafe { pg_sys::WalSndWakeup(true, true) };
+    }
+
+    /// Queues all inserted WAL that the proposer accepts, and returns whether there was any.
+    fn append_batch(&mut self) -> anyhow::Result<bool> {
+        let start_lsn = self.proposer.get_end_lsn();
+        let inserted_lsn = wal_reader::wait_for_inserted_lsn();
+        let mut end_lsn = start_lsn;
+        while end_lsn < inserted_lsn && self.proposer.can_append() {
+            self.proposer
+                .append(wal_reader::read_entry(end_lsn, inserted_lsn)?.into());
+            end_lsn = self.proposer.get_end_lsn();
+        }
+        self.has_backlog = end_lsn < inserted_lsn;
+        if end_lsn > start_lsn {
+            self.shared.positions.streamed_lsn.store(end_lsn.0, SeqCst);
+            self.batch_ends.push_back(end_lsn);
+        }
+        Ok(end_lsn > start_lsn)
+    }
+
+    fn publish(&mut self, flushed_lsn: Lsn) {
+        self.publisher.publish(self.shared, flushed_lsn.0);
+        self.announce();
+    }
+
+    fn announce(&mut self) {
+        let visible_lsn = Lsn(self.shared.get_visible_lsn());
+        self.proposer
+            .announce(visible_lsn, Lsn(self.oldest_snapshot_lsn));
+    }
+
+    /// With the pipeline full, requests stay pending until the next acknowledgement.
+    fn wait_for_work(&mut self) -> Result<(), ProposerError> {
+        let can_sleep = !self.can_start_batch() || self.shared.begin_sleep();
+        self.poll(if can_sleep {
+            TICK_INTERVAL
+        } else {
+            Duration::ZERO
+        })
+    }
+
+    fn poll(&mut self, timeout: Duration) -> Result<(), ProposerError> {
+        if self
+            .proposer
+            .poll(Some(self.shared.get_wake_event()), timeout)?
+        {
+            self.shared.reset_wake_event();
+        }
+        let lease_expiry = self.proposer.get_lease_expiry().as_nanos() as u64;
+        self.shared
+            .positions
+            .lease_expiry
+            .store(lease_expiry, SeqCst);
+        let state = self.proposer.get_state();
+        if std::mem::replace(&mut self.proposer_state, state) != state {
+            match state {
+                ProposerState::Leading => log!("a majority of log nodes is reachable again"),
+                ProposerState::NoMajority => log!("no majority of log nodes is reachable"),
+                ProposerState::Deposed => return Err(ProposerError::Deposed),
+            }
+        }
+        Ok(())
+    }
+}
