@@ -1,26 +1,36 @@
 //! The launcher's side of a term: the election, and the lease while PostgreSQL starts.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::{Proposer, TermHandover, WriterId};
 use lakeshared_types::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::ProposerError;
+use crate::background::spawn_without_signals;
+use crate::event_loop::{EventLoop, build_settings};
+use crate::{LogNode, LogRecord, ProposerError};
+
+const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What [`crate::Proposer::resume`] needs to continue a term. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
-    term: Term,
-    log_end: Lsn,
+    pub(crate) term: TermHandover,
+    pub(crate) nodes: Vec<LogNode>,
 }
 
 impl Handover {
     pub fn get_term(&self) -> Term {
-        self.term
+        self.term.ballot.term
     }
 
     /// Returns the LSN at which the first appended entry starts.
     pub fn get_log_end(&self) -> Lsn {
-        self.log_end
+        self.term.log_end
     }
 }
 
@@ -28,21 +38,69 @@ impl Handover {
 /// writer wins, or this value is dropped.
 pub struct Leadership {
     handover: Handover,
+    is_deposed: Arc<AtomicBool>,
 }
 
 impl Leadership {
     /// Blocks until this process has won an election and the log end is committed and announced to
     /// subscribers. While another writer holds the lease, or no majority is reachable, it retries.
-    pub fn campaign(_config: &ClusterConfig) -> Result<Leadership, ProposerError> {
-        Err(ProposerError::Deposed)
+    pub fn campaign(config: &ClusterConfig) -> Result<Leadership, ProposerError> {
+        let record = LogRecord::wait_until_readable(&Bucket::connect(&config.object_store)?)?;
+        let (settings, writer) = (build_settings(&config.log), WriterId(rand::random()));
+        let proposer = Proposer::new(settings, writer, record.registry.membership);
+        let mut event_loop = EventLoop::new(config, record.nodes, proposer)?;
+        let term = win_term(&mut event_loop)?;
+        event_loop.send_requests();
+        tracing::info!(term = %term.ballot.term, log_end = %term.log_end, "won an election");
+
+        let nodes = event_loop.list_known_nodes();
+        let is_deposed = Arc::new(AtomicBool::new(false));
+        let flag = Arc::downgrade(&is_deposed);
+        spawn_without_signals("log-lease", move || renew_lease(event_loop, &flag))?;
+        Ok(Leadership {
+            handover: Handover { term, nodes },
+            is_deposed,
+        })
     }
 
     pub fn get_handover(&self) -> Handover {
         self.handover.clone()
     }
 
-    /// Returns whether another writer won before the term was resumed.
+    /// Returns whether the term was lost before it was resumed.
     pub fn is_deposed(&self) -> bool {
-        false
+        self.is_deposed.load(Ordering::Relaxed)
+    }
+}
+
+fn win_term(event_loop: &mut EventLoop) -> Result<TermHandover, ProposerError> {
+    let mut diagnosis_time = Instant::now();
+    loop {
+        event_loop.poll(None, Duration::MAX)?;
+        if let Some(term) = event_loop.proposer.hand_over() {
+            return Ok(term);
+        }
+        if event_loop.proposer.is_deposed() {
+            return Err(ProposerError::Deposed);
+        }
+        if diagnosis_time.elapsed() > DIAGNOSIS_INTERVAL
+            && let Some(obstacle) = event_loop.proposer.diagnose_election()
+        {
+            diagnosis_time = Instant::now();
+            tracing::warn!("cannot elect a writer: {obstacle}");
+        }
+    }
+}
+
+fn renew_lease(mut event_loop: EventLoop, is_deposed: &Weak<AtomicBool>) {
+    while is_deposed.strong_count() > 0 && !event_loop.proposer.is_finished() {
+        if let Err(error) = event_loop.poll(None, Duration::MAX) {
+            tracing::error!(%error, "cannot renew the lease");
+            break;
+        }
+    }
+    let was_resumed = event_loop.proposer.is_finished() && !event_loop.proposer.is_deposed();
+    if let Some(is_deposed) = is_deposed.upgrade() {
+        is_deposed.store(!was_resumed, Ordering::Relaxed);
     }
 }

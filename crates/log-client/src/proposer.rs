@@ -4,10 +4,16 @@ use std::os::fd::BorrowedFd;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lakeshared_bucket::BucketError;
 use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::{self as consensus, Announcement};
 use lakeshared_types::Lsn;
 
-use crate::Handover;
+use crate::event_loop::{EventLoop, build_settings};
+use crate::{Handover, read_boot_clock};
+
+/// Limits the bytes that wait for the quorum.
+const MAX_UNCOMMITTED_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProposerError {
@@ -15,6 +21,8 @@ pub enum ProposerError {
     Deposed,
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,37 +38,42 @@ pub enum ProposerState {
 /// Replicates entries to the log nodes. Only [`Proposer::poll`] waits. Connections and object store
 /// requests are made on threads that block all signals.
 pub struct Proposer {
-    end_lsn: Lsn,
+    event_loop: EventLoop,
 }
 
 impl Proposer {
     /// Continues the term of `handover`, including its lease, without waiting for the network. A
     /// handover must be resumed at most once: a restarted writer must campaign again.
-    pub fn resume(_config: &ClusterConfig, handover: Handover) -> Result<Proposer, ProposerError> {
-        Ok(Proposer {
-            end_lsn: handover.get_log_end(),
-        })
+    pub fn resume(config: &ClusterConfig, handover: Handover) -> Result<Proposer, ProposerError> {
+        let proposer = consensus::Proposer::resume(build_settings(&config.log), handover.term);
+        let event_loop = EventLoop::new(config, handover.nodes, proposer)?;
+        Ok(Proposer { event_loop })
     }
 
     /// Returns the LSN at which the next entry starts.
     pub fn get_end_lsn(&self) -> Lsn {
-        self.end_lsn
+        self.event_loop.proposer.get_end_lsn()
     }
 
     /// Returns false while too many bytes wait for the quorum. The caller must then not append.
     pub fn can_append(&self) -> bool {
-        true
+        self.get_end_lsn().bytes_since(self.get_flushed_lsn()) < MAX_UNCOMMITTED_BYTES
     }
 
     /// Queues `entry`, which starts at [`Proposer::get_end_lsn`] and ends on a record boundary.
     /// Entries are never split, so keep them below about 1 MiB unless one record is larger.
     pub fn append(&mut self, entry: Bytes) {
-        self.end_lsn = self.end_lsn + entry.len() as u64;
+        self.event_loop.proposer.append(entry);
     }
 
     /// Queues the positions for subscribers. `visible_lsn` is a record boundary at or below
     /// [`Proposer::get_flushed_lsn`]. Repeating the same values costs nothing.
-    pub fn announce(&mut self, _visible_lsn: Lsn, _oldest_snapshot_lsn: Lsn) {}
+    pub fn announce(&mut self, visible_lsn: Lsn, oldest_snapshot_lsn: Lsn) {
+        self.event_loop.proposer.announce(Announcement {
+            visible_lsn,
+            oldest_snapshot_lsn,
+        });
+    }
 
     /// Sends what is queued (one write for each node), then waits until a log node replies,
     /// `wake_fd` is readable, a signal handler runs, or at most `timeout`, and handles the replies.
@@ -68,23 +81,29 @@ impl Proposer {
     /// this is called regularly.
     pub fn poll(
         &mut self,
-        _wake_fd: Option<BorrowedFd<'_>>,
-        _timeout: Duration,
+        wake_fd: Option<BorrowedFd<'_>>,
+        timeout: Duration,
     ) -> Result<bool, ProposerError> {
-        Ok(false)
+        Ok(self.event_loop.poll(wake_fd, timeout)?)
     }
 
     /// Returns the entry boundary through which a majority has synced the log. It never decreases.
     pub fn get_flushed_lsn(&self) -> Lsn {
-        self.end_lsn
+        self.event_loop.proposer.get_commit_lsn()
     }
 
     /// Returns the value of [`crate::read_boot_clock`] before which no other writer can be elected.
     pub fn get_lease_expiry(&self) -> Duration {
-        Duration::ZERO
+        self.event_loop.proposer.get_lease_expiry()
     }
 
     pub fn get_state(&self) -> ProposerState {
-        ProposerState::NoMajority
+        if self.event_loop.proposer.is_deposed() {
+            ProposerState::Deposed
+        } else if read_boot_clock() < self.get_lease_expiry() {
+            ProposerState::Leading
+        } else {
+            ProposerState::NoMajority
+        }
     }
 }

@@ -1,10 +1,21 @@
 //! A stream of committed WAL.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
+use lakeshared_net::{Connection, NetError};
 use lakeshared_types::Lsn;
+
+use crate::LogNode;
+use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, open_session};
+
+/// A node that is silent for this long is abandoned. The timeout doubles after each round in which
+/// no node answered, so that an overloaded cluster still makes progress.
+const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(5);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after a round in which no node could serve the subscription.
+const ROUND_DELAY: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubscriptionOptions {
@@ -42,14 +53,48 @@ pub enum SubscriptionError {
 /// Delivers each byte from a start LSN once, in order, up to the writer's visible LSN. It connects,
 /// retries and changes log nodes by itself.
 pub struct Subscription {
+    config: ClusterConfig,
+    options: SubscriptionOptions,
     next_lsn: Lsn,
+    oldest_snapshot_lsn: Lsn,
+    nodes: Vec<LogNode>,
+    node_index: usize,
+    connection: Option<Connection>,
+    /// The time spent waiting since the node last sent a message.
+    silent_time: Duration,
+    silence_timeout: Duration,
+    round: Round,
+}
+
+/// What happened since a node last served the subscription.
+#[derive(Default)]
+struct Round {
+    failure_count: usize,
+    has_answer: bool,
+    /// The lowest start among the logs that start above the requested LSN.
+    log_start_lsn: Option<Lsn>,
+}
+
+enum Outcome {
+    Batch(WalBatch),
+    Pending,
+    NodeFailed,
 }
 
 impl Subscription {
     /// `start_lsn` must be a record boundary. This call does not block.
-    pub fn new(_config: &ClusterConfig, start_lsn: Lsn, _options: SubscriptionOptions) -> Self {
+    pub fn new(config: &ClusterConfig, start_lsn: Lsn, options: SubscriptionOptions) -> Self {
         Subscription {
+            config: config.clone(),
+            options,
             next_lsn: start_lsn,
+            oldest_snapshot_lsn: Lsn::INVALID,
+            nodes: LogNode::list_configured(config),
+            node_index: usize::from(rand::random::<u16>()),
+            connection: None,
+            silent_time: Duration::ZERO,
+            silence_timeout: SILENCE_TIMEOUT,
+            round: Round::default(),
         }
     }
 
@@ -58,12 +103,132 @@ impl Subscription {
         self.next_lsn
     }
 
-    /// Returns the next batch, or `None` if there is none within `timeout`.
+    /// Returns the next batch, or `None` if there is none within `timeout`. Connecting to a node
+    /// that does not answer can exceed `timeout`, usually by 0.2 s.
     pub fn receive_batch(
         &mut self,
         timeout: Duration,
     ) -> Result<Option<WalBatch>, SubscriptionError> {
-        std::thread::sleep(timeout);
-        Ok(None)
+        let start_time = Instant::now();
+        loop {
+            let outcome = self.poll_node(timeout.saturating_sub(start_time.elapsed()));
+            match outcome {
+                Ok(Outcome::Batch(batch)) => return Ok(Some(batch)),
+                Ok(Outcome::Pending) => {}
+                Ok(Outcome::NodeFailed) => self.change_node()?,
+                Err(error) => {
+                    tracing::debug!(%error, "a log node failed to serve a subscription");
+                    self.change_node()?;
+                }
+            }
+            if start_time.elapsed() >= timeout {
+                return Ok(None);
+            }
+        }
+    }
+
+    fn poll_node(&mut self, timeout: Duration) -> Result<Outcome, NetError> {
+        let connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.connect()?,
+        };
+        let receiver = &mut self.connection.insert(connection).receiver;
+        // Whole milliseconds, because each change of the timeout costs a system call.
+        let wait_time = timeout.min(KEEPALIVE_INTERVAL).as_micros().div_ceil(1000);
+        let wait_time = Duration::from_millis(wait_time as u64);
+        if let Some(delivery) = receiver.poll_message(wait_time)? {
+            self.silent_time = Duration::ZERO;
+            return Ok(self.handle_delivery(delivery));
+        }
+        self.silent_time += wait_time.max(Duration::from_millis(1));
+        if self.silent_time > self.silence_timeout + self.options.min_interval {
+            return Err(NetError::Timeout);
+        }
+        Ok(Outcome::Pending)
+    }
+
+    fn connect(&mut self) -> Result<Connection, NetError> {
+        self.silent_time = Duration::ZERO;
+        let purpose = Purpose::Subscribe {
+            start_lsn: self.next_lsn,
+            min_interval: self.options.min_interval,
+        };
+        let node = &self.nodes[self.node_index % self.nodes.len()];
+        open_session(&self.config, node, purpose, self.silence_timeout)
+    }
+
+    fn handle_delivery(&mut self, delivery: Delivery) -> Outcome {
+        match delivery {
+            Delivery::Members(members) => {
+                self.add_nodes(members);
+                Outcome::Pending
+            }
+            Delivery::Batch {
+                start_lsn,
+                bytes,
+                oldest_snapshot_lsn,
+            } if start_lsn == self.next_lsn => {
+                self.record_progress();
+                if bytes.is_empty() && oldest_snapshot_lsn <= self.oldest_snapshot_lsn {
+                    return Outcome::Pending;
+                }
+                self.next_lsn = start_lsn + bytes.len() as u64;
+                self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
+                Outcome::Batch(WalBatch {
+                    start_lsn,
+                    bytes,
+                    oldest_snapshot_lsn: self.oldest_snapshot_lsn,
+                })
+            }
+            Delivery::Keepalive => {
+                self.record_progress();
+                Outcome::Pending
+            }
+            Delivery::Trimmed { log_start_lsn } => {
+                let lowest_lsn = self.round.log_start_lsn.unwrap_or(Lsn::MAX);
+                self.round.log_start_lsn = Some(lowest_lsn.min(log_start_lsn));
+                self.round.has_answer = true;
+                Outcome::NodeFailed
+            }
+            Delivery::Lagging | Delivery::Batch { .. } => {
+                self.round.has_answer = true;
+                Outcome::NodeFailed
+            }
+        }
+    }
+
+    /// Former members stay in the list, because the node that reports may be out of date.
+    fn add_nodes(&mut self, members: Vec<LogNode>) {
+        self.node_index %= self.nodes.len();
+        for member in members {
+            if !self.nodes.iter().any(|node| node.name == member.name) {
+                self.nodes.push(member);
+            }
+        }
+    }
+
+    fn record_progress(&mut self) {
+        self.round = Round::default();
+        self.silence_timeout = SILENCE_TIMEOUT;
+    }
+
+    fn change_node(&mut self) -> Result<(), SubscriptionError> {
+        self.connection = None;
+        self.node_index += 1;
+        self.round.failure_count += 1;
+        if self.round.failure_count < self.nodes.len() {
+            return Ok(());
+        }
+        let round = std::mem::take(&mut self.round);
+        if !round.has_answer {
+            self.silence_timeout = MAX_SILENCE_TIMEOUT.min(self.silence_timeout * 2);
+        }
+        std::thread::sleep(ROUND_DELAY);
+        round.log_start_lsn.map_or(Ok(()), |log_start_lsn| {
+            Err(SubscriptionError::Trimmed {
+                requested_lsn: self.next_lsn,
+                log_start_lsn,
+            })
+        })
     }
 }

@@ -1,16 +1,113 @@
-//! The log node.
+//! The log node: an acceptor with a disk, which also serves subscribers and its peers.
 
-use lakeshared_config::NodeContext;
+mod catch_up;
+mod disk;
+mod node;
+mod peers;
+mod repair;
+mod session;
+mod subscription;
+mod trimming;
 
-/// Runs the node until it fails or the process is terminated.
-pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
-    anyhow::bail!("node {} is not implemented", node.name)
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use crossbeam_channel::Sender;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, NodeContext};
+use lakeshared_consensus::{Acceptor, AcceptorStart, Incarnation};
+use lakeshared_log_client::protocol::LOG_SERVICE;
+use lakeshared_log_client::{LogRecord, read_boot_clock};
+use lakeshared_types::Lsn;
+
+use crate::disk::{DiskLog, sync_directory};
+use crate::node::{Node, NodeError};
+
+const START_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Runs the node until its disk fails or the process is terminated.
+pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
+    // The address and the lock prove that the previous incarnation has stopped.
+    let listener = lakeshared_net::bind_listener(&context.address)?;
+    let _lock = lock_directory(&context.data_directory)
+        .with_context(|| format!("cannot lock {}", context.data_directory.display()))?;
+    let (error_sender, error_receiver) = crossbeam_channel::bounded(1);
+    let node = Arc::new(open_node(context, error_sender)?);
+    tracing::info!(status = ?node.get_status(), "opened the log");
+
+    node.start_thread("catch-up", |node| catch_up::run_catch_up(&node))?;
+    node.start_thread("repair", |node| repair::run_repair(&node))?;
+    node.start_thread("trimming", |node| trimming::run_trimming(&node))?;
+    node.start_thread("listener", |node| {
+        let secret = node.config.cluster_secret.0.clone();
+        lakeshared_net::serve_connections(listener, LOG_SERVICE, &secret, move |connection| {
+            session::serve_session(&node, connection)
+        })
+    })?;
+    Err(error_receiver.recv()?.into())
 }
 
-/// Records in the object store that the cluster's log exists and starts at `start_lsn`.
-pub fn create_log(
-    _config: &lakeshared_config::ClusterConfig,
-    _start_lsn: lakeshared_types::Lsn,
-) -> anyhow::Result<()> {
-    anyhow::bail!("not implemented")
+/// Records in the object store that the cluster's log exists and starts at `start_lsn`. Its members
+/// are the log nodes of `config`.
+pub fn create_log(config: &ClusterConfig, start_lsn: Lsn) -> anyhow::Result<()> {
+    let bucket = Bucket::connect(&config.object_store)?;
+    LogRecord::create(&bucket, config, start_lsn).context("cannot create the log")
+}
+
+/// Creates `directory` durably, and locks it until the result is dropped.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    std::fs::create_dir_all(directory)?;
+    let directory = directory.canonicalize()?;
+    directory.parent().map_or(Ok(()), sync_directory)?;
+    let lock = File::open(directory)?;
+    lock.try_lock()?;
+    Ok(lock)
+}
+
+fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::Result<Node> {
+    let start_time = read_boot_clock();
+    let (config, directory) = (&context.config, &context.data_directory);
+    let bucket = Bucket::connect(&config.object_store)?;
+    let (record, covered_lsns) = loop {
+        match read_shared_state(&bucket, config) {
+            Ok(state) => break state,
+            Err(error) => tracing::warn!("waiting for the object store: {error:#}"),
+        }
+        std::thread::sleep(START_RETRY_DELAY);
+    };
+    let disk = DiskLog::open(directory, record.log_id, record.start_lsn, &config.log)
+        .with_context(|| format!("cannot open the log in {}", directory.display()))?;
+    let start = AcceptorStart {
+        registry: record.registry.clone(),
+        incarnation: Incarnation(rand::random()),
+        required_lsn: covered_lsns.iter().copied().max().unwrap_or_default(),
+        lease_duration: config.log.lease,
+        start_time,
+    };
+    Ok(Node {
+        name: context.name.clone(),
+        directory: directory.clone(),
+        config: config.clone(),
+        bucket,
+        view: disk.get_view().clone(),
+        acceptor: Acceptor::new(disk, start).into(),
+        gap_detected: Default::default(),
+        members: record.list_members().into(),
+        covered_lsn: covered_lsns.into_iter().min().unwrap_or_default().into(),
+        fatal_errors,
+    })
+}
+
+/// Returns the log's record, and each shard's covered LSN.
+fn read_shared_state(
+    bucket: &Bucket,
+    config: &ClusterConfig,
+) -> anyhow::Result<(LogRecord, Vec<Lsn>)> {
+    let shards: Vec<_> = config.shard_map.list_shards().collect();
+    let manifests = lakeshared_lake::read_manifests(bucket, &shards)?;
+    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
+    Ok((LogRecord::read(bucket)?, covered_lsns.collect()))
 }

@@ -1,0 +1,419 @@
+//! The state machine of a writer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeshared_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use crate::election::{ElectionObstacle, Round};
+use crate::replication::{Replication, Source};
+use crate::{
+    AcceptorState, Acknowledgement, Announcement, Ballot, EntryBuffer, Membership, NodeId,
+    Registration, Registry, Reply, Request, TermHistory, TermStart, WriterId,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ProposerSettings {
+    /// How long an acknowledged request proves leadership. It is shorter than the acceptors' lease
+    /// by the allowance for clock drift.
+    pub lease_duration: Duration,
+    pub heartbeat_interval: Duration,
+    pub retry_interval: Duration,
+    /// How long a round of votes, or a first term that does not commit, lasts.
+    pub election_timeout: Duration,
+    /// Limits the bytes that one acceptor was sent and has not acknowledged.
+    pub max_in_flight_bytes: u64,
+    /// Limits the committed bytes that are kept for acceptors that lack them.
+    pub max_retained_bytes: u64,
+    /// Counts unverified acceptors as verified. It loses commits if their disks did.
+    pub trust_unverified_nodes: bool,
+}
+
+/// A committed term in which nothing was appended yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TermHandover {
+    pub ballot: Ballot,
+    pub log_end: Lsn,
+    membership: Membership,
+    history: TermHistory,
+    lease_expiry: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Stage {
+    /// No term is committed yet, so any log is acceptable.
+    Campaigning,
+    /// The log has become this writer's. An election must preserve it.
+    Established,
+    /// Another process may be appending in the term. This one only renews the lease.
+    HandedOver,
+    /// The process that resumed the term has reached an acceptor.
+    Superseded,
+    Deposed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Election {
+    Idle,
+    /// A pre-vote or a vote.
+    Collecting(Round),
+    RegistrationDue,
+    Registering,
+    /// A first term was won. It is abandoned at this time unless it commits, because the only
+    /// acceptor that holds its log may have failed.
+    Committing(Duration),
+}
+
+/// An election runs beside the replication of the current term, so commits continue while a new
+/// term is being registered.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Proposer {
+    settings: ProposerSettings,
+    writer: WriterId,
+    stage: Stage,
+    /// The newest membership known, which can be newer than that of the current term.
+    membership: Membership,
+    election: Election,
+    replication: Option<Replication>,
+    /// Holds at least the entries above `commit_lsn`.
+    buffer: EntryBuffer,
+    commit_lsn: Lsn,
+    announcement: Announcement,
+    lease_expiry: Duration,
+}
+
+impl Proposer {
+    /// Returns a proposer that campaigns until it wins.
+    pub fn new(settings: ProposerSettings, writer: WriterId, membership: Membership) -> Proposer {
+        Proposer {
+            settings,
+            writer,
+            stage: Stage::Campaigning,
+            election: Election::Collecting(Round::new(None, membership.clone(), Duration::ZERO)),
+            membership,
+            replication: None,
+            buffer: EntryBuffer::new(Lsn::INVALID),
+            commit_lsn: Lsn::INVALID,
+            announcement: Announcement::default(),
+            lease_expiry: Duration::ZERO,
+        }
+    }
+
+    /// Continues a term on the same clock. Each `handover` may be resumed once.
+    pub fn resume(settings: ProposerSettings, handover: TermHandover) -> Proposer {
+        let ballot = Ballot {
+            is_resumed: true,
+            ..handover.ballot
+        };
+        let mut proposer = Proposer::new(settings, ballot.writer, handover.membership.clone());
+        let replication = Replication::new(ballot, handover.membership, handover.history);
+        proposer.replication = Some(replication);
+        proposer.buffer = EntryBuffer::new(handover.log_end);
+        proposer.lease_expiry = handover.lease_expiry;
+        proposer.establish(handover.log_end);
+        proposer
+    }
+
+    /// Passes on a term that is committed and still empty. Afterwards this proposer only renews the
+    /// lease and repeats its announcement, until it is finished.
+    pub fn hand_over(&mut self) -> Option<TermHandover> {
+        let replication = self.replication.as_ref()?;
+        let log_end = self.buffer.get_end_lsn();
+        let is_ready = self.stage == Stage::Established
+            && !replication.ballot.is_resumed
+            && replication.history.get_last()?.start_lsn == log_end
+            && replication.compute_commit_lsn().is_some();
+        if !is_ready {
+            return None;
+        }
+        self.stage = Stage::HandedOver;
+        self.election = Election::Idle;
+        Some(TermHandover {
+            ballot: replication.ballot,
+            log_end,
+            membership: replication.membership.clone(),
+            history: replication.history.clone(),
+            lease_expiry: self.lease_expiry,
+        })
+    }
+
+    /// Returns whether [`Proposer::append`] may be called.
+    pub fn is_established(&self) -> bool {
+        self.stage == Stage::Established
+    }
+
+    /// Returns whether the log may no longer be this writer's. This is final.
+    pub fn is_deposed(&self) -> bool {
+        self.stage == Stage::Deposed
+    }
+
+    /// Returns whether the proposer was deposed, or its handover was resumed.
+    pub fn is_finished(&self) -> bool {
+        matches!(self.stage, Stage::Deposed | Stage::Superseded)
+    }
+
+    /// Returns the ballot of the last term that was won.
+    pub fn get_ballot(&self) -> Option<Ballot> {
+        Some(self.replication.as_ref()?.ballot)
+    }
+
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.buffer.get_end_lsn()
+    }
+
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.commit_lsn
+    }
+
+    /// Returns the time before which no other writer can win an election.
+    pub fn get_lease_expiry(&self) -> Duration {
+        self.lease_expiry
+    }
+
+    /// Returns why an election that a quorum answers cannot be won. Waiting for a quorum is not
+    /// reported, because it is the normal state of a standby.
+    pub fn diagnose_election(&self) -> Option<ElectionObstacle> {
+        let Election::Collecting(round) = &self.election else {
+            return None;
+        };
+        let obstacle = round.find_donor(&self.settings).err();
+        obstacle.filter(|obstacle| *obstacle != ElectionObstacle::NoQuorum)
+    }
+
+    /// Returns whether the current term or the next election involves `node`.
+    pub fn needs_node(&self, node: NodeId) -> bool {
+        self.list_nodes().any(|member| member == node)
+    }
+
+    /// Returns the nodes for which [`Proposer::needs_node`] holds, some of them repeatedly.
+    pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let term_membership = self.replication.iter().map(|term| &term.membership);
+        let memberships = term_membership.chain([&self.membership]);
+        memberships.flat_map(Membership::list_nodes)
+    }
+
+    pub fn append(&mut self, entry: Bytes) {
+        assert!(
+            matches!(self.stage, Stage::Established | Stage::Deposed),
+            "cannot append in stage {:?}",
+            self.stage
+        );
+        if !entry.is_empty() {
+            self.buffer.push(entry);
+        }
+    }
+
+    pub fn announce(&mut self, announcement: Announcement) {
+        assert!(
+            announcement.visible_lsn <= self.commit_lsn,
+            "visible_lsn {} exceeds commit_lsn {}",
+            announcement.visible_lsn,
+            self.commit_lsn
+        );
+        self.announcement.advance_to(announcement);
+    }
+
+    /// Restarts an election that has timed out. Call it about once in each retry interval.
+    pub fn check_timeout(&mut self, now: Duration) {
+        if let Election::Collecting(Round { deadline, .. }) | Election::Committing(deadline) =
+            self.election
+            && now >= deadline
+        {
+            self.start_round(None, now);
+        }
+    }
+
+    /// Returns the next request for `node`. The caller asks only when it can send, so nothing
+    /// accumulates for an unreachable node.
+    pub fn take_request(&mut self, node: NodeId, now: Duration) -> Option<Request> {
+        if self.is_finished() {
+            return None;
+        }
+        if let Election::Collecting(round) = &mut self.election
+            && round.take_due_request(node, now, &self.settings)
+        {
+            let probe = Request::Probe(self.writer);
+            return Some(round.ballot.map_or(probe, Request::Vote));
+        }
+        let source = Source {
+            buffer: &self.buffer,
+            announcement: self.announcement,
+            settings: &self.settings,
+            can_verify: self.stage != Stage::HandedOver,
+        };
+        self.replication.as_mut()?.take_request(node, &source, now)
+    }
+
+    /// Reports that requests to `node` may have been lost. This only speeds up recovery.
+    pub fn handle_reconnection(&mut self, node: NodeId) {
+        if let Some(replication) = &mut self.replication {
+            replication.restart_stream(node);
+        }
+    }
+
+    pub fn handle_reply(&mut self, node: NodeId, reply: Reply, now: Duration) {
+        match reply {
+            _ if self.is_finished() => {}
+            Reply::State(state) => self.handle_state(node, &state, now),
+            Reply::Acknowledgement(reply) => self.handle_acknowledgement(node, &reply, now),
+        }
+    }
+
+    /// Returns a change that the caller must apply with [`Registry::register_term`] and then report
+    /// to [`Proposer::finish_registration`].
+    pub fn take_registration(&mut self) -> Option<Registration> {
+        if self.election != Election::RegistrationDue {
+            return None;
+        }
+        self.election = Election::Registering;
+        let replication = self.replication.as_ref();
+        let joint_term = replication.filter(|term| term.can_leave_joint_membership());
+        Some(Registration {
+            writer: self.writer,
+            committed_generation: joint_term.map(|term| term.membership.generation),
+        })
+    }
+
+    /// `registry` is the value that this registration is known to have stored, or `None` if the
+    /// registration failed or its outcome is unknown.
+    pub fn finish_registration(&mut self, registry: Option<Registry>, now: Duration) {
+        if self.election == Election::Registering {
+            let ballot = registry.map(|registry| {
+                self.membership = registry.membership;
+                registry.ballot
+            });
+            self.start_round(ballot, now);
+        }
+    }
+
+    fn start_round(&mut self, ballot: Option<Ballot>, now: Duration) {
+        let deadline = now + self.settings.election_timeout;
+        self.election = Election::Collecting(Round::new(ballot, self.membership.clone(), deadline));
+    }
+
+    fn request_election(&mut self, now: Duration) {
+        if self.election == Election::Idle && self.stage == Stage::Established {
+            self.start_round(None, now);
+        }
+    }
+
+    fn finish(&mut self, stage: Stage) {
+        self.stage = stage;
+        self.election = Election::Idle;
+    }
+
+    fn establish(&mut self, log_end: Lsn) {
+        self.stage = Stage::Established;
+        self.election = Election::Idle;
+        self.commit_lsn = log_end;
+        self.announce(Announcement {
+            visible_lsn: log_end,
+            oldest_snapshot_lsn: log_end,
+        });
+    }
+
+    fn handle_state(&mut self, node: NodeId, state: &AcceptorState, now: Duration) {
+        if state.membership.generation > self.membership.generation {
+            self.membership = state.membership.clone();
+        }
+        if let Some(replication) = &mut self.replication {
+            replication.record_state(node, state);
+            let ballot = replication.ballot;
+            if state.ballot > ballot {
+                self.handle_higher_ballot(ballot, state, now);
+            }
+        }
+        let Election::Collecting(round) = &mut self.election else {
+            return;
+        };
+        round.record_state(node, state);
+        let Ok(donor) = round.find_donor(&self.settings) else {
+            return;
+        };
+        match round.ballot {
+            None => self.election = Election::RegistrationDue,
+            Some(ballot) => {
+                let (donor, round) = (donor.clone(), round.clone());
+                self.begin_term(ballot, &donor, round, now);
+            }
+        }
+    }
+
+    fn handle_higher_ballot(&mut self, own_ballot: Ballot, state: &AcceptorState, now: Duration) {
+        let last_winner = state.history.get_last();
+        let has_other_winner = last_winner
+            .is_some_and(|start| start.term > own_ballot.term && start.writer != self.writer);
+        match self.stage {
+            Stage::Established | Stage::HandedOver if has_other_winner => {
+                self.finish(Stage::Deposed);
+            }
+            Stage::HandedOver if state.ballot.writer == self.writer => {
+                self.finish(Stage::Superseded);
+            }
+            // It cannot run an election, so the term is lost together with the lease.
+            Stage::HandedOver if now >= self.lease_expiry => self.finish(Stage::Deposed),
+            _ => self.request_election(now),
+        }
+    }
+
+    fn begin_term(&mut self, ballot: Ballot, donor: &AcceptorState, round: Round, now: Duration) {
+        let start_lsn = donor.flush_lsn;
+        if self.stage == Stage::Campaigning {
+            self.buffer = EntryBuffer::new(start_lsn);
+            self.election = Election::Committing(now + self.settings.election_timeout);
+        } else {
+            // If this writer wrote the donor's last term, the donor's log is a prefix of its own.
+            // The buffered entries beyond that prefix are sent again in the new term.
+            let last_term = donor.history.find_term_at(start_lsn);
+            let is_own_log = last_term.is_some_and(|start| start.writer == self.writer)
+                && (self.commit_lsn..=self.buffer.get_end_lsn()).contains(&start_lsn);
+            if !is_own_log {
+                return self.finish(Stage::Deposed);
+            }
+            self.election = Election::Idle;
+        }
+        let history = donor.history.continue_with(TermStart {
+            term: ballot.term,
+            writer: self.writer,
+            start_lsn,
+        });
+        let mut replication = Replication::new(ballot, round.membership, history);
+        for (node, vote) in &round.votes {
+            replication.record_state(*node, vote);
+        }
+        self.replication = Some(replication);
+    }
+
+    fn handle_acknowledgement(&mut self, node: NodeId, reply: &Acknowledgement, now: Duration) {
+        let Some(replication) = &mut self.replication else {
+            return;
+        };
+        replication.record_acknowledgement(node, reply);
+        let Some(commit_lsn) = replication.compute_commit_lsn() else {
+            return;
+        };
+        if let Some(send_time) = replication.compute_lease_start() {
+            let expiry = send_time + self.settings.lease_duration;
+            self.lease_expiry = self.lease_expiry.max(expiry);
+        }
+        let lowest_lsn = replication.compute_lowest_flush_lsn();
+        let needs_new_term = reply.generation > replication.membership.generation
+            || replication.can_leave_joint_membership();
+        // Acknowledgements can cover entries of the process that resumed the term.
+        let commit_lsn = commit_lsn.min(self.buffer.get_end_lsn());
+        if self.stage == Stage::Campaigning && self.election != Election::Registering {
+            self.establish(commit_lsn);
+        }
+        if self.stage == Stage::Established {
+            self.commit_lsn = self.commit_lsn.max(commit_lsn);
+            let retained_bytes = self.settings.max_retained_bytes;
+            let retained_lsn = Lsn(self.commit_lsn.0.saturating_sub(retained_bytes));
+            let discarded_lsn = lowest_lsn.clamp(retained_lsn, self.commit_lsn);
+            self.buffer.discard_through(discarded_lsn);
+        }
+        if needs_new_term {
+            self.request_election(now);
+        }
+    }
+}

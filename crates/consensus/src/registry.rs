@@ -1,0 +1,57 @@
+//! The record in the object store that allocates terms and holds the membership.
+
+use lakeshared_types::{Generation, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Membership, NodeId, WriterId};
+
+/// Changed only by compare-and-swap. So each term has one owner, and no acceptor has ever seen a
+/// term above the stored one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Registry {
+    /// The highest term, and the writer that registered it.
+    pub ballot: Ballot,
+    pub membership: Membership,
+}
+
+/// A proposer's request for a new term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Registration {
+    pub writer: WriterId,
+    /// A joint membership under which the proposer has committed a term.
+    pub committed_generation: Option<Generation>,
+}
+
+impl Registry {
+    pub fn new(members: Vec<NodeId>) -> Registry {
+        Registry {
+            ballot: Ballot::new(Term(0), WriterId(0)),
+            membership: Membership {
+                generation: Generation(1),
+                members,
+                next_members: None,
+            },
+        }
+    }
+
+    /// Allocates the next term. A joint membership ends here once a term has been committed under
+    /// it: a majority of the next members then holds the log, and a majority of the previous
+    /// members refuses every earlier term.
+    pub fn register_term(&mut self, registration: Registration) {
+        self.ballot = Ballot::new(self.ballot.term.next(), registration.writer);
+        let membership = &mut self.membership;
+        if registration.committed_generation == Some(membership.generation)
+            && let Some(next_members) = membership.next_members.take()
+        {
+            membership.members = next_members;
+            membership.generation = membership.generation.next();
+        }
+    }
+
+    /// Makes later terms joint. It replaces an unfinished change, which is safe because every joint
+    /// quorum contains a majority of `members`.
+    pub fn begin_membership_change(&mut self, next_members: Vec<NodeId>) {
+        self.membership.next_members = Some(next_members);
+        self.membership.generation = self.membership.generation.next();
+    }
+}

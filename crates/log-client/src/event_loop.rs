@@ -1,0 +1,230 @@
+//! Runs the proposer state machine on non-blocking sockets.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, LogSettings};
+use lakeshared_consensus::{NodeId, Proposer, ProposerSettings};
+use lakeshared_net::{Connection, NetError};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, ppoll};
+
+use crate::background::{Background, Completion};
+use crate::{LogNode, read_boot_clock};
+
+/// The interval of retries and of timer checks.
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A connection that is silent for this long is replaced, because TCP's own retransmission can take
+/// minutes to notice that a partition has healed.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) fn build_settings(settings: &LogSettings) -> ProposerSettings {
+    ProposerSettings {
+        // Holds while a log node's clock runs at most 11% faster than the writer's.
+        lease_duration: settings.lease * 9 / 10,
+        heartbeat_interval: settings.get_heartbeat_interval(),
+        retry_interval: RETRY_INTERVAL,
+        election_timeout: Duration::from_secs(2),
+        max_in_flight_bytes: 16 << 20,
+        max_retained_bytes: settings.tail_bytes,
+        trust_unverified_nodes: settings.trust_unverified_nodes,
+    }
+}
+
+struct Link {
+    connection: Connection,
+    /// When the node last made progress, if a request was sent after its last reply.
+    wait_start: Option<Duration>,
+}
+
+impl Link {
+    fn has_unsent_bytes(&self) -> bool {
+        self.connection.sender.get_unsent_byte_count() > 0
+    }
+
+    fn send_requests(
+        &mut self,
+        proposer: &mut Proposer,
+        node: NodeId,
+        now: Duration,
+    ) -> Result<(), NetError> {
+        let sender = &mut self.connection.sender;
+        let unsent_byte_count = sender.get_unsent_byte_count();
+        if unsent_byte_count > 0 {
+            sender.try_flush()?;
+            if sender.get_unsent_byte_count() < unsent_byte_count {
+                self.wait_start = Some(now);
+            }
+        }
+        if sender.get_unsent_byte_count() == 0
+            && let Some(request) = proposer.take_request(node, now)
+        {
+            self.wait_start.get_or_insert(now);
+            sender.enqueue(&request)?;
+            sender.try_flush()?;
+        }
+        Ok(())
+    }
+
+    fn receive_replies(
+        &mut self,
+        proposer: &mut Proposer,
+        node: NodeId,
+        now: Duration,
+    ) -> Result<(), NetError> {
+        // One read. If more bytes are left, the next poll returns at once.
+        let mut next_reply = self.connection.receiver.try_receive()?;
+        while let Some(reply) = next_reply {
+            self.wait_start = None;
+            proposer.handle_reply(node, reply, now);
+            next_reply = self.connection.receiver.take_buffered()?;
+        }
+        Ok(())
+    }
+}
+
+pub(crate) struct EventLoop {
+    pub(crate) proposer: Proposer,
+    background: Arc<Background>,
+    /// `None` while a thread connects.
+    links: BTreeMap<NodeId, Option<Link>>,
+    next_check_time: Duration,
+}
+
+impl EventLoop {
+    pub(crate) fn new(
+        config: &ClusterConfig,
+        nodes: Vec<LogNode>,
+        proposer: Proposer,
+    ) -> io::Result<EventLoop> {
+        let mut event_loop = EventLoop {
+            proposer,
+            background: Background::new(config, nodes)?,
+            links: BTreeMap::new(),
+            next_check_time: Duration::ZERO,
+        };
+        event_loop.update_links()?;
+        Ok(event_loop)
+    }
+
+    pub(crate) fn list_known_nodes(&self) -> Vec<LogNode> {
+        self.background.nodes.lock().clone()
+    }
+
+    /// See [`crate::Proposer::poll`].
+    pub(crate) fn poll(
+        &mut self,
+        wake_fd: Option<BorrowedFd<'_>>,
+        timeout: Duration,
+    ) -> io::Result<bool> {
+        self.send_requests();
+        let readable = self.wait_for_events(wake_fd, timeout.min(RETRY_INTERVAL))?;
+        let now = read_boot_clock();
+        let mut is_readable = readable.into_iter();
+        let has_completions = is_readable.next() == Some(true);
+        self.retain_links(|link, proposer, node| match is_readable.next() {
+            Some(true) => link.receive_replies(proposer, node, now),
+            _ if link
+                .wait_start
+                .is_some_and(|start| now > start + REPLY_TIMEOUT) =>
+            {
+                Err(NetError::Timeout)
+            }
+            _ => Ok(()),
+        });
+        if has_completions {
+            self.handle_completions(now);
+        }
+        if let Some(registration) = self.proposer.take_registration() {
+            self.background.start_registration(registration)?;
+        }
+        if now >= self.next_check_time {
+            self.next_check_time = now + RETRY_INTERVAL;
+            self.proposer.check_timeout(now);
+            self.update_links()?;
+        }
+        Ok(is_readable.next() == Some(true))
+    }
+
+    pub(crate) fn send_requests(&mut self) {
+        let now = read_boot_clock();
+        self.retain_links(|link, proposer, node| link.send_requests(proposer, node, now));
+    }
+
+    /// Returns which descriptors are readable: the background event, each link, then `wake_fd`.
+    fn wait_for_events(
+        &self,
+        wake_fd: Option<BorrowedFd<'_>>,
+        timeout: Duration,
+    ) -> io::Result<Vec<bool>> {
+        let mut descriptors = Vec::with_capacity(self.links.len() + 2);
+        let event_fd = self.background.get_event_fd();
+        descriptors.push(PollFd::new(event_fd, PollFlags::POLLIN));
+        for link in self.links.values().flatten() {
+            let mut flags = PollFlags::POLLIN;
+            flags.set(PollFlags::POLLOUT, link.has_unsent_bytes());
+            descriptors.push(PollFd::new(link.connection.as_fd(), flags));
+        }
+        descriptors.extend(wake_fd.map(|fd| PollFd::new(fd, PollFlags::POLLIN)));
+        match ppoll(&mut descriptors, Some(timeout.into()), None) {
+            Ok(_) | Err(Errno::EINTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        // An error or a hang-up counts as readable, so that the read reports it.
+        let is_readable = |descriptor: &PollFd<'_>| {
+            let events = descriptor.revents();
+            events.is_none_or(|events| !(events - PollFlags::POLLOUT).is_empty())
+        };
+        Ok(descriptors.iter().map(is_readable).collect())
+    }
+
+    /// Runs `action` on each connected link in order, and closes the links on which it fails.
+    fn retain_links(
+        &mut self,
+        mut action: impl FnMut(&mut Link, &mut Proposer, NodeId) -> Result<(), NetError>,
+    ) {
+        self.links.retain(|&node, link| {
+            let result = link
+                .as_mut()
+                .map_or(Ok(()), |link| action(link, &mut self.proposer, node));
+            if let Err(error) = &result {
+                tracing::info!(?node, %error, "lost the connection to a log node");
+            }
+            result.is_ok()
+        });
+    }
+
+    fn handle_completions(&mut self, now: Duration) {
+        for completion in self.background.take_completions() {
+            match completion {
+                Completion::Connect(node, Some(connection)) => {
+                    let link = Link {
+                        connection,
+                        wait_start: None,
+                    };
+                    self.links.insert(node, Some(link));
+                    self.proposer.handle_reconnection(node);
+                }
+                Completion::Connect(node, None) => drop(self.links.remove(&node)),
+                Completion::Register(registry) => self.proposer.finish_registration(registry, now),
+            }
+        }
+    }
+
+    /// Connects to members, and disconnects from former members.
+    fn update_links(&mut self) -> io::Result<()> {
+        let (links, proposer) = (&mut self.links, &self.proposer);
+        links.retain(|&node, link| link.is_none() || proposer.needs_node(node));
+        for node in proposer.list_nodes() {
+            if let Entry::Vacant(entry) = links.entry(node) {
+                self.background.start_connect(node)?;
+                entry.insert(None);
+            }
+        }
+        Ok(())
+    }
+}

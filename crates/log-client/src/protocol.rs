@@ -1,0 +1,89 @@
+//! What log nodes and their clients send to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeshared_config::ClusterConfig;
+use lakeshared_net::{Connection, NetError, Service};
+use lakeshared_types::{Generation, Lsn, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::LogNode;
+
+pub const LOG_SERVICE: Service = Service {
+    name: "log",
+    version: 1,
+};
+
+/// A log node sends a subscriber something at least this often, or once in its `min_interval`.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The first message on a connection.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The node that the client means to reach, so that a wrong address cannot count a node twice.
+    pub node_name: String,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Consensus requests and replies follow.
+    Propose,
+    /// The node sends [`Delivery`] messages.
+    Subscribe {
+        start_lsn: Lsn,
+        min_interval: Duration,
+    },
+    /// The node answers each LSN with a `LogExcerpt` that starts there or, if that part is trimmed,
+    /// at the start of its log.
+    Fetch,
+    /// The node sends one [`NodeStatus`].
+    Status,
+    /// The node rereads the membership from the object store, and sends one [`NodeStatus`].
+    ReloadMembership,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Delivery {
+    Members(Vec<LogNode>),
+    Batch {
+        start_lsn: Lsn,
+        bytes: Bytes,
+        oldest_snapshot_lsn: Lsn,
+    },
+    /// There is nothing new.
+    Keepalive,
+    /// The node is behind the writer, or does not hear from one. Another node may have more.
+    Lagging,
+    Trimmed {
+        log_start_lsn: Lsn,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub term: Term,
+    pub generation: Generation,
+    pub start_lsn: Lsn,
+    pub flush_lsn: Lsn,
+    /// The LSN through which subscribers are served.
+    pub commit_lsn: Lsn,
+    pub is_verified: bool,
+    /// Segments that failed their checksums and are not repaired yet.
+    pub corrupt_segment_count: usize,
+}
+
+/// Connects to `node` and sends [`Hello`]. `timeout` bounds each step.
+pub fn open_session(
+    config: &ClusterConfig,
+    node: &LogNode,
+    purpose: Purpose,
+    timeout: Duration,
+) -> Result<Connection, NetError> {
+    let (address, secret) = (node.resolve_address(config), &config.cluster_secret.0);
+    let mut connection = Connection::connect(address, LOG_SERVICE, secret, timeout)?;
+    let node_name = node.name.clone();
+    connection.sender.send(&Hello { node_name, purpose })?;
+    Ok(connection)
+}

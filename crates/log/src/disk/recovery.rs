@@ -1,0 +1,83 @@
+//! Finds the log on a disk after a restart.
+//!
+//! Only the last segment can be torn, because a segment is synced before the next one is written.
+//! So only that one is read whole. Damage in the others is found by readers and repaired from peers.
+//! A cut that drops acknowledged entries is safe, because a restarted node is unverified.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use lakeshared_consensus::TermHistory;
+use lakeshared_types::Lsn;
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
+
+use super::files::{remove_file_if_present, sync_directory};
+use super::segment::{FramePosition, SEGMENT_EXTENSION, Segment, SegmentReader, read_start_lsn};
+
+/// Returns the segments in order, and the end of the log if there is a segment.
+pub(crate) fn recover_segments(
+    directory: &Path,
+    history: &TermHistory,
+) -> io::Result<(Vec<Segment>, Option<Lsn>)> {
+    let mut segments = list_segments(directory)?;
+    let mut end_lsn = None;
+    while let Some(segment) = segments.last() {
+        let segment_end = cut_segment(segment, history, Lsn::MAX)?;
+        if segment_end > segment.start_lsn {
+            end_lsn = Some(segment_end);
+            break;
+        }
+        tracing::warn!(path = %segment.path.display(), "removing a segment of an unknown term");
+        remove_file_if_present(&segment.path)?;
+        segments.pop();
+    }
+    sync_directory(directory)?;
+    Ok((segments, end_lsn))
+}
+
+/// Removes the files without a valid first frame, which are usually unused spares.
+fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
+    let mut segments = Vec::new();
+    for entry in std::fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension() != Some(SEGMENT_EXTENSION.as_ref()) {
+            continue;
+        }
+        // After a process crash the page cache can hold entries that are not on the disk: unsynced
+        // ones, and ones whose sync failed. Write the former and forget the latter.
+        let file = File::open(&path)?;
+        file.sync_all()?;
+        posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
+        match read_start_lsn(&path)? {
+            Some(start_lsn) => segments.push(Segment { start_lsn, path }),
+            None => remove_file_if_present(&path)?,
+        }
+    }
+    segments.sort_by_key(|segment| segment.start_lsn);
+    Ok(segments)
+}
+
+/// Ends the file at `limit_lsn`, or earlier at the first frame that is invalid or that `history`
+/// assigns to another term. Returns the LSN at which it ends.
+pub(crate) fn cut_segment(
+    segment: &Segment,
+    history: &TermHistory,
+    limit_lsn: Lsn,
+) -> io::Result<Lsn> {
+    let mut end = FramePosition::at_segment_start(segment.start_lsn);
+    let mut reader = SegmentReader::open(&segment.path, end)?;
+    while let Some(frame) = reader.read_frame()?
+        && reader.position.lsn <= limit_lsn
+        && history
+            .find_term_at(frame.start_lsn)
+            .map(|start| start.term)
+            == Some(frame.term)
+    {
+        end = reader.position;
+    }
+    let file = File::options().write(true).open(&segment.path)?;
+    file.set_len(end.offset)?;
+    file.sync_all()?;
+    Ok(end.lsn)
+}
