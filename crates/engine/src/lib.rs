@@ -35,3 +35,9 @@ pub use source::{Morsel, TableSource};
 pub use worker::execute_fragment;
 
 pub type Result<T> = std::result::Result<T, lakeshared_plan::ScanError>;
+
+// The test support files name this crate as the `ledger` example does.
+#[cfg(test)]
+extern crate self as lakeshared_engine;
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,77 @@
+//! Measures the engine on the six queries of `bench/ledger`, over generated columns.
+//!
+//! Usage: `cargo run --release -p lakeshared-engine --example ledger [ROWS [THREADS [QUERY]]]`
+
+#[path = "../../src/tests/builders.rs"]
+mod builders;
+#[path = "../../src/tests/cluster.rs"]
+mod cluster;
+mod queries;
+mod tables;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lakeshared_engine::{ExecutionContext, execute_query};
+use nix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const RUN_COUNT: usize = 21;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let row_count = arguments
+        .next()
+        .map_or(Ok(20_000_000), |text| text.parse())?;
+    let thread_count = arguments.next().map_or(Ok(16), |text| text.parse())?;
+    let name_filter = arguments.next().unwrap_or_default();
+
+    let tables = tables::generate_tables(row_count);
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .build()?;
+    let context = ExecutionContext::new(Arc::new(pool), Arc::default(), usize::MAX);
+    let mut cluster = cluster::Cluster {
+        tables: &tables,
+        node_count: 1,
+        context: &context,
+    };
+    println!("{row_count} loans and payments, {thread_count} threads, {RUN_COUNT} runs");
+    println!(
+        "{:24} {:>7} {:>7} {:>7} {:>10} {:>7}",
+        "query", "min ms", "p50 ms", "max ms", "CPU ns/row", "rows"
+    );
+    for (name, plans) in queries::list_queries() {
+        if !name.contains(&name_filter) {
+            continue;
+        }
+        let (mut wall_times, mut cpu_times, mut output_row_count) = (Vec::new(), Vec::new(), 0);
+        for _ in 0..RUN_COUNT {
+            let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time()?);
+            output_row_count = 0;
+            for plan in &plans {
+                execute_query(plan, &mut cluster, &context, &mut |batch| {
+                    output_row_count += batch.row_count;
+                    Ok(())
+                })?;
+            }
+            wall_times.push(start_time.elapsed());
+            cpu_times.push(get_cpu_time()? - start_cpu_time);
+        }
+        wall_times.sort();
+        cpu_times.sort();
+        let [min, median, max] =
+            [0, RUN_COUNT / 2, RUN_COUNT - 1].map(|index| wall_times[index].as_secs_f64() * 1e3);
+        let cpu_per_row = cpu_times[RUN_COUNT / 2].as_nanos() as f64 / row_count as f64;
+        println!(
+            "{name:24} {min:7.2} {median:7.2} {max:7.2} {cpu_per_row:10.2} {output_row_count:7}"
+        );
+    }
+    Ok(())
+}
+
+fn get_cpu_time() -> nix::Result<Duration> {
+    clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map(Duration::from)
+}

@@ -1,0 +1,161 @@
+//! The plans of the queries in `bench/ledger/queries`.
+
+use lakeshared_plan::AggregateFunction::{Count, Max, Sum};
+use lakeshared_plan::ComparisonOperator::{self, Equal, GreaterOrEqual, Less, NotEqual};
+use lakeshared_plan::Expression::{self, Column};
+use lakeshared_plan::{Aggregate, ArithmeticOperator, DataType, DateUnit, Plan, TimeZone};
+use lakeshared_types::Datum;
+
+use crate::builders::*;
+use crate::tables::{DEALERS, FIRST_PAYMENT_TIME, LOANS, MICROS_PER_DAY, PAYMENTS};
+
+pub fn list_queries() -> Vec<(&'static str, Vec<Plan>)> {
+    vec![
+        ("delinquency_by_dealer", vec![plan_delinquency_by_dealer()]),
+        ("aging_by_region", vec![plan_aging_by_region()]),
+        ("dealer_exposure", vec![plan_dealer_exposure()]),
+        ("monthly_collections", vec![plan_monthly_collections()]),
+        ("collections_by_dealer", vec![plan_collections_by_dealer()]),
+        ("reconciliation", plan_reconciliation()),
+    ]
+}
+
+fn compare_integer(column: usize, operator: ComparisonOperator, value: i64) -> Expression {
+    create_comparison(
+        operator,
+        Column(column),
+        create_constant(DataType::Int4, Datum::Word(value)),
+    )
+}
+
+fn create_text(text: &str) -> Expression {
+    create_constant(DataType::Text, encode_text(text))
+}
+
+fn create_sum(argument: Expression) -> Aggregate {
+    create_call(Sum, Some(argument))
+}
+
+fn plan_delinquency_by_dealer() -> Plan {
+    let totals = [create_call(Count, None), create_sum(Column(1))];
+    let filter = Some(compare_integer(2, GreaterOrEqual, 30));
+    let filtered_totals = totals.clone().map(|total| Aggregate {
+        filter: filter.clone(),
+        ..total
+    });
+    let loans = LOANS.create_scan(&["dealer_id", "balance", "days_past_due"]);
+    add_aggregation(loans, vec![Column(0)], [totals, filtered_totals].concat())
+}
+
+fn plan_aging_by_region() -> Plan {
+    let loans = LOANS.create_scan(&[
+        "dealer_id",
+        "days_past_due",
+        "balance",
+        "credit_score",
+        "apr",
+    ]);
+    let joined = add_inner_join(loans, DEALERS.create_scan(&["dealer_id", "region"]));
+    let branches = [
+        (Equal, 0, "current"),
+        (Less, 30, "1-29"),
+        (Less, 60, "30-59"),
+        (Less, 90, "60-89"),
+    ];
+    let create_branch =
+        |(operator, limit, name)| (compare_integer(1, operator, limit), create_text(name));
+    let bucket = Expression::Case {
+        branches: branches.map(create_branch).into(),
+        otherwise: create_text("90+").into(),
+    };
+    let aggregates = vec![
+        create_call(Count, None),
+        create_sum(Column(2)),
+        create_sum(Column(3)),
+        create_call(Count, Some(Column(3))),
+        create_sum(create_arithmetic(
+            ArithmeticOperator::Multiply,
+            DataType::Numeric,
+            Column(2),
+            Column(4),
+        )),
+    ];
+    add_aggregation(joined, vec![Column(6), bucket], aggregates)
+}
+
+fn plan_dealer_exposure() -> Plan {
+    let loans = LOANS.create_scan(&["dealer_id", "state", "status", "balance", "last_payment_at"]);
+    let is_in_states = Expression::InList {
+        operand: Column(1).into(),
+        values: ["TX", "FL"].map(encode_text).into(),
+    };
+    let filtered = add_filter(loans, vec![compare_integer(0, Equal, 417), is_in_states]);
+    let aggregates = vec![
+        create_call(Count, None),
+        create_sum(Column(3)),
+        create_call(Max, Some(Column(4))),
+    ];
+    add_aggregation(filtered, vec![Column(2)], aggregates)
+}
+
+fn plan_monthly_collections() -> Plan {
+    let time_zone = Some(TimeZone {
+        initial_offset: 0,
+        transitions: Vec::new(),
+        valid_until: i64::MAX,
+    });
+    let month = Expression::DateTrunc {
+        unit: DateUnit::Month,
+        operand: Column(0).into(),
+        time_zone,
+    };
+    let payments = PAYMENTS.create_scan(&["paid_at", "channel", "amount"]);
+    add_aggregation(
+        payments,
+        vec![month, Column(1)],
+        vec![create_call(Count, None), create_sum(Column(2))],
+    )
+}
+
+fn plan_collections_by_dealer() -> Plan {
+    let december_2026 = Datum::Word(FIRST_PAYMENT_TIME + 1065 * MICROS_PER_DAY);
+    let is_recent = create_comparison(
+        GreaterOrEqual,
+        Column(2),
+        create_constant(DataType::TimestampTz, december_2026),
+    );
+    let payments = add_filter(
+        PAYMENTS.create_scan(&["loan_id", "amount", "paid_at"]),
+        vec![is_recent],
+    );
+    let payments = add_projection(payments, vec![Column(0), Column(1)]);
+    let joined = add_inner_join(LOANS.create_scan(&["loan_id", "dealer_id"]), payments);
+    let loan_count = Aggregate {
+        is_distinct: true,
+        ..create_call(Count, Some(Column(2)))
+    };
+    add_aggregation(
+        joined,
+        vec![Column(1)],
+        vec![create_sum(Column(3)), loan_count],
+    )
+}
+
+fn plan_reconciliation() -> Vec<Plan> {
+    let repaid = create_arithmetic(
+        ArithmeticOperator::Subtract,
+        DataType::Numeric,
+        Column(0),
+        Column(1),
+    );
+    let is_live = create_comparison(NotEqual, Column(1), create_text("import"));
+    let payments = add_filter(PAYMENTS.create_scan(&["amount", "channel"]), vec![is_live]);
+    vec![
+        add_aggregation(
+            LOANS.create_scan(&["principal", "balance"]),
+            Vec::new(),
+            vec![create_sum(repaid)],
+        ),
+        add_aggregation(payments, Vec::new(), vec![create_sum(Column(0))]),
+    ]
+}

@@ -1,0 +1,10 @@
+//! Tests of whole queries.
+
+mod builders;
+mod cluster;
+mod generator;
+mod harness;
+mod postgres_results;
+mod random_plans;
+mod reference;
+mod resources;
