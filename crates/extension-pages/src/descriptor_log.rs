@@ -17,7 +17,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, RelFileLocator, XactEvent};
 
 use crate::descriptor::{build_descriptor, is_user_object, is_user_table};
-use crate::ffi::to_relation_id;
+use crate::ffi::{is_before_commit, to_relation_id};
 use crate::relation_cache::Property;
 use crate::shared_state::get_shared_state;
 use crate::{storage, wal};
@@ -146,11 +146,7 @@ unsafe extern "C-unwind" fn record_object_access(
 #[pg_guard]
 extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _context: *mut c_void) {
     let relations = ALTERED_RELATIONS.take();
-    let is_committing = matches!(
-        event,
-        XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE
-    );
-    if is_committing && !relations.is_empty() {
+    if is_before_commit(event) && !relations.is_empty() {
         log_altered_descriptors(relations);
     }
 }

@@ -10,6 +10,7 @@ use pgrx::pg_guard;
 pub use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{
     self, BlockNumber, Oid, RelFileLocator, RelFileLocatorBackend, Relation, SMgrRelation,
+    XactEvent,
 };
 
 pub type ForkNumber = pg_sys::ForkNumber::Type;
@@ -143,4 +144,13 @@ pub fn to_locator(relation: RelationId) -> RelFileLocator {
 pub fn to_fork_id(locator: RelFileLocator, fork_number: ForkNumber) -> ForkId {
     let fork = Fork::from_number(fork_number as u32).expect("the fork number is between 0 and 3");
     to_relation_id(locator).with_fork(fork)
+}
+
+/// Returns whether the transaction is about to commit or prepare, and can still do work.
+pub fn is_before_commit(event: XactEvent::Type) -> bool {
+    [
+        XactEvent::XACT_EVENT_PRE_COMMIT,
+        XactEvent::XACT_EVENT_PRE_PREPARE,
+    ]
+    .contains(&event)
 }

@@ -10,6 +10,7 @@ mod descriptor;
 mod descriptor_log;
 mod ffi;
 mod forks;
+mod init_forks;
 mod read;
 mod read_ahead;
 mod relation_cache;
@@ -33,6 +34,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     shared_state::install_hooks();
     wal::register_resource_manager();
     read::install_hooks();
+    init_forks::install_hooks();
     descriptor_log::install_hooks();
     smgr::register_external_storage();
 }

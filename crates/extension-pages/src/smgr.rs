@@ -10,7 +10,7 @@ use pgrx::pg_sys::{self, Oid, RelFileLocatorBackend, RmgrIds, SMgrRelation};
 use pgrx::{PgSqlErrorCode, ereport, pg_guard};
 
 use crate::ffi::{self, ExternalStorageRoutine, ForkNumber, StorageManagerRoutine, to_fork_id};
-use crate::{descriptor_log, forks, read, wal, write_out};
+use crate::{descriptor_log, forks, init_forks, read, wal, write_out};
 
 /// The resource managers for which storage nodes have redo code.
 const NATIVE_RESOURCE_MANAGERS: [RmgrIds::Type; 6] = [
@@ -120,14 +120,6 @@ unsafe extern "C-unwind" fn unlink_fork(
     }
 }
 
-/// An init fork is local and also in storage, which gets its pages from PostgreSQL's own records.
-fn log_init_fork_size(relation: SMgrRelation, fork_number: ForkNumber, block_count: BlockNumber) {
-    let fork = get_fork_id(relation, fork_number);
-    if fork.fork == Fork::Init {
-        wal::log_extension(fork, block_count);
-    }
-}
-
 #[pg_guard]
 unsafe extern "C-unwind" fn extend_with_page(
     relation: SMgrRelation,
@@ -144,7 +136,7 @@ unsafe extern "C-unwind" fn extend_with_page(
     } else {
         // SAFETY: see the module comment.
         unsafe { ffi::mdextend(relation, fork_number, block, buffer, skip_fsync) };
-        log_init_fork_size(relation, fork_number, block + 1);
+        init_forks::record_extension(get_fork_id(relation, fork_number), block..block + 1);
     }
 }
 
@@ -163,7 +155,7 @@ unsafe extern "C-unwind" fn extend_with_zeros(
     } else {
         // SAFETY: see the module comment.
         unsafe { ffi::mdzeroextend(relation, fork_number, block, block_count, skip_fsync) };
-        log_init_fork_size(relation, fork_number, end);
+        init_forks::record_extension(get_fork_id(relation, fork_number), block..end);
     }
 }
 
@@ -211,7 +203,9 @@ unsafe extern "C-unwind" fn write_blocks(
     block_count: u32,
     skip_fsync: bool,
 ) {
-    let Some(fork) = get_remote_fork(relation, fork_number) else {
+    let fork = get_fork_id(relation, fork_number);
+    let is_local = forks::is_local(fork.relation);
+    if is_local {
         // SAFETY: see the module comment.
         unsafe {
             ffi::mdwritev(
@@ -223,13 +217,16 @@ unsafe extern "C-unwind" fn write_blocks(
                 skip_fsync,
             )
         };
-        return;
-    };
+    }
     for index in 0..block_count {
+        let page_id = fork.with_block(block + index);
         // SAFETY: see the module comment. The buffer manager holds a share lock.
         unsafe {
             let page = buffers.add(index as usize).read().cast::<Page>();
-            write_out::write_page(fork.with_block(block + index), page);
+            match is_local {
+                true => init_forks::record_write(page_id, &*page),
+                false => write_out::write_page(page_id, page),
+            }
         }
     }
 }
