@@ -10,7 +10,7 @@ use crate::slru::{CLOG, MULTIXACT_MEMBERS, MULTIXACT_OFFSETS};
 use crate::transactions::{CLOG_ABORTED, CLOG_COMMITTED, PreparedTransaction};
 use crate::{Counters, Effect, StateError, SystemState};
 
-pub(crate) const CLOG_ZERO_PAGE: u8 = 0x00;
+const CLOG_ZERO_PAGE: u8 = 0x00;
 pub(crate) const CLOG_TRUNCATE: u8 = 0x10;
 const MULTIXACT_ZERO_OFFSET_PAGE: u8 = 0x00;
 const MULTIXACT_ZERO_MEMBER_PAGE: u8 = 0x10;

@@ -194,3 +194,16 @@ impl ControlFile {
         u64::from_le_bytes(std::array::from_fn(|index| self.0[offset + index]))
     }
 }
+
+#[cfg(test)]
+impl ControlFile {
+    /// Returns a file that has only the required fields and a checkpoint.
+    pub(crate) fn build_minimal(counters: &Counters, start_lsn: Lsn) -> ControlFile {
+        let mut contents = [0; CRC_OFFSET];
+        for (_, offset, value) in REQUIRED_FIELDS {
+            contents[offset..][..4].copy_from_slice(&value.to_le_bytes());
+        }
+        let checkpoint = counters.encode_checkpoint(start_lsn, 0);
+        ControlFile::parse(&ControlFile(contents).encode(&checkpoint, start_lsn, 0)).unwrap()
+    }
+}

@@ -61,7 +61,7 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
     Ok(ImportedDirectory { state, forks })
 }
 
-fn create_empty_state(control_file: ControlFile) -> Result<SystemState, StateError> {
+pub(crate) fn create_empty_state(control_file: ControlFile) -> Result<SystemState, StateError> {
     let counters = Counters::parse_checkpoint(control_file.get_checkpoint())?;
     let last_record_start = control_file.get_checkpoint_start();
     let checkpoint = control_file.get_checkpoint();

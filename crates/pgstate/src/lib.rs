@@ -15,6 +15,8 @@ mod relations;
 mod slru;
 mod start_files;
 mod state;
+#[cfg(test)]
+mod tests;
 mod transactions;
 mod versioned;
 
