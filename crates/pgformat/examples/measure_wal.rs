@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use lakeshared_pgformat::wal::{Record, WalDecoder, find_last_record_end};
-use lakeshared_pgformat::{BlockChange, redo};
+use lakeshared_pgformat::{BlockChange, ByteReader, redo};
 use lakeshared_types::{Lsn, PAGE_SIZE, PageId};
 use server::Server;
 
@@ -57,7 +57,17 @@ fn main() -> Result<()> {
             Ok(())
         })
     })?;
+    // As in a log file, the changes of each page are contiguous in memory.
     changes.sort_by_key(|&(page, lsn, _)| (page, lsn));
+    let all_bytes: Vec<u8> = changes
+        .iter()
+        .flat_map(|(_, _, bytes)| bytes)
+        .copied()
+        .collect();
+    let mut reader = ByteReader::new(&all_bytes);
+    let changes = (changes.iter())
+        .map(|(page, lsn, bytes)| Ok((*page, *lsn, reader.read_bytes(bytes.len())?)))
+        .collect::<Result<Vec<_>>>()?;
     measure("redo, page by page", changes.len(), || redo_pages(&changes))
 }
 
@@ -74,7 +84,7 @@ fn record_pgbench() -> Result<(Lsn, Vec<u8>)> {
     Ok((start_lsn, server.take_archived_wal(start_lsn, usize::MAX)?))
 }
 
-fn redo_pages(changes: &[(PageId, Lsn, Vec<u8>)]) -> Result<()> {
+fn redo_pages(changes: &[(PageId, Lsn, &[u8])]) -> Result<()> {
     for page_changes in changes.chunk_by(|first, second| first.0 == second.0) {
         let mut page = [0; PAGE_SIZE];
         for (id, lsn, bytes) in page_changes {
