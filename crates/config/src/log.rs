@@ -16,6 +16,9 @@ pub struct LogSettings {
     /// How much of the end of the log is kept in memory, by each log node for its subscribers and
     /// by the writer for log nodes that lag.
     pub tail_bytes: u64,
+    /// Limits the space that a log node reports as available, to which the writer responds by
+    /// slowing and then refusing writes. Without it, the file system's free space is reported.
+    pub max_bytes: Option<u64>,
     /// Lets any majority elect a writer. Turn it on only for one election, when a log node is lost
     /// for good and the others have restarted. Commits are lost if those have old or empty disks.
     /// See journal/log-restarts.md.
@@ -28,6 +31,7 @@ impl Default for LogSettings {
             lease: Duration::from_secs(2),
             segment_bytes: 16 << 20,
             tail_bytes: 64 << 20,
+            max_bytes: None,
             trust_unverified_nodes: false,
         }
     }

@@ -20,6 +20,7 @@ pub trait LogStorage {
     fn get_start_lsn(&self) -> Lsn;
     /// Includes entries that are not synced yet.
     fn get_end_lsn(&self) -> Lsn;
+    fn get_free_bytes(&self) -> u64;
     fn append(&mut self, entry: Bytes);
     fn sync(&mut self) -> Result<(), Self::Error>;
     /// `end_lsn` is an entry boundary, and the log is synced.
@@ -177,6 +178,12 @@ impl<S: LogStorage> Acceptor<S> {
     ) -> Result<Option<Reply>, AcceptorError<S::Error>> {
         let writer = match request {
             Request::Probe(writer) => writer,
+            Request::Release(writer) => {
+                if self.lease_holder == Some(writer) {
+                    self.lease_expiry = now;
+                }
+                writer
+            }
             Request::Vote(ballot) => {
                 if self.can_vote(ballot.writer, now) {
                     self.raise_ballot(ballot);
@@ -212,6 +219,7 @@ impl<S: LogStorage> Acceptor<S> {
                 generation: self.membership.generation,
                 incarnation: self.incarnation,
                 flush_lsn: self.storage.get_end_lsn(),
+                free_bytes: self.storage.get_free_bytes(),
                 send_time: following.unacknowledged_send_time.take()?,
                 has_gap: std::mem::take(&mut following.has_gap),
             }))

@@ -58,6 +58,8 @@ pub enum Request {
     Vote(Ballot),
     Elected(Elected),
     Append(Append),
+    /// Ends the lease of a writer whose processes have all stopped.
+    Release(WriterId),
 }
 
 /// Makes an acceptor adopt the winner's history and drop whatever differs from it.
@@ -118,6 +120,8 @@ pub struct Acknowledgement {
     pub generation: Generation,
     pub incarnation: Incarnation,
     pub flush_lsn: Lsn,
+    /// How much more the acceptor's disk can hold.
+    pub free_bytes: u64,
     /// An append started beyond the end of the log and was dropped.
     pub has_gap: bool,
     /// The `send_time` of the last request that this acknowledges.

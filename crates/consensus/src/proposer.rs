@@ -171,6 +171,12 @@ impl Proposer {
         self.lease_expiry
     }
 
+    /// Returns how much more a quorum of disks can hold, or `u64::MAX` while that is unknown.
+    pub fn get_free_bytes(&self) -> u64 {
+        let replication = self.replication.as_ref();
+        replication.map_or(u64::MAX, Replication::compute_free_bytes)
+    }
+
     /// Returns why an election that a quorum answers cannot be won. Waiting for a quorum is not
     /// reported, because it is the normal state of a standby.
     pub fn diagnose_election(&self) -> Option<ElectionObstacle> {

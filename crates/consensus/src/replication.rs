@@ -17,6 +17,7 @@ struct Follower {
     /// `None` until this incarnation has acknowledged [`Elected`].
     stream: Option<Stream>,
     acknowledged_send_time: Option<Duration>,
+    free_bytes: Option<u64>,
     /// When a request is sent even if there is nothing new.
     next_send_time: Duration,
 }
@@ -106,6 +107,7 @@ impl Replication {
         }
         follower.acknowledged_send_time =
             follower.acknowledged_send_time.max(Some(reply.send_time));
+        follower.free_bytes = Some(reply.free_bytes);
         if follower.stream.is_none() {
             follower.next_send_time = Duration::ZERO;
         }
@@ -142,6 +144,13 @@ impl Replication {
     pub(crate) fn compute_lease_start(&self) -> Option<Duration> {
         let get_send_time = |node| self.followers.get(&node)?.acknowledged_send_time;
         self.membership.compute_quorum_value(get_send_time)
+    }
+
+    /// An acceptor that has not reported yet counts as having space.
+    pub(crate) fn compute_free_bytes(&self) -> u64 {
+        let get_free_bytes = |node| self.followers.get(&node)?.free_bytes;
+        let membership = &self.membership;
+        membership.compute_quorum_value(|node| get_free_bytes(node).unwrap_or(u64::MAX))
     }
 
     pub(crate) fn compute_lowest_flush_lsn(&self) -> Lsn {

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError};
@@ -95,7 +96,8 @@ impl Background {
             background.completions.lock().push(completion);
             // The only failure is that the counter is full, and then it is readable.
             let _ = background.event.write(1);
-        })
+        })?;
+        Ok(())
     }
 
     fn connect(&self, id: NodeId) -> Result<Connection, NetError> {
@@ -133,10 +135,10 @@ impl Background {
 pub(crate) fn spawn_without_signals(
     name: &str,
     run_thread: impl FnOnce() + Send + 'static,
-) -> io::Result<()> {
+) -> io::Result<JoinHandle<()>> {
     let previous_mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let builder = std::thread::Builder::new().name(name.to_owned());
     let result = builder.spawn(run_thread);
     previous_mask.thread_set_mask()?;
-    result.map(drop)
+    result
 }

@@ -2,19 +2,23 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_consensus::{Proposer, TermHandover, WriterId};
+use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
+use lakeshared_net::NetError;
 use lakeshared_types::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::background::spawn_without_signals;
 use crate::event_loop::{EventLoop, build_settings};
+use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, ProposerError};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What [`crate::Proposer::resume`] needs to continue a term. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +42,10 @@ impl Handover {
 /// writer wins, or this value is dropped.
 pub struct Leadership {
     handover: Handover,
+    config: ClusterConfig,
+    /// The thread stops when this is dropped.
     is_deposed: Arc<AtomicBool>,
+    lease_thread: JoinHandle<()>,
 }
 
 impl Leadership {
@@ -56,10 +63,13 @@ impl Leadership {
         let nodes = event_loop.list_known_nodes();
         let is_deposed = Arc::new(AtomicBool::new(false));
         let flag = Arc::downgrade(&is_deposed);
-        spawn_without_signals("log-lease", move || renew_lease(event_loop, &flag))?;
+        let lease_thread =
+            spawn_without_signals("log-lease", move || renew_lease(event_loop, &flag))?;
         Ok(Leadership {
             handover: Handover { term, nodes },
+            config: config.clone(),
             is_deposed,
+            lease_thread,
         })
     }
 
@@ -71,6 +81,36 @@ impl Leadership {
     pub fn is_deposed(&self) -> bool {
         self.is_deposed.load(Ordering::Relaxed)
     }
+
+    /// Lets another writer win at once, instead of after the lease. No process that trusts the
+    /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
+    /// within 0.2 s keeps its lease until it expires.
+    pub fn release(self) {
+        drop(self.is_deposed);
+        // A heartbeat after the release would renew the lease. A panic has been reported already.
+        let _ = self.lease_thread.join();
+        let mut nodes = LogNode::list_configured(&self.config);
+        let mut other_nodes = self.handover.nodes;
+        other_nodes.retain(|node| self.config.get_node(&node.name).is_err());
+        nodes.append(&mut other_nodes);
+        let (config, writer) = (&self.config, self.handover.term.ballot.writer);
+        std::thread::scope(|scope| {
+            for node in &nodes {
+                scope.spawn(move || {
+                    if let Err(error) = release_lease(config, node, writer) {
+                        tracing::debug!(node.name, %error, "cannot release the lease");
+                    }
+                });
+            }
+        });
+    }
+}
+
+fn release_lease(config: &ClusterConfig, node: &LogNode, writer: WriterId) -> Result<(), NetError> {
+    let mut connection = open_session(config, node, Purpose::Propose, RELEASE_TIMEOUT)?;
+    connection.sender.send(&Request::Release(writer))?;
+    let reply = connection.receiver.receive_within::<Reply>(RELEASE_TIMEOUT);
+    reply.map(drop)
 }
 
 fn win_term(event_loop: &mut EventLoop) -> Result<TermHandover, ProposerError> {

@@ -97,6 +97,12 @@ impl Proposer {
         self.event_loop.proposer.get_lease_expiry()
     }
 
+    /// Returns how much more a majority of the log nodes can store, as of about 0.2 s ago. It is
+    /// `u64::MAX` for a moment after each election.
+    pub fn get_free_bytes(&self) -> u64 {
+        self.event_loop.proposer.get_free_bytes()
+    }
+
     pub fn get_state(&self) -> ProposerState {
         if self.event_loop.proposer.is_deposed() {
             ProposerState::Deposed

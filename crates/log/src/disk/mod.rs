@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_config::LogSettings;
@@ -28,6 +29,7 @@ pub(crate) use self::view::{LogReader, LogView, ReadError};
 
 /// A larger write buffer is released after use.
 const RETAINED_BUFFER_BYTES: usize = 16 << 20;
+const FREE_SPACE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum DiskError {
@@ -60,6 +62,8 @@ pub(crate) struct DiskLog {
     flush_lsn: Lsn,
     end_lsn: Lsn,
     failure: Option<String>,
+    /// The file system's free bytes, and when they were measured.
+    free_space: (u64, Instant),
 }
 
 impl DiskLog {
@@ -101,6 +105,7 @@ impl DiskLog {
             flush_lsn: end_lsn,
             end_lsn,
             failure: None,
+            free_space: measure_free_space(directory)?,
         })
     }
 
@@ -196,6 +201,9 @@ impl DiskLog {
     }
 
     fn sync_frames(&mut self) -> io::Result<()> {
+        if self.free_space.1.elapsed() > FREE_SPACE_INTERVAL {
+            self.free_space = measure_free_space(&self.directory)?;
+        }
         let Some(active) = self
             .active
             .as_mut()
@@ -256,6 +264,12 @@ impl DiskLog {
     }
 }
 
+fn measure_free_space(directory: &Path) -> io::Result<(u64, Instant)> {
+    let statistics = nix::sys::statvfs::statvfs(directory)?;
+    let free_bytes = statistics.blocks_available() * statistics.fragment_size();
+    Ok((free_bytes, Instant::now()))
+}
+
 fn is_disk_full(error: &io::Error) -> bool {
     matches!(
         error.kind(),
@@ -287,6 +301,12 @@ impl LogStorage for DiskLog {
 
     fn get_end_lsn(&self) -> Lsn {
         self.end_lsn
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        let max_bytes = self.settings.max_bytes.unwrap_or(u64::MAX);
+        let used_bytes = self.end_lsn.bytes_since(self.start_lsn);
+        self.free_space.0.min(max_bytes.saturating_sub(used_bytes))
     }
 
     fn append(&mut self, entry: Bytes) {

@@ -1,0 +1,92 @@
+//! Delivery, failover and trimming.
+
+use std::time::Duration;
+
+use lakeshared_log_client::{Subscription, SubscriptionError, WalBatch};
+use nix::sys::signal::Signal;
+
+use crate::support::{Cluster, ORIGIN_LSN, Writer, assert_log_content, wait_until};
+use crate::wait_for_catch_up;
+
+#[test]
+fn subscriber_receives_exactly_what_is_announced() {
+    let cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.append(1);
+    wait_until("the entry commits", || {
+        writer.proposer.poll(None, Duration::MAX).unwrap();
+        writer.proposer.get_flushed_lsn() == end_lsn
+    });
+    let (start_lsn, visible_lsn) = (ORIGIN_LSN + 8, ORIGIN_LSN + 24);
+    assert!(visible_lsn < end_lsn);
+    let mut subscription = Subscription::new(&cluster.config, start_lsn, Default::default());
+    let mut receive_announced = |oldest_snapshot_lsn| {
+        writer.proposer.announce(visible_lsn, oldest_snapshot_lsn);
+        let mut batch: Option<WalBatch> = None;
+        wait_until("the announcement arrives", || {
+            writer.proposer.poll(None, Duration::ZERO).unwrap();
+            batch = subscription.receive_batch(Duration::ZERO).unwrap();
+            (batch.as_ref()).is_some_and(|batch| batch.oldest_snapshot_lsn == oldest_snapshot_lsn)
+        });
+        batch.map(|batch| batch.start_lsn..batch.get_end_lsn())
+    };
+    assert_eq!(receive_announced(start_lsn), Some(start_lsn..visible_lsn));
+    assert_eq!(
+        receive_announced(visible_lsn),
+        Some(visible_lsn..visible_lsn)
+    );
+}
+
+#[test]
+fn subscription_leaves_paused_and_killed_nodes() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
+    let mut commit_and_receive = || {
+        let end_lsn = writer.commit(300_000);
+        writer.run_until("the subscription arrives", |_| {
+            assert_log_content(&mut subscription, end_lsn, 1)
+        });
+    };
+    for node in 0..3 {
+        commit_and_receive();
+        cluster.signal_node(node, Signal::SIGSTOP);
+        commit_and_receive();
+        cluster.signal_node(node, Signal::SIGCONT);
+    }
+    for node in 0..3 {
+        cluster.kill_node(node);
+        commit_and_receive();
+        cluster.start_node(node);
+    }
+}
+
+#[test]
+fn covered_wal_is_trimmed_and_an_empty_node_starts_after_it() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let covered_lsn = writer.commit(2_000_000);
+    let end_lsn = writer.commit(1_000_000);
+    for node in 0..3 {
+        wait_for_catch_up(&cluster, &mut writer, node, end_lsn);
+    }
+    cluster.publish_manifest(covered_lsn);
+    writer.run_until("all nodes trim", |_| {
+        (0..3).all(|node| cluster.fetch_status(node).unwrap().start_lsn > ORIGIN_LSN)
+    });
+    let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
+    let Err(SubscriptionError::Trimmed { log_start_lsn, .. }) =
+        subscription.receive_batch(crate::support::TIMEOUT)
+    else {
+        panic!("expected the subscription to fail");
+    };
+    assert!(ORIGIN_LSN < log_start_lsn && log_start_lsn <= covered_lsn);
+
+    cluster.kill_node(0);
+    cluster.empty_disk(0);
+    cluster.start_node(0);
+    wait_for_catch_up(&cluster, &mut writer, 0, end_lsn);
+    cluster.kill_node(1);
+    cluster.kill_node(2);
+    writer.assert_content(&cluster.config, covered_lsn..end_lsn, 1);
+}

@@ -1,0 +1,151 @@
+//! Elections, leases and the loss of a majority.
+
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use lakeshared_bucket::Bucket;
+use lakeshared_config::ClusterConfig;
+use lakeshared_log_client::{Leadership, LogRecord, ProposerState, Subscription, read_boot_clock};
+use lakeshared_types::Term;
+
+use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content, wait_until};
+use crate::wait_for_catch_up;
+
+/// Returns the leadership, and the time at which it was won.
+fn start_standby(config: &ClusterConfig) -> JoinHandle<(Leadership, Duration)> {
+    let config = config.clone();
+    std::thread::spawn(move || (Leadership::campaign(&config).unwrap(), read_boot_clock()))
+}
+
+fn read_registered_term(config: &ClusterConfig) -> Term {
+    let record = LogRecord::read(&Bucket::connect(&config.object_store).unwrap());
+    record.unwrap().registry.ballot.term
+}
+
+#[test]
+fn standby_wins_only_after_the_lease_and_fences_the_old_writer() {
+    // The default lease, so that a loaded machine does not interrupt it.
+    let cluster = Cluster::start_with(|_| {});
+    let mut first = Writer::elect(&cluster.config, 1);
+    let committed_lsn = first.commit(100_000);
+    let standby = start_standby(&cluster.config);
+    let start_time = Instant::now();
+    first.run_until("a lease period passes", |_| {
+        start_time.elapsed() > cluster.config.log.lease * 3 / 2
+    });
+
+    let (leadership, election_time) = standby.join().unwrap();
+    assert!(first.proposer.get_lease_expiry() < election_time);
+    assert_eq!(leadership.get_handover().get_log_end(), committed_lsn);
+    let mut second = Writer::resume(&cluster.config, leadership, 2);
+    first.append(10_000);
+    first.run_until("the old writer is deposed", |proposer| {
+        proposer.get_state() == ProposerState::Deposed
+    });
+    assert_eq!(first.proposer.get_flushed_lsn(), committed_lsn);
+
+    let end_lsn = second.commit(100_000);
+    second.assert_content(&cluster.config, ORIGIN_LSN..committed_lsn, 1);
+    second.assert_content(&cluster.config, committed_lsn..end_lsn, 2);
+}
+
+#[test]
+fn election_announces_the_log_end_before_any_append() {
+    let cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.append(10_000);
+    wait_until("the entries commit without an announcement", || {
+        writer.proposer.poll(None, Duration::MAX).unwrap();
+        writer.proposer.get_flushed_lsn() == end_lsn
+    });
+    drop(writer);
+    let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
+    assert!(!assert_log_content(&mut subscription, ORIGIN_LSN + 1, 1));
+
+    let leadership = Leadership::campaign(&cluster.config).unwrap();
+    assert_eq!(leadership.get_handover().get_log_end(), end_lsn);
+    wait_until("the subscription reaches the log end", || {
+        assert_log_content(&mut subscription, end_lsn, 1)
+    });
+}
+
+#[test]
+fn commits_stop_without_a_majority_and_resume_when_one_node_returns() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let committed_lsn = writer.commit(100_000);
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    let end_lsn = writer.append(10_000);
+    writer.run_until("the lease expires", |proposer| {
+        proposer.get_state() == ProposerState::NoMajority
+    });
+    assert_eq!(writer.proposer.get_flushed_lsn(), committed_lsn);
+
+    cluster.start_node(1);
+    writer.run_until("commits resume", |proposer| {
+        proposer.get_flushed_lsn() == end_lsn && proposer.get_state() == ProposerState::Leading
+    });
+    writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
+}
+
+#[test]
+fn uncommitted_entries_of_an_old_writer_are_replaced() {
+    let mut cluster = Cluster::start();
+    let mut first = Writer::elect(&cluster.config, 1);
+    let committed_lsn = first.commit(100_000);
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    let uncommitted_lsn = first.append(600_000);
+    first.run_until("one node has the entries", |_| {
+        cluster.fetch_status(2).unwrap().flush_lsn == uncommitted_lsn
+    });
+    drop(first);
+    cluster.kill_node(2);
+    cluster.start_node(0);
+    cluster.start_node(1);
+
+    // Two restarted nodes cannot prove that they have every commit.
+    let term = read_registered_term(&cluster.config);
+    let standby = start_standby(&cluster.config);
+    std::thread::sleep(cluster.config.log.lease * 3);
+    assert_eq!(read_registered_term(&cluster.config), term);
+
+    // A forced election verifies them, and then the standby can win.
+    let mut forcing_config = cluster.config.clone();
+    forcing_config.log.trust_unverified_nodes = true;
+    drop(Leadership::campaign(&forcing_config).unwrap());
+    let mut second = Writer::resume(&cluster.config, standby.join().unwrap().0, 2);
+    assert_eq!(second.proposer.get_end_lsn(), committed_lsn);
+    let end_lsn = second.commit(800_000);
+    cluster.start_node(2);
+    wait_for_catch_up(&cluster, &mut second, 2, end_lsn);
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    second.assert_content(&cluster.config, ORIGIN_LSN..committed_lsn, 1);
+    second.assert_content(&cluster.config, committed_lsn..end_lsn, 2);
+}
+
+#[test]
+fn released_lease_does_not_delay_the_next_writer() {
+    let cluster = Cluster::start_with(|config| config.log.lease = TIMEOUT * 2);
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.commit(10_000);
+    for node in 0..3 {
+        wait_for_catch_up(&cluster, &mut writer, node, end_lsn);
+    }
+    let standby = start_standby(&cluster.config);
+    drop(writer.proposer);
+    writer.leadership.release();
+    wait_until("the standby wins", || standby.is_finished());
+}
+
+#[test]
+fn writer_learns_the_free_space_of_a_majority() {
+    let cluster = Cluster::start_with(|config| config.log.max_bytes = Some(1_000_000));
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let used_bytes = writer.commit(100_000).bytes_since(ORIGIN_LSN);
+    writer.run_until("the nodes report", |proposer| {
+        proposer.get_free_bytes() == 1_000_000 - used_bytes
+    });
+}
