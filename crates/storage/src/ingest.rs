@@ -18,6 +18,9 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_millis(50);
 const QUIET_DURATION: Duration = Duration::from_millis(200);
 /// A shard that lags this far behind its manifest is loaded from the manifest instead.
 const MAX_LAG_BYTES: u64 = 1 << 30;
+/// A shard with few changes of its own still publishes after this much WAL, so that the log is
+/// trimmed and the writer is not throttled.
+const MAX_LAYER_WAL_BYTES: u64 = 512 << 20;
 const MAX_EARLY_LAYER_COUNT: usize = 8;
 
 /// Decides when the open layer is frozen before it is full.
@@ -56,7 +59,8 @@ impl FreezeTimer {
         let is_backlogged = view.frozen_layers.len() >= MAX_EARLY_LAYER_COUNT;
         let is_quiet =
             (self.last_requirement).is_some_and(|(_, time)| now - time >= QUIET_DURATION);
-        let is_old = now - first_record_time >= shard.context.settings.flush_interval;
+        let is_old = now - first_record_time >= shard.context.settings.flush_interval
+            || view.head.state.get_lsn().bytes_since(layer.start_lsn) >= MAX_LAYER_WAL_BYTES;
         !is_backlogged && (layer.start_lsn < target_lsn || is_old || is_quiet)
     }
 }

@@ -15,6 +15,8 @@ mod read;
 mod rebuild;
 mod server;
 mod shard;
+#[cfg(test)]
+mod simulation;
 mod size_history;
 mod state_files;
 mod threads;

@@ -97,6 +97,10 @@ impl Owner {
 
         let published = Catalog::decode(self.get_manifest())?;
         let mut catalog = published.clone();
+        // Removal comes first, because a file is deleted only if a manifest once named it.
+        if !self.is_merging {
+            remove_expired_history(&mut catalog);
+        }
         flush_layers(
             &shard.context,
             &self.ownership.create_uploader(),
@@ -105,9 +109,6 @@ impl Owner {
         )?;
         while let Ok((task, result)) = self.results.1.try_recv() {
             self.finish_job(task, result, now, &mut catalog);
-        }
-        if !self.is_merging {
-            remove_expired_history(&mut catalog);
         }
         if catalog != published {
             self.ownership.publish(&catalog.into_manifest())?;
