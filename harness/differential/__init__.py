@@ -1,0 +1,1 @@
+"""Random schemas, writes and queries that compare columnar scans with the page path."""

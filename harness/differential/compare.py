@@ -1,0 +1,83 @@
+"""Runs a query on pages and on scan nodes, and compares the text that PostgreSQL returns."""
+
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from decimal import Decimal
+from typing import Any
+
+import psycopg
+
+from harness.cluster import Connection
+from harness.differential.queries import Query
+
+REQUIRE_ERROR_PREFIX = 'lakeshared.columnar is "require"'
+
+
+@dataclass(frozen=True)
+class Outcome:
+    # The type OID and type modifier of each column.
+    column_types: tuple[tuple[int, int], ...] = ()
+    rows: Counter[tuple[bytes | None, ...]] = field(default_factory=Counter)
+    sqlstate: str | None = None
+    message: str = ""
+
+
+def normalize_number(text: bytes | None) -> bytes | None:
+    if text is None or not Decimal(text.decode()).is_finite():
+        return text
+    return str(Decimal(text.decode()).as_integer_ratio()).encode()
+
+
+def get_outcome(connection: Connection, sql: str, ambiguous_column_indexes: set[int]) -> Outcome:
+    """Runs `sql` in a transaction, or in a savepoint if one is open."""
+    try:
+        with connection.transaction():
+            result = connection.execute(sql.encode(), prepare=False).pgresult
+    except psycopg.Error as error:
+        if error.sqlstate is None:
+            raise
+        return Outcome(sqlstate=error.sqlstate, message=str(error))
+    assert result is not None
+    indexes = range(result.nfields)
+
+    def get_value(row_index: int, index: int) -> bytes | None:
+        value = result.get_value(row_index, index)
+        return normalize_number(value) if index in ambiguous_column_indexes else value
+
+    rows = (tuple(get_value(row, index) for index in indexes) for row in range(result.ntuples))
+    return Outcome(tuple((result.ftype(i), result.fmod(i)) for i in indexes), Counter(rows))
+
+
+def describe_difference(query: Query, expected: Outcome, actual: Outcome) -> str | None:
+    """Returns None if SQL allows `actual` where the page path gives `expected`."""
+    if expected.sqlstate or actual.sqlstate:
+        sqlstates = {expected.sqlstate, actual.sqlstate}
+        is_allowed = (
+            len(sqlstates) == 1
+            # Which error comes first depends on the order of the rows.
+            or sqlstates <= query.possible_sqlstates
+            or (query.has_fallible_condition and actual.sqlstate is None)
+        )
+        messages = [outcome.message or "no error" for outcome in (expected, actual)]
+        return None if is_allowed else f"pages: {messages[0]}; columnar: {messages[1]}"
+    if expected.column_types != actual.column_types:
+        return f"column types {actual.column_types}, expected {expected.column_types}"
+    if expected.rows != actual.rows:
+        missing, extra = expected.rows - actual.rows, actual.rows - expected.rows
+        return f"missing rows {list(missing)[:3]!s:.600}, extra rows {list(extra)[:3]!s:.600}"
+    return None
+
+
+def walk_plan(node: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    yield node
+    for child in node.get("Plans", []):
+        yield from walk_plan(child)
+
+
+def list_columnar_scans(connection: Connection, sql: str) -> list[dict[str, Any]]:
+    """Runs `sql` and returns the EXPLAIN ANALYZE properties of its ColumnarScans, in preorder."""
+    explain = f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}".encode()
+    [([result],)] = connection.execute(explain, prepare=False).fetchall()
+    nodes = walk_plan(result["Plan"])
+    return [node for node in nodes if node.get("Custom Plan Provider") == "ColumnarScan"]
