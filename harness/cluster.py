@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
@@ -60,6 +60,23 @@ def wait_until(
 def parse_lsn(text: str) -> int:
     high, low = text.split("/")
     return int(high, 16) << 32 | int(low, 16)
+
+
+def list_process_tree(pid: int) -> list[int]:
+    """Returns `pid` and its descendants."""
+    pids = [pid]
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            for child in (task / "children").read_text().split():
+                pids += list_process_tree(int(child))
+    return pids
+
+
+def is_process_running(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def is_port_free(port: int) -> bool:
@@ -137,13 +154,15 @@ class Cluster:
         self.run_local_command("start", name)
 
     def kill_nodes(self, *names: str, empty_disks: bool = False) -> None:
-        """Sends SIGKILL to all of `names` at once and waits for them to exit."""
+        """Sends SIGKILL to all of `names` at once and waits for them and their children to exit."""
         nodes = [node for node in self.list_nodes() if node.name in names]
         if len(nodes) != len(names):
             raise ValueError(f"not all of {names} are nodes")
+        pids = [pid for node in nodes if node.pid for pid in list_process_tree(node.pid)]
         for node in nodes:
             if node.pid is not None:
                 os.kill(node.pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, pids)), "child processes have exited")
         wait_until(
             lambda: all(node.pid is None for node in self.list_nodes() if node.name in names),
             f"{names} have exited",

@@ -1,23 +1,16 @@
 """The `lakeshared local` commands."""
 
 import socket
-from pathlib import Path
 
 import pytest
 
-from harness.cluster import Cluster, reserve_port_range, run_program, wait_until
-
-
-def list_children(pid):
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    return [int(child) for task in tasks for child in (task / "children").read_text().split()]
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+from harness.cluster import (
+    Cluster,
+    is_process_running,
+    list_process_tree,
+    reserve_port_range,
+    run_program,
+)
 
 
 def test_status_lists_one_process_per_node(cluster):
@@ -41,9 +34,10 @@ def test_down_stops_every_process_and_keeps_the_data(cluster):
 
 def test_killing_the_writer_kills_postgres(cluster):
     with cluster.connect() as connection:
-        pids = [connection.info.backend_pid, *list_children(cluster.get_node("writer1").pid)]
+        backend_pid = connection.info.backend_pid
+        assert backend_pid in list_process_tree(cluster.get_node("writer1").pid)
         cluster.kill_nodes("writer1", empty_disks=True)
-        wait_until(lambda: not any(map(is_running, pids)), "PostgreSQL has exited")
+        assert not is_process_running(backend_pid)
     cluster.start()
     assert cluster.query("SELECT 1") == [(1,)]
 

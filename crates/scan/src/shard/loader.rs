@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{LakeError, Manifest, ShardReader, read_manifest};
+use lakeshared_lake::{LakeError, ShardReader, TableEntry, read_manifest};
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 use rayon::prelude::*;
@@ -78,22 +78,26 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
     };
     let load = Load {
         shard,
-        manifest: &manifest,
         oldest_lsn,
         loaded_bytes: AtomicUsize::new(0),
     };
-    let load_relation = |&id: &RelationId| match &reader {
-        Ok(reader) => load.load_table(reader, id),
-        Err(error) => Err(block_after_failure(error)),
+    // A table that the manifest lacks is newer, and the replay builds it from its creation.
+    let load_relation = |&id: &RelationId| {
+        let entry = manifest.tables.get(&id)?;
+        let reader = reader.as_ref().map_err(|error| block_after_failure(error));
+        Some((
+            id,
+            reader.and_then(|reader| load.load_table(reader, id, entry)),
+        ))
     };
     let results: Vec<_> = resources
         .load_pool
-        .install(|| relations.par_iter().map(load_relation).collect());
+        .install(|| relations.par_iter().filter_map(load_relation).collect());
 
     let mut catalog = Catalog::new(resources.config.shard_map, shard.id);
-    let mut table_count = 0;
-    for (&id, result) in relations.iter().zip(results) {
-        table_count += usize::from(result.is_ok());
+    let mut table_count = relations.len();
+    for (id, result) in results {
+        table_count -= usize::from(result.is_err());
         let relation = match result {
             Ok(table) => Relation::Loaded {
                 table: Box::new(table),
@@ -130,19 +134,20 @@ fn block_after_failure(error: &dyn std::fmt::Display) -> LoadState {
 
 struct Load<'a> {
     shard: &'a Shard,
-    manifest: &'a Manifest,
     /// The lowest LSN at which the tables should be readable.
     oldest_lsn: Lsn,
     loaded_bytes: AtomicUsize,
 }
 
 impl Load<'_> {
-    fn load_table(&self, reader: &ShardReader, id: RelationId) -> Result<Table, LoadState> {
+    fn load_table(
+        &self,
+        reader: &ShardReader,
+        id: RelationId,
+        entry: &TableEntry,
+    ) -> Result<Table, LoadState> {
         let resources = &self.shard.resources;
         let shard_map = resources.config.shard_map;
-        let Some(entry) = self.manifest.tables.get(&id) else {
-            return Err(LoadState::await_image(self.manifest.covered_lsn + 1));
-        };
         let descriptor = Arc::new(entry.descriptor.clone());
         let stripe_count = entry.block_count.div_ceil(shard_map.blocks_per_stripe);
         let stripes = (0..stripe_count).into_par_iter().map(|index| StripeId {
@@ -239,8 +244,11 @@ fn move_relations(
 ) {
     for &id in relations {
         if let Some(Relation::Unloaded(_)) = target.get_relation(id)
-            && let Some(relation) = source.remove_relation(id)
+            && let Some(mut relation) = source.remove_relation(id)
         {
+            if let Relation::Loaded { last_use, .. } = &mut relation {
+                *last_use = Instant::now();
+            }
             target.insert_relation(id, relation);
         }
     }

@@ -1,6 +1,6 @@
 //! The thread that drops dead versions, merges small segments and enforces the memory limit.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::Shard;
 use super::catalog::{LoadState, Relation};
@@ -58,11 +58,18 @@ fn enforce_memory_limit(shard: &Shard) {
             retained_bytes += byte_count;
             continue;
         }
+        let load_state = if byte_count > limit_bytes {
+            LoadState::Oversize {
+                since: Instant::now(),
+            }
+        } else {
+            LoadState::Evicted
+        };
         tracing::info!(shard = %shard.id, relation = %id, byte_count, "evicting a table");
         evicted_relations.push(
             state
                 .catalog
-                .insert_relation(id, Relation::Unloaded(LoadState::Evicted)),
+                .insert_relation(id, Relation::Unloaded(load_state)),
         );
     }
     drop(state);
