@@ -14,7 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// PostgreSQL on object storage, with fresh columnar scans.
 #[derive(Parser)]
-#[command(name = "lakeshared", version)]
+#[command(name = "lakeshared", version, args_override_self = true)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
