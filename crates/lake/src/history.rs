@@ -1,6 +1,6 @@
 //! What a scan node needs to load a stripe of a user table.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use lakeshared_pgformat::{BlockChange, RowChange};
@@ -109,8 +109,7 @@ impl ShardReader {
     ) -> Result<Option<Vec<(Lsn, StripeEvent)>>, LakeError> {
         let covered_lsn = self.manifest.covered_lsn;
         let mut events = Vec::new();
-        let mut open_xids: HashSet<Xid, foldhash::fast::RandomState> =
-            pending_xids.iter().copied().collect();
+        let mut open_xids: OpenXids = pending_xids.iter().map(|&xid| (xid, start_lsn)).collect();
         for file in &self.log_files {
             let first_event_index = events.len();
             for change in file.iterate_stripe_changes(stripe, start_lsn, covered_lsn) {
@@ -123,10 +122,11 @@ impl ShardReader {
                 for row_change in row_changes {
                     match row_change {
                         RowChange::Insert { xid, .. } | RowChange::Delete { xid, .. } => {
-                            open_xids.insert(xid)
+                            let last_lsn = open_xids.entry(xid).or_default();
+                            *last_lsn = change.lsn.max(*last_lsn);
                         }
                         RowChange::PageReplaced => return Ok(None),
-                    };
+                    }
                 }
                 if has_row_changes {
                     events.push((change.lsn, StripeEvent::Change(change)));
@@ -142,11 +142,7 @@ impl ShardReader {
             if !open_xids.is_empty() {
                 for outcome in file.iterate_outcomes(start_lsn, covered_lsn) {
                     let (lsn, outcome) = outcome?;
-                    let is_relevant = match &outcome {
-                        Outcome::Commit(xid) | Outcome::Abort(xid) => open_xids.remove(xid),
-                        Outcome::AbortUnprepared { .. } => true,
-                    };
-                    if is_relevant {
+                    if apply_outcome(&mut open_xids, lsn, &outcome) {
                         events.push((lsn, StripeEvent::Outcome(outcome)));
                     }
                 }
@@ -155,4 +151,22 @@ impl ShardReader {
         }
         Ok(Some(events))
     }
+}
+
+/// The transactions whose outcome is still to come, with the LSN of their last change.
+type OpenXids = HashMap<Xid, Lsn, foldhash::fast::RandomState>;
+
+/// Returns whether `outcome` can end one of `open_xids`.
+fn apply_outcome(open_xids: &mut OpenXids, lsn: Lsn, outcome: &Outcome) -> bool {
+    let (Outcome::Commit(xid) | Outcome::Abort(xid)) = outcome else {
+        return true;
+    };
+    let Some(&last_change_lsn) = open_xids.get(xid) else {
+        return false;
+    };
+    // After wraparound, a later transaction in the same file can have the same ID.
+    if last_change_lsn <= lsn {
+        open_xids.remove(xid);
+    }
+    true
 }

@@ -6,6 +6,8 @@
 
 mod merge;
 mod reader;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::collections::BTreeMap;

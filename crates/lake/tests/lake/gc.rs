@@ -1,0 +1,85 @@
+//! Retention and pins.
+
+use std::time::{Duration, SystemTime};
+
+use lakeshared_lake::{LakeError, PinHolder, ShardOwner};
+use lakeshared_types::Lsn;
+
+use crate::fixture::*;
+
+const RETENTION: Duration = Duration::from_secs(10);
+const PIN_LIFETIME: Duration = Duration::from_secs(100);
+
+fn get_time(seconds: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+}
+
+/// Returns the number of deleted files, the horizon and the history floor.
+fn collect_garbage(owner: &mut ShardOwner, seconds: u64) -> (usize, u64, u64) {
+    let deleted_count = owner.collect_garbage(RETENTION, get_time(seconds)).unwrap();
+    let gc = &owner.get_manifest().gc;
+    (deleted_count, gc.horizon.0, gc.history_floor.0)
+}
+
+fn create_pin_holder(fixture: &Fixture) -> PinHolder {
+    PinHolder::new(fixture.bucket.clone(), "scan-1", vec![SHARD], PIN_LIFETIME)
+}
+
+#[test]
+fn dropped_file_is_deleted_after_retention() {
+    let fixture = Fixture::new();
+    let mut owner = fixture.acquire_shard("first");
+    let files = [200, 300].map(|lsn| publish_new_file(&mut owner, lsn));
+    assert_eq!(collect_garbage(&mut owner, 0), (0, 100, 100));
+    assert_eq!(collect_garbage(&mut owner, 9), (0, 100, 100));
+    let mut owner = fixture.acquire_shard("second");
+    assert_eq!(collect_garbage(&mut owner, 10), (1, 300, 300));
+    assert_eq!(
+        files.map(|file| fixture.contains_object(&file)),
+        [false, true]
+    );
+    assert_eq!(owner.get_manifest().gc.get_dropped_file_count(), 0);
+}
+
+#[test]
+fn pin_keeps_history_and_files_until_it_moves_or_ends() {
+    let fixture = Fixture::new();
+    let (mut owner, mut holder) = (fixture.acquire_shard("first"), create_pin_holder(&fixture));
+    let files = [200, 300, 400, 500].map(|lsn| publish_new_file(&mut owner, lsn));
+    holder.renew_pin(Lsn(300), get_time(0)).unwrap();
+    collect_garbage(&mut owner, 0);
+    assert_eq!(collect_garbage(&mut owner, 10), (1, 500, 300));
+    assert!(fixture.contains_object(&files[1]));
+
+    // A pin that is held can be renewed below the horizon, but cannot move back.
+    holder.renew_pin(Lsn(350), get_time(60)).unwrap();
+    let error = holder.renew_pin(Lsn(300), get_time(60)).unwrap_err();
+    assert!(matches!(
+        error,
+        LakeError::OutsideRetention {
+            oldest_lsn: Lsn(500),
+            ..
+        }
+    ));
+    holder.renew_pin(Lsn(350), get_time(120)).unwrap();
+    assert_eq!(collect_garbage(&mut owner, 200), (1, 500, 350));
+
+    holder.release_pin().unwrap();
+    assert_eq!(collect_garbage(&mut owner, 201), (1, 500, 500));
+}
+
+#[test]
+fn expired_pin_protects_nothing_and_is_not_revived() {
+    let fixture = Fixture::new();
+    let (mut owner, mut holder) = (fixture.acquire_shard("first"), create_pin_holder(&fixture));
+    holder.renew_pin(Lsn(100), get_time(0)).unwrap();
+    publish_new_file(&mut owner, 200);
+    collect_garbage(&mut owner, 0);
+    assert_eq!(collect_garbage(&mut owner, 99), (0, 200, 100));
+    assert_eq!(collect_garbage(&mut owner, 100), (0, 200, 200));
+    assert!(holder.renew_pin(Lsn(100), get_time(101)).is_err());
+    assert_eq!(collect_garbage(&mut owner, 102), (0, 200, 200));
+    create_pin_holder(&fixture)
+        .renew_pin(Lsn(200), get_time(103))
+        .unwrap();
+}

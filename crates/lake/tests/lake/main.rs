@@ -1,0 +1,9 @@
+//! Tests of the public interface, on an in-memory bucket.
+
+mod cache;
+mod fixture;
+mod gc;
+mod history;
+mod log_files;
+mod ownership;
+mod page_images;

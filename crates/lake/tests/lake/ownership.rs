@@ -1,0 +1,82 @@
+//! Fencing, publication and orphans.
+
+use lakeshared_lake::{
+    LakeError, Manifest, ManifestWatcher, ShardOwner, create_manifest, read_min_covered_lsn,
+};
+use lakeshared_types::{Generation, Lsn, ShardId, ShardMap};
+
+use crate::fixture::*;
+
+#[test]
+fn former_owner_is_fenced() {
+    let fixture = Fixture::new();
+    let mut former_owner = fixture.acquire_shard("first");
+    publish_new_file(&mut former_owner, 200);
+    // A restarted node has the same name.
+    let owner = fixture.acquire_shard("first");
+    assert_eq!(owner.get_manifest().covered_lsn, Lsn(200));
+    for _ in 0..2 {
+        let error = former_owner
+            .publish(&Manifest::new(SHARD, Lsn(300)))
+            .unwrap_err();
+        assert!(matches!(
+            error,
+            LakeError::Fenced {
+                generation: Generation(2),
+                ..
+            }
+        ));
+    }
+    assert!(create_manifest(&fixture.bucket, &Manifest::new(SHARD, Lsn(300))).is_err());
+}
+
+#[test]
+fn takeover_fails_while_the_owner_publishes() {
+    let fixture = Fixture::new();
+    let mut owner = fixture.acquire_shard("first");
+    let mut watcher = ManifestWatcher::open(&fixture.bucket, SHARD).unwrap();
+    assert!(!watcher.poll_manifest().unwrap());
+    publish_new_file(&mut owner, 200);
+    assert!(ShardOwner::take_over(&watcher, "second").unwrap().is_none());
+    assert!(watcher.poll_manifest().unwrap());
+    assert_eq!(watcher.get_manifest(), owner.get_manifest());
+    assert!(ShardOwner::take_over(&watcher, "second").unwrap().is_some());
+}
+
+#[test]
+fn covered_lsn_never_moves_back() {
+    let mut owner = Fixture::new().acquire_shard("first");
+    let error = owner.publish(&Manifest::new(SHARD, Lsn(99))).unwrap_err();
+    assert!(matches!(error, LakeError::CoveredLsnRegression { .. }));
+}
+
+#[test]
+fn minimum_covered_lsn_needs_each_shard() {
+    let Fixture { bucket, .. } = Fixture::new();
+    let shard_map = ShardMap {
+        shard_count: 2,
+        blocks_per_stripe: 16,
+    };
+    let error = read_min_covered_lsn(&bucket, shard_map).unwrap_err();
+    assert!(matches!(error, LakeError::MissingManifest(ShardId(1))));
+    create_manifest(&bucket, &Manifest::new(ShardId(1), Lsn(50))).unwrap();
+    assert_eq!(read_min_covered_lsn(&bucket, shard_map).unwrap(), Lsn(50));
+}
+
+#[test]
+fn only_unpublished_files_of_fenced_generations_are_swept() {
+    let fixture = Fixture::new();
+    let mut former_owner = fixture.acquire_shard("first");
+    let dropped_file = publish_new_file(&mut former_owner, 200);
+    let live_file = publish_new_file(&mut former_owner, 300);
+    let owner = fixture.acquire_shard("second");
+    let orphan = upload_chunk(&former_owner.create_uploader(), vec![1]);
+    let new_file = upload_chunk(&owner.create_uploader(), vec![1]);
+    assert_eq!(former_owner.sweep_orphans().unwrap(), 0);
+    assert_eq!(owner.sweep_orphans().unwrap(), 1);
+    let files = [dropped_file, live_file, orphan, new_file];
+    assert_eq!(
+        files.map(|file| fixture.contains_object(&file)),
+        [true, true, false, true]
+    );
+}

@@ -1,0 +1,7 @@
+//! Tests of the public interface, on generated tables.
+
+mod corruption;
+mod generator;
+mod round_trip;
+mod typed_columns;
+mod visibility;

@@ -1,0 +1,113 @@
+//! Pages and rows come back as they were generated.
+
+use lakeshared_pgformat::numeric::encode_scaled;
+use lakeshared_types::type_oids::{INT4, INT8, NUMERIC, TEXT};
+use lakeshared_types::{ColumnDescriptor, Datum, Xid};
+use rand::prelude::*;
+
+use crate::generator::*;
+
+fn get_expected_value(values: &Values, index: usize, column: &ColumnDescriptor) -> Option<Vec<u8>> {
+    values
+        .get(index)
+        .cloned()
+        .unwrap_or_else(|| match &column.missing_value {
+            Datum::Null => None,
+            Datum::Word(word) => Some(word.to_le_bytes()[..column.layout.length as usize].to_vec()),
+            Datum::Bytes(bytes) => Some(bytes.clone()),
+        })
+}
+
+/// Also reads a column that was added after the image. Returns the number of row groups.
+fn check_generated_table(seed: u64, page_count: u32) -> usize {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let table = generate_table(random, page_count);
+    let (_, reader) = encode_and_open(&table.descriptor, &table.pages);
+    assert_eq!(reader.get_metadata().descriptor, table.descriptor);
+    let expected_rows: Vec<_> = table.rows.iter().map(|row| row.0).collect();
+    assert_eq!(read_rows(&reader), expected_rows, "seed {seed}");
+    let added_column = generate_column(random);
+    for (index, column) in table
+        .descriptor
+        .columns
+        .iter()
+        .chain([&added_column])
+        .enumerate()
+    {
+        let actual_values = read_values(&reader, index, column);
+        assert_eq!(actual_values.len(), table.rows.len());
+        for (actual, (row, values)) in actual_values.into_iter().zip(&table.rows) {
+            let expected = get_expected_value(values, index, column);
+            // The reader may give a numeric as a scaled integer instead of with its long header.
+            let is_repacked = |datum: &Vec<u8>| {
+                column.type_oid == NUMERIC && actual == datum.get(4..).map(pack_varlena)
+            };
+            assert!(
+                actual == expected || expected.as_ref().is_some_and(is_repacked),
+                "seed {seed}, {row:?}, {column:?}: {actual:?} instead of {expected:?}"
+            );
+        }
+    }
+    reader.get_row_group_count()
+}
+
+#[test]
+fn random_tables_round_trip() {
+    for seed in 0..400 {
+        check_generated_table(seed, seed as u32 % 7);
+    }
+}
+
+#[test]
+fn large_table_spans_row_groups() {
+    assert!(check_generated_table(1, 3000) > 1);
+}
+
+#[test]
+fn columns_are_read_with_another_descriptor() {
+    let amount = pack_varlena(&encode_scaled(12_345, 2));
+    let (narrow, wide) = (build_numeric_column(10, 2), build_numeric_column(30, 2));
+    let (unconstrained, dropped) = (build_column(NUMERIC, -1, -1), build_column(0, -1, -1));
+    for stored_column in [&narrow, &wide, &unconstrained, &dropped] {
+        let descriptor = build_descriptor(vec![stored_column.clone()]);
+        let page = build_committed_page(&descriptor.columns, &[vec![Some(amount.clone())]]);
+        let (_, reader) = encode_and_open(&descriptor, &[page]);
+        for column in [&narrow, &wide, &unconstrained] {
+            assert_eq!(read_values(&reader, 0, column), [Some(amount.clone())]);
+        }
+    }
+}
+
+#[test]
+fn tuples_of_an_aborted_add_column_are_tolerated() {
+    let old_columns = [build_column(INT4, 4, -1), build_column(INT8, 8, -1)];
+    let new_columns = [old_columns[0].clone(), build_column(TEXT, -1, -1)];
+    let values = vec![Some(vec![1; 4]), Some(vec![0xFC; 8])];
+    let build_mixed_page = |xmin| {
+        let committed_header = build_header(COMMITTED, Xid::INVALID, 0);
+        build_page(&[
+            (
+                1,
+                build_tuple(&old_columns, committed_header, &values[..1].to_vec()),
+            ),
+            (
+                2,
+                build_tuple(&old_columns, build_header(xmin, Xid::INVALID, 0), &values),
+            ),
+        ])
+    };
+    for columns in [&new_columns[..1], &new_columns] {
+        let descriptor = build_descriptor(columns.to_vec());
+        let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(ABORTED)]);
+        assert_eq!(read_values(&reader, 0, &columns[0]), [values[0].clone()]);
+
+        let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(COMMITTED)]);
+        assert!(
+            reader.read_row_group(0).is_err(),
+            "a visible tuple must match"
+        );
+    }
+    let descriptor = build_descriptor(old_columns.to_vec());
+    let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(RUNNING)]);
+    assert_eq!(read_values(&reader, 1, &new_columns[1]), [None, None]);
+}
