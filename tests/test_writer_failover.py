@@ -1,0 +1,133 @@
+"""The writer without a log majority, its replacement, and backpressure."""
+
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.writer import (
+    get_active_writer,
+    list_postgres_pids,
+    pause_processes,
+    query_when_available,
+)
+
+LIST_IDS = "SELECT array_agg(id ORDER BY id) FROM events"
+
+
+def insert_when_available(cluster, event_id):
+    query_when_available(cluster, f"INSERT INTO events VALUES ({event_id}) ON CONFLICT DO NOTHING")
+
+
+def start_event_cluster(start_cluster, *options):
+    cluster = start_cluster(*options)
+    cluster.query("CREATE TABLE events (id int PRIMARY KEY)")
+    return cluster
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_standby_takes_over_and_the_old_writer_becomes_a_standby(start_cluster, signal_number):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    writer_names = []
+    for event_id in range(3):
+        insert_when_available(cluster, event_id)
+        with cluster.connect() as connection:
+            writer_names.append(get_active_writer(cluster, connection))
+        if event_id > 0:
+            cluster.start_node(writer_names[-2])
+        os.kill(cluster.get_node(writer_names[-1]).pid, signal_number)
+        wait_until(lambda: cluster.get_node(writer_names[-1]).pid is None, "the writer has exited")
+    assert writer_names[0] == writer_names[2] != writer_names[1]
+    assert query_when_available(cluster, LIST_IDS) == [([0, 1, 2],)]
+
+
+def test_paused_writer_acknowledges_nothing_and_serves_no_stale_read(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    reader, committer = cluster.connect(), cluster.connect()
+    assert reader.execute(LIST_IDS).fetchall() == [(None,)]
+    committer.execute("SET synchronous_commit = off; BEGIN; INSERT INTO events VALUES (1)")
+    name = get_active_writer(cluster, reader)
+    backend_pids = {reader.info.backend_pid, committer.info.backend_pid}
+    # The two backends keep running, so no other process of the old writer can stop them.
+    other_pids = {cluster.get_node(name).pid, *list_postgres_pids(cluster, name)} - backend_pids
+    with pause_processes(other_pids):
+        insert_when_available(cluster, 2)
+        with pytest.raises(errors.CannotConnectNow, match="lease has expired"):
+            reader.execute(LIST_IDS)
+        with pytest.raises(errors.CannotConnectNow, match="lease has expired"):
+            committer.execute("COMMIT")
+    wait_until(lambda: "campaigning again" in cluster.read_log(name), "the old writer has stopped")
+    assert cluster.query(LIST_IDS) == [([2],)]
+    reader.close()
+    committer.close()
+
+
+def test_writes_fail_without_a_majority_and_resume_with_it(start_cluster):
+    cluster = start_event_cluster(start_cluster)
+    with cluster.connect() as connection:
+        connection.execute("INSERT INTO events VALUES (1)")
+        cluster.kill_nodes("log1", "log2")
+        wait_until(lambda: "no majority" in cluster.read_log("writer1"), "the lease has expired")
+        with pytest.raises(errors.CannotConnectNow, match="no majority of log nodes"):
+            connection.execute("INSERT INTO events VALUES (2)")
+        with pytest.raises(psycopg.OperationalError, match="no majority of log nodes"):
+            cluster.connect()
+        cluster.start_node("log1")
+        insert_when_available(cluster, 3)
+        assert connection.execute(LIST_IDS).fetchall() == [([1, 3],)]
+
+
+def test_unacknowledged_commit_ignores_cancel_and_termination_and_stays_invisible(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--config=log.lease=8s")
+    committer, observer = cluster.connect(), cluster.connect(columnar="off")
+    pid = committer.info.backend_pid
+    get_wait_event = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
+    committer.execute("SET synchronous_commit = off; BEGIN; INSERT INTO events VALUES (1)")
+    # Loads every catalog page that the observer needs while the log is stopped.
+    for sql in [get_wait_event, LIST_IDS, "SELECT pg_cancel_backend(0), pg_terminate_backend(0)"]:
+        observer.execute(sql)
+    log_pids = [node.pid for node in cluster.list_nodes("log")[:2]]
+    with ThreadPoolExecutor(1) as pool, pause_processes(log_pids):
+        commit = pool.submit(committer.execute, "COMMIT")
+        wait_until(
+            lambda: observer.execute(get_wait_event).fetchone() == ("SyncRep",), "COMMIT waits"
+        )
+        observer.execute(f"SELECT pg_cancel_backend({pid}), pg_terminate_backend({pid})")
+        time.sleep(0.5)
+        assert observer.execute(LIST_IDS).fetchall() == [(None,)]
+        with pytest.raises(psycopg.OperationalError, match="outcome is unknown"):
+            commit.result()
+    wait_until(lambda: query_when_available(cluster, LIST_IDS) == [([1],)], "the commit is visible")
+    observer.close()
+
+
+def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cluster):
+    cluster = start_event_cluster(
+        start_cluster,
+        "--config=writer.bulk_publication_lag_mib=4",
+        "--config=writer.max_publication_lag_mib=16",
+        "--config=writer.backpressure_timeout=1s",
+    )
+    write_wal = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
+    write_bulk_wal = f"{write_wal} FROM generate_series(1, 40)"
+    cluster.flush()
+    cluster.set_store_faults(block_uploads=True)
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '3s'")
+        with pytest.raises(errors.QueryCanceled):
+            connection.execute(write_bulk_wal)
+        connection.execute("RESET statement_timeout")
+        connection.execute("INSERT INTO events VALUES (1)")
+        with pytest.raises(errors.InsufficientResources, match="storage is too far behind"):
+            for _ in range(40):
+                connection.execute(write_wal)
+        assert connection.execute(LIST_IDS).fetchall() == [([1],)]
+        cluster.set_store_faults()
+        cluster.flush()
+        connection.execute("INSERT INTO events VALUES (2)")
+        connection.execute(f"{write_wal} FROM generate_series(1, 16)")

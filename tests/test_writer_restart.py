@@ -1,0 +1,154 @@
+"""The writer's start from storage, and the supervision of PostgreSQL."""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from harness.cluster import DIST_DIRECTORY, Cluster, reserve_port_range, wait_until
+from harness.writer import is_running, list_postgres_pids, query_when_available
+
+
+def restart_writer(cluster):
+    cluster.kill_nodes("writer1", empty_disks=True)
+    cluster.start()
+
+
+def test_transactions_in_flight_abort_and_prepared_ones_survive(cluster):
+    cluster.query("CREATE TABLE outcomes (label text)")
+    unfinished = cluster.connect()
+    unfinished.execute("BEGIN; INSERT INTO outcomes VALUES ('unfinished')")
+    for label in ["commit", "rollback"]:
+        cluster.query(
+            f"""BEGIN; SAVEPOINT s; INSERT INTO outcomes VALUES ('{label}');
+                PREPARE TRANSACTION '{label}'"""
+        )
+    [(last_xid,)] = cluster.query(
+        "INSERT INTO outcomes VALUES ('plain') RETURNING pg_current_xact_id()::text::bigint"
+    )
+    restart_writer(cluster)
+    unfinished.close()
+
+    assert cluster.query("SELECT label FROM outcomes") == [("plain",)]
+    assert cluster.query("SELECT pg_current_xact_id()::text::bigint")[0][0] > last_xid
+    cluster.query("COMMIT PREPARED 'commit'")
+    cluster.query("ROLLBACK PREPARED 'rollback'")
+    restart_writer(cluster)
+    assert cluster.query("SELECT * FROM pg_prepared_xacts") == []
+    for mode in ["off", "require"]:
+        with cluster.connect(columnar=mode) as connection:
+            rows = connection.execute("SELECT label FROM outcomes ORDER BY 1").fetchall()
+            assert rows == [("commit",), ("plain",)]
+
+
+def test_multixacts_survive(cluster):
+    """Each row gets its own multixact, so offsets and members fill several pages."""
+    row_count = 3000
+    cluster.query(
+        f"""CREATE TABLE shared_rows (id int PRIMARY KEY, value int);
+            INSERT INTO shared_rows SELECT generate_series(1, {row_count}), 0"""
+    )
+    with cluster.connect() as locker:
+        locker.execute("BEGIN; SELECT FROM shared_rows FOR KEY SHARE")
+        cluster.query(
+            f"""DO $$ BEGIN FOR i IN 1..{row_count} LOOP
+                    BEGIN UPDATE shared_rows SET value = 1 WHERE id = i;
+                    EXCEPTION WHEN division_by_zero THEN NULL; END;
+                END LOOP; END $$"""
+        )
+    members = (
+        f"SELECT pg_get_multixact_members(m::text::xid) FROM generate_series(1, {row_count}) m"
+    )
+    expected_members = cluster.query(members)
+    restart_writer(cluster)
+    assert cluster.query(members) == expected_members
+    assert cluster.query("SELECT count(*), sum(value) FROM shared_rows") == [(row_count, row_count)]
+
+
+def test_databases_tablespaces_relation_maps_and_unlogged_tables_survive(cluster):
+    with cluster.connect() as connection:
+        connection.execute("SET allow_in_place_tablespaces = on")
+        connection.execute("CREATE TABLESPACE other_space LOCATION ''")
+        connection.execute("CREATE DATABASE other TEMPLATE template0 TABLESPACE other_space")
+    with cluster.connect("other") as connection:
+        connection.execute("CREATE TABLE logged TABLESPACE pg_default AS SELECT 1 AS id")
+        connection.execute("CREATE UNLOGGED TABLE unlogged (id serial PRIMARY KEY, note text)")
+        connection.execute("INSERT INTO unlogged (note) VALUES ('lost')")
+        connection.execute("VACUUM FULL pg_class, pg_database")
+    restart_writer(cluster)
+    with cluster.connect("other") as connection:
+        assert connection.execute("SELECT id FROM logged").fetchall() == [(1,)]
+        connection.execute("INSERT INTO unlogged (note) VALUES ('new')")
+        assert connection.execute("SELECT * FROM unlogged").fetchall() == [(1, "new")]
+        assert connection.execute("SELECT lakeshared.snapshot_lsn() > '0/0'").fetchone() == (True,)
+
+
+def test_crashed_backend_restarts_postgres_within_the_same_node(cluster):
+    node_pid = cluster.get_node("writer1").pid
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE before_crash AS SELECT 1 AS id")
+        connection.execute("SELECT pg_switch_wal()")
+        postgres_pids = list_postgres_pids(cluster, "writer1")
+        os.kill(connection.info.backend_pid, signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, postgres_pids)), "PostgreSQL has exited")
+    assert query_when_available(cluster, "SELECT id FROM before_crash") == [(1,)]
+    assert cluster.get_node("writer1").pid == node_pid
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
+def test_postgres_and_its_shared_memory_end_with_the_node(cluster, signal_number):
+    node = cluster.get_node("writer1")
+    postgres_pids = list_postgres_pids(cluster, "writer1")
+    lock_file_lines = (node.data_directory / "pgdata" / "postmaster.pid").read_text().splitlines()
+    segment_id = lock_file_lines[6].split()[1]
+
+    def has_segment():
+        lines = Path("/proc/sysvipc/shm").read_text().splitlines()
+        return any(line.split()[1] == segment_id for line in lines)
+
+    assert has_segment()
+    os.kill(node.pid, signal_number)
+    wait_until(lambda: not any(map(is_running, [node.pid, *postgres_pids])), "all have exited")
+    assert not has_segment()
+    cluster.start()
+
+
+def test_client_needs_the_password(cluster):
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(cluster.dsn, password="wrong")
+
+
+@pytest.mark.parametrize(
+    ("setting", "expected_message"),
+    [
+        ("shared_bufers=1GB", 'unrecognized configuration parameter "shared_bufers"'),
+        ("work_mem=much", 'invalid value for parameter "work_mem"'),
+        ("shared_preload_libraries=missing", 'could not access file "missing"'),
+        ("wal_level=minimal", "wal_level must be"),
+    ],
+)
+def test_wrong_setting_stops_the_node_with_a_message(start_cluster, setting, expected_message):
+    with pytest.raises(RuntimeError, match=expected_message):
+        start_cluster(f"--set={setting}")
+
+
+def test_release_tree_and_data_below_a_private_directory(tmp_path):
+    tmp_path.chmod(0o700)
+    shutil.copytree(DIST_DIRECTORY, tmp_path / "dist", ignore=shutil.ignore_patterns("include"))
+    cluster = Cluster(tmp_path / "cluster")
+    command = [tmp_path / "dist/bin/lakeshared", "local", "up", "--data-dir", cluster.directory]
+    with reserve_port_range() as base_port:
+        try:
+            subprocess.run([*command, f"--base-port={base_port}"], check=True)
+            cluster.start()
+            assert cluster.query("DO $$ BEGIN END $$") == []
+            postmaster = Path(f"/proc/{list_postgres_pids(cluster, 'writer1')[0]}")
+            assert postmaster.stat().st_uid != 0
+        finally:
+            cluster.stop()
+    assert tmp_path.stat().st_mode & 0o777 == 0o700
+    shutil.rmtree(tmp_path)
