@@ -11,8 +11,12 @@ use lakeshared_types::Lsn;
 use crate::node::Node;
 use crate::shard::Shard;
 
-/// Batching at this interval saves wake-ups, and delays only reads of pages changed within it.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+/// While requests wait for the log, it arrives at this interval.
+const SHORT_BATCH_INTERVAL: Duration = Duration::from_micros(500);
+/// Otherwise larger batches save CPU time, here and on the log node.
+const LONG_BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The short interval applies for this long after a request waited.
+const SHORT_INTERVAL_DURATION: Duration = Duration::from_secs(5);
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A layer that makes stripes unscannable is frozen once it has had no such change for this long.
 const QUIET_DURATION: Duration = Duration::from_millis(200);
@@ -65,12 +69,21 @@ impl FreezeTimer {
     }
 }
 
+fn choose_batch_interval(shard: &Shard) -> Duration {
+    if shard.get_last_wait_time().elapsed() < SHORT_INTERVAL_DURATION {
+        SHORT_BATCH_INTERVAL
+    } else {
+        LONG_BATCH_INTERVAL
+    }
+}
+
 /// Applies the log until the shard must be loaded again from its manifest.
 pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> {
-    let options = SubscriptionOptions {
-        min_interval: BATCH_INTERVAL,
+    let subscribe = |lsn, min_interval| {
+        Subscription::new(&node.config, lsn, SubscriptionOptions { min_interval })
     };
-    let mut subscription = Subscription::new(&node.config, shard.load_lsn, options);
+    let mut batch_interval = SHORT_BATCH_INTERVAL;
+    let mut subscription = subscribe(shard.load_lsn, batch_interval);
     let mut decoder = WalDecoder::new(shard.load_lsn);
     let mut freeze_timer = FreezeTimer::default();
     let mut is_paused = false;
@@ -95,6 +108,10 @@ pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> 
             }
             std::thread::sleep(RECEIVE_TIMEOUT);
             continue;
+        }
+        let new_interval = choose_batch_interval(shard);
+        if std::mem::replace(&mut batch_interval, new_interval) != new_interval {
+            subscription = subscribe(subscription.get_next_lsn(), batch_interval);
         }
         match subscription.receive_batch(RECEIVE_TIMEOUT) {
             Ok(Some(batch)) => shard

@@ -18,7 +18,7 @@ use crate::ingest::follow_log;
 use crate::maintenance::{Environment, Maintainer};
 use crate::server::serve_client;
 use crate::shard::Shard;
-use crate::threads::{Job, WorkerPool, lower_thread_priority, spawn_thread};
+use crate::threads::{Job, WorkerPool, spawn_thread};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(20);
@@ -147,7 +147,6 @@ impl Node {
     }
 
     fn run_maintenance(&self, shard: &Shard, mut maintainer: Maintainer) {
-        lower_thread_priority();
         let environment = NodeEnvironment {
             node: self,
             shard: shard.id,

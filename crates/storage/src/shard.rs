@@ -53,6 +53,8 @@ pub(crate) struct Shard {
     pub(crate) flush_targets: Mutex<FlushTargets>,
     applied_lsn: Mutex<Lsn>,
     applied_signal: Condvar,
+    /// When a request last had to wait for the log.
+    last_wait_time: Mutex<Instant>,
     read_times: Mutex<HashMap<StripeId, Instant>>,
     is_closed: AtomicBool,
 }
@@ -74,6 +76,7 @@ impl Shard {
             flush_targets: Mutex::default(),
             applied_lsn: Mutex::new(manifest.covered_lsn),
             applied_signal: Condvar::new(),
+            last_wait_time: Mutex::new(Instant::now()),
             read_times: Mutex::default(),
             is_closed: AtomicBool::new(false),
         })
@@ -96,9 +99,16 @@ impl Shard {
         *self.applied_lsn.lock()
     }
 
+    pub(crate) fn get_last_wait_time(&self) -> Instant {
+        *self.last_wait_time.lock()
+    }
+
     /// Returns whether the shard has applied the log through `lsn` within `timeout`.
     pub(crate) fn wait_for_lsn(&self, lsn: Lsn, timeout: Duration) -> bool {
         let mut applied_lsn = self.applied_lsn.lock();
+        if *applied_lsn < lsn {
+            *self.last_wait_time.lock() = Instant::now();
+        }
         let is_behind = |applied_lsn: &mut Lsn| *applied_lsn < lsn;
         (self.applied_signal).wait_while_for(&mut applied_lsn, is_behind, timeout);
         *applied_lsn >= lsn

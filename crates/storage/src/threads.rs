@@ -16,9 +16,20 @@ pub(crate) fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
 }
 
 /// On Linux, the nice value belongs to the thread, and the threads that it starts inherit it.
-pub(crate) fn lower_thread_priority() {
+fn lower_thread_priority() {
     // SAFETY: `setpriority` accesses no memory. A failure leaves the priority unchanged.
     unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, BACKGROUND_NICE_VALUE) };
+}
+
+/// Runs `work` on a temporary thread, since a thread cannot raise its priority again. `work` must
+/// not take a shard's lock: page reads would wait while it is descheduled.
+pub(crate) fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        join_thread(scope.spawn(|| {
+            lower_thread_priority();
+            work()
+        }))
+    })
 }
 
 /// Low-priority threads with a shared queue. Each submitter bounds its own unfinished jobs.

@@ -11,7 +11,7 @@ use crate::catalog::{Activity, Catalog, LogSummary};
 use crate::context::Context;
 use crate::head::FrozenLayer;
 use crate::state_files::upload_state;
-use crate::threads::{join_thread, map_concurrently};
+use crate::threads::{join_thread, map_concurrently, run_at_low_priority};
 
 /// Uploads what `layers` hold above the covered LSN, and advances `catalog` to their end.
 ///
@@ -60,7 +60,7 @@ pub(super) fn flush_layers(
         1 => (upload_log_files(), upload_chunks()),
         _ => std::thread::scope(|scope| {
             let thread = scope.spawn(upload_chunks);
-            (upload_log_files(), join_thread(thread))
+            (run_at_low_priority(upload_log_files), join_thread(thread))
         }),
     };
 

@@ -13,10 +13,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use lakeshared_lake::{Manifest, ManifestWatcher, ShardOwner};
-use lakeshared_types::{Generation, Lsn, PAGE_SIZE};
+use lakeshared_types::{Generation, Lsn, PAGE_SIZE, StripeId};
 
+use crate::context::Context;
 use crate::shard::Shard;
-use crate::threads::{Job, map_concurrently};
+use crate::threads::{Job, map_concurrently, run_at_low_priority};
 use crate::version::Version;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;
@@ -202,21 +203,30 @@ fn update_progress<'a>(
 fn adopt_manifest(shard: &Shard, manifest: &Manifest) -> anyhow::Result<()> {
     let (context, old_version) = (&shard.context, shard.get_version());
     let version = Version::new(manifest, Some(&old_version))?;
+    let stripes = shard.list_warm_stripes();
     let concurrency = context.io_concurrency.min(WARM_UP_CONCURRENCY);
-    let warm_up_result = map_concurrently(&shard.list_warm_stripes(), concurrency, |&stripe| {
-        let image_lsn = version.catalog.get_image_lsn(stripe, Lsn::MAX);
-        if image_lsn != old_version.catalog.get_image_lsn(stripe, Lsn::MAX)
-            && let Some(image) = version.catalog.find_image(stripe, Lsn::MAX)
-        {
-            (context.caches).read_image_pages(stripe, image, 0, &mut [[0; PAGE_SIZE]])?;
-        }
-        let indexes = version.find_log_files(stripe, image_lsn, Lsn::MAX);
-        version.open_log_files(&context.caches, &indexes, context.io_concurrency)?;
-        anyhow::Ok(())
-    });
-    if let Err(error) = warm_up_result {
+    let prefetch = |&stripe: &StripeId| prefetch_stripe(context, &old_version, &version, stripe);
+    let prefetch_all = || map_concurrently(&stripes, concurrency, prefetch);
+    if let Err(error) = run_at_low_priority(prefetch_all) {
         tracing::warn!(shard = %shard.id, "cannot prefetch a new file: {error:#}");
     }
     shard.install_version(Arc::new(version));
+    Ok(())
+}
+
+fn prefetch_stripe(
+    context: &Context,
+    old_version: &Version,
+    version: &Version,
+    stripe: StripeId,
+) -> anyhow::Result<()> {
+    let image_lsn = version.catalog.get_image_lsn(stripe, Lsn::MAX);
+    if image_lsn != old_version.catalog.get_image_lsn(stripe, Lsn::MAX)
+        && let Some(image) = version.catalog.find_image(stripe, Lsn::MAX)
+    {
+        (context.caches).read_image_pages(stripe, image, 0, &mut [[0; PAGE_SIZE]])?;
+    }
+    let indexes = version.find_log_files(stripe, image_lsn, Lsn::MAX);
+    version.open_log_files(&context.caches, &indexes, context.io_concurrency)?;
     Ok(())
 }
