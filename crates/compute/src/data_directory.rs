@@ -29,6 +29,7 @@ pub(crate) fn write_configuration(
     std::fs::write(path.join("postgresql.conf"), &settings.file_contents)?;
     std::fs::write(path.join("pg_hba.conf"), ACCESS_RULES)?;
     std::fs::write(path.join("pg_ident.conf"), "")?;
+    std::fs::write(path.join("postgresql.auto.conf"), "")?;
     std::fs::write(path.join(CLUSTER_CONFIG_NAME), toml::to_string(config)?)?;
     Ok(())
 }

@@ -3,6 +3,7 @@
 mod data_directory;
 mod initdb;
 mod installation;
+mod server;
 mod settings;
 mod supervisor;
 

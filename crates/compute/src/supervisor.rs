@@ -1,18 +1,18 @@
 //! The writer's life cycle: campaign, build a data directory, run PostgreSQL, and start over.
 
 use std::path::PathBuf;
-use std::process::{Child, ExitStatus};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use lakeshared_config::{ClusterConfig, NodeContext, WriterSettings};
 use lakeshared_log_client::Leadership;
-use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use nix::unistd::Pid;
 
 use crate::data_directory::{CLUSTER_CONFIG_NAME, StartState, write_configuration};
 use crate::installation::{Installation, run_to_completion};
+use crate::server::Server;
 use crate::settings::Settings;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -67,9 +67,13 @@ impl Supervisor<'_> {
             .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
             .with_context(|| format!("cannot build {}", self.data_directory.display()))?;
         drop(start_state);
-        let mut postmaster = self.start_postmaster(&leadership)?;
-        let Some(status) = self.wait_until(|| Ok(postmaster.try_wait()?))? else {
-            stop_postmaster(&mut postmaster)?;
+        let mut server = Server::start(self.build_server_command(&leadership)?)
+            .context("cannot start PostgreSQL")?;
+        let exit_status = self.wait_until(|| Ok(server.get_exit_status()?))?;
+        if server.stop()? {
+            leadership.release();
+        }
+        let Some(status) = exit_status else {
             return Ok(Outcome::Stop);
         };
         // The postmaster writes this file once it has loaded its libraries and opened its port.
@@ -92,21 +96,20 @@ impl Supervisor<'_> {
         run_to_completion(command.args(["-C", "port"]), "").context("invalid PostgreSQL settings")
     }
 
-    fn start_postmaster(&self, leadership: &Leadership) -> anyhow::Result<Child> {
+    fn build_server_command(&self, leadership: &Leadership) -> anyhow::Result<Command> {
         let access_path = self.installation.get_access_path(&self.data_directory);
         let context = NodeContext {
             data_directory: access_path.to_owned(),
             ..self.node.clone()
         };
         let handover = serde_json::to_string(&leadership.get_handover())?;
-        (self
+        let mut command = self
             .installation
-            .build_command("postgres", &self.data_directory))
-        .args(&self.settings.arguments)
-        .envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)))
-        .env(WriterSettings::HANDOVER_VARIABLE, handover)
-        .spawn()
-        .context("cannot start PostgreSQL")
+            .build_command("postgres", &self.data_directory);
+        command.args(&self.settings.arguments);
+        command.envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)));
+        command.env(WriterSettings::HANDOVER_VARIABLE, handover);
+        Ok(command)
     }
 
     /// Polls `get_result` until it returns a value. Returns `None` if the node must stop.
@@ -135,13 +138,4 @@ fn win_term(config: &ClusterConfig) -> anyhow::Result<(Leadership, StartState)> 
             return Ok((leadership, start_state));
         }
     }
-}
-
-/// Requests an immediate shutdown, because the data directory is never used again. The postmaster
-/// frees shared memory and exits after all of its children.
-fn stop_postmaster(postmaster: &mut Child) -> anyhow::Result<ExitStatus> {
-    for signal in [Signal::SIGQUIT, Signal::SIGCONT] {
-        kill(Pid::from_raw(postmaster.id().cast_signed()), signal)?;
-    }
-    Ok(postmaster.wait()?)
 }

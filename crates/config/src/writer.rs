@@ -19,10 +19,13 @@ pub struct WriterSettings {
     pub bulk_ingest_lag_mib: u32,
     /// The same limit for the WAL that the manifests do not cover yet.
     pub bulk_publication_lag_mib: u32,
-    /// All writes wait while storage has this much WAL to apply.
+    /// Such a transaction also waits while a majority of log nodes has less free space than this.
+    pub bulk_log_reserve_mib: u32,
+    /// The same three limits for all writes.
     pub max_ingest_lag_mib: u32,
     pub max_publication_lag_mib: u32,
-    /// A write fails after it has waited this long at one of the two `max_` limits.
+    pub min_log_reserve_mib: u32,
+    /// A write fails after it has waited this long at one of the limits for all writes.
     #[serde(with = "humantime_serde")]
     pub backpressure_timeout: Duration,
     /// PostgreSQL settings, by name.
@@ -41,8 +44,10 @@ impl Default for WriterSettings {
             majority_timeout: Duration::from_secs(2),
             bulk_ingest_lag_mib: 128,
             bulk_publication_lag_mib: 2048,
+            bulk_log_reserve_mib: 256,
             max_ingest_lag_mib: 4096,
             max_publication_lag_mib: 8192,
+            min_log_reserve_mib: 32,
             backpressure_timeout: Duration::from_secs(10),
             postgres: BTreeMap::new(),
         }

@@ -1,8 +1,8 @@
 //! WAL streaming and commit visibility in LSN order. `docs/writer.md` describes the protocol.
 
 mod ffi;
-mod lag_monitor;
 mod lease;
+mod limits;
 mod publisher;
 mod shared;
 mod slot;
@@ -103,7 +103,5 @@ extern "C-unwind" fn initialize_shared_memory() {
 fn create_shared_state(node: &'static NodeContext) -> anyhow::Result<()> {
     let variable = WriterSettings::HANDOVER_VARIABLE;
     let handover = std::env::var(variable).with_context(|| format!("cannot read {variable}"))?;
-    let shared = Shared::create(&node.config, serde_json::from_str(&handover)?)?;
-    lag_monitor::set_initial_limits(shared);
-    Ok(())
+    Shared::create(&node.config, serde_json::from_str(&handover)?)
 }

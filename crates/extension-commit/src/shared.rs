@@ -94,10 +94,7 @@ unsafe fn allocate_zeroed<T>(count: usize) -> &'static [T] {
 }
 
 impl Shared {
-    pub(crate) fn create(
-        config: &'static ClusterConfig,
-        handover: Handover,
-    ) -> anyhow::Result<&'static Shared> {
+    pub(crate) fn create(config: &'static ClusterConfig, handover: Handover) -> anyhow::Result<()> {
         // SAFETY: all three types consist of atomics and are aligned to 64 bytes.
         let (positions, wait_slots, snapshot_lsns) = unsafe {
             (
@@ -112,6 +109,9 @@ impl Shared {
         positions
             .streamed_lsn
             .store(handover.get_log_end().0, SeqCst);
+        // These last until the streamer has started.
+        positions.bulk_limit_lsn.store(u64::MAX, SeqCst);
+        positions.write_limit_lsn.store(u64::MAX, SeqCst);
         let shared = Shared {
             config,
             handover,
@@ -121,7 +121,7 @@ impl Shared {
             wake_event: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
         };
         anyhow::ensure!(SHARED.set(shared).is_ok(), "a term cannot be resumed twice");
-        Ok(get_shared())
+        Ok(())
     }
 
     pub(crate) fn get_visible_lsn(&self) -> u64 {

@@ -10,10 +10,11 @@ use nix::sys::signal::{SigHandler, Signal, signal};
 use pgrx::prelude::*;
 
 use crate::ffi::{exit_as_crash, exit_if_postmaster_died};
+use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
 use crate::snapshot::find_oldest_snapshot_lsn;
-use crate::{lag_monitor, wal_reader};
+use crate::wal_reader;
 
 /// WAL that no process waits for is sent this often.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -44,6 +45,7 @@ struct Streamer {
     proposer: Proposer,
     proposer_state: ProposerState,
     publisher: Publisher,
+    write_limits: WriteLimits,
     /// The end of each unacknowledged batch.
     batch_ends: VecDeque<Lsn>,
     /// Set while WAL is waiting only because the proposer's queue is full.
@@ -54,12 +56,12 @@ struct Streamer {
 
 impl Streamer {
     fn start(shared: &'static Shared) -> anyhow::Result<Streamer> {
-        lag_monitor::start_thread(shared)?;
         Ok(Streamer {
             shared,
             proposer: Proposer::resume(shared.config, shared.handover.clone())?,
             proposer_state: ProposerState::Leading,
             publisher: Publisher::default(),
+            write_limits: WriteLimits::start(shared)?,
             batch_ends: VecDeque::new(),
             has_backlog: true,
             oldest_snapshot_lsn: shared.get_visible_lsn(),
@@ -99,6 +101,7 @@ impl Streamer {
     fn run_periodic_work(&mut self) {
         self.tick_time = Instant::now();
         exit_if_postmaster_died();
+        self.write_limits.update(self.proposer.get_free_bytes());
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
         self.announce();

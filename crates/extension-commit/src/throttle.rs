@@ -98,8 +98,9 @@ fn wait_for_limit() {
             ereport!(
                 ERROR,
                 PgSqlErrorCode::ERRCODE_INSUFFICIENT_RESOURCES,
-                "writes are refused because storage is too far behind the log",
-                "The lag exceeds writer.max_ingest_lag_mib or writer.max_publication_lag_mib."
+                "writes are refused because storage is too far behind or the log's disks are full",
+                "One of writer.max_ingest_lag_mib, writer.max_publication_lag_mib and \
+                 writer.min_log_reserve_mib has been reached."
             );
         }
         std::thread::sleep(POLL_INTERVAL);
