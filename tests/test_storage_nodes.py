@@ -1,0 +1,206 @@
+"""Storage nodes that crash, pause, fall behind the log, or cannot upload."""
+
+import os
+import random
+import signal
+import time
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+
+from harness.cluster import parse_lsn, wait_until
+from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
+
+LOAN_COUNT = 30_000
+STORAGE_NODES = ["storage1", "storage2"]
+MIB = 1 << 20
+ACTIVE_CLIENTS_SQL = "SELECT pid FROM pg_stat_activity WHERE application_name = 'pgbench'"
+
+# The writer reads most pages from storage nodes, and files are replaced and deleted within seconds.
+CHURN_OPTIONS = [
+    "--retention=2s",
+    "--set=shared_buffers=2MB",
+    "--config=storage.flush_interval=300ms",
+    "--config=storage.takeover_delay=500ms",
+    "--config=storage.target_log_file_count=4",
+]
+
+
+def get_shards(cluster, name):
+    return cluster.get_node_reports()[name].get("shards", [])
+
+
+def wait_for_owner(cluster, name):
+    def owns_all_shards():
+        return [shard["owner"] for shard in get_shards(cluster, name)] == [name] * 4
+
+    wait_until(owns_all_shards, f"{name} owns every shard")
+
+
+@contextmanager
+def pause_node(cluster, name):
+    pid = cluster.get_node(name).pid
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def read_ledger(cluster, columnar):
+    with cluster.connect(columnar=columnar) as connection:
+        assert read_text_rows(connection, QUERIES["reconciliation"]) == [[b"0.00"]]
+        tables = ["loans", "payments"]
+        return [read_text_rows(connection, f"SELECT * FROM {table} ORDER BY 1") for table in tables]
+
+
+def check_ledger_in_object_store(cluster):
+    """Checks that the published files alone give the rows that the running nodes give."""
+    wait_until(lambda: not cluster.query(ACTIVE_CLIENTS_SQL), "the clients have disconnected")
+    expected_rows = read_ledger(cluster, "require")
+    assert len(expected_rows[0]) == LOAN_COUNT
+    assert read_ledger(cluster, "off") == expected_rows
+    cluster.flush()
+    cluster.restart_from_empty_disks()
+    assert read_ledger(cluster, "off") == expected_rows
+    assert read_ledger(cluster, "require") == expected_rows
+
+
+def run_payments(cluster):
+    return run_write_mix(cluster.dsn, LOAN_COUNT, "--client=4", "--rate=2000", "--time=600")
+
+
+def test_killed_and_paused_owners_lose_and_duplicate_nothing(start_cluster):
+    cluster = start_cluster(*CHURN_OPTIONS)
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    generator = random.Random(1)
+    with run_payments(cluster) as write_mix, cluster.connect() as connection:
+        for round_index in range(4):
+            victim, survivor = STORAGE_NODES[:: 1 if round_index % 2 else -1]
+            # Flushes run almost continuously, so the fault hits an arbitrary step of one.
+            time.sleep(generator.uniform(0.5, 1.5))
+            if round_index < 2:
+                cluster.kill_nodes(victim, empty_disks=round_index == 0)
+                wait_for_owner(cluster, survivor)
+                cluster.start_node(victim)
+            else:
+                with pause_node(cluster, victim):
+                    wait_for_owner(cluster, survivor)
+                    cluster.flush(image_all_stripes=True)
+            cluster.flush()
+            assert compare_scan_paths(connection, QUERIES) == []
+        assert write_mix.is_running()
+    assert "another node took the shard" in cluster.read_log("storage1")
+    check_ledger_in_object_store(cluster)
+
+
+def test_node_behind_the_trimmed_log_reloads_from_the_manifest(start_cluster):
+    cluster = start_cluster(
+        *CHURN_OPTIONS,
+        "--config=log.segment_bytes=1048576",
+        "--config=storage.flush_size_mib=1",
+        "--config=storage.unpublished_memory_mib=1",
+    )
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+
+    def is_log_trimmed():
+        cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 8000000))")
+        cluster.query("UPDATE loans SET days_past_due = days_past_due + 1 WHERE loan_id < 100")
+        logs = [report["log"] for report in cluster.get_node_reports().values() if "log" in report]
+        # The margin exceeds what the paused node's sockets can have buffered.
+        return len(logs) == 3 and all(log["start_lsn"] > pause_lsn + 64 * MIB for log in logs)
+
+    with pause_node(cluster, "storage1"):
+        pause_lsn = parse_lsn(cluster.query("SELECT pg_current_wal_insert_lsn()::text")[0][0])
+        wait_until(is_log_trimmed, "the log is trimmed")
+    expected_rows = read_ledger(cluster, "require")
+    cluster.kill_nodes("storage2")
+    assert read_ledger(cluster, "off") == expected_rows
+    assert "was trimmed" in cluster.read_log("storage1")
+
+
+def test_blocked_uploads_pause_ingest_at_the_memory_limit(start_cluster):
+    cluster = start_cluster(
+        "--config=storage.flush_size_mib=1", "--config=storage.unpublished_memory_mib=16"
+    )
+    cluster.query("CREATE TABLE entries (id int, padding text)")
+    cluster.query("INSERT INTO entries VALUES (0, '')")
+    cluster.set_store_faults(block_uploads=True)
+    cluster.query(
+        "INSERT INTO entries SELECT id, repeat('x', 500) FROM generate_series(1, 120000) id"
+    )
+    for name in STORAGE_NODES:
+        wait_until(lambda name=name: "ingest waits" in cluster.read_log(name), f"{name} pauses")
+        # Each of the 4 shards gets 15 MiB of changes, and has a limit of 4 MiB plus one batch.
+        assert all(shard["unpublished_bytes"] < 8 * MIB for shard in get_shards(cluster, name))
+
+    cluster.set_store_faults(block_uploads=False)
+    cluster.flush()
+    for name in STORAGE_NODES:
+        wait_until(
+            lambda name=name: all(
+                shard["unpublished_bytes"] < MIB for shard in get_shards(cluster, name)
+            ),
+            f"{name} releases its memory",
+        )
+    cluster.restart_from_empty_disks()
+    with cluster.connect(columnar="off") as connection:
+        row = connection.execute("SELECT count(*), sum(id) FROM entries").fetchone()
+    assert row == (120_001, sum(range(120_001)))
+
+
+def test_corrupt_cache_files_are_never_served(start_cluster):
+    cluster = start_cluster("--set=shared_buffers=1MB", "--config=storage.page_cache_mib=0")
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    cluster.flush(image_all_stripes=True)
+    cluster.query("UPDATE loans SET days_past_due = 7 WHERE loan_id % 50 = 0")
+    cluster.flush()
+    expected_rows = read_ledger(cluster, "off")
+
+    for node in cluster.list_nodes("storage"):
+        for path in [node.data_directory / "hydrated-images", *node.data_directory.glob("files/*")]:
+            with path.open("r+b") as file:
+                for offset in range(10, path.stat().st_size, 500):
+                    os.pwrite(file.fileno(), b"\xff\x00", offset)
+    assert read_ledger(cluster, "off") == expected_rows
+    assert "the cache file is corrupt" in "".join(map(cluster.read_log, STORAGE_NODES))
+
+
+def test_small_disk_cache_stays_bounded(start_cluster):
+    cluster = start_cluster(
+        "--set=shared_buffers=2MB",
+        "--config=storage.disk_cache_mib=8",
+        "--config=storage.background_threads=1",
+        "--config=shard_map.blocks_per_stripe=128",
+    )
+    cluster.query("CREATE TABLE entries (id int, padding text)")
+    cluster.query(
+        "INSERT INTO entries SELECT id, repeat('x', 500) FROM generate_series(1, 160000) id"
+    )
+    cluster.flush(image_all_stripes=True)
+    with cluster.connect(columnar="off") as connection:
+        assert connection.execute("SELECT sum(id) FROM entries").fetchone() == (
+            sum(range(160_001)),
+        )
+    for node in cluster.list_nodes("storage"):
+        # Each node serves 40 MiB. Images that are being written or read can exceed the capacity.
+        assert (node.data_directory / "hydrated-images").stat().st_size < 20 * MIB
+
+
+@pytest.mark.parametrize("stopped_node", [None, "storage1"])
+def test_rewritten_table_is_imaged_before_the_flush_interval(start_cluster, stopped_node):
+    cluster = start_cluster("--config=storage.flush_interval=1h")
+    cluster.query("CREATE TABLE entries AS SELECT id FROM generate_series(1, 300000) id")
+    if stopped_node:
+        cluster.kill_nodes(stopped_node)
+    cluster.query("VACUUM FULL entries")
+
+    def scan_entries():
+        try:
+            return connection.execute("SELECT sum(id) FROM entries").fetchone()
+        except psycopg.Error:
+            return None
+
+    with cluster.connect(columnar="require") as connection:
+        assert wait_until(scan_entries, "the table is scannable") == (sum(range(300_001)),)
