@@ -145,7 +145,46 @@ impl ColumnBuilder {
             {
                 self.append_dictionary_rows(column, entries.len(), rows);
             }
-            _ => rows.for_each(|row| self.push_value(column.get_value(row))),
+            _ if column.validity.is_some() => {
+                rows.for_each(|row| self.push_value(column.get_value(row)))
+            }
+            (interpretation, _) => {
+                let add_base = |code: u64| column.bounds.min.wrapping_add(code as i64);
+                match &column.codes {
+                    Codes::U8(codes) => self.append_integers(
+                        interpretation,
+                        rows.map(|row| add_base(codes[row].into())),
+                    ),
+                    Codes::U16(codes) => self.append_integers(
+                        interpretation,
+                        rows.map(|row| add_base(codes[row].into())),
+                    ),
+                    Codes::U32(codes) => self.append_integers(
+                        interpretation,
+                        rows.map(|row| add_base(codes[row].into())),
+                    ),
+                    codes => self
+                        .append_integers(interpretation, rows.map(|row| add_base(codes.get(row)))),
+                }
+            }
+        }
+    }
+
+    /// Appends the value that `interpretation` gives to each of `integers`.
+    #[inline]
+    pub fn append_integers(
+        &mut self,
+        interpretation: &Interpretation,
+        integers: impl Iterator<Item = i64>,
+    ) {
+        match (interpretation, &self.state) {
+            (Interpretation::Word, State::Words) => self.integers.extend(integers),
+            (&Interpretation::Scaled { scale }, &State::Scaled { scale: own_scale })
+                if own_scale == Some(scale) =>
+            {
+                self.integers.extend(integers)
+            }
+            _ => integers.for_each(|integer| self.push_value(interpretation.get_value(integer))),
         }
     }
 

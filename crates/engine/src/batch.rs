@@ -52,9 +52,7 @@ impl<'a> BatchColumn<'a> {
             BatchColumn::Stored { column, rows, .. } => {
                 builder.append_rows(column, positions.map(|position| rows.get(position)));
             }
-            BatchColumn::Computed(vector) => {
-                positions.for_each(|row| builder.push_value(vector.get_value(row)));
-            }
+            BatchColumn::Computed(vector) => vector.append_rows_to(builder, positions),
         }
     }
 }

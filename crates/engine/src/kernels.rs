@@ -3,6 +3,8 @@
 //! Each function inlines its closure into one copy of the loop for each instruction set, so the
 //! closures should be small and free of branches.
 
+use std::ops::Range;
+
 use lakeshared_columnar::Bitmap;
 
 /// `kernel` must be marked `#[inline(always)]`, or it is compiled only for the baseline.
@@ -53,8 +55,64 @@ pub fn zip_values<T: Copy, U: Copy, V>(
     )
 }
 
+/// Like `map_values` for the `rows` of `input`. It also prefetches as many following rows, which
+/// then arrive from memory while operators process the current ones.
+pub fn map_and_prefetch<T: Copy, U>(
+    input: &[T],
+    rows: Range<usize>,
+    function: impl Fn(T) -> U,
+) -> Vec<U> {
+    let following = &input[rows.end..input.len().min(rows.end + rows.len())];
+    let output = map_values(&input[rows], function);
+    following
+        .iter()
+        .step_by(64 / size_of::<T>())
+        .for_each(prefetch);
+    output
+}
+
+/// Starts loading `value` into the second cache level.
+#[cfg(not(target_arch = "x86_64"))]
+pub fn prefetch<T>(_value: &T) {}
+
+/// Starts loading `value` into the second cache level.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub fn prefetch<T>(value: &T) {
+    // SAFETY: Every x86-64 processor has SSE, and a prefetch has no visible effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(value).cast());
+    }
+}
+
+/// A non-empty slice whose lookups have no branch, so that they become gather instructions.
+#[derive(Clone, Copy)]
+pub struct LookupTable<'a, T> {
+    entries: &'a [T],
+}
+
+impl<'a, T: Copy> LookupTable<'a, T> {
+    pub fn new(entries: &'a [T]) -> LookupTable<'a, T> {
+        assert!(!entries.is_empty());
+        LookupTable { entries }
+    }
+
+    /// Returns the last entry if `index` is beyond it.
+    #[inline(always)]
+    pub fn get(self, index: usize) -> T {
+        // SAFETY: `new` checked that there is a last entry, and the index does not exceed it.
+        unsafe {
+            *self
+                .entries
+                .get_unchecked(index.min(self.entries.len() - 1))
+        }
+    }
+}
+
 pub fn gather_values<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
-    map_values(indexes, move |index| values[index as usize])
+    let table = LookupTable::new(values);
+    map_values(indexes, move |index| table.get(index as usize))
 }
 
 /// Returns the rows whose value satisfies `predicate`.

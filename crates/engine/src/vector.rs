@@ -8,7 +8,9 @@ use lakeshared_columnar::{
 use lakeshared_plan::DataType;
 
 use crate::Result;
-use crate::kernels::{fill_masked, gather_values, intersect_validity, map_values};
+use crate::kernels::{
+    fill_masked, gather_values, intersect_validity, map_and_prefetch, map_values,
+};
 use crate::value::{get_power_of_ten, get_sort_key, get_storage_class, is_float};
 
 /// Some rows of a column or vector.
@@ -48,7 +50,7 @@ impl Rows {
     fn decode<T: Copy + Into<u64>>(&self, codes: &[T], base: i64) -> Vec<i64> {
         let add_base = move |code: T| base.wrapping_add(code.into() as i64);
         match self {
-            &Rows::Range { start, len } => map_values(&codes[start..start + len], add_base),
+            &Rows::Range { start, len } => map_and_prefetch(codes, start..start + len, add_base),
             Rows::Indexes(indexes) => map_values(indexes, move |row| add_base(codes[row as usize])),
         }
     }
@@ -209,6 +211,28 @@ impl Vector {
         }
     }
 
+    /// Returns the vector with zero in each NULL row, and without its validity.
+    pub fn replace_nulls_with_zero(self: &Rc<Vector>) -> Rc<Vector> {
+        let Some(validity) = &self.validity else {
+            return self.clone();
+        };
+        let mut values = self.values.clone();
+        fill_masked(&mut values, validity, false, 0);
+        Rc::new(Vector::from_bounded_words(
+            values,
+            self.bounds.union(Bounds::default()),
+            None,
+        ))
+    }
+
+    pub fn append_rows_to(&self, builder: &mut ColumnBuilder, rows: impl Iterator<Item = usize>) {
+        if self.validity.is_none() && self.display_scales.is_none() {
+            builder.append_integers(&self.interpretation, rows.map(|row| self.values[row]));
+        } else {
+            rows.for_each(|row| builder.push_value(self.get_value(row)));
+        }
+    }
+
     pub fn get_scale(&self) -> Option<u16> {
         match self.interpretation {
             Interpretation::Scaled { scale } => Some(scale),
@@ -275,12 +299,19 @@ impl Vector {
         )))
     }
 
-    /// Raises the common scale of a `Scaled` vector, if the bounds allow it. Display scales stay.
+    /// Like `raise_scale`, but also accepts the current scale.
     pub fn rescale(self: &Rc<Vector>, scale: u16) -> Option<Rc<Vector>> {
-        let added_digits = scale.checked_sub(self.get_scale()?)?;
-        if added_digits == 0 {
+        if self.get_scale()? == scale {
             return Some(self.clone());
         }
+        self.raise_scale(scale).map(Rc::new)
+    }
+
+    /// Raises the common scale of a `Scaled` vector, if the bounds allow it. Display scales stay.
+    pub fn raise_scale(&self, scale: u16) -> Option<Vector> {
+        let added_digits = scale
+            .checked_sub(self.get_scale()?)
+            .filter(|&count| count > 0)?;
         let factor = (scale <= MAX_SCALE).then(|| get_power_of_ten(added_digits))?;
         let bounds = Bounds::new(
             self.bounds.min.checked_mul(factor)?,
@@ -288,9 +319,7 @@ impl Vector {
         );
         let values = map_values(&self.values, move |value| value.wrapping_mul(factor));
         let vector = Vector::from_bounded_words(values, bounds, self.validity.clone());
-        Some(Rc::new(
-            vector.into_scaled(scale, Some(self.get_display_scales())),
-        ))
+        Some(vector.into_scaled(scale, Some(self.get_display_scales())))
     }
 }
 
@@ -303,6 +332,13 @@ pub fn align_scales(
     let (left, right) = (left.to_scaled(active)?, right.to_scaled(active)?);
     let scale = left.get_scale().max(right.get_scale())?;
     Some((left.rescale(scale)?, right.rescale(scale)?))
+}
+
+pub fn list_values(vectors: &[Rc<Vector>]) -> Vec<&[i64]> {
+    vectors
+        .iter()
+        .map(|vector| vector.values.as_slice())
+        .collect()
 }
 
 /// Returns the validity of a strict function's result.

@@ -15,7 +15,7 @@ use crate::batch::Batch;
 use crate::expression::apply_to_floats;
 use crate::kernels::subtract_rows;
 use crate::value::{decode_float, encode_float};
-use crate::vector::Vector;
+use crate::vector::{Vector, list_values};
 
 pub struct Accumulators<'a> {
     lanes: Lanes,
@@ -87,11 +87,7 @@ impl<'a> Accumulators<'a> {
                 );
             }
         }
-        let addends: Vec<&[i64]> = addends
-            .iter()
-            .map(|addend| addend.values.as_slice())
-            .collect();
-        self.lanes.add_rows(groups, rows, &addends);
+        self.lanes.add_rows(groups, rows, &list_values(&addends));
         Ok(())
     }
 

@@ -10,9 +10,11 @@ use lakeshared_plan::DataType;
 
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
-use crate::kernels::{build_mask, fill_masked, gather_values, map_values, zip_values};
-use crate::keys::{DictionaryCache, KeyEncoder, KeyTable};
-use crate::vector::Vector;
+use crate::kernels::{
+    build_mask, collect_indexes, fill_masked, gather_values, map_values, subtract_rows, zip_values,
+};
+use crate::keys::{DictionaryCache, KeyEncoder, KeyList, KeyTable};
+use crate::vector::{Vector, list_values};
 
 /// Real groups start at 1. Unselected rows go to this one, so that kernels need no mask.
 pub const DISCARD_GROUP: u32 = 0;
@@ -50,7 +52,7 @@ pub struct Grouper {
 struct GroupTable {
     /// Holds a word for each key and then a bit for each NULL key. The group is the index plus 1.
     keys: KeyTable,
-    key_buffer: Vec<i64>,
+
     /// The key values of each group's first row. Words cannot reproduce a display scale or -0.
     key_chunks: Vec<Chunk>,
     key_chunk_bytes: usize,
@@ -73,15 +75,14 @@ impl Grouper {
     pub fn new(key_types: &[DataType]) -> Grouper {
         let width = key_types.len() + key_types.len().div_ceil(64);
         let mut table = GroupTable {
-            keys: KeyTable::with_capacity(width, 0),
-            key_buffer: vec![0; width],
+            keys: KeyTable::new(width),
             key_chunks: Vec::new(),
             key_chunk_bytes: 0,
             key_builder: ChunkBuilder::new(key_types),
         };
         if key_types.is_empty() {
             // Without keys, the only group exists even if there are no rows.
-            table.find_group(&[], &[], 0);
+            table.find_groups(&[], &[], &[0]);
         }
         let create_encoder = |&data_type| (KeyEncoder::new(data_type), DictionaryCache::default());
         Grouper {
@@ -136,12 +137,15 @@ impl Grouper {
             .map(|words| Dimension::from_vector(words))
             .collect();
         self.row_count += selection.len();
-        let groups = if count_slots(&dimensions) == 1 {
-            let row = selection
+        let groups = if keys.is_empty() {
+            GroupIds::Single(DISCARD_GROUP + 1)
+        } else if count_slots(&dimensions) == 1 {
+            let first_row: Vec<u32> = selection
                 .iter_ones()
-                .next()
-                .expect("the selection has a row");
-            GroupIds::Single(self.table.find_group(keys, &words, row))
+                .take(1)
+                .map(|row| row as u32)
+                .collect();
+            GroupIds::Single(self.table.find_groups(keys, &words, &first_row)[0])
         } else {
             self.adapt_dense_array(&dimensions);
             GroupIds::PerRow(
@@ -152,10 +156,15 @@ impl Grouper {
                 {
                     Some(array) => array.find_groups(&mut self.table, keys, &words, selection),
                     None => {
-                        let mut groups = vec![DISCARD_GROUP; selection.len()];
-                        selection
-                            .iter_ones()
-                            .for_each(|row| groups[row] = self.table.find_group(keys, &words, row));
+                        let (rows, mut groups) = (
+                            collect_indexes(selection),
+                            vec![DISCARD_GROUP; selection.len()],
+                        );
+                        for (&row, group) in
+                            rows.iter().zip(self.table.find_groups(keys, &words, &rows))
+                        {
+                            groups[row as usize] = group;
+                        }
                         groups
                     }
                 },
@@ -207,26 +216,28 @@ impl Grouper {
 }
 
 impl GroupTable {
-    #[inline]
-    fn find_group(&mut self, keys: &[Rc<Vector>], words: &[Rc<Vector>], row: usize) -> u32 {
-        let (key_words, null_words) = self.key_buffer.split_at_mut(words.len());
-        let mut null_bits = 0;
-        for (index, (word, vector)) in key_words.iter_mut().zip(words).enumerate() {
-            let is_valid = vector.is_valid(row);
-            *word = if is_valid { vector.values[row] } else { 0 };
-            // Each word holds the bits of its own 64 keys. Earlier bits are shifted out.
-            null_bits = null_bits << 1 | i64::from(!is_valid);
-            null_words[index / 64] = null_bits;
-        }
-        let group_count = self.keys.get_len();
-        let index = self.keys.insert(&self.key_buffer);
-        if index as usize == group_count {
-            self.key_builder.row_count += 1;
-            for (builder, key) in self.key_builder.columns.iter_mut().zip(keys) {
-                builder.push_value(key.get_value(row));
+    /// Returns the group of each of `rows`, and creates the missing groups.
+    fn find_groups(&mut self, keys: &[Rc<Vector>], words: &[Rc<Vector>], rows: &[u32]) -> Vec<u32> {
+        let mut key_list = KeyList::default();
+        let mut key_columns: Vec<Rc<Vector>> =
+            words.iter().map(Vector::replace_nulls_with_zero).collect();
+        key_columns.extend(words.chunks(64).map(collect_null_bits));
+        key_list.append_rows(&list_values(&key_columns), rows);
+
+        let mut next_index = self.keys.get_len() as u32;
+        let indexes = self.keys.insert_keys(&key_list);
+        let mut new_rows = Vec::with_capacity(self.keys.get_len() - next_index as usize);
+        for (&row, &index) in rows.iter().zip(&indexes) {
+            if index == next_index {
+                new_rows.push(row as usize);
+                next_index += 1;
             }
         }
-        index + 1
+        self.key_builder.row_count += new_rows.len();
+        for (builder, key) in self.key_builder.columns.iter_mut().zip(keys) {
+            key.append_rows_to(builder, new_rows.iter().copied());
+        }
+        map_values(&indexes, |index| index + 1)
     }
 
     fn seal_key_chunk(&mut self) {
@@ -255,12 +266,22 @@ impl DenseArray {
         let mut groups = gather_values(&self.groups, &slots);
         let mut unknown_rows = build_mask(&groups, |group| group == DISCARD_GROUP);
         unknown_rows.intersect(selection);
-        for row in unknown_rows.iter_ones() {
-            let group = &mut self.groups[slots[row] as usize];
-            if *group == DISCARD_GROUP {
-                *group = table.find_group(keys, words, row);
+        if unknown_rows.has_ones() {
+            let mut first_rows = collect_indexes(&unknown_rows);
+            let claim_slot = |&row: &u32| {
+                std::mem::replace(&mut self.groups[slots[row as usize] as usize], u32::MAX)
+                    == DISCARD_GROUP
+            };
+            first_rows.retain(claim_slot);
+            for (&row, group) in first_rows
+                .iter()
+                .zip(table.find_groups(keys, words, &first_rows))
+            {
+                self.groups[slots[row as usize] as usize] = group;
             }
-            groups[row] = *group;
+            unknown_rows
+                .iter_ones()
+                .for_each(|row| groups[row] = self.groups[slots[row] as usize]);
         }
         if selection.has_zeros() {
             fill_masked(&mut groups, selection, false, DISCARD_GROUP);
@@ -312,6 +333,24 @@ impl Dimension {
             has_null: self.has_null || other.has_null,
         }
     }
+}
+
+/// Returns a word for each row, with bit `i` set if `words[i]` is NULL there.
+fn collect_null_bits(words: &[Rc<Vector>]) -> Rc<Vector> {
+    let mut null_bits = vec![0; words[0].values.len()];
+    for (bit, vector) in words.iter().enumerate() {
+        if let Some(validity) = &vector.validity {
+            let null_rows = subtract_rows(&Bitmap::new(validity.len(), true), validity);
+            null_rows
+                .iter_ones()
+                .for_each(|row| null_bits[row] |= 1 << bit);
+        }
+    }
+    Rc::new(Vector::from_bounded_words(
+        null_bits,
+        Bounds::new(i64::MIN, i64::MAX),
+        None,
+    ))
 }
 
 fn count_slots(dimensions: &[Dimension]) -> usize {

@@ -243,7 +243,7 @@ fn partition_rows(
                 .zip(evaluate_scalars(&grouping.keys, &batch)?)
             {
                 let words = hash_values(key.data_type, &vector)?;
-                hashes = zip_values(&hashes, &words, |hash, word| {
+                hashes = zip_values(&hashes, &words.values, |hash, word| {
                     (hash.rotate_left(32) ^ word as u64).wrapping_mul(MULTIPLIER)
                 });
             }

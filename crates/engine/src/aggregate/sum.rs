@@ -10,7 +10,7 @@ use lakeshared_columnar::{Bitmap, ColumnBuilder};
 
 use super::grouper::GroupIds;
 use crate::Result;
-use crate::kernels::{fill_masked, sum_masked};
+use crate::kernels::sum_masked;
 use crate::numeric::Numeric;
 use crate::vector::Vector;
 
@@ -215,12 +215,7 @@ impl ExactSum {
                 .for_each(|row| self.wide_sums[groups.get(row)] += i128::from(addend.values[row]));
             return Ok(None);
         }
-        if let Some(validity) = &addend.validity {
-            let mut values = addend.values.clone();
-            fill_masked(&mut values, validity, false, 0);
-            addend = Rc::new(Vector::from_bounded_words(values, addend.bounds, None));
-        }
-        Ok(Some(addend))
+        Ok(Some(addend.replace_nulls_with_zero()))
     }
 
     /// Returns the sum at `self.scale`, without the arbitrary-precision part.

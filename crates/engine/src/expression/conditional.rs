@@ -1,5 +1,6 @@
 //! `CASE` and `COALESCE`.
 
+use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -13,29 +14,52 @@ use crate::kernels::{blend_values, fill_masked};
 use crate::vector::{Rows, Vector};
 
 /// The part of a result that one alternative provides.
-struct Piece {
+struct Piece<'a> {
     /// The rows that take their value from `vector`. They are not NULL.
     rows: Bitmap,
-    /// A constant has a single row, which applies to all of `rows`.
-    vector: Rc<Vector>,
+    vector: PieceVector<'a>,
 }
 
-impl Piece {
+enum PieceVector<'a> {
+    /// A single row, which applies to all rows of the piece. It is borrowed, because all threads
+    /// would contend for the reference count of its dictionary.
+    Constant(&'a Vector),
+    Computed(Rc<Vector>),
+}
+
+impl Deref for PieceVector<'_> {
+    type Target = Vector;
+
+    fn deref(&self) -> &Vector {
+        match self {
+            PieceVector::Constant(vector) => vector,
+            PieceVector::Computed(vector) => vector,
+        }
+    }
+}
+
+impl<'a> Piece<'a> {
     /// Evaluates `scalar` for `rows`. Returns `None` if that yields only NULLs.
-    fn evaluate(scalar: &Scalar, batch: &Batch<'_>, rows: &Bitmap) -> Result<Option<Piece>> {
+    fn evaluate(scalar: &'a Scalar, batch: &Batch<'_>, rows: &Bitmap) -> Result<Option<Piece<'a>>> {
         if !rows.has_ones() {
             return Ok(None);
         }
         if let Some(constant) = scalar.as_constant() {
             let create_piece = || Piece {
                 rows: rows.clone(),
-                vector: Rc::new(constant.clone()),
+                vector: PieceVector::Constant(constant),
             };
             return Ok(constant.is_valid(0).then(create_piece));
         }
-        let vector = scalar.evaluate(batch, rows)?;
+        let mut vector = scalar.evaluate(batch, rows)?;
         let rows = vector.get_valid_rows(rows);
-        Ok(rows.has_ones().then_some(Piece { rows, vector }))
+        if scalar.data_type == DataType::Numeric {
+            vector = vector.to_scaled(&rows).unwrap_or(vector);
+        }
+        Ok(rows.has_ones().then_some(Piece {
+            rows,
+            vector: PieceVector::Computed(vector),
+        }))
     }
 
     fn is_constant(&self) -> bool {
@@ -135,18 +159,16 @@ fn merge_pieces(data_type: DataType, mut pieces: Vec<Piece>, active: &Bitmap) ->
 
 /// Converts as many pieces as possible to the largest scale among them.
 fn align_piece_scales(pieces: &mut [Piece]) {
-    for piece in pieces.iter_mut().filter(|piece| !piece.is_constant()) {
-        if let Some(scaled) = piece.vector.to_scaled(&piece.rows) {
-            piece.vector = scaled;
-        }
-    }
-    let max_scale = pieces
+    let Some(max_scale) = pieces
         .iter()
         .filter_map(|piece| piece.vector.get_scale())
-        .max();
+        .max()
+    else {
+        return;
+    };
     for piece in pieces {
-        if let Some(rescaled) = max_scale.and_then(|scale| piece.vector.rescale(scale)) {
-            piece.vector = rescaled;
+        if let Some(rescaled) = piece.vector.raise_scale(max_scale) {
+            piece.vector = PieceVector::Computed(Rc::new(rescaled));
         }
     }
 }

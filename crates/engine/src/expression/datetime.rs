@@ -6,6 +6,7 @@ use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::{DataType, DateUnit, ScanError, TimeZone};
 
 use super::calendar::{CivilDate, truncate_day};
+use super::operand::Operand;
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
 use crate::kernels::build_mask;
@@ -84,7 +85,7 @@ impl DateFunction {
         }
     }
 
-    pub fn truncate_vector(&self, operand: &Vector, active: &Bitmap) -> Result<Vector> {
+    pub fn truncate_vector(&self, operand: &Operand<'_>, active: &Bitmap) -> Result<Vector> {
         let data_type = DataType::Timestamp;
         self.map_periods(data_type, operand, active, |period| {
             self.truncate_period(period)
@@ -94,15 +95,17 @@ impl DateFunction {
     pub fn extract_vector(
         &self,
         data_type: DataType,
-        operand: &Vector,
+        operand: &Operand<'_>,
         active: &Bitmap,
     ) -> Result<Vector> {
         let extract = |period: &Period| Ok(self.extract_field(period));
         let fields = self.map_periods(data_type, operand, active, extract)?;
         let is_finite = move |value| is_finite(data_type, value);
-        if is_finite(operand.bounds.min) && is_finite(operand.bounds.max) {
+        let (bounds, _) = operand.get_encoding();
+        if is_finite(bounds.min) && is_finite(bounds.max) {
             return Ok(fields.into_scaled(0, None));
         }
+        let operand = operand.decode();
         let finite_rows = build_mask(&operand.values, is_finite);
         Vector::try_from_rows(
             DataType::Numeric,
@@ -125,7 +128,7 @@ impl DateFunction {
     fn map_periods(
         &self,
         data_type: DataType,
-        operand: &Vector,
+        operand: &Operand<'_>,
         active: &Bitmap,
         function: impl Fn(&Period) -> Result<i64>,
     ) -> Result<Vector> {
@@ -137,7 +140,7 @@ impl DateFunction {
             let period = self.find_period(get_second(value))?;
             Ok((function(&period)?, period.seconds))
         };
-        let Bounds { min, max } = operand.bounds;
+        let (Bounds { min, max }, _) = operand.get_encoding();
         if is_finite(data_type, min)
             && is_finite(data_type, max)
             && let Ok((result, seconds)) = evaluate(min)
@@ -147,12 +150,12 @@ impl DateFunction {
             return Ok(Vector::from_bounded_words(
                 values,
                 bounds,
-                operand.validity.clone(),
+                operand.get_validity(),
             ));
         }
         // Adjacent rows often fall in the same period.
         let (mut result, mut seconds) = (0, 0..0);
-        operand.try_map_words(active, |_, value| {
+        operand.decode().try_map_words(active, |_, value| {
             if !is_finite(data_type, value) {
                 return Ok(value);
             }

@@ -10,6 +10,7 @@ mod compile;
 mod conditional;
 mod datetime;
 mod like;
+mod operand;
 mod predicate;
 mod value_test;
 
@@ -26,6 +27,7 @@ use crate::Result;
 use crate::batch::Batch;
 use crate::vector::Vector;
 use datetime::DateFunction;
+use operand::Operand;
 
 /// An expression that yields a vector.
 #[derive(Debug)]
@@ -116,11 +118,13 @@ impl Scalar {
                 cast::round_vector(&evaluate(operand)?, *scale, active)?
             }
             ScalarKind::DateTrunc { operand, function } => {
-                function.truncate_vector(&*evaluate(operand)?, active)?
+                function.truncate_vector(&Operand::new(operand, batch, active)?, active)?
             }
-            ScalarKind::Extract { operand, function } => {
-                function.extract_vector(operand.data_type, &*evaluate(operand)?, active)?
-            }
+            ScalarKind::Extract { operand, function } => function.extract_vector(
+                operand.data_type,
+                &Operand::new(operand, batch, active)?,
+                active,
+            )?,
         };
         Ok(Rc::new(vector))
     }

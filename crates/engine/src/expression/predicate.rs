@@ -7,7 +7,8 @@ use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::{ComparisonOperator, DataType};
 
 use super::Scalar;
-use super::value_test::{Operand, ValueTest};
+use super::operand::Operand;
+use super::value_test::ValueTest;
 use crate::Result;
 use crate::batch::Batch;
 use crate::kernels::{

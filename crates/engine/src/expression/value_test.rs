@@ -4,23 +4,17 @@
 //! table for a dictionary. The zone map then decides many ranges without reading any row.
 
 use std::cmp::Ordering;
-use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, Bounds, Codes, Column, Interpretation, Value};
+use lakeshared_columnar::{Bitmap, Bounds, Interpretation, Value};
 use lakeshared_plan::{ComparisonOperator, DataType};
 use lakeshared_types::Datum;
 
-use super::Scalar;
 use super::like::LikePattern;
+use super::operand::{MAX_RANGE_COUNT, Operand};
 use super::predicate::{Truth, is_satisfied};
 use crate::Result;
-use crate::batch::{Batch, BatchColumn};
-use crate::kernels::{build_mask, intersect_validity, subtract_rows, try_filter_rows};
+use crate::kernels::{intersect_validity, subtract_rows, try_filter_rows};
 use crate::value::{compare_values, get_payload, get_power_of_ten, get_sort_key, is_float};
-use crate::vector::{Rows, Vector};
-
-/// With more ranges than this, one table lookup is cheaper than one pass for each range.
-const MAX_RANGE_COUNT: usize = 8;
 
 /// Testing one row separately costs about as much as testing this many in a vectorized pass.
 const ROW_TEST_COST: usize = 256;
@@ -38,151 +32,6 @@ pub enum ValueTest {
         has_null: bool,
     },
     Like(LikePattern),
-}
-
-/// The values to test.
-pub enum Operand<'a> {
-    Encoded {
-        column: &'a Column,
-        start: usize,
-        len: usize,
-    },
-    Decoded(Rc<Vector>),
-}
-
-/// Evaluates `$body` with `$codes` bound to the operand's codes, and `$base` to the integer that
-/// code zero represents.
-macro_rules! with_codes {
-    ($operand:expr, |$codes:ident, $base:ident| $body:expr) => {
-        match $operand {
-            &Operand::Encoded { column, start, len } => {
-                let (rows, $base) = (start..start + len, column.get_bounds().min);
-                match column.get_codes() {
-                    Codes::U8(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U16(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U32(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U64(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::Constant | Codes::Sequence => {
-                        let $codes = &rows
-                            .map(|row| column.get_codes().get(row))
-                            .collect::<Vec<u64>>();
-                        $body
-                    }
-                }
-            }
-            Operand::Decoded(vector) => {
-                let ($codes, $base): (&[u64], i64) = (bytemuck::cast_slice(&vector.values), 0);
-                $body
-            }
-        }
-    };
-}
-
-/// An unsigned integer that holds codes.
-trait Code: Copy + Into<u64> {
-    fn select_range(codes: &[Self], first_code: u64, span: u64) -> Bitmap;
-}
-
-macro_rules! implement_code {
-    ($($code:ty),*) => {$(
-        impl Code for $code {
-            fn select_range(codes: &[$code], first_code: u64, span: u64) -> Bitmap {
-                let (first_code, span) = (first_code as $code, span as $code);
-                build_mask(codes, move |code| code.wrapping_sub(first_code) <= span)
-            }
-        }
-    )*};
-}
-implement_code!(u8, u16, u32, u64);
-
-impl<'a> Operand<'a> {
-    pub fn new(scalar: &Scalar, batch: &Batch<'a>, active: &Bitmap) -> Result<Operand<'a>> {
-        match scalar.as_column().map(|index| &batch.columns[index]) {
-            Some(&BatchColumn::Stored {
-                column,
-                rows: Rows::Range { start, len },
-                ..
-            }) => Ok(Operand::Encoded { column, start, len }),
-            _ => scalar.evaluate(batch, active).map(Operand::Decoded),
-        }
-    }
-
-    pub fn get_validity(&self) -> Option<Bitmap> {
-        match self {
-            &Operand::Encoded { column, start, len } => {
-                Some(column.get_validity()?.copy_range(start..start + len))
-            }
-            Operand::Decoded(vector) => vector.validity.clone(),
-        }
-    }
-
-    fn get_encoding(&self) -> (Bounds, &Interpretation) {
-        match self {
-            Operand::Encoded { column, .. } => (column.get_bounds(), column.get_interpretation()),
-            Operand::Decoded(vector) => (vector.bounds, &vector.interpretation),
-        }
-    }
-
-    fn get_value(&self, row: usize) -> Value<'_> {
-        match self {
-            Operand::Encoded { column, start, .. } => column.get_value(start + row),
-            Operand::Decoded(vector) => vector.get_value(row),
-        }
-    }
-
-    /// Returns the rows of `rows` whose integer is in one of `ranges`, which lie within the bounds.
-    fn select_ranges(&self, ranges: &[Bounds], rows: &Bitmap) -> Bitmap {
-        if ranges.contains(&self.get_encoding().0) {
-            return rows.clone();
-        }
-        let masks = ranges.iter().map(|range| {
-            with_codes!(self, |codes, base| Code::select_range(
-                codes,
-                range.min.wrapping_sub(base) as u64,
-                range.get_span()
-            ))
-        });
-        let union = masks.reduce(|mut union, mask| {
-            union.unite(&mask);
-            union
-        });
-        union.map_or_else(
-            || Bitmap::new(rows.len(), false),
-            |union| intersect_validity(rows, Some(&union)),
-        )
-    }
-
-    /// `table` has one entry for each integer within the bounds.
-    fn select_by_table(&self, table: &[bool], rows: &Bitmap) -> Bitmap {
-        fn look_up<T: Code>(codes: &[T], first_code: u64, table: &[bool]) -> Bitmap {
-            build_mask(codes, move |code| {
-                table[code.into().wrapping_sub(first_code) as usize]
-            })
-        }
-        let min = self.get_encoding().0.min;
-        let ranges = convert_table_to_ranges(table, min);
-        if ranges.len() <= MAX_RANGE_COUNT {
-            return self.select_ranges(&ranges, rows);
-        }
-        let mask = with_codes!(self, |codes, base| look_up(
-            codes,
-            min.wrapping_sub(base) as u64,
-            table
-        ));
-        intersect_validity(rows, Some(&mask))
-    }
 }
 
 impl ValueTest {
@@ -335,12 +184,7 @@ fn select_floats(
     operand: &Operand<'_>,
     rows: &Bitmap,
 ) -> Bitmap {
-    let floats = match operand {
-        &Operand::Encoded { column, start, len } => {
-            Rc::new(Vector::from_column(column, &Rows::Range { start, len }))
-        }
-        Operand::Decoded(vector) => vector.clone(),
-    };
+    let floats = operand.decode();
     let (keys, constant) = (
         floats.to_sort_keys(data_type),
         get_sort_key(data_type, constant).into(),
@@ -387,17 +231,4 @@ fn append_ranges(
             append_range(floor + 1, max);
         }
     }
-}
-
-/// Returns the runs of true entries, where entry 0 represents the integer `min`.
-fn convert_table_to_ranges(table: &[bool], min: i64) -> Vec<Bounds> {
-    let mut ranges: Vec<Bounds> = Vec::new();
-    for offset in (0..table.len()).filter(|&offset| table[offset]) {
-        let integer = min + offset as i64;
-        match ranges.last_mut() {
-            Some(range) if range.max + 1 == integer => range.max = integer,
-            _ => ranges.push(Bounds::new(integer, integer)),
-        }
-    }
-    ranges
 }

@@ -9,9 +9,9 @@ use crate::batch::split_into_batches;
 use crate::chunk::Chunk;
 use crate::context::Reservation;
 use crate::expression::{Scalar, evaluate_scalars};
-use crate::kernels::{build_mask, map_values};
-use crate::keys::{DictionaryCache, KeyEncoder, KeyTable};
-use crate::vector::Vector;
+use crate::kernels::{LookupTable, build_mask, collect_indexes, map_values};
+use crate::keys::{DictionaryCache, KeyEncoder, KeyList, KeyTable};
+use crate::vector::{Vector, list_values};
 use crate::{ExecutionContext, Result};
 
 pub const NO_ROW: u32 = u32::MAX;
@@ -54,8 +54,7 @@ enum KeyIndex {
 /// The encoded keys of the build rows that have no NULL key.
 struct BuildKeys {
     rows: Vec<u32>,
-    /// One word for each key of each row.
-    words: Vec<i64>,
+    keys: KeyList,
 }
 
 impl JoinTable {
@@ -75,7 +74,7 @@ impl JoinTable {
             .collect();
         let build_keys = encode_build_keys(build_side, row_count, keys, &mut encoders, context)?;
         reservation.grow(encoders.iter().map(KeyEncoder::get_byte_size).sum())?;
-        let (index, slots, slot_count) = KeyIndex::build(&build_keys, keys.len());
+        let (index, slots, slot_count) = KeyIndex::build(&build_keys.keys, keys.len());
         let mut first_rows = vec![NO_ROW; slot_count + 1];
         let mut next_rows = vec![NO_ROW; row_count];
         for (&row, &slot) in build_keys.rows.iter().zip(&slots) {
@@ -108,46 +107,47 @@ impl JoinTable {
             candidates = key.get_valid_rows(&candidates);
             words.push(encoder.look_up(key, &candidates)?);
         }
-        let first_rows = self.first_rows.as_slice();
-        let last_slot = first_rows.len() - 1;
-        let find_rows = |candidates: &Bitmap, find_slot: &mut dyn FnMut(usize) -> usize| {
-            let mut build_rows = vec![NO_ROW; active.len()];
-            candidates
-                .iter_ones()
-                .for_each(|row| build_rows[row] = first_rows[find_slot(row)]);
-            build_rows
-        };
-        let build_rows = match &self.index {
-            &KeyIndex::Direct { bounds } => map_values(&words[0].values, move |key| {
-                first_rows[get_offset(bounds, key).min(last_slot)]
-            }),
+        let first_rows = LookupTable::new(&self.first_rows);
+        let (rows, slots) = match &self.index {
+            &KeyIndex::Direct { bounds } => {
+                let build_rows = map_values(&words[0].values, move |key| {
+                    first_rows.get(get_offset(bounds, key))
+                });
+                candidates.intersect(&build_mask(&build_rows, |row| row != NO_ROW));
+                return Ok((candidates, build_rows));
+            }
             KeyIndex::Ranked {
                 bounds,
                 presence,
                 ranks,
             } => {
-                let (keys, bounds, bits) = (&words[0].values, *bounds, presence.as_words());
+                let (keys, bounds, bits) = (
+                    &words[0].values,
+                    *bounds,
+                    LookupTable::new(presence.as_words()),
+                );
                 let last_bit = presence.len() - 1;
                 candidates.intersect(&build_mask(keys, move |key| {
                     let offset = get_offset(bounds, key).min(last_bit);
-                    bits[offset / 64] >> (offset % 64) & 1 != 0
+                    bits.get(offset / 64) >> (offset % 64) & 1 != 0
                 }));
-                find_rows(&candidates, &mut |row| {
-                    get_rank(presence, ranks, get_offset(bounds, keys[row])) as usize
-                })
+                let rows = collect_indexes(&candidates);
+                let slots = map_values(&rows, |row| {
+                    get_rank(presence, ranks, get_offset(bounds, keys[row as usize]))
+                });
+                (rows, slots)
             }
             KeyIndex::Hashed(table) => {
-                let mut key = vec![0; words.len()];
-                find_rows(&candidates, &mut |row| {
-                    key.iter_mut()
-                        .zip(&words)
-                        .for_each(|(word, vector)| *word = vector.values[row]);
-                    table
-                        .find_index(&key)
-                        .map_or(last_slot, |slot| slot as usize)
-                })
+                let (rows, mut keys) = (collect_indexes(&candidates), KeyList::default());
+                keys.append_rows(&list_values(&words), &rows);
+                (rows, table.find_keys(&keys))
             }
         };
+        // The slot of an absent key is beyond the last one, so it gives `NO_ROW`.
+        let mut build_rows = vec![NO_ROW; active.len()];
+        for (row, slot) in rows.into_iter().zip(slots) {
+            build_rows[row as usize] = first_rows.get(slot as usize);
+        }
         candidates.intersect(&build_mask(&build_rows, |row| row != NO_ROW));
         Ok((candidates, build_rows))
     }
@@ -162,7 +162,10 @@ fn encode_build_keys(
 ) -> Result<BuildKeys> {
     let mut output = BuildKeys {
         rows: Vec::with_capacity(row_count),
-        words: Vec::with_capacity(row_count * keys.len()),
+        keys: KeyList {
+            len: 0,
+            words: Vec::with_capacity(row_count * keys.len()),
+        },
     };
     let mut first_row = 0;
     split_into_batches(
@@ -176,12 +179,11 @@ fn encode_build_keys(
                 valid_rows = key.get_valid_rows(&valid_rows);
                 words.push(encoder.encode(&key, &valid_rows, &mut DictionaryCache::default())?);
             }
-            for row in valid_rows.iter_ones() {
-                output.rows.push((first_row + row) as u32);
-                output
-                    .words
-                    .extend(words.iter().map(|vector| vector.values[row]));
-            }
+            let rows = collect_indexes(&valid_rows);
+            output.keys.append_rows(&list_values(&words), &rows);
+            output
+                .rows
+                .extend(rows.iter().map(|row| first_row as u32 + row));
             first_row += batch.selection.len();
             Result::Ok(())
         },
@@ -190,10 +192,10 @@ fn encode_build_keys(
 }
 
 impl KeyIndex {
-    /// Returns the index, the slot of each of `keys.rows`, and the number of slots.
-    fn build(keys: &BuildKeys, width: usize) -> (KeyIndex, Vec<u32>, usize) {
+    /// Returns the index, the slot of each key, and the number of slots.
+    fn build(keys: &KeyList, width: usize) -> (KeyIndex, Vec<u32>, usize) {
         let bounds = Bounds::from_values(&keys.words);
-        let (span, row_count) = (bounds.get_span(), keys.rows.len() as u64);
+        let (span, row_count) = (bounds.get_span(), keys.len as u64);
         if width == 1
             && span
                 < (row_count * MAX_DIRECT_SPAN_PER_ROW)
@@ -227,9 +229,8 @@ impl KeyIndex {
                 key_count as usize,
             );
         }
-        let mut table = KeyTable::with_capacity(width, keys.rows.len());
-        let insert_key = |position: usize| table.insert(&keys.words[position * width..][..width]);
-        let slots = (0..keys.rows.len()).map(insert_key).collect();
+        let mut table = KeyTable::new(width);
+        let slots = table.insert_keys(keys);
         let slot_count = table.get_len();
         (KeyIndex::Hashed(table), slots, slot_count)
     }

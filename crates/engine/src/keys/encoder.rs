@@ -9,7 +9,7 @@ use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, V
 use lakeshared_plan::DataType;
 
 use crate::Result;
-use crate::kernels::{fill_masked, map_values};
+use crate::kernels::{LookupTable, map_values};
 use crate::numeric::Numeric;
 use crate::value::{get_payload, get_power_of_ten};
 use crate::vector::Vector;
@@ -80,17 +80,11 @@ impl KeyEncoder {
 }
 
 /// Returns a word for each row. Equal values give equal words in every vector. NULL gives zero.
-pub fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Vec<i64>> {
+pub fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     let rows = Bitmap::new(vector.values.len(), true);
     let hash_bytes = |bytes: &[u8]| Some(FixedState::default().hash_one(bytes) as u32 as usize);
     let cache = &mut DictionaryCache::default();
-    let mut words = Rc::unwrap_or_clone(encode_vector(
-        data_type, 0, vector, &rows, cache, hash_bytes,
-    )?);
-    if let Some(validity) = &words.validity {
-        fill_masked(&mut words.values, validity, false, 0);
-    }
-    Ok(words.values)
+    Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
 }
 
 /// `find_index` maps canonical bytes to a small integer.
@@ -161,6 +155,22 @@ fn encode_numeric(
         }))
 }
 
+/// Returns the entry of `table` for each of `codes`.
+fn translate_codes(codes: &[i64], table: &[i64]) -> Vec<i64> {
+    if table.len() <= 16 && Bounds::new(0, 15).contains(Bounds::from_values(table)) {
+        // A table of 4-bit entries fits in one word, and a shift is much faster than a gather.
+        let packed = table
+            .iter()
+            .rev()
+            .fold(0, |packed, &entry| packed << 4 | entry as u64);
+        return map_values(codes, move |code| {
+            (packed.wrapping_shr((code as u32) << 2) & 15) as i64
+        });
+    }
+    let table = LookupTable::new(table);
+    map_values(codes, move |code| table.get(code as usize))
+}
+
 impl DictionaryCache {
     /// Calls `encode_row` for one active row of each entry that has no word yet.
     fn encode_rows(
@@ -197,8 +207,7 @@ impl DictionaryCache {
                 }
             }
         }
-        let entry_words = &*entry_words;
-        let words = map_values(&vector.values, move |code| entry_words[code as usize]);
+        let words = translate_codes(&vector.values, entry_words);
         Ok(Vector::from_bounded_words(
             words,
             Bounds::from_values(&entry_words[entries]),

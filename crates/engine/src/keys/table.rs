@@ -1,17 +1,28 @@
 //! A hash table from fixed-width keys to consecutive indexes.
+//!
+//! It is not a library table because it works on batches: it hashes all keys first, and then
+//! prefetches the slots of later keys while it probes.
 
 use std::hash::{BuildHasher, Hasher};
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use foldhash::quality::RandomState;
 
+use crate::kernels::prefetch;
+
+/// The result of looking up an absent key.
+const NO_INDEX: u32 = u32::MAX;
+
+const PREFETCH_DISTANCE: usize = 16;
+
+/// Uses linear probing, and is at most half full.
 #[derive(Debug)]
 pub struct KeyTable {
     width: usize,
+    len: usize,
     /// The keys in index order, each `width` words long.
     words: Vec<i64>,
-    slots: HashTable<Slot>,
+    /// The length is a power of two.
+    slots: Vec<Slot>,
     hasher: RandomState,
 }
 
@@ -22,69 +33,131 @@ struct Slot {
     index: u32,
 }
 
+const EMPTY_SLOT: Slot = Slot {
+    hash: 0,
+    index: NO_INDEX,
+};
+
+/// Some keys, with the words of each key adjacent.
+#[derive(Debug, Default)]
+pub struct KeyList {
+    pub len: usize,
+    pub words: Vec<i64>,
+}
+
+impl KeyList {
+    /// Appends a key for each of `rows`, taking one word from each of `columns`.
+    pub fn append_rows(&mut self, columns: &[&[i64]], rows: &[u32]) {
+        let start = self.words.len();
+        self.len += rows.len();
+        self.words.resize(start + rows.len() * columns.len(), 0);
+        for (offset, column) in columns.iter().enumerate() {
+            for (key, &row) in self.words[start..]
+                .chunks_exact_mut(columns.len())
+                .zip(rows)
+            {
+                key[offset] = column[row as usize];
+            }
+        }
+    }
+}
+
 impl KeyTable {
-    pub fn with_capacity(width: usize, key_count: usize) -> KeyTable {
+    pub fn new(width: usize) -> KeyTable {
         KeyTable {
             width,
-            words: Vec::with_capacity(width * key_count),
-            slots: HashTable::with_capacity(key_count),
+            len: 0,
+            words: Vec::new(),
+            slots: vec![EMPTY_SLOT],
             hasher: RandomState::default(),
         }
     }
 
     pub fn get_len(&self) -> usize {
-        self.slots.len()
+        self.len
     }
 
     pub fn get_byte_size(&self) -> usize {
-        self.words.capacity() * 8 + self.slots.allocation_size()
+        self.words.capacity() * 8 + self.slots.len() * size_of::<Slot>()
     }
 
-    /// Returns the index of `key`. A new key gets the next index.
-    #[inline]
-    pub fn insert(&mut self, key: &[i64]) -> u32 {
-        let (hash, index) = (self.hash_key(key), self.slots.len() as u32);
-        let is_match = |slot: &Slot| slot.hash == hash && is_key_at(&self.words, slot.index, key);
-        match self
-            .slots
-            .entry(widen_hash(hash), is_match, |slot| widen_hash(slot.hash))
-        {
-            Entry::Occupied(entry) => entry.get().index,
-            Entry::Vacant(entry) => {
-                entry.insert(Slot { hash, index });
-                self.words.extend(key.iter().copied());
-                index
+    /// Returns the index of each key. Each new key gets the next index.
+    pub fn insert_keys(&mut self, keys: &KeyList) -> Vec<u32> {
+        self.reserve(self.len + keys.len);
+        let hashes = self.hash_keys(keys);
+        let insert_key = |position: usize| {
+            let (slot_index, key) = self.probe(keys, &hashes, position);
+            let slot = &mut self.slots[slot_index];
+            if slot.index == NO_INDEX {
+                *slot = Slot {
+                    hash: hashes[position],
+                    index: self.len as u32,
+                };
+                self.len += 1;
+                key.iter().for_each(|&word| self.words.push(word));
             }
+            slot.index
+        };
+        (0..keys.len).map(insert_key).collect()
+    }
+
+    /// Returns the index of each key, or `u32::MAX` if it is absent.
+    pub fn find_keys(&self, keys: &KeyList) -> Vec<u32> {
+        let hashes = self.hash_keys(keys);
+        (0..keys.len)
+            .map(|position| self.slots[self.probe(keys, &hashes, position).0].index)
+            .collect()
+    }
+
+    /// Returns the slot that holds or would hold the key at `position`, and that key.
+    #[inline(always)]
+    fn probe<'k>(&self, keys: &'k KeyList, hashes: &[u32], position: usize) -> (usize, &'k [i64]) {
+        let (width, mask) = (self.width, self.slots.len() - 1);
+        if let Some(&later_hash) = hashes.get(position + PREFETCH_DISTANCE) {
+            prefetch(&self.slots[later_hash as usize & mask]);
+        }
+        let (hash, key) = (hashes[position], &keys.words[position * width..][..width]);
+        let mut slot_index = hash as usize & mask;
+        loop {
+            let slot = self.slots[slot_index];
+            let get_stored_key = || &self.words[slot.index as usize * width..];
+            if slot.index == NO_INDEX
+                || (slot.hash == hash
+                    && get_stored_key()
+                        .iter()
+                        .zip(key)
+                        .all(|(left, right)| left == right))
+            {
+                return (slot_index, key);
+            }
+            slot_index = (slot_index + 1) & mask;
         }
     }
 
-    #[inline]
-    pub fn find_index(&self, key: &[i64]) -> Option<u32> {
-        let hash = self.hash_key(key);
-        let is_match = |slot: &Slot| slot.hash == hash && is_key_at(&self.words, slot.index, key);
-        Some(self.slots.find(widen_hash(hash), is_match)?.index)
+    fn hash_keys(&self, keys: &KeyList) -> Vec<u32> {
+        let hash_key = |position: usize| {
+            let mut hasher = self.hasher.build_hasher();
+            keys.words[position * self.width..][..self.width]
+                .iter()
+                .for_each(|&word| hasher.write_i64(word));
+            hasher.finish() as u32
+        };
+        (0..keys.len).map(hash_key).collect()
     }
 
-    #[inline]
-    fn hash_key(&self, key: &[i64]) -> u32 {
-        debug_assert_eq!(key.len(), self.width);
-        let mut hasher = self.hasher.build_hasher();
-        key.iter().for_each(|&word| hasher.write_i64(word));
-        let hash = hasher.finish();
-        (hash ^ hash >> 32) as u32
+    fn reserve(&mut self, key_count: usize) {
+        let slot_count = (key_count * 2).next_power_of_two();
+        if slot_count <= self.slots.len() {
+            return;
+        }
+        for slot in std::mem::replace(&mut self.slots, vec![EMPTY_SLOT; slot_count]) {
+            if slot.index != NO_INDEX {
+                let mut slot_index = slot.hash as usize & (slot_count - 1);
+                while self.slots[slot_index].index != NO_INDEX {
+                    slot_index = (slot_index + 1) & (slot_count - 1);
+                }
+                self.slots[slot_index] = slot;
+            }
+        }
     }
-}
-
-#[inline]
-fn is_key_at(words: &[i64], index: u32, key: &[i64]) -> bool {
-    words[index as usize * key.len()..]
-        .iter()
-        .zip(key)
-        .all(|(stored, word)| stored == word)
-}
-
-/// The table takes its bucket from the low bits and its tag from the high bits.
-#[inline]
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
