@@ -5,6 +5,8 @@ mod history_file;
 mod preallocation;
 mod recovery;
 mod segment;
+#[cfg(test)]
+mod tests;
 mod view;
 
 use std::fs::File;
