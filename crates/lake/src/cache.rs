@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Extent, FileRef, LakeError};
 
@@ -55,7 +55,9 @@ impl CacheIndex {
             byte_count,
             last_access: self.access_count,
         };
-        self.entries.insert(name, entry);
+        if let Some(replaced) = self.entries.insert(name, entry) {
+            self.byte_count -= replaced.byte_count;
+        }
     }
 
     /// Returns whether the file is cached.
@@ -93,7 +95,7 @@ impl FileCache {
             open_files: quick_cache::sync::Cache::new(MAX_OPEN_FILES),
             download_locks: Mutex::default(),
         }));
-        cache.evict_excess_files(&mut cache.0.index.lock());
+        cache.evict_excess_files();
         Ok(cache)
     }
 
@@ -143,21 +145,21 @@ impl FileCache {
         let temporary_path = self.get_local_path(&format!("{:x}.tmp", rand::random::<u64>()));
         let result = fs::write(&temporary_path, content).and_then(|()| {
             let mut index = self.0.index.lock();
-            self.remove_entry(&mut index, &file.name);
+            self.0.open_files.remove(&file.name);
             fs::rename(&temporary_path, self.get_local_path(&file.name))?;
             index.insert_entry(file.name.clone(), content.len() as u64);
-            self.evict_excess_files(&mut index);
             Ok(())
         });
         if let Err(error) = result {
             tracing::warn!(name = file.name, %error, "cannot write a cache file");
             delete_local_file(&temporary_path);
         }
+        self.evict_excess_files();
     }
 
     /// Frees the space of a file that is no longer needed.
     pub fn remove_file(&self, name: &str) {
-        self.remove_entry(&mut self.0.index.lock(), name);
+        self.delete_entry(self.0.index.lock(), name);
     }
 
     /// Returns `None`, and forgets the local copy, unless it yields the expected bytes.
@@ -182,20 +184,29 @@ impl FileCache {
             .then(|| self.0.open_files.get_or_insert_with(name, open_file))
     }
 
-    fn evict_excess_files(&self, index: &mut CacheIndex) {
-        while index.byte_count > self.0.capacity_bytes
-            && let Some(name) = index.find_least_recent_name()
-        {
-            self.remove_entry(index, &name);
+    fn evict_excess_files(&self) {
+        loop {
+            let index = self.0.index.lock();
+            let is_full = index.byte_count > self.0.capacity_bytes;
+            let Some(name) = is_full.then(|| index.find_least_recent_name()).flatten() else {
+                return;
+            };
+            self.delete_entry(index, &name);
         }
     }
 
-    fn remove_entry(&self, index: &mut CacheIndex, name: &str) {
-        if let Some(entry) = index.entries.remove(name) {
-            index.byte_count -= entry.byte_count;
-            self.0.open_files.remove(name);
-            delete_local_file(&self.get_local_path(name));
-        }
+    /// Freeing a large file's blocks is slow. It happens when `handle` closes, without the lock.
+    fn delete_entry(&self, mut index: MutexGuard<'_, CacheIndex>, name: &str) {
+        let Some(entry) = index.entries.remove(name) else {
+            return;
+        };
+        index.byte_count -= entry.byte_count;
+        let path = self.get_local_path(name);
+        let handle = File::open(&path);
+        self.0.open_files.remove(name);
+        delete_local_file(&path);
+        drop(index);
+        drop(handle);
     }
 
     fn get_local_path(&self, name: &str) -> PathBuf {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lakeshared_pgformat::{BlockChange, RowChange};
 use lakeshared_types::{Lsn, StripeId, Xid};
 
-use crate::watcher::map_concurrently;
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{
     FileCache, ImageEntry, ImageKind, LakeError, LogFile, Manifest, Outcome, StoredChange,
 };
@@ -40,7 +40,9 @@ pub struct ShardReader {
 impl ShardReader {
     /// Downloads the log files that are not cached, concurrently.
     pub fn open(cache: &FileCache, manifest: Arc<Manifest>) -> Result<ShardReader, LakeError> {
-        let log_files = map_concurrently(&manifest.log_files, |entry| LogFile::open(cache, entry))?;
+        let log_files = map_concurrently(&manifest.log_files, READ_THREAD_COUNT, |entry| {
+            LogFile::open(cache, entry)
+        })?;
         Ok(ShardReader {
             manifest,
             log_files,

@@ -14,6 +14,7 @@ mod manifest;
 mod owner;
 mod page_image;
 mod pins;
+mod threads;
 mod watcher;
 
 pub use cache::FileCache;
@@ -28,6 +29,5 @@ pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, Table
 pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{PageImageWriter, decode_page_image};
 pub use pins::PinHolder;
-pub use watcher::{
-    ManifestWatcher, map_concurrently, read_manifest, read_manifests, read_min_covered_lsn,
-};
+pub use threads::{join_thread, map_concurrently};
+pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_min_covered_lsn};

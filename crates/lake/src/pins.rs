@@ -7,7 +7,8 @@ use lakeshared_types::{Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::LakeError;
-use crate::watcher::{map_concurrently, read_manifests};
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
+use crate::watcher::read_manifests;
 
 const PIN_DIRECTORY: &str = "pins";
 
@@ -128,8 +129,8 @@ impl PinHolder {
 /// Returns the lowest LSN of a pin that has not expired, or `Lsn::MAX` if there is none.
 pub(crate) fn read_min_pinned_lsn(bucket: &Bucket, now: SystemTime) -> Result<Lsn, LakeError> {
     let objects = bucket.list_objects(PIN_DIRECTORY)?;
-    let records = map_concurrently(&objects, |object| {
-        Ok(bucket.read_record::<Pin>(&object.name)?)
+    let records = map_concurrently(&objects, READ_THREAD_COUNT, |object| {
+        bucket.read_record::<Pin>(&object.name)
     })?;
     let pins = records.into_iter().flatten().map(|record| record.value);
     let live_pins = pins.filter(|pin| now < pin.expiry_time);

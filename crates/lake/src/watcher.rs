@@ -6,9 +6,8 @@ use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion, Versioned};
 use lakeshared_types::{Lsn, ShardId, ShardMap};
 
 use crate::files::get_manifest_name;
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{LakeError, Manifest};
-
-const MAX_CONCURRENT_READS: usize = 16;
 
 /// Follows one shard's manifest.
 #[derive(Clone)]
@@ -63,23 +62,7 @@ pub fn read_manifests(
     bucket: &Bucket,
     shards: &[ShardId],
 ) -> Result<Vec<Arc<Manifest>>, LakeError> {
-    map_concurrently(shards, |&shard| read_manifest(bucket, shard))
-}
-
-/// Applies `read`, which waits for the object store, to several of `items` at a time.
-pub fn map_concurrently<I: Sync, O: Send>(
-    items: &[I],
-    read: impl Fn(&I) -> Result<O, LakeError> + Sync,
-) -> Result<Vec<O>, LakeError> {
-    let chunk_length = items.len().div_ceil(MAX_CONCURRENT_READS).max(1);
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = items
-            .chunks(chunk_length)
-            .map(|chunk| scope.spawn(|| chunk.iter().map(&read).collect::<Vec<_>>()))
-            .collect();
-        let results = threads.into_iter().map(|thread| thread.join());
-        results
-            .flat_map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
+    map_concurrently(shards, READ_THREAD_COUNT, |&shard| {
+        read_manifest(bucket, shard)
     })
 }

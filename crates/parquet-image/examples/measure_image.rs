@@ -15,6 +15,10 @@ use lakeshared_types::{
 
 const REPETITION_COUNT: usize = 5;
 
+/// The allocator that nodes use.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 struct AllCommitted;
 
 impl TransactionResolver for AllCommitted {
