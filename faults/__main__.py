@@ -1,0 +1,47 @@
+"""Runs clusters under faults, checks their histories, and prints the faults and violations."""
+
+import argparse
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from faults.history import load_history
+from faults.nemesis import SCENARIO_COUNTS
+from faults.report import Report
+from faults.run import RunOptions, record_history
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m faults", description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="gets a subdirectory for each seed")
+    parser.add_argument("--first-seed", type=int, default=100)
+    parser.add_argument("--runs", type=int, default=10, help="0 only checks the recorded runs")
+    parser.add_argument("--jobs", type=int, default=1, help="clusters that run at the same time")
+    parser.add_argument("--seconds", type=float, default=300, help="duration of each run's faults")
+    parser.add_argument(
+        "--scenarios", nargs="+", choices=list(SCENARIO_COUNTS), default=list(SCENARIO_COUNTS)
+    )
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+
+    def run_seed(seed: int) -> None:
+        options = RunOptions(seed, arguments.seconds, arguments.scenarios)
+        history = record_history(options, arguments.output_directory / f"seed-{seed}")
+        print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)
+
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        seeds = range(arguments.first_seed, arguments.first_seed + arguments.runs)
+        list(executor.map(run_seed, seeds))
+
+    report = Report()
+    for directory in sorted(arguments.output_directory.glob("*/history")):
+        report.add_history(directory.parent.name, load_history(directory))
+    print(report.format_text())
+    return 1 if report.violations or not report.fault_counts else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

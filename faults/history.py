@@ -1,0 +1,146 @@
+"""The records of one run, stored as JSON lines. All times are CLOCK_MONOTONIC seconds."""
+
+import json
+import math
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal
+
+Outcome = Literal["ok", "failed", "unknown"]
+Rows = list[list[int]]
+
+
+@dataclass
+class Write:
+    """One attempt to commit the entry (lane, sequence). It is recorded before and after."""
+
+    token: int  # Unique to the attempt, and stored in the entry.
+    lane: int
+    sequence: int
+    invoked_at: float
+    mode: str = "plain"
+    # An append has no accounts. It conflicts with nothing, so it can commit in any order.
+    source: int = 0
+    target: int = 0
+    amount: int = 0
+    outcome: Outcome = "unknown"
+    commit_sent_at: float = math.inf
+    completed_at: float = math.inf
+    writer: str = ""
+    writer_start_time: str = ""  # Distinguishes successive PostgreSQL instances on `writer`.
+    wal_lsn: int = 0  # The WAL insert position before COMMIT, so below the commit record's LSN.
+    error: str = ""
+
+
+@dataclass
+class Read:
+    """One statement. The statements of a REPEATABLE READ transaction share a `snapshot_id`."""
+
+    snapshot_id: str
+    path: str
+    snapshot_requested_at: float
+    invoked_at: float
+    account_ids: list[int] = field(default_factory=list)
+    outcome: Outcome = "unknown"
+    completed_at: float = math.inf
+    writer: str = ""
+    lsn: int = 0
+    results: dict[str, Rows] = field(default_factory=dict)  # By the names in `faults.schema`.
+    error: str = ""
+
+
+@dataclass
+class Fault:
+    """A fault that was fully in force from `started_at` to `ended_at`."""
+
+    kind: str
+    nodes: list[str]
+    started_at: float
+    ended_at: float = math.inf
+    scenario: str = ""
+    stopped_nodes: list[str] = field(default_factory=list)
+    dropped_links: list[list[str]] = field(default_factory=list)  # [sender, receiver] pairs.
+
+
+@dataclass
+class Recovery:
+    """From `started_at`, the cluster has to resume writes and every kind of read."""
+
+    started_at: float
+
+
+@dataclass
+class Incident:
+    """A crash or a stuck node, which clients cannot see."""
+
+    occurred_at: float
+    description: str
+
+
+@dataclass
+class FinalState:
+    """All rows after the last client stopped, with the columns in `faults.schema`."""
+
+    source: str
+    entries: Rows
+    accounts: Rows
+
+
+Record = Write | Read | Fault | Recovery | Incident | FinalState
+RECORD_TYPES = {
+    record_type.__name__: record_type
+    for record_type in (Write, Read, Fault, Recovery, Incident, FinalState)
+}
+
+
+@dataclass
+class History:
+    writes: list[Write] = field(default_factory=list)
+    reads: list[Read] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    recoveries: list[Recovery] = field(default_factory=list)
+    incidents: list[Incident] = field(default_factory=list)
+    final_states: list[FinalState] = field(default_factory=list)
+
+    def list_acknowledged_writes(self) -> list[Write]:
+        return [write for write in self.writes if write.outcome == "ok"]
+
+    def list_successful_reads(self) -> list[Read]:
+        return [read for read in self.reads if read.outcome == "ok"]
+
+
+class Recorder:
+    """Appends records to `directory`/`name`.jsonl. Each thread needs its own."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.file = (directory / f"{name}.jsonl").open("a", buffering=1)
+
+    def append(self, record: Record) -> None:
+        self.file.write(json.dumps({"type": type(record).__name__, **vars(record)}) + "\n")
+
+
+def load_history(directory: Path) -> History:
+    """Reads every file in `directory`. An operation's completion replaces its invocation."""
+    history = History()
+    writes: dict[int, Write] = {}
+    reads: dict[tuple[str, float], Read] = {}
+    for path in sorted(directory.glob("*.jsonl")):
+        for line in path.read_text().splitlines():
+            fields = json.loads(line)
+            match record := RECORD_TYPES[fields.pop("type")](**fields):
+                case Write():
+                    writes[record.token] = record
+                case Read():
+                    reads[record.snapshot_id, record.invoked_at] = record
+                case Fault():
+                    history.faults.append(record)
+                case Recovery():
+                    history.recoveries.append(record)
+                case Incident():
+                    history.incidents.append(record)
+                case FinalState():
+                    history.final_states.append(record)
+    history.writes = sorted(writes.values(), key=lambda write: write.invoked_at)
+    history.reads = sorted(reads.values(), key=lambda read: read.invoked_at)
+    return history

@@ -1,0 +1,200 @@
+"""The kinds of faults. Each is a context that injects the fault on entry and ends it on exit."""
+
+import random
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, contextmanager
+from pathlib import Path
+
+from faults.cluster import IsolatedCluster, Node
+from faults.history import Fault, Incident, Recorder
+from faults.machines import set_links_dropped
+
+PARTITION_KINDS = ("partition", "partition_inbound", "partition_outbound", "partition_partial")
+COMMON_KINDS = ("kill", "pause", "power_loss", "full_disk", *PARTITION_KINDS)
+DISK_LOSS_KINDS = ("empty_disk", "rolled_back_disk", "initial_disk", "corrupt_files")
+STORE_KINDS = ("failing_uploads", "blocked_uploads")
+KINDS_BY_ROLE = {
+    "store": (*COMMON_KINDS, *STORE_KINDS),
+    **dict.fromkeys(("writer", "log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
+}
+FLIPPED_BITS_PER_FILE = 4
+
+
+def flip_bits(path: Path, generator: random.Random) -> None:
+    try:
+        with path.open("r+b", buffering=0) as file:
+            size = file.seek(0, 2)
+            for _ in range(FLIPPED_BITS_PER_FILE if size else 0):
+                offset = file.seek(generator.randrange(size))
+                if byte := file.read(1):
+                    file.seek(offset)
+                    file.write(bytes([byte[0] ^ 1 << generator.randrange(8)]))
+    except FileNotFoundError:
+        pass  # The node has deleted the file.
+
+
+class Injector:
+    def __init__(self, cluster: IsolatedCluster, recorder: Recorder, seed: int) -> None:
+        self.cluster = cluster
+        self.recorder = recorder
+        self.random = random.Random(f"{seed} injector")
+        self.scenario = ""
+        # Nodes that may exit because their disk is full or corrupt.
+        self.nodes_with_disk_errors: set[str] = set()
+
+    def inject_fault(self, kind: str, *nodes: Node) -> AbstractContextManager[None]:
+        """Only `kill`, `power_loss` and `empty_disk` take more than one node."""
+        node = nodes[0]
+        match kind:
+            case "kill" | "power_loss" | "empty_disk" | "initial_disk":
+                return self.crash_nodes(kind, *nodes)
+            case "pause":
+                return self.pause_node(node)
+            case "rolled_back_disk":
+                return self.roll_back_disk(node)
+            case "full_disk":
+                return self.fill_disk(node)
+            case "corrupt_files":
+                return self.corrupt_files(node)
+            case "failing_uploads":
+                return self.set_store_faults(kind, '{"failure_rate": 0.5}')
+            case "blocked_uploads":
+                return self.set_store_faults(kind, '{"block_uploads": true}')
+        peers = [peer for peer in self.cluster.nodes.values() if peer is not node]
+        if kind == "partition_partial":
+            peers = self.random.sample(peers, self.random.randint(1, len(peers) - 1))
+        return self.partition_node(kind, node, peers)
+
+    @contextmanager
+    def record_fault(self, kind: str, *nodes: Node, are_stopped: bool = False) -> Iterator[Fault]:
+        names = [node.name for node in nodes]
+        fault = Fault(kind, names, time.monotonic(), scenario=self.scenario)
+        fault.stopped_nodes = names if are_stopped else []
+        print_event(f"start {kind} {names}")
+        try:
+            yield fault
+        finally:
+            fault.ended_at = time.monotonic()
+            self.recorder.append(fault)
+            print_event(f"end {kind} {names}")
+
+    def restart_exited_nodes(self) -> None:
+        for node in self.cluster.nodes.values():
+            if node.get_exit_code() is not None:
+                self.kill_node(node)
+                node.start()
+
+    def kill_node(self, node: Node) -> None:
+        self.check_exit_code(node)
+        node.kill()
+
+    def check_exit_code(self, node: Node) -> None:
+        if (exit_code := node.get_exit_code()) is not None:
+            print_event(description := f"{node.name} exited with {exit_code}")
+            if node.name not in self.nodes_with_disk_errors:
+                self.recorder.append(Incident(time.monotonic(), description))
+
+    @contextmanager
+    def crash_nodes(self, kind: str, *nodes: Node) -> Iterator[None]:
+        for node in nodes:
+            self.check_exit_code(node)
+            if kind != "kill":
+                node.pause()  # The machine fails, so no process reacts to the end of another.
+        for node in nodes:
+            node.kill(includes_children=kind != "kill")
+        with self.record_fault(kind, *nodes, are_stopped=True):
+            for node in nodes:
+                if kind == "power_loss":
+                    node.disk.discard_unsynced_writes()
+                elif kind == "empty_disk":
+                    node.disk.replace_contents(None)
+                elif kind == "initial_disk":
+                    node.disk.replace_contents(node.disk.get_copy_path("initial"))
+            yield
+        for node in nodes:
+            node.start()
+
+    @contextmanager
+    def pause_node(self, node: Node) -> Iterator[None]:
+        node.pause()
+        with self.record_fault("pause", node, are_stopped=True):
+            yield
+        node.resume()
+
+    @contextmanager
+    def partition_node(self, kind: str, node: Node, peers: list[Node]) -> Iterator[None]:
+        links = [(node, peer) for peer in peers if kind != "partition_inbound"]
+        links += [(peer, node) for peer in peers if kind != "partition_outbound"]
+        host_links = [(sender.host, receiver.host) for sender, receiver in links]
+        set_links_dropped(host_links, True)
+        with self.record_fault(kind, node) as fault:
+            fault.dropped_links = [[sender.name, receiver.name] for sender, receiver in links]
+            yield
+        set_links_dropped(host_links, False)
+
+    @contextmanager
+    def roll_back_disk(self, node: Node) -> Iterator[None]:
+        """The node keeps running, and at the end restarts with its disk from the beginning."""
+        node.pause()
+        copy_path = node.disk.save_contents("recent")
+        node.resume()
+        with self.record_fault("rolled_back_disk", node):
+            yield
+            self.kill_node(node)
+            node.disk.replace_contents(copy_path)
+        node.start()
+
+    @contextmanager
+    def fill_disk(self, node: Node) -> Iterator[None]:
+        """Also takes the space that the node frees meanwhile."""
+        stop_event = threading.Event()
+
+        def keep_disk_full() -> None:
+            while not stop_event.wait(0.02):
+                node.disk.allocate_free_space()
+
+        self.nodes_with_disk_errors.add(node.name)
+        node.disk.allocate_free_space()
+        thread = threading.Thread(target=keep_disk_full, daemon=True)
+        thread.start()
+        with self.record_fault("full_disk", node):
+            yield
+        stop_event.set()
+        thread.join()
+        node.disk.filler_path.unlink()
+
+    @contextmanager
+    def corrupt_files(self, node: Node) -> Iterator[None]:
+        """Flips bits in about half of the files, and restarts the node at the end."""
+        self.nodes_with_disk_errors.add(node.name)
+        # The files of a running PostgreSQL server have no checksums.
+        is_stopped = node.role == "writer"
+        if is_stopped:
+            self.kill_node(node)
+        generator = random.Random(self.random.random())
+        for path in sorted(node.disk.directory.rglob("*")):
+            if path.is_file() and not path.is_symlink() and generator.random() < 0.5:
+                flip_bits(path, generator)
+        with self.record_fault("corrupt_files", node, are_stopped=is_stopped):
+            yield
+        self.kill_node(node)
+        node.start()
+
+    @contextmanager
+    def set_store_faults(self, kind: str, overrides: str) -> Iterator[None]:
+        store = self.cluster.nodes["store"]
+        path = store.disk.directory / "faults.json"
+        path.with_suffix(".new").write_text(overrides)
+        path.with_suffix(".new").replace(path)
+        with self.record_fault(kind, store):
+            yield
+        path.unlink()
+
+
+def print_event(message: str) -> None:
+    """Prints the clock of the node logs beside the clock of the history."""
+    wall_time = time.time()
+    clock = time.strftime("%H:%M:%S", time.gmtime(wall_time)) + f"{wall_time % 1:.3f}"[1:]
+    print(f"{clock} {time.monotonic():.3f} {message}", flush=True)

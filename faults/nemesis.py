@@ -1,0 +1,204 @@
+"""Chooses faults from a seed, and waits for the cluster to recover after each scenario."""
+
+import contextlib
+import itertools
+import random
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import TypeVar
+
+from faults.clients import Progress
+from faults.cluster import Node
+from faults.history import Recovery
+from faults.injector import DISK_LOSS_KINDS, KINDS_BY_ROLE, Injector, print_event
+from faults.rules import RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
+from faults.schema import READ_PATHS
+from harness.cluster import wait_until
+
+# How often each scenario occurs in one cycle. Each name is a method of `Nemesis`.
+SCENARIO_COUNTS = {
+    "combine_faults": 10,
+    "replace_writer": 2,
+    "lose_log_majority": 2,
+    "leave_stale_log_majority": 1,
+    "replace_shard_owner": 1,
+    "lose_all_caches": 1,
+    "lose_power_everywhere": 1,
+}
+ISOLATING_KINDS = ["pause", "partition", "partition_inbound", "partition_outbound"]
+
+Item = TypeVar("Item")
+
+
+def shuffle_repeatedly(items: list[Item], generator: random.Random) -> Iterator[Item]:
+    """Yields every item once before it repeats any, so that a short run covers most of them."""
+    while True:
+        yield from generator.sample(items, len(items))
+
+
+class Nemesis:
+    """The seed fixes the sequence of scenarios, faults and delays, but not the nodes' timing."""
+
+    def __init__(self, injector: Injector, progress: Progress, seed: int) -> None:
+        self.injector = injector
+        self.inject_fault = injector.inject_fault
+        self.cluster = injector.cluster
+        self.progress = progress
+        self.random = random.Random(seed)
+        role_kinds = [(role, kind) for role, kinds in KINDS_BY_ROLE.items() for kind in kinds]
+        self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
+        self.writer_kinds = shuffle_repeatedly([*ISOLATING_KINDS, "kill"], self.random)
+
+    def run_scenarios(self, names: list[str], seconds: float) -> None:
+        """Raises TimeoutError if the cluster does not recover."""
+        self.wait_for_recovery()
+        deadline = time.monotonic() + seconds
+        cycle = [name for name in names for _ in range(SCENARIO_COUNTS[name])]
+        for name in shuffle_repeatedly(cycle, self.random):
+            print_event(f"scenario {name}")
+            self.injector.scenario = name
+            getattr(self, name)()
+            self.wait_for_recovery()
+            self.injector.nodes_with_disk_errors.clear()
+            if time.monotonic() > deadline:
+                break
+        self.wait_for_redundancy()
+
+    def sleep_between(self, min_seconds: float, max_seconds: float) -> None:
+        time.sleep(self.random.uniform(min_seconds, max_seconds))
+
+    def wait_until(self, condition: Callable[[], bool], description: str) -> None:
+        def check_condition() -> bool:
+            self.injector.restart_exited_nodes()
+            return condition()
+
+        wait_until(check_condition, description, RECOVERY_TIMEOUT)
+
+    def wait_for_recovery(self) -> None:
+        recovery = Recovery(time.monotonic())
+        self.injector.recorder.append(recovery)
+        for event in ("write", *READ_PATHS):
+            self.wait_for_event(event, recovery.started_at)
+
+    def wait_for_event(self, event: str, start_time: float) -> None:
+        self.wait_until(
+            lambda: self.progress.get_event_time(event) > start_time, f"a client reports {event}"
+        )
+
+    def wait_for_redundancy(self) -> None:
+        """Waits until all log nodes have rejoined and all storage nodes cover the current WAL.
+
+        After that, an earlier disk fault on a log node no longer counts toward the minority.
+        """
+
+        def get_log_states() -> list[dict[str, int]]:
+            return [report.get("log", {}) for report in self.cluster.get_reports("log")]
+
+        def is_wal_published() -> bool:
+            return all(
+                report.get("shards") and all(s["covered_lsn"] >= lsn for s in report["shards"])
+                for report in self.cluster.get_reports("storage")
+            )
+
+        self.wait_until(
+            lambda: all(state.get("is_verified") for state in get_log_states()),
+            "all log nodes are verified",
+        )
+        lsn = max(state.get("commit_lsn", 0) for state in get_log_states())
+        self.wait_until(is_wal_published, f"all shards cover LSN {lsn}")
+
+    def get_writers(self) -> list[Node]:
+        """Returns the writer that acknowledged the latest commit, then the standby."""
+        writers = self.cluster.list_nodes("writer")
+        return sorted(writers, key=lambda node: -self.progress.get_event_time(node.name))
+
+    def shuffle_nodes(self, role: str) -> list[Node]:
+        nodes = self.cluster.list_nodes(role)
+        return self.random.sample(nodes, len(nodes))
+
+    def combine_faults(self) -> None:
+        """Overlaps up to four faults on different nodes. At most one log disk is lost."""
+        candidates = {role: self.shuffle_nodes(role) for role in KINDS_BY_ROLE}
+        candidates["writer"] = self.get_writers()
+        faults = []
+        loses_log_disk = False
+        for role, kind in itertools.islice(self.role_kinds, self.random.randint(2, 4)):
+            is_log_disk_loss = role == "log" and kind in DISK_LOSS_KINDS
+            if candidates[role] and not (is_log_disk_loss and loses_log_disk):
+                faults.append((kind, candidates[role].pop(0)))
+                loses_log_disk |= is_log_disk_loss
+        if loses_log_disk:
+            self.wait_for_redundancy()
+        stacks = [ExitStack() for _ in faults]
+        for stack, (kind, node) in zip(stacks, faults, strict=True):
+            stack.enter_context(self.inject_fault(kind, node))
+            self.sleep_between(0, 0.7)
+        self.sleep_between(0, 4)
+        for stack in self.random.sample(stacks, len(stacks)):
+            self.sleep_between(0, 0.7)
+            stack.close()
+
+    def replace_writer(self) -> None:
+        """The standby has to take over while the deposed writer keeps its clients."""
+        self.wait_for_redundancy()
+        active_writer, standby_writer = self.get_writers()
+        with self.inject_fault(next(self.writer_kinds), active_writer):
+            self.wait_for_event(standby_writer.name, time.monotonic())
+            self.sleep_between(1, 3)
+
+    def lose_log_majority(self) -> None:
+        """Writes have to be refused, and to resume when one of two log nodes returns."""
+        self.wait_for_redundancy()
+        first_node, second_node, _ = self.shuffle_nodes("log")
+        first_kind, second_kind = self.random.choices([*ISOLATING_KINDS, "kill", "power_loss"], k=2)
+        with self.inject_fault(first_kind, first_node):
+            with self.inject_fault(second_kind, second_node):
+                start_time = time.monotonic()
+                # The `refusal` rule reports a timeout.
+                with contextlib.suppress(TimeoutError):
+                    wait_until(
+                        lambda: self.progress.get_event_time("refusal") > start_time,
+                        "a write is refused",
+                        REFUSAL_TIMEOUT,
+                    )
+                self.sleep_between(0, 2)
+            self.wait_for_recovery()
+
+    def leave_stale_log_majority(self) -> None:
+        """Leaves a new writer with two log nodes that both lack acknowledged commits."""
+        self.wait_for_redundancy()
+        lagging_node, damaged_node, complete_node = self.shuffle_nodes("log")
+        writer = self.get_writers()[0]
+        with ExitStack() as stack:
+            with (
+                self.inject_fault("pause", lagging_node),
+                self.inject_fault("partition", lagging_node),
+                self.inject_fault("blocked_uploads", self.cluster.nodes["store"]),
+            ):
+                with self.inject_fault("rolled_back_disk", damaged_node):
+                    self.sleep_between(0.5, 1.5)
+                    stack.enter_context(self.inject_fault("kill", writer))
+                    stack.enter_context(self.inject_fault("partition", complete_node))
+                if self.random.random() < 0.5:
+                    with self.inject_fault("empty_disk", damaged_node):
+                        pass
+            self.sleep_between(4, 6)
+
+    def replace_shard_owner(self) -> None:
+        """A storage node returns after the other has taken over its shards and published."""
+        self.wait_for_redundancy()
+        former_owner, successor = self.shuffle_nodes("storage")
+        with self.inject_fault(self.random.choice(ISOLATING_KINDS), former_owner):
+            self.sleep_between(8, 12)
+        self.sleep_between(1, 3)
+        with self.inject_fault("empty_disk", successor, *self.cluster.list_nodes("scan")):
+            self.sleep_between(0, 1)
+
+    def lose_all_caches(self) -> None:
+        with self.inject_fault("empty_disk", *self.cluster.list_nodes("writer", "storage", "scan")):
+            self.sleep_between(0, 1)
+
+    def lose_power_everywhere(self) -> None:
+        with self.inject_fault("power_loss", *self.cluster.nodes.values()):
+            self.sleep_between(0, 1)

@@ -1,0 +1,68 @@
+"""The intervals in which faults keep writers from reaching a log majority."""
+
+import itertools
+from dataclasses import dataclass
+
+from faults.history import Fault, History, Write
+
+WRITERS = ("writer1", "writer2")
+LOG_NODES = ("log1", "log2", "log3")
+
+
+@dataclass
+class Outage:
+    started_at: float
+    ended_at: float
+
+
+def is_refusal(error: str) -> bool:
+    """Returns whether `error` tells the client that the writer has no log majority."""
+    return "majority" in error
+
+
+def has_majority(writer: str, faults: list[Fault]) -> bool:
+    unreachable_nodes = {node for fault in faults for node in fault.stopped_nodes}
+    for fault in faults:
+        unreachable_nodes.update(*(link for link in fault.dropped_links if writer in link))
+    return 2 * len(set(LOG_NODES) - unreachable_nodes) > len(LOG_NODES)
+
+
+def find_outages(faults: list[Fault], writers: tuple[str, ...]) -> list[Outage]:
+    """Returns the maximal intervals in which none of `writers` has a majority."""
+    times = sorted({time for fault in faults for time in (fault.started_at, fault.ended_at)})
+    outages: list[Outage] = []
+    for start, end in itertools.pairwise(times):
+        active_faults = [fault for fault in faults if fault.started_at <= start < fault.ended_at]
+        if any(has_majority(writer, active_faults) for writer in writers):
+            continue
+        if outages and outages[-1].ended_at == start:
+            outages[-1].ended_at = end
+        else:
+            outages.append(Outage(start, end))
+    return outages
+
+
+def list_refusal_outages(history: History) -> list[Outage]:
+    """Returns the outages of all writers in which every writer keeps running and can reply."""
+    writer_faults = [fault for fault in history.faults if set(fault.stopped_nodes) & set(WRITERS)]
+    return [
+        outage
+        for outage in find_outages(history.faults, WRITERS)
+        if not any(
+            fault.started_at < outage.ended_at and outage.started_at < fault.ended_at
+            for fault in writer_faults
+        )
+    ]
+
+
+def measure_refusal_delay(outage: Outage, writes: list[Write]) -> float | None:
+    """Returns the seconds from the start of `outage` to its first refused write, if any."""
+    return min(
+        (
+            write.completed_at - outage.started_at
+            for write in writes
+            if outage.started_at <= write.completed_at <= outage.ended_at
+            and is_refusal(write.error)
+        ),
+        default=None,
+    )

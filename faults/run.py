@@ -1,0 +1,87 @@
+"""One run: a new cluster, the workload, the nemesis and the final reads."""
+
+import json
+import subprocess
+import sys
+import time
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+
+from faults.cluster import IsolatedCluster
+from faults.final_state import READ_ERRORS, create_tables, read_final_states
+from faults.history import History, Incident, Recorder, load_history
+from faults.injector import Injector, print_event
+from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
+from faults.nemesis import SCENARIO_COUNTS, Nemesis
+from faults.rules import check_history
+from faults.workload import run_workload
+from harness.cluster import REPOSITORY_ROOT
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    seed: int
+    seconds: float
+    scenarios: list[str] = field(default_factory=lambda: list(SCENARIO_COUNTS))
+
+
+def record_history(
+    options: RunOptions, output_directory: Path, environment: dict[str, str] | None = None
+) -> History:
+    """Runs `main` in new namespaces. It needs root. `output_directory` must not exist."""
+    output_directory.mkdir(parents=True)
+    arguments = [json.dumps(asdict(options)), str(output_directory.resolve())]
+    command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults.run", *arguments]
+    log_path = output_directory / "nemesis.log"
+    with log_path.open("w") as log_file:
+        result = subprocess.run(
+            command, cwd=REPOSITORY_ROOT, env=environment, stdout=log_file, stderr=log_file
+        )
+    if result.returncode != 0:
+        raise RuntimeError(f"the run failed; {log_path} ends with:\n{log_path.read_text()[-3000:]}")
+    return load_history(output_directory / "history")
+
+
+def run_faults(options: RunOptions, injector: Injector, history_directory: Path) -> None:
+    cluster, recorder = injector.cluster, injector.recorder
+    create_tables(cluster.endpoints)
+    with run_workload(cluster.endpoints, options.seed, history_directory) as progress:
+        try:
+            Nemesis(injector, progress, options.seed).run_scenarios(
+                options.scenarios, options.seconds
+            )
+        except TimeoutError as error:
+            print_event(f"{error}; node reports: {cluster.local.get_node_reports()}")
+            recorder.append(Incident(time.monotonic(), str(error)))
+            return
+
+    injector.scenario = "final_state"
+    with injector.inject_fault("empty_disk", *cluster.list_nodes("writer", "storage", "scan")):
+        pass
+    try:
+        for state in read_final_states(cluster.endpoints, cluster.local):
+            recorder.append(state)
+    except READ_ERRORS as error:
+        recorder.append(Incident(time.monotonic(), f"cannot read the final state: {error}"))
+    injector.restart_exited_nodes()
+
+
+def main(options: RunOptions, output_directory: Path) -> None:
+    prepare_namespaces()
+    history_directory = output_directory / "history"
+    recorder = Recorder(history_directory, "nemesis")
+    cluster = IsolatedCluster(output_directory / "cluster")
+    run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
+    for node in cluster.nodes.values():
+        node.pause()
+        for message in node.find_crash_messages():
+            recorder.append(Incident(time.monotonic(), f"{node.name} logged: {message}"))
+    if check_history(load_history(history_directory)):
+        # The disks disappear with the namespaces.
+        run_command(
+            "cp", "--archive", output_directory / "cluster/nodes", output_directory / "disks"
+        )
+
+
+if __name__ == "__main__":
+    main(RunOptions(**json.loads(sys.argv[1])), Path(sys.argv[2]))

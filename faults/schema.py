@@ -1,0 +1,108 @@
+"""The workload's tables and statements.
+
+Each write client owns a *lane* and commits the entries (lane, 1), (lane, 2) and so on. After an
+unknown outcome it tries the same sequence number again, and the primary key admits one attempt. So
+the last sequence number of each lane identifies all the transactions in a snapshot.
+"""
+
+from faults.history import Write
+
+ACCOUNT_COUNT = 10_000
+HOT_ACCOUNT_COUNT = 4
+INITIAL_BALANCE = 1_000_000
+# Each transaction deletes its lane's row from this many transactions ago in `recent_entries`.
+RECENT_ENTRY_COUNT = 100
+MAX_LANE_COUNT = 16
+
+ENTRY_COLUMNS = "lane, sequence, token, source, target, amount, source_version, target_version"
+ACCOUNT_COLUMNS = "account_id, balance, version"
+
+CREATE_TABLES = f"""
+    CREATE TABLE accounts (
+        account_id int PRIMARY KEY, balance bigint NOT NULL, version bigint NOT NULL, holder text);
+    CREATE TABLE entries (
+        lane int, sequence int, token bigint, source int, target int, amount int,
+        source_version bigint, target_version bigint, PRIMARY KEY (lane, sequence));
+    CREATE TABLE recent_entries (lane int, sequence int, token bigint, memo text);
+    CREATE INDEX ON recent_entries (lane, sequence);
+    INSERT INTO accounts
+    SELECT account_id, {INITIAL_BALANCE}, 0, repeat(md5(account_id::text), 4)
+    FROM generate_series(1, {ACCOUNT_COUNT}) account_id
+"""
+
+READ_PATHS = ("index", "pages", "columnar", "auto")
+COLUMNAR_SETTINGS = {"index": "off", "pages": "off", "columnar": "require", "auto": "auto"}
+
+# Each query returns an array of integers for each row. Those that start with `lane` and the lane's
+# last sequence number identify the snapshot.
+SCAN_QUERIES = {
+    "lanes": """SELECT ARRAY[lane, max(sequence), count(*), sum(token)]
+                FROM entries GROUP BY lane""",
+    "account_totals": """SELECT ARRAY[count(*), sum(balance), sum(balance * account_id),
+                                      sum(version)] FROM accounts""",
+    "recent_totals": "SELECT ARRAY[count(*), coalesce(sum(token), 0)] FROM recent_entries",
+}
+INDEX_QUERIES = {
+    "last_entries": f"""SELECT ARRAY[last_entry.lane, sequence, token]
+                        FROM generate_series(0, {MAX_LANE_COUNT - 1}) lane_index,
+                        LATERAL (SELECT * FROM entries WHERE lane = lane_index
+                                 ORDER BY sequence DESC LIMIT 1) last_entry""",
+}
+
+
+def build_path_settings(path: str) -> str:
+    uses_indexes = path == "index"
+    return (
+        f"SET lakeshared.columnar = {COLUMNAR_SETTINGS[path]};"
+        f"SET enable_seqscan = {not uses_indexes}; SET enable_indexscan = {uses_indexes};"
+        f"SET enable_bitmapscan = {uses_indexes};"
+    )
+
+
+def build_read(path: str, account_ids: list[int]) -> str:
+    """Returns SQL for one row: the snapshot's LSN and a JSON object of results by query name."""
+    queries = {
+        **(INDEX_QUERIES if path == "index" else SCAN_QUERIES),
+        "accounts": f"""SELECT ARRAY[{ACCOUNT_COLUMNS}] FROM accounts
+                        WHERE account_id IN ({", ".join(map(str, account_ids))})""",
+    }
+    results = ", ".join(
+        f"'{name}', (SELECT coalesce(json_agg(item), '[]') FROM ({query}) items (item))"
+        for name, query in queries.items()
+    )
+    statement = f"SELECT lakeshared.snapshot_lsn(), json_build_object({results})"
+    return build_path_settings(path) + statement
+
+
+def build_write(write: Write) -> str:
+    """Returns SQL for all of the transaction but its end. The result is the WAL insert position."""
+    statements = ["BEGIN"]
+    if write.mode == "asynchronous":
+        statements.append("SET LOCAL synchronous_commit = off")
+    if write.mode == "subtransactions":
+        statements += [
+            "SAVEPOINT attempt",
+            f"INSERT INTO recent_entries VALUES ({write.lane}, 0, {write.token})",
+            "ROLLBACK TO attempt",
+        ]
+    # Locking the accounts in ID order prevents deadlocks.
+    changes = [(write.source, -write.amount), (write.target, write.amount)] if write.amount else []
+    statements += [
+        f"UPDATE accounts SET balance = balance + {change}, version = version + 1 "
+        f"WHERE account_id = {account_id}"
+        for account_id, change in sorted(changes)
+    ]
+    versions = ", ".join(
+        f"coalesce((SELECT version FROM accounts WHERE account_id = {account_id}), 0)"
+        for account_id in (write.source, write.target)
+    )
+    key = f"{write.lane}, {write.sequence}, {write.token}"
+    statements += [
+        f"INSERT INTO entries VALUES ({key}, {write.source}, {write.target}, {write.amount}, "
+        f"{versions})",
+        f"INSERT INTO recent_entries VALUES ({key}, repeat('{write.token}', 30))",
+        f"DELETE FROM recent_entries "
+        f"WHERE lane = {write.lane} AND sequence = {write.sequence - RECENT_ENTRY_COUNT}",
+        "SELECT pg_current_wal_insert_lsn()",
+    ]
+    return ";".join(statements)

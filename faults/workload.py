@@ -1,0 +1,80 @@
+"""The set of clients, and the processes that run them."""
+
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from faults.clients import PROCESS_CONTEXT, Client, ClientOptions, Progress, ReadClient, WriteClient
+from faults.schema import READ_PATHS
+from faults.session import Endpoint
+
+PROCESS_COUNT = 4
+FAILOVER_LANE_COUNT = 6
+FAILOVER_TIMEOUT = 5
+# A pinned client keeps using one writer, and waits for it while it is paused.
+PINNED_TIMEOUT = 60
+# A busy client is blocked in an earlier statement when its paused writer is replaced. Only a client
+# that was idle at the time can send a later one, so some pinned clients think for seconds.
+IDLE_THINK_TIME = 6
+
+
+def create_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> list[Client]:
+    def create_failover_options(name: str, max_think_time: float) -> ClientOptions:
+        return ClientOptions(name, endpoints, FAILOVER_TIMEOUT, max_think_time)
+
+    write_options = [
+        create_failover_options(f"write-{index}", 0.03) for index in range(FAILOVER_LANE_COUNT)
+    ]
+    clients: list[Client] = [
+        ReadClient(create_failover_options(f"read-{path}", think_time), seed, progress, (path,))
+        for path, think_time in {"index": 0.02, "pages": 0.5, "columnar": 0.03, "auto": 0.5}.items()
+    ]
+    clients.append(
+        ReadClient(create_failover_options("read-all", 0.3), seed, progress, READ_PATHS, 0.001)
+    )
+    for endpoint in endpoints:
+        for index, think_time in enumerate([0.05, IDLE_THINK_TIME, IDLE_THINK_TIME]):
+            write_options.append(create_pinned_options(endpoint, f"write-{index}", think_time))
+            for path in ("index", "columnar"):
+                options = create_pinned_options(endpoint, f"read-{path}-{index}", think_time)
+                clients.append(ReadClient(options, seed, progress, (path,)))
+        options = create_pinned_options(endpoint, "long-snapshot", 1)
+        clients.append(ReadClient(options, seed, progress, READ_PATHS, max_snapshot_age=40))
+    return clients + [
+        WriteClient(options, seed, progress, lane) for lane, options in enumerate(write_options)
+    ]
+
+
+def create_pinned_options(endpoint: Endpoint, name: str, max_think_time: float) -> ClientOptions:
+    return ClientOptions(f"{endpoint.writer}-{name}", [endpoint], PINNED_TIMEOUT, max_think_time)
+
+
+def run_clients(clients: list[Client], history_directory: Path) -> None:
+    with ThreadPoolExecutor(len(clients)) as executor:
+        list(executor.map(lambda client: client.run_until_stopped(history_directory), clients))
+
+
+@contextmanager
+def run_workload(
+    endpoints: list[Endpoint], seed: int, history_directory: Path
+) -> Iterator[Progress]:
+    """Runs the clients for the duration of the context."""
+    progress = Progress([endpoint.writer for endpoint in endpoints])
+    clients = create_clients(endpoints, seed, progress)
+    processes = [
+        PROCESS_CONTEXT.Process(
+            target=run_clients, args=(clients[index::PROCESS_COUNT], history_directory)
+        )
+        for index in range(PROCESS_COUNT)
+    ]
+    for process in processes:
+        process.start()
+    try:
+        yield progress
+    finally:
+        progress.stop_event.set()
+        for process in processes:
+            process.join()
+    if exit_codes := [process.exitcode for process in processes if process.exitcode]:
+        raise RuntimeError(f"client processes exited with {exit_codes}")
