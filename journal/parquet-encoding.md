@@ -59,3 +59,9 @@ gain was within the noise, and it would have been a second copy of the tuple lay
 At 100 to 190 MB/s, imaging 5 GB costs 25 to 50 core-seconds, and stripes encode in parallel. That
 is far below memory bandwidth. Not tried: conversion one column at a time, and avoiding the two zstd
 contexts that the library creates for each column chunk (3 to 8% of the time).
+
+## Malformed files
+
+Of 20,000 files with one flipped bit and a recomputed checksum, 40 caused a panic, all inside the
+`parquet` and `arrow-buffer` crates. Parquet's own page checksums would not help with the footer,
+where 16 of them were. So one checksum covers the whole file and is verified first.
