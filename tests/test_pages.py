@@ -1,0 +1,431 @@
+"""A page that leaves shared buffers comes back from storage with everything PostgreSQL needs."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import psycopg
+import pytest
+
+from harness.cluster import run_program, wait_until
+from harness.ledger import QUERIES, load_ledger, run_write_mix
+
+EXTENSIONS = ["amcheck", "bloom", "pageinspect", "pg_buffercache", "pg_visibility"]
+ALL_VISIBLE_PAGE_FLAG = 4
+SPECULATIVE_TOKEN_OFFSET = 0xFFFE
+
+# The column, the access method, and a predicate that the index can evaluate.
+INDEXES = [
+    ("number", "btree", "number BETWEEN 100 AND 4000"),
+    ("label", "hash", "label = md5('77')"),
+    ("tags", "gin", "tags @> ARRAY[7]"),
+    ("location", "gist", "location <@ box '(10,10),(400,400)'"),
+    ("path", "spgist", "path ^@ 'a'"),
+    ("serial_number", "brin", "serial_number BETWEEN 5000 AND 25000"),
+    ("code", "bloom", "code = 12"),
+]
+
+
+def start_pages_cluster(start, *options):
+    """Autovacuum is off, so that only the test pins buffers and sets visibility bits."""
+    cluster = start("--set=autovacuum=off", "--set=max_prepared_transactions=4", *options)
+    for extension in EXTENSIONS:
+        cluster.query(f"CREATE EXTENSION {extension}")
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_pages_cluster(start_module_cluster, "--set=shared_buffers=32MB")
+
+
+@pytest.fixture(scope="module")
+def tiny_cluster(start_module_cluster):
+    return start_pages_cluster(
+        start_module_cluster,
+        "--set=shared_buffers=2MB",
+        "--set=lakeshared.relation_cache_entries=20",
+        "--set=lakeshared.written_lsn_slots=4096",
+    )
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect(columnar="off") as connection:
+        yield connection
+
+
+def fetch_value(connection, sql):
+    return connection.execute(sql).fetchone()[0]
+
+
+def count_buffers(cluster, relation):
+    sql = "SELECT count(*) FROM pg_buffercache WHERE relfilenode = pg_relation_filenode(%s)"
+    return cluster.query(sql, [relation])[0][0]
+
+
+def evict_relation(cluster, relation, pinned_count=0):
+    """Evicts all but `pinned_count` buffers. A background process can pin one briefly."""
+    sql = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+             WHERE relfilenode = pg_relation_filenode(%s)"""
+
+    def try_eviction():
+        cluster.query(sql, [relation])
+        return count_buffers(cluster, relation) <= pinned_count
+
+    wait_until(try_eviction, f"{relation} is evicted")
+
+
+def wait_for_event(connection, pid, event):
+    sql = "SELECT 1 FROM pg_stat_get_activity(%s) WHERE wait_event = %s"
+    wait_until(lambda: connection.execute(sql, [pid, event]).fetchall(), f"{pid} waits on {event}")
+
+
+@contextmanager
+def pause_storage_nodes(cluster):
+    pids = [node.pid for node in cluster.list_nodes("storage")]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_command_ids_survive_eviction(cluster, connection):
+    connection.execute("CREATE TABLE versions (id int, version int)")
+    connection.execute("BEGIN")
+    connection.execute("INSERT INTO versions SELECT generate_series(1, 500), 0")
+    for version in range(4):
+        connection.execute(f"DECLARE cursor_{version} CURSOR FOR SELECT version FROM versions")
+        connection.execute("SELECT FROM versions FOR UPDATE")
+        connection.execute("UPDATE versions SET version = version + 1")
+    with connection.cursor().copy("COPY versions FROM STDIN") as copy:
+        copy.write("0\t99\n" * 300)
+    connection.execute("DELETE FROM versions")
+    sql = "SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache WHERE relfilenode = "
+    assert all(row[0] for row in connection.execute(sql + "pg_relation_filenode('versions')"))
+    for version in range(4):
+        assert connection.execute(f"FETCH ALL cursor_{version}").fetchall() == [(version,)] * 500
+    connection.execute("COMMIT")
+    assert cluster.query("SELECT count(*) FROM versions") == [(0,)]
+
+
+def test_speculative_insertion_keeps_its_token(cluster, connection):
+    connection.execute("""
+        CREATE FUNCTION wait_for_lock(key int) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT pg_advisory_xact_lock_shared(1); SELECT key';
+        CREATE TABLE upserts (key int PRIMARY KEY);
+        CREATE INDEX ON upserts (wait_for_lock(key));
+        SELECT pg_advisory_lock(1)""")
+    with cluster.connect() as inserter, ThreadPoolExecutor() as executor:
+        sql = "INSERT INTO upserts VALUES (1) ON CONFLICT (key) DO NOTHING"
+        insertion = executor.submit(inserter.execute, sql)
+        try:
+            wait_for_event(connection, inserter.info.backend_pid, "advisory")
+            evict_relation(cluster, "upserts", pinned_count=1)
+            sql = "SELECT t_ctid::text FROM heap_page_items(get_raw_page('upserts', 0))"
+            assert fetch_value(connection, sql).endswith(f",{SPECULATIVE_TOKEN_OFFSET})")
+        finally:
+            connection.execute("SELECT pg_advisory_unlock(1)")
+        assert insertion.result().rowcount == 1
+    evict_relation(cluster, "upserts")
+    assert connection.execute("SELECT ctid::text, key FROM upserts").fetchall() == [("(0,1)", 1)]
+
+
+def test_all_visible_flag_survives_eviction_while_storage_lags(cluster, connection):
+    connection.execute("CREATE TABLE visible AS SELECT generate_series(1, 100) AS id")
+    connection.execute("CREATE INDEX ON visible (id)")
+    evict_sql = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+                   WHERE relfilenode = pg_relation_filenode('visible')"""
+    flags_sql = "SELECT flags FROM page_header(get_raw_page('visible', 0))"
+    # A first round loads the catalog pages that the second one needs.
+    for sql in ["VACUUM visible", evict_sql, flags_sql, "DELETE FROM visible WHERE id = 1"]:
+        connection.execute(sql)
+    connection.execute("VACUUM visible")
+    connection.execute("INSERT INTO visible VALUES (101)")
+    with ThreadPoolExecutor() as executor:
+        with pause_storage_nodes(cluster):
+            connection.execute("VACUUM visible")
+            connection.execute(evict_sql)
+            flags = executor.submit(fetch_value, connection, flags_sql)
+        assert flags.result() & ALL_VISIBLE_PAGE_FLAG
+    connection.execute("DELETE FROM visible WHERE id <= 50")
+    assert cluster.query("SELECT * FROM pg_check_visible('visible')") == []
+    connection.execute("SET enable_seqscan = off")
+    assert fetch_value(connection, "SELECT count(id) FROM visible WHERE id > 0") == 51
+
+
+def test_row_lock_clears_all_frozen_bit_in_storage(cluster):
+    cluster.query("CREATE TABLE frozen AS SELECT generate_series(1, 100) AS id")
+    cluster.query("VACUUM FREEZE frozen")
+    cluster.query("CHECKPOINT")
+    assert cluster.query("SELECT all_frozen FROM pg_visibility_map('frozen')") == [(True,)]
+    cluster.query("SELECT FROM frozen WHERE id = 1 FOR SHARE")
+    cluster.restart_from_empty_disks()
+    assert cluster.query("SELECT * FROM pg_visibility_map('frozen')") == [(0, True, False)]
+    assert cluster.query("SELECT * FROM pg_check_frozen('frozen')") == []
+
+
+def test_vacuum_follows_btree_split_of_evicted_page(cluster, connection):
+    connection.execute("""
+        CREATE TABLE splits (id int);
+        CREATE INDEX splits_index ON splits (id);
+        INSERT INTO splits SELECT generate_series(10, 200000, 10);
+        DELETE FROM splits WHERE id < 80000""")
+    # Deleted index pages become reusable once their transaction ID horizon has passed.
+    for _ in range(3):
+        connection.execute("VACUUM (INDEX_CLEANUP on) splits")
+        connection.execute("SELECT pg_current_xact_id()")
+    connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+    connection.execute("DELETE FROM splits WHERE id > 150000 AND id % 20 = 0")
+    index_size = fetch_value(connection, "SELECT pg_relation_size('splits_index')")
+    with cluster.connect() as vacuum, cluster.connect() as reader, ThreadPoolExecutor() as executor:
+        # An index-only scan pins a leaf, which stops VACUUM behind the reusable pages.
+        reader.execute("BEGIN; SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off")
+        reader.execute("DECLARE pin CURSOR FOR SELECT id FROM splits WHERE id > 100000 ORDER BY id")
+        reader.execute("FETCH pin")
+        result = executor.submit(vacuum.execute, "VACUUM (INDEX_CLEANUP on) splits")
+        try:
+            wait_for_event(connection, vacuum.info.backend_pid, "BufferPin")
+            connection.execute("INSERT INTO splits SELECT generate_series(150001, 190000, 50)")
+            assert fetch_value(connection, "SELECT pg_relation_size('splits_index')") == index_size
+            evict_relation(cluster, "splits_index", pinned_count=1)
+        finally:
+            reader.execute("COMMIT")
+        result.result()
+    # After the heap pages become all-visible, an index-only scan counts any leftover entry.
+    connection.execute("VACUUM splits")
+    assert fetch_value(connection, "SELECT count(id) FROM splits WHERE id > 150000") == 2500 + 800
+
+
+def test_stale_prefetch_is_not_used(cluster, connection):
+    connection.execute("CREATE TABLE prefetched AS SELECT generate_series(1, 50000) AS id, 0 AS v")
+    evict_relation(cluster, "prefetched")
+    connection.execute("BEGIN")
+    # This prefetches later blocks, which stay queued until the transaction ends.
+    connection.execute("SELECT get_raw_page('prefetched', n) FROM generate_series(0, 63) n")
+    sql = "SELECT count(*) FROM prefetched WHERE ctid >= '(64,0)' AND ctid < '(90,0)'"
+    assert cluster.query(sql)[0][0] > 0
+    cluster.query("DELETE FROM prefetched WHERE ctid >= '(64,0)' AND ctid < '(90,0)'")
+    evict_relation(cluster, "prefetched")
+    assert fetch_value(connection, sql) == 0
+
+
+def test_sequence_neither_skips_on_eviction_nor_repeats_after_crash(cluster):
+    cluster.query("CREATE SEQUENCE counter")
+    for expected_value in range(1, 6):
+        assert cluster.query("SELECT nextval('counter')") == [(expected_value,)]
+        evict_relation(cluster, "counter")
+    cluster.query("SELECT nextval('counter')")
+    # This writes the page out and leaves it in its buffer.
+    cluster.query("ALTER SEQUENCE counter CACHE 1")
+    cluster.query("CHECKPOINT")
+    last_value = max(cluster.query("SELECT nextval('counter') FROM generate_series(1, 10)"))[0]
+    cluster.restart_from_empty_disks()
+    assert cluster.query("SELECT nextval('counter')")[0][0] > last_value
+
+
+def test_truncated_relation_regrows_without_old_pages_or_visibility_bits(cluster):
+    size_sql = "SELECT pg_relation_size('shrinking', f) FROM unnest('{main,fsm,vm}'::text[]) f"
+    cluster.query("CREATE TABLE shrinking AS SELECT generate_series(1, 200000) AS id")
+    cluster.query("VACUUM shrinking")
+    cluster.query("CHECKPOINT")
+    cluster.flush(image_all_stripes=True)
+    cluster.query("DELETE FROM shrinking WHERE id > 1000")
+    cluster.query("VACUUM shrinking")
+    sizes = cluster.query(size_sql)
+    assert sizes[0] == (5 * 8192,)
+    cluster.restart_from_empty_disks()
+    assert cluster.query(size_sql) == sizes
+
+    with cluster.connect() as connection:
+        connection.execute("BEGIN")
+        connection.execute("INSERT INTO shrinking SELECT -generate_series(1, 100000)")
+        connection.execute("ROLLBACK")
+    cluster.query("INSERT INTO shrinking VALUES (0)")
+    sizes = cluster.query(size_sql)
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    assert cluster.query(size_sql) == sizes
+    assert cluster.query("SELECT count(*), sum(id) FROM shrinking") == [(1001, 500500)]
+    assert cluster.query("SELECT all_visible FROM pg_visibility_map_summary('shrinking')") == [(4,)]
+    assert cluster.query("SELECT * FROM pg_check_visible('shrinking')") == []
+
+
+def create_indexed_table(connection, definition):
+    connection.execute(f"""CREATE {definition} (serial_number int, number int, label text,
+                           tags int[], location point, path text, code int)""")
+
+
+def insert_indexed_rows(connection, table, first_row, last_row):
+    connection.execute(f"""
+        INSERT INTO {table}
+        SELECT n, n * 7919 % 10007, md5((n % 500)::text), ARRAY[n % 10, n % 1000, n],
+               point(n * 31 % 997, n * 17 % 991), md5(n::text), n % 200
+        FROM generate_series({first_row}, {last_row}) n""")
+
+
+def create_all_indexes(connection, table, modifier=""):
+    for column, method, _ in INDEXES:
+        connection.execute(f"CREATE INDEX {modifier} ON {table} USING {method} ({column})")
+
+
+def check_all_indexes(connection, table):
+    """Compares each index with a sequential scan, and returns the results."""
+    results = []
+    for column, _, predicate in INDEXES:
+        sql = f"SELECT count(*), sum(serial_number) FROM {table} WHERE {predicate}"
+        connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = on")
+        plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
+        assert f"{table}_{column}_idx" in plan
+        index_result = connection.execute(sql).fetchone()
+        connection.execute("SET enable_seqscan = on; SET enable_bitmapscan = off")
+        connection.execute("SET enable_indexscan = off")
+        assert connection.execute(sql).fetchone() == index_result, predicate
+        assert index_result[0] > 0, predicate
+        results.append(index_result)
+    return results
+
+
+@pytest.mark.parametrize("modifier", ["", "CONCURRENTLY"])
+def test_every_index_type_with_tiny_caches(tiny_cluster, modifier):
+    table = f"indexed{len(modifier)}"
+    with tiny_cluster.connect(columnar="off") as connection:
+        create_indexed_table(connection, f"TABLE {table}")
+        insert_indexed_rows(connection, table, 1, 30000)
+        create_all_indexes(connection, table, modifier)
+        check_all_indexes(connection, table)
+        insert_indexed_rows(connection, table, 30001, 34000)
+        connection.execute(f"UPDATE {table} SET number = number + 1 WHERE number % 23 = 0")
+        connection.execute(f"DELETE FROM {table} WHERE serial_number % 3 = 0 OR number > 8000")
+        connection.execute(f"VACUUM {table}")
+        insert_indexed_rows(connection, table, 34001, 35000)
+        results = check_all_indexes(connection, table)
+    tiny_cluster.restart_from_empty_disks()
+    with tiny_cluster.connect(columnar="off") as connection:
+        assert check_all_indexes(connection, table) == results
+        connection.execute(f"SELECT bt_index_parent_check('{table}_number_idx', true, true)")
+
+
+def test_unlogged_relations_are_empty_and_usable_after_restart(cluster):
+    with cluster.connect() as connection:
+        create_indexed_table(connection, "UNLOGGED TABLE volatile")
+        connection.execute("ALTER TABLE volatile ADD id serial")
+        create_all_indexes(connection, "volatile")
+        insert_indexed_rows(connection, "volatile", 1, 6000)
+        evict_relation(cluster, "volatile")
+        results = check_all_indexes(connection, "volatile")
+    cluster.restart_from_empty_disks()
+    with cluster.connect() as connection:
+        assert fetch_value(connection, "SELECT count(*) FROM volatile") == 0
+        insert_indexed_rows(connection, "volatile", 1, 6000)
+        assert fetch_value(connection, "SELECT min(id) FROM volatile") == 1
+        assert check_all_indexes(connection, "volatile") == results
+        connection.execute("ALTER TABLE volatile SET LOGGED")
+    cluster.restart_from_empty_disks()
+    with cluster.connect(columnar="off") as connection:
+        assert check_all_indexes(connection, "volatile") == results
+
+
+def test_prepared_transactions_survive_restarts(cluster):
+    cluster.query("CREATE TABLE accounts AS SELECT generate_series(1, 2) AS id, 0 AS balance")
+    for number, name in enumerate(["committed", "aborted"], start=1):
+        cluster.query(f"""
+            BEGIN;
+            SAVEPOINT nested;
+            UPDATE accounts SET balance = 10 WHERE id = {number};
+            CREATE TABLE {name}_table AS SELECT {number} AS id;
+            PREPARE TRANSACTION '{name}'""")
+    for _ in range(2):
+        cluster.restart_from_empty_disks()
+        assert cluster.query("SELECT sum(balance) FROM accounts") == [(0,)]
+    with pytest.raises(psycopg.errors.LockNotAvailable):
+        cluster.query("SELECT FROM accounts WHERE id = 1 FOR UPDATE NOWAIT")
+    cluster.query("COMMIT PREPARED 'committed'")
+    cluster.query("ROLLBACK PREPARED 'aborted'")
+    cluster.restart_from_empty_disks()
+    assert cluster.query("SELECT * FROM accounts ORDER BY id") == [(1, 10), (2, 0)]
+    assert cluster.query("SELECT id, to_regclass('aborted_table') FROM committed_table") == [
+        (1, None)
+    ]
+
+
+def test_read_can_be_cancelled_and_waits_through_storage_restart(cluster, connection):
+    connection.execute("CREATE TABLE remote AS SELECT generate_series(1, 1000) AS id")
+    sql = "SELECT sum(id) FROM remote"
+    assert fetch_value(connection, sql) == 500500
+    evict_relation(cluster, "remote")
+    connection.execute("SET statement_timeout = '500ms'")
+    with pause_storage_nodes(cluster), pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(sql)
+    connection.execute("RESET statement_timeout")
+    cluster.kill_nodes(*[node.name for node in cluster.list_nodes("storage")], empty_disks=True)
+    with ThreadPoolExecutor() as executor:
+        total = executor.submit(fetch_value, connection, sql)
+        cluster.start()
+        assert total.result() == 500500
+
+
+def test_tablespace_sizes_and_removal(cluster):
+    cluster.query("ALTER DATABASE postgres SET allow_in_place_tablespaces = on")
+    cluster.query("CREATE TABLESPACE archive LOCATION ''")
+    database_size = cluster.query("SELECT pg_database_size('postgres')")[0][0]
+    cluster.query("CREATE TABLE archived AS SELECT generate_series(1, 100000) AS id")
+    cluster.query("ALTER TABLE archived SET TABLESPACE archive")
+    cluster.restart_from_empty_disks()
+    table_size = cluster.query("SELECT pg_table_size('archived')")[0][0]
+    assert table_size > 100000 * 32
+    assert (
+        table_size <= cluster.query("SELECT pg_tablespace_size('archive')")[0][0] < table_size * 2
+    )
+    assert cluster.query("SELECT pg_database_size('postgres')")[0][0] > database_size + 2**21
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is not empty"):
+        cluster.query("DROP TABLESPACE archive")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot move a database"):
+        cluster.query("ALTER DATABASE template1 SET TABLESPACE archive")
+    assert cluster.query("SELECT count(*) FROM archived") == [(100000,)]
+    cluster.query("DROP TABLE archived")
+    cluster.query("DROP TABLESPACE archive")
+
+
+def test_base_backups_are_refused(cluster, tmp_path):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="cannot take a base backup"):
+        cluster.query("SELECT pg_backup_start('label')")
+    with pytest.raises(RuntimeError, match="cannot take a base backup"):
+        run_program("pg_basebackup", "--dbname", cluster.dsn, "--pgdata", tmp_path / "backup")
+
+
+def test_logical_decoding_reads_records_with_command_ids(connection):
+    connection.execute("CREATE TABLE decoded (id int PRIMARY KEY)")
+    connection.execute("SELECT pg_create_logical_replication_slot('slot', 'test_decoding', true)")
+    connection.execute("INSERT INTO decoded VALUES (1); UPDATE decoded SET id = 2")
+    sql = "SELECT data FROM pg_logical_slot_get_changes('slot', NULL, NULL) WHERE data ~ '^table'"
+    assert connection.execute(sql).fetchall() == [
+        ("table public.decoded: INSERT: id[integer]:1",),
+        ("table public.decoded: UPDATE: old-key: id[integer]:1 new-tuple: id[integer]:2",),
+    ]
+
+
+def test_ledger_with_tiny_caches(tiny_cluster):
+    loan_count = 100_000
+    load_ledger(tiny_cluster.dsn, loan_count, payment_count=100_000)
+    with (
+        tiny_cluster.connect(columnar="off") as connection,
+        run_write_mix(tiny_cluster.dsn, loan_count, "--client=8", "--time=10") as write_mix,
+    ):
+        while write_mix.is_running():
+            assert fetch_value(connection, QUERIES["reconciliation"]) == 0
+            connection.execute("VACUUM loans")
+        assert write_mix.wait_for_result().commit_count > 0
+    totals_sql = "SELECT (SELECT sum(balance) FROM loans), (SELECT count(*) FROM payments)"
+    with tiny_cluster.connect(columnar="off") as connection:
+        totals = connection.execute(totals_sql).fetchall()
+    tiny_cluster.restart_from_empty_disks()
+    for columnar in ["off", "require"]:
+        with tiny_cluster.connect(columnar=columnar) as connection:
+            assert connection.execute(totals_sql).fetchall() == totals
+            assert fetch_value(connection, QUERIES["reconciliation"]) == 0
+    run_program("pg_amcheck", "--heapallindexed", "--parent-check", tiny_cluster.dsn)
