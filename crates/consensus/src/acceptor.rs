@@ -95,6 +95,7 @@ struct Following {
 pub struct Acceptor<S> {
     storage: S,
     ballot: Ballot,
+    registered_term: Term,
     membership: Membership,
     incarnation: Incarnation,
     required_lsn: Lsn,
@@ -114,6 +115,7 @@ impl<S: LogStorage> Acceptor<S> {
         Acceptor {
             storage,
             ballot: start.registry.ballot,
+            registered_term: start.registry.ballot.term,
             membership: start.registry.membership,
             incarnation: start.incarnation,
             required_lsn: start.required_lsn,
@@ -164,10 +166,10 @@ impl<S: LogStorage> Acceptor<S> {
         following.is_some_and(|following| following.stream_lsn > self.storage.get_end_lsn())
     }
 
-    pub fn observe_membership(&mut self, membership: Membership) {
-        if membership.generation > self.membership.generation {
-            self.membership = membership;
-        }
+    /// Acknowledgements pass this on, so that the proposer need not poll the registry.
+    pub fn observe_registry(&mut self, registry: Registry) {
+        self.registered_term = self.registered_term.max(registry.ballot.term);
+        self.observe_membership(registry.membership);
     }
 
     /// Returns the reply, unless the request is to be answered by [`Acceptor::acknowledge`].
@@ -216,6 +218,7 @@ impl<S: LogStorage> Acceptor<S> {
         Ok(self.following.as_mut().and_then(|following| {
             Some(Reply::Acknowledgement(Acknowledgement {
                 ballot: self.ballot,
+                registered_term: self.registered_term,
                 generation: self.membership.generation,
                 incarnation: self.incarnation,
                 flush_lsn: self.storage.get_end_lsn(),
@@ -244,6 +247,12 @@ impl<S: LogStorage> Acceptor<S> {
             self.append_if_next(lsn, entry);
         }
         Ok(self.sync()?)
+    }
+
+    fn observe_membership(&mut self, membership: Membership) {
+        if membership.generation > self.membership.generation {
+            self.membership = membership;
+        }
     }
 
     fn can_vote(&self, writer: WriterId, now: Duration) -> bool {

@@ -118,6 +118,8 @@ pub struct Acknowledgement {
     pub ballot: Ballot,
     /// The newest membership generation that the acceptor knows.
     pub generation: Generation,
+    /// The highest term that the acceptor has seen in the registry.
+    pub registered_term: Term,
     pub incarnation: Incarnation,
     pub flush_lsn: Lsn,
     /// How much more the acceptor's disk can hold.

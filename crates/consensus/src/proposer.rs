@@ -404,7 +404,10 @@ impl Proposer {
             self.lease_expiry = self.lease_expiry.max(expiry);
         }
         let lowest_lsn = replication.compute_lowest_flush_lsn();
-        let needs_new_term = reply.generation > replication.membership.generation
+        // A term that a losing candidate registered makes each restarted acceptor refuse this one.
+        // It is overtaken now, because an election may be impossible after those restarts.
+        let needs_new_term = reply.registered_term > replication.ballot.term
+            || reply.generation > replication.membership.generation
             || replication.can_leave_joint_membership();
         // Acknowledgements can cover entries of the process that resumed the term.
         let commit_lsn = commit_lsn.min(self.buffer.get_end_lsn());

@@ -59,7 +59,7 @@ pub fn change_members(
         }
         // The writer learns of the change from any node's acknowledgements, and finishes it.
         for node in record.list_members() {
-            if let Err(error) = request_status(config, &node, Purpose::ReloadMembership) {
+            if let Err(error) = request_status(config, &node, Purpose::ReloadRegistry) {
                 tracing::debug!(node.name, %error, "cannot announce the membership");
             }
         }

@@ -115,6 +115,10 @@ impl EventLoop {
         self.background.nodes.lock().clone()
     }
 
+    pub(crate) fn has_connection(&self) -> bool {
+        self.links.values().any(Option::is_some)
+    }
+
     /// See [`crate::Proposer::poll`].
     pub(crate) fn poll(
         &mut self,

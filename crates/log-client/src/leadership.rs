@@ -52,11 +52,16 @@ impl Leadership {
     /// Blocks until this process has won an election and the log end is committed and announced to
     /// subscribers. While another writer holds the lease, or no majority is reachable, it retries.
     pub fn campaign(config: &ClusterConfig) -> Result<Leadership, ProposerError> {
-        let record = LogRecord::wait_until_readable(&Bucket::connect(&config.object_store)?)?;
-        let (settings, writer) = (build_settings(&config.log), WriterId(rand::random()));
-        let proposer = Proposer::new(settings, writer, record.registry.membership);
-        let mut event_loop = EventLoop::new(config, record.nodes, proposer)?;
-        let term = win_term(&mut event_loop)?;
+        let bucket = Bucket::connect(&config.object_store)?;
+        let (mut event_loop, term) = loop {
+            let (settings, writer) = (build_settings(&config.log), WriterId(rand::random()));
+            let record = LogRecord::wait_until_readable(&bucket)?;
+            let proposer = Proposer::new(settings, writer, record.registry.membership);
+            let mut event_loop = EventLoop::new(config, record.nodes, proposer)?;
+            if let Some(term) = win_term(&mut event_loop)? {
+                break (event_loop, term);
+            }
+        };
         event_loop.send_requests();
         tracing::info!(term = %term.ballot.term, log_end = %term.log_end, "won an election");
 
@@ -113,19 +118,25 @@ fn release_lease(config: &ClusterConfig, node: &LogNode, writer: WriterId) -> Re
     reply.map(drop)
 }
 
-fn win_term(event_loop: &mut EventLoop) -> Result<TermHandover, ProposerError> {
+/// Returns `None` if no known member is reachable, because all of them may have been replaced.
+fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, ProposerError> {
     let mut diagnosis_time = Instant::now();
     loop {
         event_loop.poll(None, Duration::MAX)?;
         if let Some(term) = event_loop.proposer.hand_over() {
-            return Ok(term);
+            return Ok(Some(term));
         }
         if event_loop.proposer.is_deposed() {
             return Err(ProposerError::Deposed);
         }
-        if diagnosis_time.elapsed() > DIAGNOSIS_INTERVAL
-            && let Some(obstacle) = event_loop.proposer.diagnose_election()
-        {
+        if diagnosis_time.elapsed() < DIAGNOSIS_INTERVAL {
+            continue;
+        }
+        if !event_loop.has_connection() {
+            tracing::warn!("cannot elect a writer: no log node is reachable");
+            return Ok(None);
+        }
+        if let Some(obstacle) = event_loop.proposer.diagnose_election() {
             diagnosis_time = Instant::now();
             tracing::warn!("cannot elect a writer: {obstacle}");
         }

@@ -40,8 +40,8 @@ pub enum Purpose {
     Fetch,
     /// The node sends one [`NodeStatus`].
     Status,
-    /// The node rereads the membership from the object store, and sends one [`NodeStatus`].
-    ReloadMembership,
+    /// The node rereads the registry from the object store, and sends one [`NodeStatus`].
+    ReloadRegistry,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -89,7 +89,7 @@ impl LogRecord {
     }
 
     /// Applies `change` by one compare-and-swap, and returns the value that it stored.
-    pub(crate) fn update(
+    pub fn update(
         bucket: &Bucket,
         change: impl FnOnce(&mut LogRecord),
     ) -> Result<LogRecord, BucketError> {

@@ -75,13 +75,13 @@ impl Node {
         }
     }
 
-    pub(crate) fn reload_membership(&self) -> Result<(), BucketError> {
+    pub(crate) fn reload_registry(&self) -> Result<(), BucketError> {
         let record = LogRecord::read(&self.bucket)?;
         let members = record.list_members();
         let mut acceptor = self.acceptor.lock();
         if record.registry.membership.generation >= acceptor.get_membership().generation {
             *self.members.lock() = members;
-            acceptor.observe_membership(record.registry.membership);
+            acceptor.observe_registry(record.registry);
         }
         Ok(())
     }

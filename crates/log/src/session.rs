@@ -41,8 +41,8 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
         } => serve_subscription(node, connection.sender, start_lsn, min_interval),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
-        Purpose::ReloadMembership => {
-            node.reload_membership().map_err(io::Error::other)?;
+        Purpose::ReloadRegistry => {
+            node.reload_registry().map_err(io::Error::other)?;
             connection.sender.send(&node.get_status())
         }
     }

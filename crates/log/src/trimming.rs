@@ -27,7 +27,7 @@ impl CoverageSamples {
     }
 }
 
-/// Also keeps the node's copy of the membership current.
+/// Also keeps the node's copy of the registry current.
 pub(crate) fn run_trimming(node: &Node) -> ! {
     let poll_interval = (node.config.retention / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let mut samples = CoverageSamples::default();
@@ -36,8 +36,8 @@ pub(crate) fn run_trimming(node: &Node) -> ! {
         if let Err(error) = trim_log(node, &mut samples) {
             tracing::warn!("cannot trim the log: {error:#}");
         }
-        if let Err(error) = node.reload_membership() {
-            tracing::warn!(%error, "cannot read the membership");
+        if let Err(error) = node.reload_registry() {
+            tracing::warn!(%error, "cannot read the log's registry");
         }
     }
 }

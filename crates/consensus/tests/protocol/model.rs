@@ -185,8 +185,7 @@ impl Protocol {
                 let members = (replaced_count..world.nodes.len()).map(|node| NodeId(node as u32));
                 world.change_members(members.collect());
                 for node in &mut world.nodes {
-                    node.acceptor
-                        .observe_membership(world.registry.membership.clone());
+                    node.acceptor.observe_registry(world.registry.clone());
                 }
                 budget.replaced_nodes = 0;
             }

@@ -207,7 +207,7 @@ impl Simulation {
         }
         let acceptor = &mut self.world.nodes[node].acceptor;
         if self.random.random_ratio(1, 20) {
-            acceptor.observe_membership(self.world.registry.membership.clone());
+            acceptor.observe_registry(self.world.registry.clone());
             let trim_lsn = self.covered_lsn.min(acceptor.get_commit_lsn());
             acceptor.get_storage_mut().trim(trim_lsn);
         }

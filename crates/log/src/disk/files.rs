@@ -8,6 +8,11 @@ pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
+pub(crate) fn measure_free_bytes(directory: &Path) -> io::Result<u64> {
+    let statistics = nix::sys::statvfs::statvfs(directory)?;
+    Ok(statistics.blocks_available() * statistics.fragment_size())
+}
+
 /// The caller syncs the directory if the removal must be durable.
 pub(crate) fn remove_file_if_present(path: &Path) -> io::Result<()> {
     match std::fs::remove_file(path) {

@@ -23,7 +23,7 @@ use lakeshared_types::Lsn;
 
 use self::files::rename_durably;
 pub(crate) use self::files::{remove_file_if_present, sync_directory};
-use self::preallocation::Preallocator;
+use self::preallocation::{Preallocator, RESERVED_BYTES};
 use self::segment::Frame;
 pub(crate) use self::segment::{SEGMENT_MAGIC, Segment};
 use self::view::ViewState;
@@ -267,8 +267,7 @@ impl DiskLog {
 }
 
 fn measure_free_space(directory: &Path) -> io::Result<(u64, Instant)> {
-    let statistics = nix::sys::statvfs::statvfs(directory)?;
-    let free_bytes = statistics.blocks_available() * statistics.fragment_size();
+    let free_bytes = files::measure_free_bytes(directory)?.saturating_sub(RESERVED_BYTES);
     Ok((free_bytes, Instant::now()))
 }
 

@@ -11,11 +11,14 @@ use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::Receiver;
 
-use super::files::{remove_file_if_present, sync_directory};
+use super::files::{measure_free_bytes, remove_file_if_present, sync_directory};
 use super::segment::{SEGMENT_EXTENSION, SEGMENT_MAGIC};
 
 /// Zeros are synced in steps of this size, so that a commit never queues behind a whole file.
 const FILL_STEP_BYTES: usize = 256 << 10;
+/// No segment is created with less free space. A node must be able to save a new term's history,
+/// because it trims only what a writer has told it is committed.
+pub(crate) const RESERVED_BYTES: u64 = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct SpareSegment {
@@ -60,6 +63,9 @@ impl Preallocator {
 }
 
 fn create_segment(directory: &Path, byte_count: u64) -> io::Result<SpareSegment> {
+    if measure_free_bytes(directory)? < RESERVED_BYTES + byte_count {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
     // The time only makes listings readable. The first frame decides a segment's position.
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let (milliseconds, suffix) = (time.as_millis(), rand::random::<u32>());

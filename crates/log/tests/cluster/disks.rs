@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use lakeshared_log_client::Leadership;
 
-use crate::support::{Cluster, ORIGIN_LSN, Writer};
+use crate::support::{Cluster, ORIGIN_LSN, Writer, wait_until};
 use crate::wait_for_catch_up;
 
 /// Returns the segment files that hold entries, in LSN order.
@@ -87,9 +87,10 @@ fn rolled_back_node_catches_up_under_load() {
     std::fs::rename(backup, directory).unwrap();
     cluster.start_node(0);
 
-    while !cluster.fetch_status(0).unwrap().is_verified {
+    wait_until("the node is verified", || {
         writer.commit(200_000);
-    }
+        cluster.fetch_status(0).unwrap().is_verified
+    });
     assert!(cluster.fetch_status(0).unwrap().flush_lsn >= lsn);
     assert_complete_copy(&mut cluster, &mut writer, 0);
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::{Registration, WriterId};
 use lakeshared_log_client::{Leadership, LogRecord, ProposerState, Subscription, read_boot_clock};
 use lakeshared_types::Term;
 
@@ -148,4 +149,35 @@ fn writer_learns_the_free_space_of_a_majority() {
     writer.run_until("the nodes report", |proposer| {
         proposer.get_free_bytes() == 1_000_000 - used_bytes
     });
+}
+
+#[test]
+fn writer_overtakes_the_term_of_a_failed_candidate() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let lsn = writer.commit(100_000);
+    for node in 0..3 {
+        wait_for_catch_up(&cluster, &mut writer, node, lsn);
+    }
+    let registration = Registration {
+        writer: WriterId(1),
+        committed_generation: None,
+    };
+    let bucket = Bucket::connect(&cluster.config.object_store).unwrap();
+    let record = LogRecord::update(&bucket, |record| {
+        record.registry.register_term(registration)
+    });
+    let failed_term = record.unwrap().registry.ballot.term;
+    wait_until("the writer has a higher term", || {
+        writer.commit(10_000);
+        cluster.fetch_status(2).unwrap().term > failed_term
+    });
+    writer.commit(10_000);
+
+    // No election is possible now, so the restarted node must accept the current term.
+    cluster.kill_node(0);
+    cluster.kill_node(1);
+    cluster.start_node(1);
+    let end_lsn = writer.commit(100_000);
+    writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
 }
