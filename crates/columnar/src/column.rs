@@ -81,6 +81,31 @@ impl Column {
         }
     }
 
+    /// Creates a column of words, or of numerics if `scale` is given. The integers of the rows that
+    /// `validity` marks as NULL count toward the bounds.
+    pub fn from_integers(integers: &[i64], scale: Option<u16>, validity: Option<Bitmap>) -> Column {
+        assert!(scale.is_none_or(|scale| scale <= crate::MAX_SCALE));
+        assert!(
+            validity
+                .as_ref()
+                .is_none_or(|validity| validity.len() == integers.len())
+        );
+        let (class, interpretation) = match scale {
+            None => (StorageClass::Word, Interpretation::Word),
+            Some(scale) => (StorageClass::Numeric, Interpretation::Scaled { scale }),
+        };
+        let bounds = Bounds::from_values(integers);
+        Column {
+            class,
+            row_count: integers.len(),
+            bounds,
+            codes: Codes::encode(integers, bounds),
+            validity: validity.filter(Bitmap::has_zeros),
+            interpretation,
+            has_external_datums: false,
+        }
+    }
+
     pub fn get_class(&self) -> StorageClass {
         self.class
     }

@@ -2,6 +2,19 @@
 
 use lakeshared_plan::{DataType, ScanError};
 
+/// Compilation and execution are recursive, and must fit in a thread's default stack.
+const MAX_NESTING_DEPTH: usize = 200;
+
+/// Refuses a plan or an expression that is nested too deeply.
+pub fn check_depth(depth: usize) -> crate::Result<()> {
+    if depth < MAX_NESTING_DEPTH {
+        return Ok(());
+    }
+    Err(ScanError::Refused(format!(
+        "the query is nested more than {MAX_NESTING_DEPTH} levels deep"
+    )))
+}
+
 fn create_sql_error(sqlstate: &str, message: impl Into<String>) -> ScanError {
     ScanError::Sql {
         sqlstate: sqlstate.to_owned(),

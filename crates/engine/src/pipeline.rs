@@ -6,7 +6,7 @@ use lakeshared_columnar::Bitmap;
 use lakeshared_plan::{DataType, Expression, JoinKind, Plan, TableScan};
 
 use crate::batch::{Batch, BatchColumn, split_into_batches};
-use crate::error::create_invalid_plan_error;
+use crate::error::{check_depth, create_invalid_plan_error};
 use crate::expression::{
     ExpressionCompiler, Predicate, Scalar, apply_predicates, check_compatible, list_types,
 };
@@ -24,6 +24,8 @@ pub struct CompiledPlan<'p> {
     pub build_sides: Vec<BuildSide<'p>>,
     /// Whether an expression can need the content of a text value.
     pub reads_text: bool,
+    /// The number of operators above the one that is being compiled.
+    depth: usize,
 }
 
 pub struct BuildSide<'p> {
@@ -50,13 +52,28 @@ enum Operator {
 
 impl<'p> CompiledPlan<'p> {
     pub fn compile(plan: &'p Plan) -> Result<CompiledPlan<'p>> {
-        let mut compiled = CompiledPlan::default();
+        CompiledPlan::compile_at_depth(plan, 0)
+    }
+
+    fn compile_at_depth(plan: &'p Plan, depth: usize) -> Result<CompiledPlan<'p>> {
+        let mut compiled = CompiledPlan {
+            depth,
+            ..CompiledPlan::default()
+        };
         compiled.output_types = compiled.add_plan(plan)?;
         Ok(compiled)
     }
 
     /// Appends the pipelines of `plan` and returns its output types.
     fn add_plan(&mut self, plan: &'p Plan) -> Result<Vec<DataType>> {
+        check_depth(self.depth)?;
+        self.depth += 1;
+        let output_types = self.add_operator(plan)?;
+        self.depth -= 1;
+        Ok(output_types)
+    }
+
+    fn add_operator(&mut self, plan: &'p Plan) -> Result<Vec<DataType>> {
         let first_pipeline = self.pipelines.len();
         let (operator, output_types) = match plan {
             Plan::Scan(scan) => {
@@ -135,7 +152,7 @@ impl<'p> CompiledPlan<'p> {
         keys: &[(Expression, Expression)],
         conditions: &[Expression],
     ) -> Result<(Operator, Vec<DataType>)> {
-        let build_types = CompiledPlan::compile(build)?.output_types;
+        let build_types = CompiledPlan::compile_at_depth(build, self.depth)?.output_types;
         let (mut probe_keys, mut build_keys) = (Vec::new(), Vec::new());
         for (probe_key, build_key) in keys {
             let probe_key = self.compile_over(&probe_types, |compiler| {

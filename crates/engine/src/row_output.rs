@@ -7,6 +7,9 @@ use crate::chunk::{Chunk, ChunkBuilder};
 use crate::pipeline::MorselList;
 use crate::scheduler::{Worker, run_workers};
 
+/// A worker takes no further morsel while it holds this much output.
+const OUTPUT_BUFFER_BYTES: usize = 1 << 20;
+
 /// A pool thread cannot wait for the sink, so it gives up a morsel whose output exceeds this, as
 /// that of a join can. The calling thread then runs that morsel itself.
 const MAX_MORSEL_OUTPUT_BYTES: usize = 16 << 20;
@@ -91,7 +94,7 @@ impl Worker for RowWorker<'_> {
         Ok(())
     }
 
-    fn should_yield(&self) -> bool {
-        self.byte_count >= MAX_MORSEL_OUTPUT_BYTES / 16
+    fn should_yield(&self, is_slice_over: bool) -> bool {
+        self.byte_count >= OUTPUT_BUFFER_BYTES || (is_slice_over && self.byte_count > 0)
     }
 }

@@ -1,8 +1,8 @@
 //! Runs work items on the thread pool in time slices.
 //!
-//! A worker returns to the calling thread after each slice, and that thread puts it at the end of
-//! the pool's queue. So concurrent queries take turns, and a query whose caller is blocked on a
-//! slow client occupies no pool thread.
+//! After a slice, a worker returns to the calling thread if it has output or if another worker is
+//! waiting for a thread. The calling thread then puts it at the end of the pool's queue. So
+//! concurrent queries take turns, and a query that is blocked on a slow client occupies no thread.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
@@ -15,12 +15,15 @@ const TIME_SLICE: Duration = Duration::from_millis(5);
 /// Waking a pool thread costs about as much as processing this many rows.
 const MIN_ROWS_PER_WORKER: usize = 32_768;
 
+/// The number of workers, of all queries, that wait for a pool thread. It is only a hint.
+static QUEUED_WORKER_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 /// Processes some of a job's items, one at a time.
 pub trait Worker: Send {
     fn process_item(&mut self, index: usize) -> Result<()>;
 
-    /// Ends the time slice early, such as when an output buffer is full.
-    fn should_yield(&self) -> bool {
+    /// Tells whether the worker has output for the calling thread that should not wait any longer.
+    fn should_yield(&self, _is_slice_over: bool) -> bool {
         false
     }
 
@@ -47,7 +50,10 @@ impl ItemQueue {
                 return worker.finish().map(|()| true);
             }
             worker.process_item(index)?;
-            if worker.should_yield() || start_time.elapsed() >= TIME_SLICE {
+            let is_slice_over = start_time.elapsed() >= TIME_SLICE;
+            if worker.should_yield(is_slice_over)
+                || (is_slice_over && QUEUED_WORKER_COUNT.load(Ordering::Relaxed) > 0)
+            {
                 return Ok(false);
             }
         }
@@ -88,7 +94,9 @@ pub fn run_workers<W: Worker>(
     pool.in_place_scope(|scope| {
         let spawn_slice = |mut worker: W| {
             let sender = sender.clone();
+            QUEUED_WORKER_COUNT.fetch_add(1, Ordering::Relaxed);
             scope.spawn(move |_| {
+                QUEUED_WORKER_COUNT.fetch_sub(1, Ordering::Relaxed);
                 // A panic must reach the calling thread, which otherwise waits forever.
                 let run = std::panic::AssertUnwindSafe(|| queue.run_slice(&mut worker, context));
                 let outcome = std::panic::catch_unwind(run);

@@ -128,24 +128,19 @@ impl Vector {
         }
     }
 
-    /// Calls `push_row` to append the value of each row in `rows`. The other rows are NULL.
+    /// Like [`build_column`].
     pub fn try_from_rows(
         data_type: DataType,
         rows: &Bitmap,
-        mut push_row: impl FnMut(usize, &mut ColumnBuilder) -> Result<()>,
+        push_row: impl FnMut(usize, &mut ColumnBuilder) -> Result<()>,
     ) -> Result<Vector> {
-        let len = rows.len();
-        let mut builder = ColumnBuilder::with_capacity(get_storage_class(data_type), len);
-        for row in 0..len {
-            if rows.get(row) {
-                push_row(row, &mut builder)?
-            } else {
-                builder.push_null()
-            }
-        }
+        let column = build_column(data_type, rows, push_row)?;
         Ok(Vector::from_column(
-            &builder.finish(),
-            &Rows::Range { start: 0, len },
+            &column,
+            &Rows::Range {
+                start: 0,
+                len: rows.len(),
+            },
         ))
     }
 
@@ -321,6 +316,23 @@ impl Vector {
         let vector = Vector::from_bounded_words(values, bounds, self.validity.clone());
         Some(vector.into_scaled(scale, Some(self.get_display_scales())))
     }
+}
+
+/// Calls `push_row` to append the value of each row in `rows`. The other rows are NULL.
+pub fn build_column(
+    data_type: DataType,
+    rows: &Bitmap,
+    mut push_row: impl FnMut(usize, &mut ColumnBuilder) -> Result<()>,
+) -> Result<Column> {
+    let mut builder = ColumnBuilder::with_capacity(get_storage_class(data_type), rows.len());
+    for row in 0..rows.len() {
+        if rows.get(row) {
+            push_row(row, &mut builder)?
+        } else {
+            builder.push_null()
+        }
+    }
+    Ok(builder.finish())
 }
 
 /// Converts two numeric vectors to one common scale, if their active rows fit it.

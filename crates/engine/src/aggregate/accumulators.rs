@@ -1,9 +1,10 @@
 //! The aggregate states of one filter set.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder};
+use lakeshared_columnar::{Bitmap, Column};
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
 use super::extremum::Extremum;
@@ -13,9 +14,9 @@ use super::sum::{ExactSum, Lanes};
 use crate::Result;
 use crate::batch::Batch;
 use crate::expression::apply_to_floats;
-use crate::kernels::subtract_rows;
+use crate::kernels::{build_mask, subtract_rows};
 use crate::value::{decode_float, encode_float};
-use crate::vector::{Vector, list_values};
+use crate::vector::{Vector, build_column, list_values};
 
 pub struct Accumulators<'a> {
     lanes: Lanes,
@@ -91,24 +92,18 @@ impl<'a> Accumulators<'a> {
         Ok(())
     }
 
-    pub fn append_result(
-        &self,
-        output: &Output,
-        group: usize,
-        builder: &mut ColumnBuilder,
-    ) -> Result<()> {
+    /// Returns the results of `groups` for one aggregate.
+    pub fn build_result_column(&self, output: &Output, groups: Range<usize>) -> Result<Column> {
+        let row_counts = self.lanes.copy_lane(Lanes::ROW_COUNT_LANE, groups.clone());
         match output.argument_index {
-            Some(index) => {
-                return self.arguments[index].append_result(
-                    output.function,
-                    &self.lanes,
-                    group,
-                    builder,
-                );
-            }
-            None => builder.push_word(self.lanes.get(Lanes::ROW_COUNT_LANE, group)),
+            Some(index) => self.arguments[index].build_result_column(
+                output.function,
+                &self.lanes,
+                groups,
+                row_counts,
+            ),
+            None => Ok(Column::from_integers(&row_counts, None, None)),
         }
-        Ok(())
     }
 }
 
@@ -132,7 +127,9 @@ impl ArgumentState<'_> {
         let valid_rows = vector.get_valid_rows(rows);
         let mut addend = None;
         if let Some(sum) = self.exact_sum.as_mut().filter(|_| valid_rows.has_ones()) {
-            let count_inputs = |lanes: &Lanes, group| count_values(lanes, &self.null_counts, group);
+            let count_inputs = |lanes: &Lanes, group| {
+                lanes.get(Lanes::ROW_COUNT_LANE, group) - self.null_counts.get(group).unwrap_or(&0)
+            };
             let is_numeric = data_type == DataType::Numeric;
             addend =
                 sum.prepare_addend(lanes, groups, &valid_rows, vector, is_numeric, count_inputs)?;
@@ -160,43 +157,51 @@ impl ArgumentState<'_> {
         Ok(addend)
     }
 
-    fn append_result(
+    fn build_result_column(
         &self,
         function: Function,
         lanes: &Lanes,
-        group: usize,
-        builder: &mut ColumnBuilder,
-    ) -> Result<()> {
+        groups: Range<usize>,
+        row_counts: Vec<i64>,
+    ) -> Result<Column> {
         const MISSING_STATE: &str = "each function of the argument has a state";
-        let value_count = count_values(lanes, &self.null_counts, group);
+        let mut value_counts = row_counts;
+        for (count, null_count) in value_counts
+            .iter_mut()
+            .zip(self.null_counts.iter().skip(groups.start))
+        {
+            *count -= null_count;
+        }
+        let validity = build_mask(&value_counts, |count| count > 0);
+        let data_type = self.argument.scalar.data_type;
         let get_exact_sum = || self.exact_sum.as_ref().expect(MISSING_STATE);
         match function {
-            Function::Count => builder.push_word(value_count),
-            _ if value_count == 0 && function != Function::SumCounts => builder.push_null(),
+            Function::Count => Ok(Column::from_integers(&value_counts, None, None)),
             Function::SumInteger | Function::SumCounts => {
-                builder.push_word(get_exact_sum().get_integer_sum(lanes, group) as i64)
+                let validity = (function == Function::SumInteger).then_some(validity);
+                Ok(Column::from_integers(
+                    &get_exact_sum().copy_wrapped_sums(lanes, groups),
+                    None,
+                    validity,
+                ))
             }
-            Function::SumNumeric => get_exact_sum().append_numeric_sum(lanes, group, builder)?,
-            Function::SumFloat => {
-                let sum = self.float_sums.as_ref().expect(MISSING_STATE)[group];
-                builder.push_word(encode_float(self.argument.scalar.data_type, sum));
+            Function::SumNumeric => get_exact_sum().build_numeric_column(lanes, groups, validity),
+            Function::SumFloat => build_column(data_type, &validity, |row, builder| {
+                let sums = self.float_sums.as_ref().expect(MISSING_STATE);
+                builder.push_word(encode_float(data_type, sums[groups.start + row]));
+                Ok(())
+            }),
+            Function::Min | Function::Max => {
+                let extremum = if function == Function::Min {
+                    &self.min
+                } else {
+                    &self.max
+                };
+                let extremum = extremum.as_ref().expect(MISSING_STATE);
+                build_column(data_type, &validity, |row, builder| {
+                    extremum.append_result(groups.start + row, builder)
+                })
             }
-            Function::Min => self
-                .min
-                .as_ref()
-                .expect(MISSING_STATE)
-                .append_result(group, builder)?,
-            Function::Max => self
-                .max
-                .as_ref()
-                .expect(MISSING_STATE)
-                .append_result(group, builder)?,
         }
-        Ok(())
     }
-}
-
-#[inline]
-fn count_values(lanes: &Lanes, null_counts: &[i64], group: usize) -> i64 {
-    lanes.get(Lanes::ROW_COUNT_LANE, group) - null_counts.get(group).unwrap_or(&0)
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder};
+use lakeshared_columnar::Bitmap;
 
 use super::accumulators::Accumulators;
 use super::grouper::{DISCARD_GROUP, GroupIds, Grouper};
@@ -13,7 +13,7 @@ use crate::chunk::Chunk;
 use crate::context::Reservation;
 use crate::expression::{evaluate_scalars, list_types};
 use crate::kernels::{collect_indexes, fill_masked, gather_values};
-use crate::value::get_storage_class;
+
 use crate::{ExecutionContext, Result};
 
 pub struct Aggregator<'a> {
@@ -59,15 +59,10 @@ impl<'a> Aggregator<'a> {
         let mut first_group = DISCARD_GROUP as usize + 1;
         for chunk in &mut chunks {
             for output in &self.grouping.outputs {
-                let mut builder = ColumnBuilder::with_capacity(
-                    get_storage_class(output.data_type),
-                    chunk.row_count,
-                );
-                let accumulators = &self.accumulators[output.set_index];
-                for group in first_group..first_group + chunk.row_count {
-                    accumulators.append_result(output, group, &mut builder)?;
-                }
-                chunk.columns.push(Arc::new(builder.finish()));
+                let groups = first_group..first_group + chunk.row_count;
+                let column =
+                    self.accumulators[output.set_index].build_result_column(output, groups)?;
+                chunk.columns.push(Arc::new(column));
             }
             first_group += chunk.row_count;
         }

@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder, Interpretation, Value};
+use lakeshared_columnar::{Bitmap, Bounds, ColumnBuilder, Interpretation, Value};
 use lakeshared_plan::DataType;
 use lakeshared_types::Datum;
 
 use super::grouper::GroupIds;
 use crate::Result;
+use crate::kernels::{build_mask, fill_masked, intersect_validity};
 use crate::value::{compare_values, get_sort_key, is_float};
 use crate::vector::Vector;
 
@@ -65,6 +66,15 @@ impl Extremum {
         }
         self.integers.resize(group_count, None);
         let data_type = self.data_type;
+        let extreme_row;
+        let rows = match groups {
+            GroupIds::Single(_) => {
+                extreme_row =
+                    find_extreme_row(&vector.to_sort_keys(data_type), rows, self.preference);
+                &extreme_row
+            }
+            GroupIds::PerRow(_) => rows,
+        };
         match (self.preference, is_float(data_type)) {
             (Ordering::Less, false) => {
                 self.add_integers(groups, rows, vector, |new, old| new < old)
@@ -134,4 +144,28 @@ impl Extremum {
             _ => compare_values(self.data_type, candidate, current)? == self.preference,
         })
     }
+}
+
+/// Returns one of `rows` that has the preferred key, or no row if there is none.
+fn find_extreme_row(keys: &Vector, rows: &Bitmap, preference: Ordering) -> Bitmap {
+    let mut values = keys.values.clone();
+    let is_min = preference == Ordering::Less;
+    fill_masked(
+        &mut values,
+        rows,
+        false,
+        if is_min { i64::MAX } else { i64::MIN },
+    );
+    let Bounds { min, max } = Bounds::from_values(&values);
+    let extreme = if is_min { min } else { max };
+    let extreme_rows = intersect_validity(
+        rows,
+        Some(&build_mask(&values, move |value| value == extreme)),
+    );
+    let mut first_row = Bitmap::new(rows.len(), false);
+    extreme_rows
+        .iter_ones()
+        .take(1)
+        .for_each(|row| first_row.set(row, true));
+    first_row
 }

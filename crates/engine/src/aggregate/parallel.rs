@@ -12,14 +12,16 @@ use crate::batch::{gather_into_batches, split_into_batches};
 use crate::chunk::{Chunk, ChunkList};
 use crate::expression::evaluate_scalars;
 use crate::kernels::zip_values;
-use crate::keys::hash_values;
+use crate::keys::{HASH_MULTIPLIER, hash_values};
 use crate::pipeline::{MorselList, Pipeline};
 use crate::scheduler::{Worker, map_items, run_workers};
 use crate::value::get_storage_class;
 use crate::{ExecutionContext, Result};
 
-/// A merge is partitioned if some input chunk has this many groups. A partition gets about this
-/// many rows, so that its hash table stays in the cache.
+/// A merge is partitioned if its input has more rows than this, or has a chunk with more groups
+/// than fit in one partition.
+const MAX_SERIAL_MERGE_ROW_COUNT: usize = 200_000;
+/// A partition gets about this many rows, so that its hash table stays in the cache.
 const PARTITION_ROW_COUNT: usize = 16_384;
 const MAX_PARTITION_COUNT: usize = 1024;
 
@@ -182,10 +184,10 @@ fn merge_rows(
 ) -> Result<ChunkList> {
     let (chunks, row_count) = (rows.as_slice(), rows.count_rows());
     let mut merged = ChunkList::new(context);
-    if chunks
+    let has_few_groups = chunks
         .iter()
-        .all(|chunk| chunk.row_count < PARTITION_ROW_COUNT)
-    {
+        .all(|chunk| chunk.row_count < PARTITION_ROW_COUNT);
+    if grouping.keys.is_empty() || (has_few_groups && row_count <= MAX_SERIAL_MERGE_ROW_COUNT) {
         let mut aggregator = Aggregator::new(grouping, context);
         for chunk in chunks {
             context.check_cancellation()?;
@@ -225,8 +227,6 @@ fn partition_rows(
     chunk: &Chunk,
     partition_count: usize,
 ) -> Result<Vec<Vec<u32>>> {
-    /// 2^64 divided by the golden ratio, which spreads any arithmetic sequence over the high bits.
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let capacity = chunk.row_count / partition_count * 5 / 4;
     let mut partitions: Vec<Vec<u32>> = (0..partition_count)
         .map(|_| Vec::with_capacity(capacity))
@@ -244,7 +244,7 @@ fn partition_rows(
             {
                 let words = hash_values(key.data_type, &vector)?;
                 hashes = zip_values(&hashes, &words.values, |hash, word| {
-                    (hash.rotate_left(32) ^ word as u64).wrapping_mul(MULTIPLIER)
+                    (hash.rotate_left(32) ^ word as u64).wrapping_mul(HASH_MULTIPLIER)
                 });
             }
             for hash in hashes {

@@ -4,15 +4,17 @@
 //! check, because the vectors' bounds limit the lane's total. A lane moves to a 128-bit part before
 //! it could overflow. Values that fit neither go to an arbitrary-precision part.
 
+use std::ops::Range;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder};
+use lakeshared_columnar::{Bitmap, Column, ColumnBuilder};
+use lakeshared_plan::DataType;
 
 use super::grouper::GroupIds;
 use crate::Result;
 use crate::kernels::sum_masked;
 use crate::numeric::Numeric;
-use crate::vector::Vector;
+use crate::vector::{Vector, build_column};
 
 const MAX_BLOCK_WIDTH: usize = 4;
 
@@ -50,6 +52,16 @@ impl Lanes {
     pub fn get(&self, lane: usize, group: usize) -> i64 {
         let index = lane / MAX_BLOCK_WIDTH;
         self.blocks[index][group * self.get_block_width(index) + lane % MAX_BLOCK_WIDTH]
+    }
+
+    pub fn copy_lane(&self, lane: usize, groups: Range<usize>) -> Vec<i64> {
+        let (index, offset) = (lane / MAX_BLOCK_WIDTH, lane % MAX_BLOCK_WIDTH);
+        let width = self.get_block_width(index);
+        let block = &self.blocks[index][groups.start * width..groups.end * width];
+        block
+            .chunks_exact(width)
+            .map(|lanes| lanes[offset])
+            .collect()
     }
 
     /// Counts the `rows`, and adds `addends[i]` to lane `i + 1`. In `PerRow`, all other rows belong
@@ -218,19 +230,44 @@ impl ExactSum {
         Ok(Some(addend.replace_nulls_with_zero()))
     }
 
-    /// Returns the sum at `self.scale`, without the arbitrary-precision part.
-    #[inline]
-    pub fn get_integer_sum(&self, lanes: &Lanes, group: usize) -> i128 {
-        i128::from(lanes.get(self.lane, group)) + self.wide_sums.get(group).unwrap_or(&0)
+    /// Returns the sums of `groups` modulo 2^64.
+    pub fn copy_wrapped_sums(&self, lanes: &Lanes, groups: Range<usize>) -> Vec<i64> {
+        let wide_sums = self.wide_sums.iter().skip(groups.start);
+        let mut sums = lanes.copy_lane(self.lane, groups);
+        sums.iter_mut()
+            .zip(wide_sums)
+            .for_each(|(sum, &wide_sum)| *sum = sum.wrapping_add(wide_sum as i64));
+        sums
     }
 
-    pub fn append_numeric_sum(
+    /// Returns the sums of `groups` as numerics, with NULL for the groups outside `validity`.
+    pub fn build_numeric_column(
+        &self,
+        lanes: &Lanes,
+        groups: Range<usize>,
+        validity: Bitmap,
+    ) -> Result<Column> {
+        let is_uniform = !matches!(self.display_scales, DisplayScales::PerGroup(_));
+        if is_uniform && self.wide_sums.is_empty() && self.numeric_sums.is_empty() {
+            return Ok(Column::from_integers(
+                &lanes.copy_lane(self.lane, groups),
+                Some(self.scale),
+                Some(validity),
+            ));
+        }
+        build_column(DataType::Numeric, &validity, |row, builder| {
+            self.append_numeric_sum(lanes, groups.start + row, builder)
+        })
+    }
+
+    fn append_numeric_sum(
         &self,
         lanes: &Lanes,
         group: usize,
         builder: &mut ColumnBuilder,
     ) -> Result<()> {
-        let integer_sum = self.get_integer_sum(lanes, group);
+        let integer_sum =
+            i128::from(lanes.get(self.lane, group)) + self.wide_sums.get(group).unwrap_or(&0);
         let display_scale = match &self.display_scales {
             DisplayScales::PerGroup(scales) => scales[group],
             _ => self.scale,

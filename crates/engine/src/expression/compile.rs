@@ -14,7 +14,7 @@ use super::like::LikePattern;
 use super::value_test::ValueTest;
 use super::{Predicate, Scalar, ScalarKind, cast};
 use crate::Result;
-use crate::error::create_invalid_plan_error;
+use crate::error::{check_depth, create_invalid_plan_error};
 use crate::value::{get_storage_class, is_comparable, is_float, is_integer};
 use crate::vector::Vector;
 
@@ -22,6 +22,7 @@ use crate::vector::Vector;
 pub struct ExpressionCompiler<'a> {
     input_types: &'a [DataType],
     reads_text: Cell<bool>,
+    depth: Cell<usize>,
 }
 
 impl ExpressionCompiler<'_> {
@@ -29,6 +30,7 @@ impl ExpressionCompiler<'_> {
         ExpressionCompiler {
             input_types,
             reads_text: Cell::new(false),
+            depth: Cell::new(0),
         }
     }
 
@@ -60,6 +62,23 @@ impl ExpressionCompiler<'_> {
     }
 
     pub fn compile_scalar(&self, expression: &Expression) -> Result<Scalar> {
+        self.descend(|| self.compile_scalar_node(expression))
+    }
+
+    pub fn compile_predicate(&self, expression: &Expression) -> Result<Predicate> {
+        self.descend(|| self.compile_predicate_node(expression))
+    }
+
+    fn descend<T>(&self, compile: impl FnOnce() -> Result<T>) -> Result<T> {
+        let depth = self.depth.get();
+        check_depth(depth)?;
+        self.depth.set(depth + 1);
+        let result = compile();
+        self.depth.set(depth);
+        result
+    }
+
+    fn compile_scalar_node(&self, expression: &Expression) -> Result<Scalar> {
         let (data_type, kind) = match expression {
             &Expression::Column(index) => {
                 let data_type = self.input_types.get(index);
@@ -147,7 +166,7 @@ impl ExpressionCompiler<'_> {
         Ok(Scalar { data_type, kind })
     }
 
-    pub fn compile_predicate(&self, expression: &Expression) -> Result<Predicate> {
+    fn compile_predicate_node(&self, expression: &Expression) -> Result<Predicate> {
         Ok(match expression {
             Expression::Compare {
                 operator,

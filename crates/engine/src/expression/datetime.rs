@@ -9,7 +9,7 @@ use super::calendar::{CivilDate, truncate_day};
 use super::operand::Operand;
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
-use crate::kernels::build_mask;
+use crate::kernels::{build_mask, map_values};
 use crate::numeric::Numeric;
 use crate::vector::Vector;
 
@@ -22,6 +22,10 @@ const MIN_DAY: i64 = -2_451_545;
 const END_TIMESTAMP_DAY: i64 = 106_751_983;
 const NEGATIVE_INFINITE_DATE: i64 = i32::MIN as i64;
 const INFINITE_DATE: i64 = i32::MAX as i64;
+
+/// With at least this many rows for each period within the bounds, the periods are listed once and
+/// each row searches the list.
+const MIN_ROWS_PER_PERIOD: usize = 8;
 
 pub fn convert_date_to_timestamp(date: i64) -> Result<i64> {
     match date {
@@ -132,24 +136,25 @@ impl DateFunction {
         active: &Bitmap,
         function: impl Fn(&Period) -> Result<i64>,
     ) -> Result<Vector> {
-        let get_second = |value: i64| match data_type {
-            DataType::Date => value * SECONDS_PER_DAY,
-            _ => value.div_euclid(MICROS_PER_SECOND),
-        };
         let evaluate = |value: i64| {
-            let period = self.find_period(get_second(value))?;
+            let period = self.find_period(get_second(data_type, value))?;
             Ok((function(&period)?, period.seconds))
         };
-        let (Bounds { min, max }, _) = operand.get_encoding();
-        if is_finite(data_type, min)
-            && is_finite(data_type, max)
-            && let Ok((result, seconds)) = evaluate(min)
-            && seconds.contains(&get_second(max))
-        {
-            let (values, bounds) = (vec![result; active.len()], Bounds::new(result, result));
+        let max_period_count = 1 + active.len() / MIN_ROWS_PER_PERIOD;
+        if let Some((ends, results)) = list_periods(
+            data_type,
+            operand.get_encoding().0,
+            max_period_count,
+            evaluate,
+        ) {
+            let find_result = |value| results[ends.partition_point(|&end| end <= value)];
+            let values = match *results {
+                [result] => vec![result; active.len()],
+                _ => map_values(&operand.decode().values, find_result),
+            };
             return Ok(Vector::from_bounded_words(
                 values,
-                bounds,
+                Bounds::from_values(&results),
                 operand.get_validity(),
             ));
         }
@@ -159,7 +164,7 @@ impl DateFunction {
             if !is_finite(data_type, value) {
                 return Ok(value);
             }
-            if !seconds.contains(&get_second(value)) {
+            if !seconds.contains(&get_second(data_type, value)) {
                 (result, seconds) = evaluate(value)?;
             }
             Ok(result)
@@ -256,6 +261,45 @@ impl DateFunction {
             DateUnit::Year => date.year - i64::from(date.year <= 0),
             DateUnit::Second | DateUnit::Week => unreachable!("check_extractable rejects the unit"),
         }
+    }
+}
+
+/// Returns the exclusive end, as a value of `data_type`, and the result of each period that overlaps
+/// `bounds`. Returns `None` if there are too many, or on an error, which may concern no active row.
+fn list_periods(
+    data_type: DataType,
+    bounds: Bounds,
+    max_period_count: usize,
+    evaluate: impl Fn(i64) -> Result<(i64, Range<i64>)>,
+) -> Option<(Vec<i64>, Vec<i64>)> {
+    if !is_finite(data_type, bounds.min) || !is_finite(data_type, bounds.max) {
+        return None;
+    }
+    let (mut ends, mut results) = (Vec::new(), Vec::new());
+    let mut start = bounds.min;
+    while start <= bounds.max {
+        let (result, seconds) = evaluate(start).ok()?;
+        let remaining_count =
+            (get_second(data_type, bounds.max) - seconds.start) / (seconds.end - seconds.start);
+        if ends.len() + remaining_count as usize >= max_period_count {
+            return None;
+        }
+        // The periods of a date are whole days.
+        start = match data_type {
+            DataType::Date => seconds.end / SECONDS_PER_DAY,
+            _ => seconds.end.checked_mul(MICROS_PER_SECOND)?,
+        };
+        ends.push(start);
+        results.push(result);
+    }
+    Some((ends, results))
+}
+
+#[inline]
+fn get_second(data_type: DataType, value: i64) -> i64 {
+    match data_type {
+        DataType::Date => value * SECONDS_PER_DAY,
+        _ => value.div_euclid(MICROS_PER_SECOND),
     }
 }
 

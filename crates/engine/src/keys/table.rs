@@ -3,7 +3,7 @@
 //! It is not a library table because it works on batches: it hashes all keys first, and then
 //! prefetches the slots of later keys while it probes.
 
-use std::hash::{BuildHasher, Hasher};
+use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 
@@ -11,6 +11,9 @@ use crate::kernels::prefetch;
 
 /// The result of looking up an absent key.
 const NO_INDEX: u32 = u32::MAX;
+
+/// 2^64 divided by the golden ratio, which spreads any arithmetic sequence over the high bits.
+pub const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -23,7 +26,8 @@ pub struct KeyTable {
     words: Vec<i64>,
     /// The length is a power of two.
     slots: Vec<Slot>,
-    hasher: RandomState,
+    /// Random, so that neither the data nor a partitioning by hash can cause systematic collisions.
+    seed: u64,
 }
 
 /// The stored hash makes growth independent of the keys, and rejects most false matches.
@@ -69,7 +73,7 @@ impl KeyTable {
             len: 0,
             words: Vec::new(),
             slots: vec![EMPTY_SLOT],
-            hasher: RandomState::default(),
+            seed: RandomState::default().hash_one(width),
         }
     }
 
@@ -135,12 +139,15 @@ impl KeyTable {
     }
 
     fn hash_keys(&self, keys: &KeyList) -> Vec<u32> {
+        let mix = |hash: u64, &word: &i64| {
+            let product = u128::from(hash ^ word as u64) * u128::from(HASH_MULTIPLIER);
+            product as u64 ^ (product >> 64) as u64
+        };
         let hash_key = |position: usize| {
-            let mut hasher = self.hasher.build_hasher();
-            keys.words[position * self.width..][..self.width]
+            let hash = keys.words[position * self.width..][..self.width]
                 .iter()
-                .for_each(|&word| hasher.write_i64(word));
-            hasher.finish() as u32
+                .fold(self.seed, mix);
+            (hash.wrapping_mul(HASH_MULTIPLIER) >> 32) as u32
         };
         (0..keys.len).map(hash_key).collect()
     }
@@ -150,14 +157,20 @@ impl KeyTable {
         if slot_count <= self.slots.len() {
             return;
         }
-        for slot in std::mem::replace(&mut self.slots, vec![EMPTY_SLOT; slot_count]) {
-            if slot.index != NO_INDEX {
-                let mut slot_index = slot.hash as usize & (slot_count - 1);
-                while self.slots[slot_index].index != NO_INDEX {
-                    slot_index = (slot_index + 1) & (slot_count - 1);
-                }
-                self.slots[slot_index] = slot;
+        let mut old_slots = std::mem::replace(&mut self.slots, vec![EMPTY_SLOT; slot_count]);
+        // Removing the empty slots without a branch avoids a misprediction for every other slot.
+        let mut used_count = 0;
+        for index in 0..old_slots.len() {
+            let slot = old_slots[index];
+            old_slots[used_count] = slot;
+            used_count += usize::from(slot.index != NO_INDEX);
+        }
+        for &slot in &old_slots[..used_count] {
+            let mut slot_index = slot.hash as usize & (slot_count - 1);
+            while self.slots[slot_index].index != NO_INDEX {
+                slot_index = (slot_index + 1) & (slot_count - 1);
             }
+            self.slots[slot_index] = slot;
         }
     }
 }

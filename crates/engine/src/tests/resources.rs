@@ -304,3 +304,26 @@ fn invalid_plans_and_morsels_are_errors() {
         );
     }
 }
+
+#[test]
+fn deep_nesting_runs_up_to_the_limit_and_is_then_refused() {
+    let tables = [create_pairs(1, |index| [index, 0])];
+    let create_plan = |expression_depth: usize, join_count: usize| {
+        let negate = |operand, _| Expression::Negate(Box::new(operand));
+        let add_join =
+            |probe, _| add_projection(add_inner_join(probe, scan_pairs(0)), vec![Column(0)]);
+        let joins = (0..join_count).fold(scan_pairs(0), add_join);
+        add_projection(joins, vec![(0..expression_depth).fold(Column(0), negate)])
+    };
+    let context = create_context(usize::MAX);
+    assert_eq!(
+        count_rows(&create_plan(199, 99), &tables, &context),
+        (50_000, Ok(()))
+    );
+    for plan in [create_plan(200, 0), create_plan(0, 100)] {
+        assert!(matches!(
+            count_rows(&plan, &tables, &context),
+            (0, Err(ScanError::Refused(_)))
+        ));
+    }
+}
