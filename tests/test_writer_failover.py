@@ -18,6 +18,7 @@ from harness.writer import (
 )
 
 LIST_IDS = "SELECT array_agg(id ORDER BY id) FROM events"
+WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
 
 
 def insert_when_available(cluster, event_id):
@@ -106,6 +107,34 @@ def test_unacknowledged_commit_ignores_cancel_and_termination_and_stays_invisibl
     observer.close()
 
 
+def test_sequence_value_is_not_committed_before_the_record_that_covers_it(start_cluster):
+    cluster = start_cluster("--config=log.lease=8s")
+    cluster.query("CREATE SEQUENCE ids")
+    logger, follower = cluster.connect(), cluster.connect()
+    for _ in range(33):
+        follower.execute("SELECT nextval('ids')")
+    logger.execute("BEGIN; SELECT last_value FROM ids")
+    with pause_processes(node.pid for node in cluster.list_nodes("log")):
+        # This call logs the next 32 values, and the follower then takes one of them.
+        logger.execute("SELECT nextval('ids')")
+        with pytest.raises(psycopg.OperationalError, match="outcome is unknown"):
+            follower.execute("SELECT nextval('ids')")
+    logger.close()
+
+
+def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
+    cluster = start_event_cluster(
+        start_cluster,
+        f"--config=log.max_bytes={96 << 20}",
+        "--config=writer.backpressure_timeout=1s",
+    )
+    with cluster.connect() as connection:
+        with pytest.raises(errors.InsufficientResources, match="disks are full"):
+            for _ in range(1000):
+                connection.execute(WRITE_WAL)
+        assert connection.execute(LIST_IDS).fetchall() == [(None,)]
+
+
 def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cluster):
     cluster = start_event_cluster(
         start_cluster,
@@ -113,8 +142,7 @@ def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cl
         "--config=writer.max_publication_lag_mib=16",
         "--config=writer.backpressure_timeout=1s",
     )
-    write_wal = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
-    write_bulk_wal = f"{write_wal} FROM generate_series(1, 40)"
+    write_bulk_wal = f"{WRITE_WAL} FROM generate_series(1, 40)"
     cluster.flush()
     cluster.set_store_faults(block_uploads=True)
     with cluster.connect() as connection:
@@ -125,9 +153,9 @@ def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cl
         connection.execute("INSERT INTO events VALUES (1)")
         with pytest.raises(errors.InsufficientResources, match="storage is too far behind"):
             for _ in range(40):
-                connection.execute(write_wal)
+                connection.execute(WRITE_WAL)
         assert connection.execute(LIST_IDS).fetchall() == [([1],)]
         cluster.set_store_faults()
         cluster.flush()
         connection.execute("INSERT INTO events VALUES (2)")
-        connection.execute(f"{write_wal} FROM generate_series(1, 16)")
+        connection.execute(f"{WRITE_WAL} FROM generate_series(1, 16)")

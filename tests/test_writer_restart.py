@@ -87,15 +87,17 @@ def test_databases_tablespaces_relation_maps_and_unlogged_tables_survive(cluster
         assert connection.execute("SELECT lakeshared.snapshot_lsn() > '0/0'").fetchone() == (True,)
 
 
-def test_crashed_backend_restarts_postgres_within_the_same_node(cluster):
+@pytest.mark.parametrize("process", ["backend", "postmaster"])
+def test_crash_restarts_postgres_within_the_same_node(cluster, process):
     node_pid = cluster.get_node("writer1").pid
     with cluster.connect() as connection:
-        connection.execute("CREATE TABLE before_crash AS SELECT 1 AS id")
+        connection.execute(f"CREATE TABLE {process} AS SELECT 1 AS id")
         connection.execute("SELECT pg_switch_wal()")
         postgres_pids = list_postgres_pids(cluster, "writer1")
-        os.kill(connection.info.backend_pid, signal.SIGKILL)
+        pid = connection.info.backend_pid if process == "backend" else postgres_pids[0]
+        os.kill(pid, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, postgres_pids)), "PostgreSQL has exited")
-    assert query_when_available(cluster, "SELECT id FROM before_crash") == [(1,)]
+    assert query_when_available(cluster, f"SELECT id FROM {process}") == [(1,)]
     assert cluster.get_node("writer1").pid == node_pid
 
 
