@@ -92,7 +92,9 @@ unsafe fn describe_column(
     }
 }
 
-unsafe fn copy_datum(value: pg_sys::Datum, layout: ColumnLayout) -> Datum {
+/// # Safety
+/// `value` must be a non-null datum with this layout.
+pub unsafe fn copy_datum(value: pg_sys::Datum, layout: ColumnLayout) -> Datum {
     if layout.is_by_value {
         let unused_bits = 64 - 8 * u32::from(layout.length.unsigned_abs());
         return Datum::Word((value.value() as i64) << unused_bits >> unused_bits);

@@ -21,6 +21,8 @@ mod wal;
 mod write_out;
 mod written_lsn;
 
+pub use descriptor::{build_descriptor, copy_datum};
+pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
 
