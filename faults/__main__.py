@@ -17,7 +17,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--first-seed", type=int, default=100)
     parser.add_argument("--runs", type=int, default=10, help="0 only checks the recorded runs")
     parser.add_argument("--jobs", type=int, default=1, help="clusters that run at the same time")
-    parser.add_argument("--seconds", type=float, default=300, help="duration of each run's faults")
+    parser.add_argument("--scenario-count", type=int, default=36, help="scenarios in each run")
     parser.add_argument(
         "--scenarios", nargs="+", choices=list(SCENARIO_COUNTS), default=list(SCENARIO_COUNTS)
     )
@@ -28,7 +28,7 @@ def main() -> int:
     arguments = parse_arguments()
 
     def run_seed(seed: int) -> None:
-        options = RunOptions(seed, arguments.seconds, arguments.scenarios)
+        options = RunOptions(seed, arguments.scenario_count, arguments.scenarios)
         history = record_history(options, arguments.output_directory / f"seed-{seed}")
         print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)
 

@@ -163,7 +163,7 @@ class Injector:
             yield
         stop_event.set()
         thread.join()
-        node.disk.filler_path.unlink()
+        node.disk.remove_file(node.disk.filler_path)
 
     @contextmanager
     def corrupt_files(self, node: Node) -> Iterator[None]:
@@ -190,7 +190,7 @@ class Injector:
         path.with_suffix(".new").replace(path)
         with self.record_fault(kind, store):
             yield
-        path.unlink()
+        store.disk.remove_file(path)
 
 
 def print_event(message: str) -> None:

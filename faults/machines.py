@@ -123,6 +123,11 @@ class Disk:
             run_command("cp", "--archive", "--no-target-directory", copy_path, self.directory)
         run_command("sync", "--file-system", self.directory)
 
+    def remove_file(self, path: Path) -> None:
+        """Removes a file in `directory` durably, so that a power loss does not bring it back."""
+        path.unlink()
+        run_command("sync", self.directory)
+
     def discard_unsynced_writes(self) -> None:
         """Acts as a power loss. No process may have a file open."""
         descriptor = os.open(self.directory, os.O_RDONLY)

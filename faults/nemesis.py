@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from pathlib import Path
 from typing import TypeVar
 
 from faults.clients import Progress
@@ -50,20 +51,22 @@ class Nemesis:
         self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
         self.writer_kinds = shuffle_repeatedly([*ISOLATING_KINDS, "kill"], self.random)
 
-    def run_scenarios(self, names: list[str], seconds: float) -> None:
+    def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
         self.wait_for_recovery()
-        deadline = time.monotonic() + seconds
+        self.wait_for_redundancy()
+        early_log_files = list(self.cluster.local.bucket_directory.glob("shards/*/log/*"))
         cycle = [name for name in names for _ in range(SCENARIO_COUNTS[name])]
-        for name in shuffle_repeatedly(cycle, self.random):
+        for name in itertools.islice(shuffle_repeatedly(cycle, self.random), scenario_count):
             print_event(f"scenario {name}")
             self.injector.scenario = name
             getattr(self, name)()
             self.wait_for_recovery()
             self.injector.nodes_with_disk_errors.clear()
-            if time.monotonic() > deadline:
-                break
         self.wait_for_redundancy()
+        self.wait_until(
+            lambda: not all(map(Path.exists, early_log_files)), "GC has deleted a log file"
+        )
 
     def sleep_between(self, min_seconds: float, max_seconds: float) -> None:
         time.sleep(self.random.uniform(min_seconds, max_seconds))

@@ -21,7 +21,7 @@ from harness.cluster import REPOSITORY_ROOT
 @dataclass(frozen=True)
 class RunOptions:
     seed: int
-    seconds: float
+    scenario_count: int
     scenarios: list[str] = field(default_factory=lambda: list(SCENARIO_COUNTS))
 
 
@@ -48,7 +48,7 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
     with run_workload(cluster.endpoints, options.seed, history_directory) as progress:
         try:
             Nemesis(injector, progress, options.seed).run_scenarios(
-                options.scenarios, options.seconds
+                options.scenarios, options.scenario_count
             )
         except TimeoutError as error:
             print_event(f"{error}; node reports: {cluster.local.get_node_reports()}")

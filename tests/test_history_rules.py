@@ -1,0 +1,304 @@
+"""Each rule of the history checker accepts a correct history and rejects a violating one."""
+
+from dataclasses import replace
+
+import pytest
+
+from faults.history import (
+    Fault,
+    FinalState,
+    History,
+    Incident,
+    Read,
+    Recorder,
+    Recovery,
+    Write,
+    load_history,
+)
+from faults.report import Report
+from faults.rules import FINAL_STATE_SOURCES, RULES, check_history
+from faults.schema import ACCOUNT_COUNT, INITIAL_BALANCE
+
+TOTAL_BALANCE = ACCOUNT_COUNT * INITIAL_BALANCE
+WEIGHTED_BALANCE = sum(range(ACCOUNT_COUNT + 1)) * INITIAL_BALANCE
+REFUSAL = "57P03: no majority of log nodes is reachable"
+
+# The entries by token. 11 and 22 are concurrent, and 33 updates account 2 after 11 does.
+ENTRIES = {
+    11: [0, 1, 11, 1, 2, 5, 1, 1],
+    22: [1, 1, 22, 0, 0, 0, 0, 0],
+    33: [2, 1, 33, 2, 3, 7, 2, 1],
+}
+
+
+def build_write(token, invoked_at, completed_at, **overrides):
+    lane, sequence, _, source, target, amount, *_ = ENTRIES.get(token, [3, 1, token, 0, 0, 0])
+    write = Write(token, lane, sequence, invoked_at, "plain", source, target, amount, "ok")
+    write.commit_sent_at, write.completed_at = invoked_at + 0.1, completed_at
+    write.writer, write.writer_start_time, write.wal_lsn = "writer1", "first", 50
+    return replace(write, **overrides)
+
+
+def build_accounts(tokens, account_ids):
+    accounts = {account_id: [account_id, INITIAL_BALANCE, 0] for account_id in range(1, 4)}
+    for _, _, _, source, target, amount, _, _ in (ENTRIES[token] for token in tokens):
+        for account_id, change in [(source, -amount), (target, amount)] if amount else []:
+            accounts[account_id][1] += change
+            accounts[account_id][2] += 1
+    return [accounts.get(index, [index, INITIAL_BALANCE, 0]) for index in account_ids]
+
+
+def build_read(path, invoked_at, lsn, tokens, duration=0.5):
+    accounts = build_accounts(tokens, [1, 2, 3])
+    results = {"accounts": accounts}
+    if path == "index":
+        results["last_entries"] = [ENTRIES[token][:3] for token in tokens]
+    else:
+        results["lanes"] = [[ENTRIES[token][0], 1, 1, token] for token in tokens]
+        results["recent_totals"] = [[len(tokens), sum(tokens)]]
+        weighted_change = sum(row[0] * (row[1] - INITIAL_BALANCE) for row in accounts)
+        version_sum = sum(row[2] for row in accounts)
+        results["account_totals"] = [
+            [ACCOUNT_COUNT, TOTAL_BALANCE, WEIGHTED_BALANCE + weighted_change, version_sum]
+        ]
+    read = Read(f"{path}/{invoked_at}", path, invoked_at, invoked_at, [1, 2, 3], "ok")
+    return replace(read, completed_at=invoked_at + duration, lsn=lsn, results=results)
+
+
+def build_final_states(tokens):
+    return [
+        FinalState(
+            source,
+            [list(ENTRIES[token]) for token in tokens],
+            build_accounts(tokens, range(1, ACCOUNT_COUNT + 1)),
+        )
+        for source in FINAL_STATE_SOURCES
+    ]
+
+
+@pytest.fixture
+def history():
+    """The commit order is 11 (LSN 100), 22 (200), 33 (300). All three run from time 10 to 20."""
+    return History(
+        writes=[build_write(token, 10, 20) for token in ENTRIES],
+        reads=[
+            build_read("pages", 1, 40, []),
+            build_read("index", 12, 100, [11]),
+            *(
+                build_read(path, 30, 300, [11, 22, 33])
+                for path in ("index", "pages", "columnar", "auto")
+            ),
+        ],
+        recoveries=[Recovery(0)],
+        final_states=build_final_states([11, 22, 33]),
+    )
+
+
+def lose_acknowledged_commit(history):
+    history.writes.append(build_write(44, 40, 41))
+
+
+def keep_failed_commit(history):
+    history.writes[1].outcome = "failed"
+
+
+def store_entry_that_nobody_sent(history):
+    del history.writes[1]
+
+
+def store_different_amount(history):
+    history.writes[0].amount = 6
+
+
+def miss_acknowledged_commit(history):
+    history.reads.append(build_read("columnar", 21, 200, [11, 22]))
+
+
+def miss_commit_that_was_read(history):
+    history.reads.append(build_read("columnar", 13, 60, []))
+
+
+def fork_snapshots(history):
+    history.reads.append(build_read("index", 12.1, 150, [22]))
+
+
+def add_commit_at_same_lsn(history):
+    history.reads.append(build_read("index", 12.1, 100, [11, 22]))
+
+
+def change_lsn_in_transaction(history):
+    history.reads[2].snapshot_id = history.reads[1].snapshot_id
+
+
+def read_update_without_its_predecessor(history):
+    history.reads[1] = build_read("index", 12, 100, [33])
+
+
+def read_commit_without_earlier_acknowledged_one(history):
+    history.writes[1].completed_at = 13
+    history.writes[0].commit_sent_at = 14
+    history.reads[1].completed_at = 15
+
+
+def read_commit_above_snapshot_lsn(history):
+    history.writes[0].wal_lsn = 100
+
+
+def read_commit_before_it_was_sent(history):
+    history.writes[0].commit_sent_at = 13
+
+
+def read_two_versions_of_row(history):
+    history.reads[1].results["accounts"].append([1, INITIAL_BALANCE, 0])
+
+
+def read_half_of_transfer(history):
+    history.reads[0].results["account_totals"][0][1] -= 5
+
+
+def read_deleted_row(history):
+    history.reads[0].results["recent_totals"] = [[1, 99]]
+
+
+def read_aborted_attempt(history):
+    history.reads[1].results["last_entries"] = [[0, 1, 99]]
+
+
+def lose_update(history):
+    for state in history.final_states:
+        state.entries[2][6] = 1
+
+
+def change_final_balance(history):
+    for state in history.final_states:
+        state.accounts[500][1] += 1
+
+
+def duplicate_final_entry(history):
+    for state in history.final_states:
+        state.entries.append(state.entries[0])
+
+
+def scan_different_balance(history):
+    history.reads[4].results["accounts"][0][1] += 1
+
+
+def acknowledge_on_deposed_writer(history):
+    history.writes[0].completed_at = 11
+    history.writes[1] = build_write(22, 11.5, 12, writer="writer2", writer_start_time="second")
+    history.writes[2].commit_sent_at = 13
+
+
+def acknowledge_without_majority(history):
+    history.faults.append(Fault("kill", ["log1"], 5, 25, stopped_nodes=["log1"]))
+    history.faults.append(Fault("partition", ["log2"], 9, 21, dropped_links=[["log2", "writer1"]]))
+
+
+def time_out_without_refusal(history):
+    history.faults.append(Fault("kill", [], 40, 80, stopped_nodes=["log1", "log2"]))
+    history.writes.append(build_write(44, 41, 46, outcome="unknown", error="no reply within 5 s"))
+
+
+def omit_row_from_parquet(history):
+    del history.final_states[2].accounts[7]
+
+
+def omit_final_states(history):
+    history.final_states.clear()
+
+
+def stop_scanning(history):
+    del history.reads[4]
+
+
+def recover_too_late(history):
+    history.recoveries.append(Recovery(-200))
+
+
+def crash_node(history):
+    history.incidents.append(Incident(5, "log1 exited with -6"))
+
+
+# The rules that each change violates, exactly.
+VIOLATIONS = {
+    lose_acknowledged_commit: {"durability"},
+    keep_failed_commit: {"provenance"},
+    store_entry_that_nobody_sent: {"provenance"},
+    store_different_amount: {"provenance"},
+    miss_acknowledged_commit: {"freshness"},
+    miss_commit_that_was_read: {"freshness"},
+    fork_snapshots: {"snapshot_order"},
+    add_commit_at_same_lsn: {"snapshot_order"},
+    change_lsn_in_transaction: {"repeatable_reads"},
+    read_update_without_its_predecessor: {"commit_order"},
+    read_commit_without_earlier_acknowledged_one: {"commit_order"},
+    read_commit_above_snapshot_lsn: {"commit_order"},
+    read_commit_before_it_was_sent: {"commit_order"},
+    read_two_versions_of_row: {"snapshot_contents"},
+    read_half_of_transfer: {"snapshot_contents"},
+    read_deleted_row: {"snapshot_contents"},
+    read_aborted_attempt: {"snapshot_contents"},
+    lose_update: {"account_versions"},
+    change_final_balance: {"account_versions"},
+    duplicate_final_entry: {"account_versions"},
+    scan_different_balance: {"path_agreement", "snapshot_contents"},
+    acknowledge_on_deposed_writer: {"single_writer"},
+    acknowledge_without_majority: {"majority"},
+    time_out_without_refusal: {"refusal"},
+    omit_row_from_parquet: {"final_states"},
+    omit_final_states: {"final_states"},
+    stop_scanning: {"progress"},
+    recover_too_late: {"progress"},
+    crash_node: {"incidents"},
+}
+
+
+def test_correct_history_passes(history):
+    assert check_history(history) == {}
+
+
+@pytest.mark.parametrize("change_history", VIOLATIONS)
+def test_violation_is_reported(history, change_history):
+    change_history(history)
+    assert set(check_history(history)) == VIOLATIONS[change_history]
+
+
+def test_every_rule_has_a_violating_history():
+    assert set().union(*VIOLATIONS.values()) == set(RULES)
+
+
+def test_unknown_outcome_may_commit_or_not(history):
+    history.writes[1].outcome = "unknown"
+    history.writes.append(build_write(44, 40, 41, outcome="unknown"))
+    assert check_history(history) == {}
+
+
+def test_commit_sent_before_a_fault_may_be_acknowledged_during_it(history):
+    history.faults.append(Fault("kill", [], 11, 25, stopped_nodes=["log1", "log2"]))
+    history.writes[2] = build_write(33, 11, 12, writer="writer2", writer_start_time="second")
+    history.writes[2].commit_sent_at = 10.9
+    assert check_history(history) == {}
+
+
+def test_cutting_off_the_standby_leaves_the_writer_its_majority(history):
+    links = [["writer2", name] for name in ("log1", "log2", "log3")]
+    history.faults.append(Fault("partition", ["writer2"], 5, 80, dropped_links=links))
+    assert check_history(history) == {}
+
+
+def test_report_measures_refusal_and_failover(history):
+    time_out_without_refusal(history)
+    history.writes.append(build_write(55, 42, 43, outcome="failed", error=REFUSAL))
+    history.faults.append(Fault("pause", ["writer2"], 18, 19, scenario="replace_writer"))
+    report = Report()
+    report.add_history("example", history)
+    assert report.durations["first refusal without a majority"] == [3]
+    assert report.durations["writer failover"] == [2]
+    assert report.format_text().endswith("2 faults, 0 violations")
+
+
+def test_operation_without_completion_is_unknown(tmp_path):
+    recorder = Recorder(tmp_path, "client")
+    for record in (Write(11, 0, 1, 10), build_write(11, 10, 20), Write(22, 1, 1, 30)):
+        recorder.append(record)
+    assert [write.outcome for write in load_history(tmp_path).writes] == ["ok", "unknown"]
