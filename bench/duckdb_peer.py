@@ -39,12 +39,12 @@ def time_duckdb(cluster: Cluster, queries: Mapping[str, str], cpus: list[int]) -
         for name in TABLE_NAMES:
             copy_table(cluster, peer, name)
         for name, sql in queries.items():
-            peer.execute(sql).to_arrow_table()
+            peer.sql(sql).to_arrow_table()
             latencies: list[float] = []
             start_cpu_seconds = time.process_time()
             while len(latencies) < MIN_RUN_COUNT or sum(latencies) < SECONDS_PER_QUERY * 1000:
                 start_time = time.perf_counter()
-                peer.execute(sql).to_arrow_table()
+                peer.sql(sql).to_arrow_table()
                 latencies.append((time.perf_counter() - start_time) * 1000)
             core_seconds = (time.process_time() - start_cpu_seconds) / len(latencies)
             print(f"  {name}: {format_latencies(latencies)}, {core_seconds:.3f} core-s per scan")

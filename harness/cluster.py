@@ -208,6 +208,12 @@ class Cluster:
             cursor = connection.execute(sql, parameters)
             return cursor.fetchall() if cursor.description else []
 
+    def list_parquet_files(self, table: str) -> list[Path]:
+        [(path,)] = self.query("SELECT pg_relation_filepath(%s)", [table])
+        database, relfilenumber = path.split("/")[-2:]
+        pattern = f"shards/*/tables/*/{database}/{relfilenumber}/*.parquet"
+        return list(self.bucket_directory.glob(pattern))
+
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
 

@@ -73,17 +73,9 @@ def test_acknowledged_commits_survive_the_loss_of_all_but_two_log_nodes(start_cl
             assert compare_scan_paths(connection, QUERIES) == []
 
 
-def list_parquet_files(cluster, table):
-    [(path,)] = cluster.query("SELECT pg_relation_filepath(%s)", [table])
-    database, relfilenumber = path.split("/")[-2:]
-    return sorted(
-        cluster.bucket_directory.glob(f"shards/*/tables/*/{database}/{relfilenumber}/*.parquet")
-    )
-
-
 def read_parquet_table(cluster, table):
     """Reads the newest image of each stripe. A name starts with the stripe index and the LSN."""
-    paths = sorted(list_parquet_files(cluster, table), key=lambda path: path.name)
+    paths = sorted(cluster.list_parquet_files(table), key=lambda path: path.name)
     newest_paths = {path.name.partition("-")[0]: path for path in paths}
     rows = pyarrow.concat_tables(map(pyarrow.parquet.read_table, newest_paths.values()))
     rows = rows.filter(pyarrow.compute.field("_ls_visible"))
@@ -139,7 +131,7 @@ def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):
     assert parquet_rows == cluster.query("SELECT * FROM loans ORDER BY loan_id")
 
     # Without those files the pages cannot be read, so no other copy of them exists.
-    parquet_paths = list_parquet_files(cluster, "loans")
+    parquet_paths = cluster.list_parquet_files("loans")
     destroy_all_but_survivors(cluster)
     for path in parquet_paths:
         path.unlink()

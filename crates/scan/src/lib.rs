@@ -3,6 +3,7 @@
 //! For each shard that it follows, the node loads user tables from Parquet images and log files,
 //! and keeps them current from the committed WAL. It needs no storage node.
 
+mod pin;
 mod query;
 mod shard;
 mod table;
@@ -41,7 +42,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
             &cache_directory,
             settings.file_cache_mib << 20,
         )?,
-        bucket,
+        bucket: bucket.clone(),
         load_pool: load_pool.build()?,
         memory_limit_bytes: table_memory_bytes / shard_ids.len().max(1),
     });
@@ -49,5 +50,6 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
     for shard_id in shard_ids {
         shards.insert(shard_id, Shard::start(shard_id, resources.clone())?);
     }
+    pin::start_pin_renewal(node, bucket, shards.values().cloned().collect())?;
     QueryServer::new(node, shards)?.serve(listener)
 }

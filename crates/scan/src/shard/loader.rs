@@ -13,10 +13,10 @@ use lakeshared_plan::ScanError;
 use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 use rayon::prelude::*;
 
-use super::Shard;
 use super::catalog::{Catalog, LoadState, Relation};
 use super::stripe::load_stripe;
 use super::wal_cursor::WalCursor;
+use super::{Shard, ShardState};
 use crate::table::Table;
 
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -72,10 +72,7 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
         return Ok(());
     }
     let reader = ShardReader::open(&resources.cache, manifest.clone());
-    let oldest_lsn = match shard.state.lock().oldest_snapshot_lsn {
-        Lsn::INVALID => Lsn::MAX,
-        lsn => lsn.max(manifest.gc.history_floor),
-    };
+    let oldest_lsn = wait_for_oldest_snapshot(shard).max(manifest.gc.history_floor);
     let load = Load {
         shard,
         oldest_lsn,
@@ -120,6 +117,17 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
     let byte_count = load.loaded_bytes.into_inner();
     tracing::info!(shard = %shard.id, table_count, byte_count, time = ?start_time.elapsed(), "loaded tables");
     Ok(())
+}
+
+/// Returns `Lsn::MAX`, which selects the newest images, if no writer has reported a snapshot.
+fn wait_for_oldest_snapshot(shard: &Shard) -> Lsn {
+    let is_unknown = |state: &mut ShardState| state.oldest_snapshot_lsn == Lsn::INVALID;
+    shard.state_changed.wait_while_for(
+        &mut shard.state.lock(),
+        is_unknown,
+        UNLOCKED_RECEIVE_TIMEOUT,
+    );
+    shard.get_oldest_snapshot_lsn().unwrap_or(Lsn::MAX)
 }
 
 fn block_after_failure(error: &dyn std::fmt::Display) -> LoadState {

@@ -83,6 +83,10 @@ impl Shard {
         builder.spawn(move || run(&shard)).map(drop)
     }
 
+    pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        Some(self.state.lock().oldest_snapshot_lsn).filter(|&lsn| lsn != Lsn::INVALID)
+    }
+
     pub fn wait_for_lsn(&self, lsn: Lsn, limit: WaitLimit<'_>) -> Result<(), ScanError> {
         self.lock_at_lsn(lsn, limit).map(drop)
     }
