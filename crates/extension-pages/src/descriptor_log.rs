@@ -99,16 +99,18 @@ pub unsafe extern "C-unwind" fn finish_relation_copy(
     // SAFETY: both locators are valid.
     let (source, destination) = unsafe { (to_relation_id(*source), to_relation_id(*destination)) };
     // The template has no running transactions, so its last committed descriptor is flushed.
-    let request = Request::Descriptor {
+    let lsn = wal::get_flush_lsn();
+    let build_request = |position| Request::Descriptor {
         relation: source,
-        position: storage::prepare_read_position(wal::get_flush_lsn()),
+        position,
     };
     let extract = |response| match response {
         Response::Descriptor(descriptor) => Some(descriptor),
         _ => None,
     };
     let subject = format_args!("the descriptor of relation {source}");
-    if let Some(mut descriptor) = storage::call_shard(ShardId(0), request, subject, extract) {
+    let descriptor = storage::call_shard(ShardId(0), lsn, subject, build_request, extract);
+    if let Some(mut descriptor) = descriptor {
         descriptor.relation = destination;
         ensure_logged(&descriptor);
     }

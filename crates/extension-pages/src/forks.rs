@@ -125,11 +125,11 @@ fn fetch_block_count(fork: ForkId) -> Option<BlockNumber> {
     let state = get_shared_state();
     let get_size_lsn = || state.written_lsns.get_lsn(LsnKey::Size(fork));
     let size_lsn = get_size_lsn();
-    let position = storage::prepare_read_position(size_lsn);
     let block_count = storage::call_shard(
         storage::get_shard_map().get_page_shard(fork.with_block(0)),
-        Request::ForkSize { fork, position },
+        size_lsn,
         format_args!("the size of relation {fork}"),
+        |position| Request::ForkSize { fork, position },
         |response| match response {
             Response::ForkSize(block_count) => Some(block_count),
             _ => None,
@@ -144,10 +144,10 @@ fn fetch_block_count(fork: ForkId) -> Option<BlockNumber> {
 
 /// Returns the number of forks in storage that match both filters, and their size in bytes.
 pub fn fetch_usage(tablespace: Option<Oid>, database: Option<Oid>) -> (u64, u64) {
-    let request = Request::Usage {
+    let build_request = |position| Request::Usage {
         tablespace,
         database,
-        position: storage::prepare_read_position(wal::get_insert_lsn()),
+        position,
     };
     let extract = |response| match response {
         Response::Usage {
@@ -156,5 +156,6 @@ pub fn fetch_usage(tablespace: Option<Oid>, database: Option<Oid>) -> (u64, u64)
         } => Some((fork_count, byte_count)),
         _ => None,
     };
-    storage::call_shard(ShardId(0), request, "relation sizes", extract)
+    let lsn = wal::get_insert_lsn();
+    storage::call_shard(ShardId(0), lsn, "relation sizes", build_request, extract)
 }

@@ -173,7 +173,7 @@ fn send_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> T
 }
 
 /// Waits for the page. Only a failure of one of `own_tickets` is an error: a prefetch can fail
-/// because the fork has shrunk or its LSN has become too old, and is then repeated.
+/// because the fork had shrunk, and is then repeated.
 fn receive_page(page: PageId, written_lsn: Lsn, own_tickets: &mut Vec<Ticket>) -> Bytes {
     loop {
         match QUEUE.with_borrow_mut(|queue| take_page(queue, page, written_lsn)) {
@@ -183,6 +183,7 @@ fn receive_page(page: PageId, written_lsn: Lsn, own_tickets: &mut Vec<Ticket>) -
                 let result = QUEUE.with_borrow_mut(|queue| store_result(queue, ticket, result));
                 if let Err(error) = result
                     && own_tickets.contains(&ticket)
+                    && !storage::is_position_expired(&error)
                 {
                     storage::raise_read_error(page, &error);
                 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_storage_client::{
-    ClientError, ReadPosition, Request, Response, StorageClient, Ticket,
+    ClientError, ReadPosition, Request, Response, StorageClient, StorageError, Ticket,
 };
 use lakeshared_types::{Lsn, ShardId, ShardMap};
 use pgrx::{PgSqlErrorCode, ereport, pg_sys};
@@ -82,22 +82,37 @@ fn set_wait_event(event: u32) {
     unsafe { pg_sys::my_wait_event_info.write_volatile(event) };
 }
 
-/// Sends `request`, waits, and converts the response with `extract`. A failure raises an error
-/// that names `subject`.
+/// Returns whether a request failed only because garbage collection passed its upper bound while
+/// it waited, so that a new request can succeed.
+pub fn is_position_expired(error: &ClientError) -> bool {
+    matches!(
+        error,
+        ClientError::Storage(StorageError::BelowHorizon { horizon, .. })
+            if *horizon <= wal::get_flush_lsn()
+    )
+}
+
+/// Requests data that last changed at or below `written_lsn`, waits, and converts the response
+/// with `extract`. A failure raises an error that names `subject`.
 pub fn call_shard<T>(
     shard: ShardId,
-    request: Request,
+    written_lsn: Lsn,
     subject: impl Display,
+    build_request: impl Fn(ReadPosition) -> Request,
     extract: impl FnOnce(Response) -> Option<T>,
 ) -> T {
-    let ticket = use_client(|client| {
-        let ticket = client.send_request(shard, request);
+    let result = loop {
+        let request = build_request(prepare_read_position(written_lsn));
+        let ticket = use_client(|client| client.send_request(shard, request));
         if let Some(previous_ticket) = CALL_TICKET.replace(Some(ticket)) {
-            client.cancel_request(previous_ticket);
+            use_client(|client| client.cancel_request(previous_ticket));
         }
-        ticket
-    });
-    wait_for_response(ticket)
+        let result = wait_for_response(ticket);
+        if !result.as_ref().is_err_and(is_position_expired) {
+            break result;
+        }
+    };
+    result
         .and_then(|response| extract(response).ok_or(ClientError::UnexpectedResponse))
         .unwrap_or_else(|error| raise_read_error(subject, &error))
 }
