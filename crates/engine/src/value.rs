@@ -15,7 +15,7 @@ pub fn get_storage_class(data_type: DataType) -> StorageClass {
     match data_type {
         DataType::Numeric => StorageClass::Numeric,
         DataType::Text => StorageClass::Varlena,
-        DataType::OpaqueBytes => StorageClass::FixedBytes,
+        DataType::Uuid | DataType::OpaqueBytes => StorageClass::FixedBytes,
         _ => StorageClass::Word,
     }
 }
@@ -96,13 +96,22 @@ pub fn get_payload(value: Value<'_>) -> Result<Cow<'_, [u8]>> {
         })
 }
 
+/// Returns the bytes by which a `Text` or `Uuid` value is compared.
+#[inline]
+pub fn get_content(data_type: DataType, value: Value<'_>) -> Result<Cow<'_, [u8]>> {
+    match (data_type, value) {
+        (DataType::Uuid, Value::Bytes(bytes)) => Ok(Cow::Borrowed(bytes)),
+        _ => get_payload(value),
+    }
+}
+
 /// Compares two values of `data_type` that are not NULL.
 pub fn compare_values(data_type: DataType, left: Value<'_>, right: Value<'_>) -> Result<Ordering> {
     if let (Value::Word(left), Value::Word(right)) = (left, right) {
         return Ok(get_sort_key(data_type, left).cmp(&get_sort_key(data_type, right)));
     }
     if data_type != DataType::Numeric {
-        return Ok(get_payload(left)?.cmp(&get_payload(right)?));
+        return Ok(get_content(data_type, left)?.cmp(&get_content(data_type, right)?));
     }
     if let (Some((left, left_scale)), Some((right, right_scale))) =
         (left.to_scaled(), right.to_scaled())

@@ -18,6 +18,8 @@ pub enum DataType {
     /// `text` or `varchar`, compared as bytes. The planner pushes equality and grouping only under
     /// a deterministic collation, and ordering only under the C collation.
     Text,
+    /// 16 bytes without a header, compared as bytes.
+    Uuid,
     /// Any other pass-by-value type. It can be returned, counted and tested for NULL.
     OpaqueWord,
     /// Any other pass-by-reference type. It can be returned, counted and tested for NULL.
@@ -28,7 +30,7 @@ impl DataType {
     pub fn is_by_value(self) -> bool {
         !matches!(
             self,
-            DataType::Numeric | DataType::Text | DataType::OpaqueBytes
+            DataType::Numeric | DataType::Text | DataType::Uuid | DataType::OpaqueBytes
         )
     }
 }
@@ -142,5 +144,10 @@ pub enum Expression {
         unit: DateUnit,
         operand: Box<Expression>,
         time_zone: Option<TimeZone>,
+    },
+    /// The cast from `TimestampTz` to `Timestamp` or the reverse, chosen by the operand's type.
+    ConvertTimeZone {
+        operand: Box<Expression>,
+        time_zone: TimeZone,
     },
 }

@@ -1,6 +1,7 @@
-//! The plans of the queries in `bench/ledger/queries`.
+//! The plans of the queries in `bench/ledger/queries`, and of a few other shapes.
 
-use lakeshared_plan::AggregateFunction::{Count, Max, Sum};
+use lakeshared_columnar::Value;
+use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
 use lakeshared_plan::ComparisonOperator::{self, Equal, GreaterOrEqual, Less, NotEqual};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{Aggregate, ArithmeticOperator, DataType, DateUnit, Plan, TimeZone};
@@ -17,6 +18,12 @@ pub fn list_queries() -> Vec<(&'static str, Vec<Plan>)> {
         ("monthly_collections", vec![plan_monthly_collections()]),
         ("collections_by_dealer", vec![plan_collections_by_dealer()]),
         ("reconciliation", plan_reconciliation()),
+        ("other_many_groups", vec![plan_payments_by_loan()]),
+        ("other_distinct", vec![plan_distinct_loans()]),
+        ("other_case_sum", vec![plan_case_sum()]),
+        ("other_division", vec![plan_division()]),
+        ("other_extremes", vec![plan_extremes()]),
+        ("other_row_output", vec![plan_row_output()]),
     ]
 }
 
@@ -158,4 +165,67 @@ fn plan_reconciliation() -> Vec<Plan> {
         ),
         add_aggregation(payments, Vec::new(), vec![create_sum(Column(0))]),
     ]
+}
+
+fn plan_payments_by_loan() -> Plan {
+    add_aggregation(
+        PAYMENTS.create_scan(&["loan_id", "amount"]),
+        vec![Column(0)],
+        vec![create_sum(Column(1))],
+    )
+}
+
+fn plan_distinct_loans() -> Plan {
+    let loan_count = Aggregate {
+        is_distinct: true,
+        ..create_call(Count, Some(Column(0)))
+    };
+    add_aggregation(
+        PAYMENTS.create_scan(&["loan_id"]),
+        Vec::new(),
+        vec![loan_count],
+    )
+}
+
+/// The branches have different display scales.
+fn plan_case_sum() -> Plan {
+    let zero = Value::Scaled {
+        mantissa: 0,
+        scale: 0,
+    }
+    .to_datum();
+    let delinquent_balance = Expression::Case {
+        branches: vec![(compare_integer(1, GreaterOrEqual, 30), Column(2))],
+        otherwise: create_constant(DataType::Numeric, zero).into(),
+    };
+    let loans = LOANS.create_scan(&["dealer_id", "days_past_due", "balance"]);
+    add_aggregation(loans, vec![Column(0)], vec![create_sum(delinquent_balance)])
+}
+
+fn plan_division() -> Plan {
+    let quotient = create_arithmetic(
+        ArithmeticOperator::Divide,
+        DataType::Numeric,
+        Column(0),
+        Column(1),
+    );
+    add_aggregation(
+        LOANS.create_scan(&["balance", "apr"]),
+        Vec::new(),
+        vec![create_sum(quotient)],
+    )
+}
+
+fn plan_extremes() -> Plan {
+    let extremes = [Min, Max].map(|function| create_call(function, Some(Column(1))));
+    add_aggregation(
+        LOANS.create_scan(&["dealer_id", "balance"]),
+        vec![Column(0)],
+        extremes.into(),
+    )
+}
+
+fn plan_row_output() -> Plan {
+    let loans = LOANS.create_scan(&["days_past_due", "loan_id", "state", "balance"]);
+    add_filter(loans, vec![compare_integer(0, GreaterOrEqual, 30)])
 }

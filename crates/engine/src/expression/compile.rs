@@ -11,6 +11,7 @@ use lakeshared_types::Datum;
 use super::conditional::share_constant_dictionary;
 use super::datetime::DateFunction;
 use super::like::LikePattern;
+use super::time_zone::ZoneRules;
 use super::value_test::ValueTest;
 use super::{Predicate, Scalar, ScalarKind, cast};
 use crate::Result;
@@ -151,6 +152,9 @@ impl ExpressionCompiler<'_> {
                 let (operand, function) = self.compile_date_function(*unit, operand, time_zone)?;
                 function.check_extractable(operand.data_type)?;
                 (DataType::Numeric, ScalarKind::Extract { operand, function })
+            }
+            Expression::ConvertTimeZone { operand, time_zone } => {
+                self.compile_zone_conversion(operand, time_zone)?
             }
             Expression::Compare { .. }
             | Expression::And(_)
@@ -302,6 +306,24 @@ impl ExpressionCompiler<'_> {
                 otherwise,
             },
         })
+    }
+
+    fn compile_zone_conversion(
+        &self,
+        operand: &Expression,
+        time_zone: &TimeZone,
+    ) -> Result<(DataType, ScalarKind)> {
+        let is_valid = |found| matches!(found, DataType::Timestamp | DataType::TimestampTz);
+        let operand = self.compile_operand(operand, is_valid)?;
+        let data_type = match operand.data_type {
+            DataType::Timestamp => DataType::TimestampTz,
+            _ => DataType::Timestamp,
+        };
+        let time_zone = ZoneRules::new(time_zone.clone());
+        Ok((
+            data_type,
+            ScalarKind::ConvertTimeZone { operand, time_zone },
+        ))
     }
 
     fn compile_date_function(

@@ -7,6 +7,7 @@ use lakeshared_plan::{DataType, DateUnit, ScanError, TimeZone};
 
 use super::calendar::{CivilDate, truncate_day};
 use super::operand::Operand;
+use super::time_zone::{SECONDS_PER_DAY, ZoneRules};
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
 use crate::kernels::{build_mask, map_values};
@@ -14,7 +15,7 @@ use crate::numeric::Numeric;
 use crate::vector::Vector;
 
 const MICROS_PER_SECOND: i64 = 1_000_000;
-const SECONDS_PER_DAY: i64 = 86_400;
+
 const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
 /// 4714-11-24 BC, the first valid date and timestamp.
 const MIN_DAY: i64 = -2_451_545;
@@ -47,11 +48,44 @@ pub fn convert_timestamp_to_date(timestamp: i64) -> i64 {
     }
 }
 
+/// Converts from `TimestampTz` to local `Timestamp` or the reverse, depending on `source_type`.
+pub fn convert_time_zone(
+    source_type: DataType,
+    time_zone: &ZoneRules,
+    operand: &Vector,
+    active: &Bitmap,
+) -> Result<Vector> {
+    // Adjacent rows often have the same offset.
+    let (mut offset, mut seconds) = (0, 0..0);
+    operand.try_map_words(active, |_, timestamp| {
+        if !is_finite(source_type, timestamp) {
+            return Ok(timestamp);
+        }
+        let second = get_second(source_type, timestamp);
+        if !seconds.contains(&second) {
+            (offset, seconds) = time_zone.find_known_offset(second)?;
+        }
+        let shift = match source_type {
+            DataType::TimestampTz => offset,
+            _ => -time_zone.resolve_offset(second),
+        };
+        create_timestamp(second + shift, timestamp.rem_euclid(MICROS_PER_SECOND))
+    })
+}
+
+#[inline]
+fn create_timestamp(second: i64, micros: i64) -> Result<i64> {
+    if !(MIN_DAY * SECONDS_PER_DAY..END_TIMESTAMP_DAY * SECONDS_PER_DAY).contains(&second) {
+        return Err(create_datetime_overflow_error("timestamp out of range"));
+    }
+    Ok(second * MICROS_PER_SECOND + micros)
+}
+
 /// `date_trunc` or `extract` with its unit and time zone.
 #[derive(Debug)]
 pub struct DateFunction {
     unit: DateUnit,
-    time_zone: TimeZone,
+    time_zone: ZoneRules,
 }
 
 /// A maximal range of seconds within one unit of local time and with one UTC offset. A function has
@@ -72,7 +106,7 @@ impl DateFunction {
         };
         DateFunction {
             unit,
-            time_zone: time_zone.unwrap_or(utc),
+            time_zone: ZoneRules::new(time_zone.unwrap_or(utc)),
         }
     }
 
@@ -172,17 +206,7 @@ impl DateFunction {
     }
 
     fn find_period(&self, second: i64) -> Result<Period> {
-        // Resolving a local time looks at transitions up to a day away from it.
-        let known_until = self
-            .time_zone
-            .valid_until
-            .saturating_sub(2 * SECONDS_PER_DAY);
-        if second >= known_until {
-            return Err(ScanError::Refused(
-                "a timestamp is later than the known time zone rules".into(),
-            ));
-        }
-        let (offset, offset_seconds) = self.find_offset(second);
+        let (offset, offset_seconds) = self.time_zone.find_known_offset(second)?;
         let local_second = second + offset;
         let truncate_to = |length: i64| {
             let start = local_second - local_second.rem_euclid(length);
@@ -198,9 +222,7 @@ impl DateFunction {
             }
         };
         let start = (local.start - offset).max(offset_seconds.start);
-        let end = (local.end - offset)
-            .min(offset_seconds.end)
-            .min(known_until);
+        let end = (local.end - offset).min(offset_seconds.end);
         Ok(Period {
             seconds: start..end,
             local_start: local.start,
@@ -208,44 +230,12 @@ impl DateFunction {
         })
     }
 
-    /// Returns the UTC offset at `second`, and the range of seconds in which it applies.
-    fn find_offset(&self, second: i64) -> (i64, Range<i64>) {
-        let TimeZone {
-            initial_offset,
-            transitions,
-            ..
-        } = &self.time_zone;
-        let (past, future) =
-            transitions.split_at(transitions.partition_point(|&(time, _)| time <= second));
-        let (start, offset) = past.last().copied().unwrap_or((i64::MIN, *initial_offset));
-        (
-            offset.into(),
-            start..future.first().map_or(i64::MAX, |&(time, _)| time),
-        )
-    }
-
-    /// `DetermineTimeZoneOffset`: a skipped local time takes the offset from before the transition,
-    /// and a repeated one takes the offset from after it.
-    fn resolve_offset(&self, local_second: i64) -> i64 {
-        let (offset_before, seconds) = self.find_offset(local_second - SECONDS_PER_DAY);
-        let (offset_after, _) = self.find_offset(seconds.end);
-        if local_second - offset_after >= seconds.end {
-            offset_after
-        } else {
-            offset_before
-        }
-    }
-
     fn truncate_period(&self, period: &Period) -> Result<i64> {
         let offset = match self.unit {
             DateUnit::Second | DateUnit::Minute | DateUnit::Hour => period.offset,
-            _ => self.resolve_offset(period.local_start),
+            _ => self.time_zone.resolve_offset(period.local_start),
         };
-        let second = period.local_start - offset;
-        if !(MIN_DAY..END_TIMESTAMP_DAY).contains(&second.div_euclid(SECONDS_PER_DAY)) {
-            return Err(create_datetime_overflow_error("timestamp out of range"));
-        }
-        Ok(second * MICROS_PER_SECOND)
+        create_timestamp(period.local_start - offset, 0)
     }
 
     fn extract_field(&self, period: &Period) -> i64 {

@@ -12,6 +12,7 @@ mod datetime;
 mod like;
 mod operand;
 mod predicate;
+mod time_zone;
 mod value_test;
 
 use std::rc::Rc;
@@ -28,6 +29,7 @@ use crate::batch::Batch;
 use crate::vector::Vector;
 use datetime::DateFunction;
 use operand::Operand;
+use time_zone::ZoneRules;
 
 /// An expression that yields a vector.
 #[derive(Debug)]
@@ -54,6 +56,10 @@ enum ScalarKind {
     },
     Coalesce(Vec<Scalar>),
     Cast(Box<Scalar>),
+    ConvertTimeZone {
+        operand: Box<Scalar>,
+        time_zone: ZoneRules,
+    },
     Round {
         operand: Box<Scalar>,
         scale: i32,
@@ -114,6 +120,12 @@ impl Scalar {
             ScalarKind::Cast(operand) => {
                 return cast::cast_vector(operand.data_type, data_type, evaluate(operand)?, active);
             }
+            ScalarKind::ConvertTimeZone { operand, time_zone } => datetime::convert_time_zone(
+                operand.data_type,
+                time_zone,
+                &*evaluate(operand)?,
+                active,
+            )?,
             ScalarKind::Round { operand, scale } => {
                 cast::round_vector(&evaluate(operand)?, *scale, active)?
             }

@@ -11,7 +11,7 @@ use lakeshared_plan::DataType;
 use crate::Result;
 use crate::kernels::{LookupTable, map_values};
 use crate::numeric::Numeric;
-use crate::value::{get_payload, get_power_of_ten};
+use crate::value::{get_content, get_power_of_ten};
 use crate::vector::Vector;
 
 /// The words of a dictionary with at most this many entries are cached between batches.
@@ -25,7 +25,7 @@ const NUMERIC_WORD_BOUNDS: Bounds = Bounds {
 };
 
 /// The word of a looked-up value that the encoder has not interned.
-const UNKNOWN_TEXT_WORD: i64 = -1;
+const UNKNOWN_BYTES_WORD: i64 = -1;
 const UNKNOWN_NUMERIC_WORD: i64 = i64::MAX;
 
 /// Words from different encoders are not comparable.
@@ -103,13 +103,12 @@ fn encode_vector(
     }
     let mut encode_row = |row: usize| match (data_type, vector.get_value(row)) {
         (DataType::Numeric, value) => encode_numeric(value, scale, &mut find_index),
-        (_, value) => Ok(
-            find_index(&get_payload(value)?).map_or(UNKNOWN_TEXT_WORD, |index| index as i64 + 1)
-        ),
+        (_, value) => Ok(find_index(&get_content(data_type, value)?)
+            .map_or(UNKNOWN_BYTES_WORD, |index| index as i64 + 1)),
     };
     let words = match &vector.interpretation {
         Interpretation::Datums(dictionary)
-            if data_type == DataType::Text && dictionary.len() <= MAX_CACHED_DICTIONARY_LEN =>
+            if data_type != DataType::Numeric && dictionary.len() <= MAX_CACHED_DICTIONARY_LEN =>
         {
             cache.encode_rows(dictionary, vector, active, encode_row)?
         }

@@ -19,7 +19,7 @@ use crate::Morsel;
 use crate::value::{encode_float, get_type_bounds, is_comparable, is_float, is_integer};
 
 /// The column types of every generated table.
-const TABLE_TYPES: [DataType; 16] = [
+const TABLE_TYPES: [DataType; 17] = [
     Bool,
     Int2,
     Int4,
@@ -34,6 +34,7 @@ const TABLE_TYPES: [DataType; 16] = [
     TimestampTz,
     Text,
     Text,
+    Uuid,
     OpaqueWord,
     OpaqueBytes,
 ];
@@ -161,6 +162,7 @@ impl Generator {
                 }
                 .to_datum()
             }
+            Uuid => Datum::Bytes(i128::from(number).to_le_bytes().into()),
             Text | OpaqueBytes => {
                 let digits = format!("{index:o}");
                 let get_letter = |digit: u8| {
@@ -174,7 +176,7 @@ impl Generator {
     fn generate_extreme_value(&mut self, data_type: DataType) -> Datum {
         let bounds = get_type_bounds(data_type);
         match data_type {
-            Bool => Datum::Null,
+            Bool | Uuid => Datum::Null,
             Int2 | Int4 | Int8 | OpaqueWord => {
                 Datum::Word(self.choose(&[bounds.min, bounds.max, 0, -1]))
             }
@@ -466,9 +468,17 @@ impl Generator {
             target_type: data_type,
         };
         match (data_type, variant) {
-            (Text | OpaqueWord | OpaqueBytes, _) => *generate(data_type),
+            (Text | Uuid | OpaqueWord | OpaqueBytes, _) => *generate(data_type),
             (Date, _) => create_cast(generate(Timestamp)),
             (Timestamp, 0..3) => create_cast(generate(Date)),
+            (Timestamp | TimestampTz, 3..6) => Expression::ConvertTimeZone {
+                operand: generate(if data_type == Timestamp {
+                    TimestampTz
+                } else {
+                    Timestamp
+                }),
+                time_zone: create_time_zone(TimestampTz).unwrap(),
+            },
             (Timestamp | TimestampTz, _) => Expression::DateTrunc {
                 unit: truncation_unit,
                 operand: generate(data_type),

@@ -97,6 +97,10 @@ fn create_expression(
             operand,
             target_type: parse_type(arguments[0]),
         },
+        "timezone" => Expression::ConvertTimeZone {
+            operand,
+            time_zone: zones[arguments[0]].clone(),
+        },
         "like" => Expression::Like {
             operand,
             pattern: arguments[0].into(),

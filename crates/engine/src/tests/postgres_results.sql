@@ -87,3 +87,12 @@ FROM operands, unnest('{second,minute,hour,day,week,month,quarter,year}'::text[]
 SELECT concat_ws('|', 'extract', type_name, encoded, unit, pg_temp.evaluate('extract(%s FROM %s)', unit, operand))
 FROM operands, unnest('{minute,hour,day,month,quarter,year}'::text[]) AS unit
 WHERE type_name = 'timestamp' OR type_name = 'date' AND unit NOT IN ('minute', 'hour');
+
+SELECT concat_ws('|', 'timezone', 'timestamptz', pg_temp.format_value(time), zone, pg_temp.format_value(time AT TIME ZONE zone))
+FROM times;
+
+-- Local times around each transition, including skipped and repeated ones.
+SELECT concat_ws('|', 'timezone', 'timestamp', pg_temp.format_value(local_time), zone, pg_temp.format_value(local_time AT TIME ZONE zone))
+FROM transitions, unnest(ARRAY[previous_offset, utc_offset]) AS local_offset, unnest('{-0.5,0,900}'::float8[]) AS shift,
+     LATERAL (SELECT (time AT TIME ZONE 'UTC') + make_interval(secs => local_offset + shift) AS local_time) shifted
+WHERE time BETWEEN '2011-02-01' AND '2012-01-31';

@@ -348,6 +348,17 @@ impl<'a> Scope<'a> {
                     )))
                 })
             }
+            Expression::ConvertTimeZone { operand, .. } => {
+                let is_local = self.evaluate(operand)?.0 == DataType::Timestamp;
+                let result_type = if is_local {
+                    DataType::TimestampTz
+                } else {
+                    DataType::Timestamp
+                };
+                apply_strictly(operand, Some(result_type), &|value| {
+                    apply_to_constant(expression, value)
+                })
+            }
             Expression::DateTrunc { operand, .. } => {
                 apply_strictly(operand, None, &|value| apply_to_constant(expression, value))
             }
@@ -365,6 +376,7 @@ fn apply_to_constant(function: &Expression, (data_type, value): Typed) -> Result
     let mut function = function.clone();
     if let Expression::DateTrunc { operand, .. }
     | Expression::Extract { operand, .. }
+    | Expression::ConvertTimeZone { operand, .. }
     | Expression::Cast { operand, .. } = &mut function
     {
         **operand = create_constant(data_type, value);
@@ -415,6 +427,7 @@ fn compare_typed((data_type, left): &Typed, (_, right): &Typed) -> Ordering {
                 .unwrap_or(left.is_nan().cmp(&right.is_nan()))
         }
         (_, Datum::Word(left), Datum::Word(right)) => left.cmp(right),
+        (DataType::Uuid, Datum::Bytes(left), Datum::Bytes(right)) => left.cmp(right),
         _ => get_payload(left.into())
             .unwrap()
             .cmp(&get_payload(right.into()).unwrap()),
