@@ -11,6 +11,7 @@ import psycopg
 from harness.cluster import Connection
 from harness.differential.queries import Query
 
+BPCHAR_OID = 1042
 REQUIRE_ERROR_PREFIX = 'lakeshared.columnar is "require"'
 
 
@@ -23,10 +24,12 @@ class Outcome:
     message: str = ""
 
 
-def normalize_number(text: bytes | None) -> bytes | None:
-    if text is None or not Decimal(text.decode()).is_finite():
-        return text
-    return str(Decimal(text.decode()).as_integer_ratio()).encode()
+def normalize_value(text: bytes | None, type_oid: int) -> bytes | None:
+    """Returns the same text for all equal values of a `char`, float or numeric type."""
+    if text is None or type_oid == BPCHAR_OID:
+        return text and text.rstrip(b" ")
+    number = Decimal(text.decode())
+    return str(number.as_integer_ratio()).encode() if number.is_finite() else text
 
 
 def get_outcome(connection: Connection, sql: str, ambiguous_column_indexes: set[int]) -> Outcome:
@@ -43,7 +46,8 @@ def get_outcome(connection: Connection, sql: str, ambiguous_column_indexes: set[
 
     def get_value(row_index: int, index: int) -> bytes | None:
         value = result.get_value(row_index, index)
-        return normalize_number(value) if index in ambiguous_column_indexes else value
+        is_ambiguous = index in ambiguous_column_indexes
+        return normalize_value(value, result.ftype(index)) if is_ambiguous else value
 
     rows = (tuple(get_value(row, index) for index in indexes) for row in range(result.ntuples))
     return Outcome(tuple((result.ftype(i), result.fmod(i)) for i in indexes), Counter(rows))

@@ -11,7 +11,7 @@ DATETIME_OVERFLOW = "22008"
 
 NUMBER_FAMILIES = ("integer", "numeric", "float")
 TIME_FAMILIES = ("date", "timestamp", "timestamptz")
-FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, "text", "bool")
+FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, "text", "char", "enum", "time", "bool")
 DATE_UNITS = ("second", "minute", "hour", "day", "week", "month", "quarter", "year")
 LIKE_PATTERNS = ("a%", "%b%", "_", "a\\%", "a\\_c", "%", "", "_b_", "%語", "a\\\\b", "%a%c")
 
@@ -82,8 +82,9 @@ class QueryGenerator:
             return self.generate_column(family)
         if family == "bool":
             return Expression(self.generate_condition(depth))
-        is_canonical = family not in ("numeric", "float")
-        if choice < 0.5 or not self.allows_errors or family == "text":
+        is_canonical = family not in ("numeric", "float", "char")
+        has_functions = family in (*NUMBER_FAMILIES, *TIME_FAMILIES)
+        if choice < 0.5 or not self.allows_errors or not has_functions:
             return Expression(self.generate_conditional(family, depth - 1), is_canonical)
         if family in TIME_FAMILIES:
             return Expression(self.generate_time(family, depth - 1))

@@ -4,8 +4,10 @@ import random
 import re
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+
+import psycopg
 
 from harness.cluster import Cluster, Connection, wait_until
 from harness.differential.compare import (
@@ -29,6 +31,14 @@ TIME_ZONES = (
     "Pacific/Apia",
     "CET-1CEST,M3.5.0,M10.5.0/3",
 )
+
+
+def has_limit_node(connection: Connection, sql: str) -> bool:
+    """The planner adds a Limit when any one row gives the answer, as in `min` of a constant."""
+    connection.execute("SET lakeshared.columnar = off")
+    with suppress(psycopg.DataError, psycopg.NotSupportedError), connection.transaction():
+        return any("Limit" in line for (line,) in connection.execute(f"EXPLAIN {sql}".encode()))
+    return False
 
 
 @dataclass
@@ -121,6 +131,8 @@ class Round:
         actual = get_outcome(reader, sql, query.ambiguous_column_indexes)
         if actual.message.startswith(REQUIRE_ERROR_PREFIX):
             self.count_outcome("refused", actual.message.partition("pages: ")[2])
+        elif actual.sqlstate in query.possible_sqlstates and has_limit_node(reader, sql):
+            self.count_outcome("error", "beyond the rows that the page path reads")
         elif difference := describe_difference(query, expected, actual):
             self.report.differences.append(
                 f"seed {self.seed}, time zone {time_zone}: {query.sql:.2000}"

@@ -35,6 +35,7 @@ FLOATS = split_words("0 1 -1 0.5 8 8.1 1e-3 2.5 100")
 FLOAT_EDGES = split_words("NaN Infinity -Infinity -0 3e38 1e-37")
 TEXTS = ("", "a", "A", "ab", "abc", "b", "a%", "a_c", "é", "a ", "TX")
 TEXT_EDGES = ("a\\b", "日本語", "it's", "\U0001f600a", "z" * 20)
+PADDED_TEXTS = ("", "a", "a ", " a", "abc", "é", "日本")
 DATES = split_words("2024-02-29 2024-03-10 2023-12-31 2000-01-01 1999-12-31 2026-11-01")
 DATE_EDGES = ("infinity", "-infinity", "0001-01-01", "0044-03-15 BC", "4713-01-01 BC", "9999-12-31")
 # These include daylight saving transitions in New York, Berlin and Sao Paulo.
@@ -91,22 +92,27 @@ COLUMN_TYPES = (
     ColumnType("date", "date", DATES, (*DATE_EDGES, "5874897-12-31")),
     ColumnType("timestamp", "timestamp", TIMES, (*TIME_EDGES, "294276-12-31 23:59:59.999999")),
     ColumnType("timestamptz", "timestamptz", TIMES, TIME_EDGES),
-    ColumnType("char(3)", "opaque", ("a", "ab ", "")),
+    ColumnType("char(3)", "char", PADDED_TEXTS),
+    ColumnType("char(5)", "char", PADDED_TEXTS, ("abcde",)),
+    ColumnType("bpchar", "char", PADDED_TEXTS, ("abc     ", "abcdef"), False),
     ColumnType("uuid", "opaque", ("0" * 32, "f" * 32, "0123456789abcdef" * 2)),
     ColumnType("jsonb", "opaque", ("{}", "[1, 2.0]", '{"a": null}')),
     ColumnType("int4[]", "opaque", ("{}", "{1,NULL}", "{{1},{2}}")),
     ColumnType("interval", "opaque", ("1 day", "-1 mon 3 hours", "infinity")),
-    ColumnType("time", "opaque", ("00:00", "23:59:59.999999")),
+    ColumnType("time", "time", ("00:00", "12:30", "23:59:59.999999", "24:00")),
     ColumnType("bytea", "opaque", ("", "\\x00ff")),
-    ColumnType("mood", "opaque", ("sad", "happy")),
+    ColumnType("mood", "enum", ("sad", "happy")),
     ColumnType("name", "opaque", ("a", "n" * 63)),
     ColumnType('"char"', "opaque", ("a", "\\377")),
     ColumnType("oid", "opaque", ("0", "4294967295")),
 )
 TYPES_BY_NAME = {column_type.name: column_type for column_type in COLUMN_TYPES}
-TYPE_WEIGHTS = [1 if column_type.family == "opaque" else 4 for column_type in COLUMN_TYPES]
+TYPE_WEIGHTS = [
+    1 if column_type.family in ("opaque", "char") else 3 for column_type in COLUMN_TYPES
+]
 CREATE_TYPES_SQL = """
-    CREATE TYPE mood AS ENUM ('sad', 'happy');
+    CREATE TYPE mood AS ENUM ('happy');
+    ALTER TYPE mood ADD VALUE 'sad' BEFORE 'happy';
     CREATE DOMAIN small_count AS int4 CHECK (VALUE < 1000)
 """
 

@@ -123,6 +123,7 @@ macro_rules! implement_tagged_node {
 
 implement_tagged_node! {
     Aggref = T_Aggref,
+    ArrayCoerceExpr = T_ArrayCoerceExpr,
     BoolExpr = T_BoolExpr,
     BooleanTest = T_BooleanTest,
     CaseExpr = T_CaseExpr,
@@ -220,6 +221,11 @@ impl Expr {
 
     /// Returns whether the value is the same for all rows of one execution.
     pub fn is_runtime_constant(self) -> bool {
+        // The `CaseTestExpr` in an array cast stands for an element, not for an outer operand.
+        if let Some(cast) = self.downcast::<pg_sys::ArrayCoerceExpr>() {
+            // SAFETY: The argument is an expression.
+            return unsafe { Expr::new(cast.arg) }.is_runtime_constant() && !self.is_volatile();
+        }
         let depends_on_row = self.contains(|node| {
             matches!(
                 node.get_tag(),

@@ -9,6 +9,7 @@ use super::allowlist::{
 use super::comparison::{Operand, build_operator_error};
 use super::expression::{build_type_error, get_expression_type};
 use super::function::build_function_error;
+use super::padded_text::get_padded_length;
 use super::{Output, Translation, Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, insert_unique, read_list};
 
@@ -44,6 +45,7 @@ fn check_comparable(
             operand.get_base_type(),
         ));
     }
+    get_padded_length(operand)?;
     check_collation(data_type, operator, collation)
 }
 

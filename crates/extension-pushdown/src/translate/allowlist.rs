@@ -5,26 +5,31 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::Unsupported;
 
-/// `bool_ops`, `datetime_ops`, `float_ops`, `integer_ops`, `numeric_ops` and `text_ops`.
-const BTREE_FAMILY_OIDS: [u32; 6] = [424, 434, 1970, 1976, 1988, 1994];
+/// `bool_ops`, `datetime_ops`, `float_ops`, `integer_ops`, `numeric_ops`, `text_ops` and `time_ops`.
+const ORDERED_FAMILY_OIDS: [u32; 7] = [424, 434, 1970, 1976, 1988, 1994, 1996];
+/// `bpchar_ops` and `enum_ops`, of which only equality follows from the stored bytes.
+const EQUALITY_FAMILY_OIDS: [u32; 2] = [426, 3522];
 
 unsafe extern "C-unwind" {
     fn lc_collate_is_c(collation: Oid) -> bool;
 }
 
+/// Several types can share a representation, because the operator decides what is allowed.
 pub fn get_data_type(base_type: Oid) -> DataType {
     match base_type {
         pg_sys::BOOLOID => DataType::Bool,
         pg_sys::INT2OID => DataType::Int2,
         pg_sys::INT4OID => DataType::Int4,
-        pg_sys::INT8OID => DataType::Int8,
+        pg_sys::INT8OID | pg_sys::TIMEOID => DataType::Int8,
         pg_sys::FLOAT4OID => DataType::Float4,
         pg_sys::FLOAT8OID => DataType::Float8,
         pg_sys::NUMERICOID => DataType::Numeric,
         pg_sys::DATEOID => DataType::Date,
         pg_sys::TIMESTAMPOID => DataType::Timestamp,
         pg_sys::TIMESTAMPTZOID => DataType::TimestampTz,
-        pg_sys::TEXTOID | pg_sys::VARCHAROID => DataType::Text,
+        pg_sys::TEXTOID | pg_sys::VARCHAROID | pg_sys::BPCHAROID => DataType::Text,
+        // SAFETY: The function looks the type up in the system cache.
+        _ if unsafe { pg_sys::type_is_enum(base_type) } => DataType::Int4,
         // SAFETY: The function looks the type up in the system cache.
         _ if unsafe { pg_sys::get_typbyval(base_type) } => DataType::OpaqueWord,
         _ => DataType::OpaqueBytes,
@@ -41,29 +46,31 @@ pub fn is_opaque(data_type: DataType) -> bool {
 
 /// Recognizes the built-in members of the allowed operator families, and their `<>` operators.
 pub fn get_comparison_operator(operator_oid: Oid) -> Option<ComparisonOperator> {
-    let get_strategy = |oid| {
-        let mut strategies = BTREE_FAMILY_OIDS.iter().map(|&family| {
-            // SAFETY: The function looks the operator up in the system cache.
-            unsafe { pg_sys::get_op_opfamily_strategy(oid, family.into()) as u32 }
-        });
-        strategies.find(|&strategy| strategy != 0)
-    };
     if operator_oid.to_u32() >= pg_sys::FirstGenbkiObjectId {
         return None;
     }
-    match get_strategy(operator_oid) {
+    let is_equality = |oid| {
+        let families = ORDERED_FAMILY_OIDS.iter().chain(&EQUALITY_FAMILY_OIDS);
+        get_strategy(oid, families) == Some(pg_sys::BTEqualStrategyNumber)
+    };
+    match get_strategy(operator_oid, &ORDERED_FAMILY_OIDS) {
         Some(pg_sys::BTLessStrategyNumber) => Some(ComparisonOperator::Less),
         Some(pg_sys::BTLessEqualStrategyNumber) => Some(ComparisonOperator::LessOrEqual),
-        Some(pg_sys::BTEqualStrategyNumber) => Some(ComparisonOperator::Equal),
         Some(pg_sys::BTGreaterEqualStrategyNumber) => Some(ComparisonOperator::GreaterOrEqual),
         Some(pg_sys::BTGreaterStrategyNumber) => Some(ComparisonOperator::Greater),
-        _ => {
-            // SAFETY: The function looks the operator up in the system cache.
-            let negator_oid = unsafe { pg_sys::get_negator(operator_oid) };
-            (get_strategy(negator_oid) == Some(pg_sys::BTEqualStrategyNumber))
-                .then_some(ComparisonOperator::NotEqual)
-        }
+        _ if is_equality(operator_oid) => Some(ComparisonOperator::Equal),
+        // SAFETY: The function looks the operator up in the system cache.
+        _ => is_equality(unsafe { pg_sys::get_negator(operator_oid) })
+            .then_some(ComparisonOperator::NotEqual),
     }
+}
+
+fn get_strategy<'a>(operator_oid: Oid, families: impl IntoIterator<Item = &'a u32>) -> Option<u32> {
+    let mut strategies = families.into_iter().map(|&family| {
+        // SAFETY: The function looks the operator up in the system cache.
+        unsafe { pg_sys::get_op_opfamily_strategy(operator_oid, family.into()) as u32 }
+    });
+    strategies.find(|&strategy| strategy != 0)
 }
 
 /// Checks that comparing the bytes of text values gives the result of `operator` in `collation`.
@@ -166,13 +173,11 @@ pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
             AggregateKind::Direct(Sum)
         }
         F_MIN_INT2 | F_MIN_INT4 | F_MIN_INT8 | F_MIN_FLOAT4 | F_MIN_FLOAT8 | F_MIN_NUMERIC
-        | F_MIN_DATE | F_MIN_TIMESTAMP | F_MIN_TIMESTAMPTZ | F_MIN_TEXT | F_BOOL_AND | F_EVERY => {
-            AggregateKind::Direct(Min)
-        }
+        | F_MIN_DATE | F_MIN_TIME | F_MIN_TIMESTAMP | F_MIN_TIMESTAMPTZ | F_MIN_TEXT
+        | F_BOOL_AND | F_EVERY => AggregateKind::Direct(Min),
         F_MAX_INT2 | F_MAX_INT4 | F_MAX_INT8 | F_MAX_FLOAT4 | F_MAX_FLOAT8 | F_MAX_NUMERIC
-        | F_MAX_DATE | F_MAX_TIMESTAMP | F_MAX_TIMESTAMPTZ | F_MAX_TEXT | F_BOOL_OR => {
-            AggregateKind::Direct(Max)
-        }
+        | F_MAX_DATE | F_MAX_TIME | F_MAX_TIMESTAMP | F_MAX_TIMESTAMPTZ | F_MAX_TEXT
+        | F_BOOL_OR => AggregateKind::Direct(Max),
         F_AVG_INT2 | F_AVG_INT4 | F_AVG_INT8 | F_AVG_FLOAT4 | F_AVG_FLOAT8 | F_AVG_NUMERIC => {
             AggregateKind::Average
         }

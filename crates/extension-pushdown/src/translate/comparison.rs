@@ -10,11 +10,15 @@ use super::allowlist::{
     check_collation, get_comparison_operator, get_data_type, is_integer, is_opaque,
 };
 use super::expression::{
-    build_boolean, build_null, build_type_error, get_expression_type, negate_if,
+    build_boolean, build_null, build_type_error, build_word, get_expression_type, negate_if,
 };
-use super::table::{copy_datum, get_type_layout};
+use super::padded_text::{get_padded_length, pad_operands, pad_value};
+use super::table::copy_constant;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions};
+
+/// 294277-01-01, the first date that has no timestamp, in days since 2000-01-01.
+const END_TIMESTAMP_DATE: i32 = 106_751_983;
 
 pub(super) struct Operand {
     pub expression: Expression,
@@ -52,55 +56,77 @@ pub(super) fn unify_operand_types(
         }
         (left_type, right_type) if left_type == right_type && !is_opaque(left_type) => left_type,
         (Float4, Float8) | (Float8, Float4) => Float8,
-        (Date, Timestamp) | (Timestamp, Date) => Timestamp,
+        (Date, Timestamp) => return Ok((widen_date(left)?, right.expression)),
+        (Timestamp, Date) => return Ok((left.expression, widen_date(right)?)),
         (Date | Timestamp, TimestampTz) => {
-            return Ok((convert_constant_to_timestamptz(left)?, right.expression));
+            return Ok((convert_constant(left, TimestampTz)?, right.expression));
         }
         (TimestampTz, Date | Timestamp) => {
-            return Ok((left.expression, convert_constant_to_timestamptz(right)?));
+            return Ok((left.expression, convert_constant(right, TimestampTz)?));
         }
         _ => return Err(Unsupported::new("a comparison with type name")),
     };
     Ok((left.cast_to(common_type), right.cast_to(common_type)))
 }
 
+/// Converts a date for comparison with a timestamp. Unlike a cast, this raises no error: a date
+/// beyond the range of timestamps lies between the finite ones and infinity.
+fn widen_date(operand: Operand) -> Result<Expression, Unsupported> {
+    if !matches!(operand.expression, Expression::Column(_)) {
+        return convert_constant(operand, DataType::Timestamp);
+    }
+    let compare = |operator, date: i32| Expression::Compare {
+        operator,
+        left: Box::new(operand.expression.clone()),
+        right: Box::new(build_word(DataType::Date, date.into())),
+    };
+    let is_beyond_timestamps = Expression::And(vec![
+        compare(ComparisonOperator::GreaterOrEqual, END_TIMESTAMP_DATE),
+        compare(ComparisonOperator::Less, i32::MAX),
+    ]);
+    Ok(Expression::Case {
+        branches: vec![(
+            is_beyond_timestamps,
+            build_word(DataType::Timestamp, i64::MAX - 1),
+        )],
+        otherwise: Box::new(operand.cast_to(DataType::Timestamp)),
+    })
+}
+
 /// Converts a date or a timestamp in the session's time zone, as the cross-type operators do.
-fn convert_constant_to_timestamptz(operand: Operand) -> Result<Expression, Unsupported> {
+fn convert_constant(operand: Operand, target_type: DataType) -> Result<Expression, Unsupported> {
     let word = match operand.expression {
         Expression::Constant {
             value: Datum::Word(word),
             ..
         } => word,
-        Expression::Constant { .. } => return Ok(build_null(DataType::TimestampTz)),
+        Expression::Constant { .. } => return Ok(build_null(target_type)),
         _ => {
             return Err(Unsupported::new(
-                "a comparison that converts a column to timestamptz",
+                "this comparison of different date and time types",
             ));
         }
     };
-    let mut overflow = 0;
+    let (date, mut overflow) = (word as i32, 0);
     // SAFETY: The pointer refers to a local variable.
     let converted = unsafe {
-        match operand.data_type {
-            DataType::Date => pg_sys::date2timestamptz_opt_overflow(word as i32, &mut overflow),
+        match (operand.data_type, target_type) {
+            (_, DataType::Timestamp) => pg_sys::date2timestamp_opt_overflow(date, &mut overflow),
+            (DataType::Date, _) => pg_sys::date2timestamptz_opt_overflow(date, &mut overflow),
             _ => pg_sys::timestamp2timestamptz_opt_overflow(word, &mut overflow),
         }
     };
     if overflow != 0 {
         return Err(Unsupported::new(
-            "a constant outside the range of timestamptz",
+            "a constant outside the range of timestamps",
         ));
     }
-    Ok(Expression::Constant {
-        data_type: DataType::TimestampTz,
-        value: Datum::Word(converted),
-    })
+    Ok(build_word(target_type, converted))
 }
 
 /// # Safety
 /// `array` must be an array of `element_type`.
 unsafe fn copy_array_elements(array: pg_sys::Datum, element_type: Oid) -> Vec<Datum> {
-    let layout = get_type_layout(element_type);
     let (mut value, mut is_null) = (pg_sys::Datum::null(), false);
     let mut elements = Vec::new();
     // SAFETY: The caller guarantees the type of the array, and so that of its elements.
@@ -108,7 +134,7 @@ unsafe fn copy_array_elements(array: pg_sys::Datum, element_type: Oid) -> Vec<Da
         let array = pg_sys::pg_detoast_datum(array.cast_mut_ptr()).cast();
         let iterator = pg_sys::array_create_iterator(array, 0, ptr::null_mut());
         while pg_sys::array_iterate(iterator, &mut value, &mut is_null) {
-            elements.push(copy_datum((!is_null).then_some(value), layout));
+            elements.push(copy_constant((!is_null).then_some(value), element_type));
         }
     }
     elements
@@ -137,10 +163,8 @@ impl Translator {
         let left = self.translate_operand(operands[0])?;
         let right = self.translate_operand(operands[1])?;
         check_collation(left.data_type, operator, operation.inputcollid)?;
-        // The cast of a date can overflow, although the cross-type operator cannot.
-        self.can_raise_error |=
-            (left.data_type == DataType::Date) != (right.data_type == DataType::Date);
-        let (left, right) = unify_operand_types(left, right)?;
+        let (mut left, mut right) = unify_operand_types(left, right)?;
+        pad_operands(&operands, [&mut left, &mut right])?;
         Ok(Expression::Compare {
             operator,
             left: Box::new(left),
@@ -199,11 +223,15 @@ impl Translator {
             }
             _ => return Err(build_type_error("this IN list of", element_type)),
         };
+        let padded_length = get_padded_length(operands[0])?;
         let Some(array) = self.get_constant_value(operands[1])? else {
             return Ok(build_null(DataType::Bool));
         };
         // SAFETY: The value has the type of its expression.
-        let values = unsafe { copy_array_elements(array, element_type) };
+        let mut values = unsafe { copy_array_elements(array, element_type) };
+        if let Some(length) = padded_length {
+            values.iter_mut().for_each(|value| pad_value(value, length));
+        }
         if values.is_empty() {
             return Ok(build_boolean(is_negated));
         }

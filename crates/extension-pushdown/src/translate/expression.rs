@@ -7,7 +7,8 @@ use lakeshared_types::Datum;
 use pgrx::pg_sys::{self, BoolExprType, BoolTestType, NodeTag, Oid};
 
 use super::allowlist::{get_data_type, is_opaque};
-use super::table::{copy_datum, get_type_layout};
+use super::function::is_fallible_call;
+use super::table::copy_constant;
 use super::{ColumnId, Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
 
@@ -25,11 +26,15 @@ pub(super) fn build_null(data_type: DataType) -> Expression {
     }
 }
 
-pub(super) fn build_boolean(value: bool) -> Expression {
+pub(super) fn build_word(data_type: DataType, word: i64) -> Expression {
     Expression::Constant {
-        data_type: DataType::Bool,
-        value: Datum::Word(value.into()),
+        data_type,
+        value: Datum::Word(word),
     }
+}
+
+pub(super) fn build_boolean(value: bool) -> Expression {
+    build_word(DataType::Bool, value.into())
 }
 
 pub(super) fn negate_if(is_negated: bool, expression: Expression) -> Expression {
@@ -64,8 +69,9 @@ impl Translator {
         self.depth += 1;
         let result = if !node.is_runtime_constant() {
             self.translate_node(node)
-        } else if self.is_conditional {
-            // Scan nodes raise an error only if a row reaches the branch, so prefer them.
+        } else if node.contains(is_fallible_call) {
+            // Scan nodes raise an error only if a row reaches the expression, as in `$1 = 0 OR
+            // a < 1 / $1`. Evaluation in advance would always raise it.
             self.translate_node(node)
                 .or_else(|_| self.translate_constant(node))
         } else {
@@ -89,7 +95,7 @@ impl Translator {
         Ok(Expression::Constant {
             data_type: get_data_type(base_type),
             // SAFETY: The value has the type of its expression.
-            value: unsafe { copy_datum(value, get_type_layout(base_type)) },
+            value: unsafe { copy_constant(value, base_type) },
         })
     }
 

@@ -20,6 +20,22 @@ pub(super) fn build_function_error(function_oid: Oid) -> Unsupported {
     Unsupported::new(format!("function {name}"))
 }
 
+/// Returns whether `node` is allowed arithmetic or an allowed explicit cast.
+pub(super) fn is_fallible_call(node: Expr) -> bool {
+    if let Some(operation) = node.downcast::<pg_sys::OpExpr>() {
+        // SAFETY: The function looks the operator up in the system cache.
+        let function = get_function(unsafe { pg_sys::get_opcode(operation.opno) });
+        return matches!(function, Some(Function::Arithmetic(_) | Function::Negate));
+    }
+    node.downcast::<pg_sys::FuncExpr>().is_some_and(|call| {
+        call.funcformat != pg_sys::CoercionForm::COERCE_IMPLICIT_CAST
+            && matches!(
+                get_function(call.funcid),
+                Some(Function::Arithmetic(_) | Function::Cast)
+            )
+    })
+}
+
 fn parse_date_unit(name: &[u8]) -> Result<DateUnit, Unsupported> {
     let name = String::from_utf8_lossy(name).to_ascii_lowercase();
     Ok(match name.as_str() {

@@ -8,6 +8,7 @@ mod allowlist;
 mod comparison;
 mod expression;
 mod function;
+mod padded_text;
 mod source;
 mod table;
 mod time_zone;

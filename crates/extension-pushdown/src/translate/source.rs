@@ -6,6 +6,7 @@ use lakeshared_plan::{Expression, JoinKind, Plan};
 use pgrx::pg_sys;
 
 use super::comparison::{Operand, unify_operand_types};
+use super::padded_text::{build_length_error, get_padded_length};
 use super::table::describe_table_scan;
 use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
 use crate::fragment::{JoinKey, JoinSource, Source, TableSource};
@@ -112,6 +113,9 @@ impl Translator {
             let operands = unsafe { read_expressions(clause.args) };
             let operand = operands[usize::from(key.is_probe_on_left != is_probe)];
             check_equality_operator(clause.opno, operand, clause.inputcollid)?;
+            if get_padded_length(operands[0])? != get_padded_length(operands[1])? {
+                return Err(build_length_error());
+            }
             self.translate_operand(operand)
         };
         keys.iter().map(translate_key).collect()

@@ -11,8 +11,9 @@ use super::Unsupported;
 const POSTGRES_EPOCH_SECONDS: i64 = 946_684_800;
 /// A Unix time in 4716 BC, before every finite timestamp.
 const START_SECONDS: i64 = -210_930_000_000;
-/// 2300-01-01 00:00 UTC in Unix time. Daylight saving rules repeat forever, so the table ends here.
-const END_SECONDS: i64 = 10_413_792_000;
+/// 2600-01-01 00:00 UTC in Unix time. Daylight saving rules repeat forever, so the table ends here,
+/// more than one 400-year calendar cycle after the last irregular transition.
+const END_SECONDS: i64 = 19_880_899_200;
 
 thread_local! {
     /// PostgreSQL never frees or changes a loaded zone, so its address identifies it.
