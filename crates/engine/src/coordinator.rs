@@ -8,7 +8,7 @@ use crate::aggregate::{AggregationPlan, merge_partial_results};
 use crate::chunk::{Chunk, ChunkBuilder, ChunkList};
 use crate::context::Reservation;
 use crate::error::create_invalid_data_error;
-use crate::fragment::compile_root;
+use crate::fragment::{Mode, compile_root};
 use crate::pipeline::{BuildSide, CompiledPlan};
 use crate::result_batch::send_chunk;
 use crate::{ExecutionContext, Fragment, FragmentOutput, Result};
@@ -48,13 +48,17 @@ pub fn execute_query(
             .try_for_each(|chunk| send_chunk(chunk, sink));
     }
     // The client can use the row path only if a refusal comes before the first batch.
-    if compiled.reads_text {
-        let dry_run = Fragment {
-            is_dry_run: true,
-            ..fragment.clone()
-        };
-        coordinator.runner.run_fragment(&dry_run, &mut |_| Ok(()))?;
-    }
+    let (mode, build_sides) = if compiled.reads_text {
+        (Mode::CheckToastPointers, fragment.build_sides.clone())
+    } else {
+        (Mode::CheckSources, Vec::new())
+    };
+    let check = Fragment {
+        plan: fragment.plan.clone(),
+        build_sides,
+        mode,
+    };
+    coordinator.runner.run_fragment(&check, &mut |_| Ok(()))?;
     coordinator.runner.run_fragment(&fragment, &mut |output| {
         output.chunk.check_types(&compiled.output_types)?;
         send_chunk(&output.chunk, sink)
@@ -87,7 +91,7 @@ impl Coordinator<'_> {
             Fragment {
                 plan: Arc::new(plan.clone()),
                 build_sides,
-                is_dry_run: false,
+                mode: Mode::Execute,
             },
             reservation,
         ))

@@ -17,8 +17,17 @@ pub struct Fragment {
     pub(crate) plan: Arc<Plan>,
     /// The rows of each of [`CompiledPlan::build_sides`].
     pub(crate) build_sides: Vec<Chunk>,
-    /// Outputs nothing, and fails only if a real run would be refused because of a TOAST pointer.
-    pub(crate) is_dry_run: bool,
+    pub(crate) mode: Mode,
+}
+
+/// The two checks output nothing. They report the refusals that a real run would meet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Mode {
+    Execute,
+    /// Only asks the source for its morsels. It needs no build sides.
+    CheckSources,
+    /// Also evaluates the morsels that can lead to a TOAST pointer.
+    CheckToastPointers,
 }
 
 /// A bounded part of a fragment's output. Only the coordinator interprets it.

@@ -1,14 +1,16 @@
-//! Arbitrary-precision `numeric` arithmetic, for values that do not fit scaled integers.
+//! Arbitrary-precision `numeric` arithmetic, for values that do not fit scaled integers. Mantissas
+//! of up to 128 bits need no allocation.
 
 use std::cmp::Ordering;
 
+use dashu_int::IBig;
+use dashu_int::ops::UnsignedAbs;
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_pgformat::numeric::{
-    self as format, MAX_DISPLAY_SCALE, NUMERIC_BASE, NumericSign, encode_numeric,
+    self as format, MAX_DISPLAY_SCALE, NUMERIC_BASE, NumericSign, encode_numeric, encode_scaled,
 };
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{ArithmeticOperator, DataType};
-use num_bigint::{BigInt, BigUint, Sign};
 
 use crate::Result;
 use crate::error::{
@@ -36,12 +38,12 @@ pub enum Numeric {
 /// The value `mantissa / 10^scale`, with display scale `scale`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decimal {
-    mantissa: BigInt,
+    mantissa: IBig,
     scale: i32,
 }
 
 impl Numeric {
-    pub fn from_scaled(mantissa: impl Into<BigInt>, scale: u16) -> Numeric {
+    pub fn from_scaled(mantissa: impl Into<IBig>, scale: u16) -> Numeric {
         Numeric::Finite(Decimal {
             mantissa: mantissa.into(),
             scale: scale.into(),
@@ -55,8 +57,8 @@ impl Numeric {
         let payload = get_payload(value)?;
         let stored = format::Numeric::parse(&payload).map_err(create_invalid_data_error)?;
         let sign = match stored.sign {
-            NumericSign::Positive => Sign::Plus,
-            NumericSign::Negative => Sign::Minus,
+            NumericSign::Positive => 1,
+            NumericSign::Negative => -1,
             NumericSign::NotANumber => return Ok(Numeric::NotANumber),
             NumericSign::PositiveInfinity => return Ok(Numeric::PositiveInfinity),
             NumericSign::NegativeInfinity => return Ok(Numeric::NegativeInfinity),
@@ -66,9 +68,9 @@ impl Numeric {
         }
         let digits = stored.list_digits();
         let scale = 4 * (digits.len() as i32 - 1 - i32::from(stored.weight));
-        let magnitude = digits.fold(BigUint::ZERO, |sum, digit| sum * NUMERIC_BASE + digit);
+        let magnitude = digits.fold(IBig::ZERO, |sum, digit| sum * NUMERIC_BASE + digit);
         let decimal = Decimal {
-            mantissa: BigInt::from_biguint(sign, magnitude),
+            mantissa: magnitude * sign,
             scale,
         };
         Ok(Numeric::Finite(decimal.round(stored.display_scale.into())))
@@ -80,14 +82,18 @@ impl Numeric {
             Numeric::NegativeInfinity => encode_numeric(NumericSign::NegativeInfinity, 0, 0, &[]),
             Numeric::PositiveInfinity => encode_numeric(NumericSign::PositiveInfinity, 0, 0, &[]),
             Numeric::NotANumber => encode_numeric(NumericSign::NotANumber, 0, 0, &[]),
-            Numeric::Finite(decimal) => {
-                let sign = match decimal.mantissa.sign() {
-                    Sign::Minus => NumericSign::Negative,
-                    _ => NumericSign::Positive,
-                };
-                let (weight, digits) = decimal.split_digits();
-                encode_numeric(sign, weight, decimal.scale as u16, &digits)
-            }
+            Numeric::Finite(decimal) => match i128::try_from(&decimal.mantissa) {
+                Ok(mantissa) => Ok(encode_scaled(mantissa, decimal.scale as u16)),
+                Err(_) => {
+                    let sign = if self.get_sign() < 0 {
+                        NumericSign::Negative
+                    } else {
+                        NumericSign::Positive
+                    };
+                    let (weight, digits) = decimal.split_digits();
+                    encode_numeric(sign, weight, decimal.scale as u16, &digits)
+                }
+            },
         };
         let payload =
             payload.map_err(|_| create_out_of_range_error("value overflows numeric format"))?;
@@ -115,8 +121,8 @@ impl Numeric {
     /// Returns the equal value with the smallest display scale.
     pub fn trim_scale(mut self) -> Numeric {
         if let Numeric::Finite(Decimal { mantissa, scale }) = &mut self {
-            while *scale > 0 && &*mantissa % 10u32 == BigInt::ZERO {
-                *mantissa /= 10u32;
+            while *scale > 0 && &*mantissa % 10 == 0 {
+                *mantissa /= 10;
                 *scale -= 1;
             }
         }
@@ -173,7 +179,7 @@ impl Numeric {
             (_, NotANumber, _) | (_, _, NotANumber) => NotANumber,
             (Add, ..) => self.add(other),
             (Subtract, ..) => self.add(&other.clone().negate()),
-            (Divide | Modulo, ..) if other.get_sign() == Sign::NoSign => {
+            (Divide | Modulo, ..) if other.get_sign() == 0 => {
                 return Err(create_division_by_zero_error());
             }
             (Multiply, Finite(left), Finite(right)) => Finite(left.multiply(right)),
@@ -186,9 +192,9 @@ impl Numeric {
                 })
             }
             (Multiply, ..) | (Divide, _, Finite(_)) => match self.get_sign() * other.get_sign() {
-                Sign::Minus => Numeric::NegativeInfinity,
-                Sign::NoSign => NotANumber,
-                Sign::Plus => Numeric::PositiveInfinity,
+                ..0 => Numeric::NegativeInfinity,
+                0 => NotANumber,
+                1.. => Numeric::PositiveInfinity,
             },
             (Divide, Finite(_), _) => Numeric::from_scaled(0, 0),
             (Modulo, Finite(_), _) => self.clone(),
@@ -217,11 +223,12 @@ impl Numeric {
         }
     }
 
-    fn get_sign(&self) -> Sign {
+    /// Returns -1, 0 or 1.
+    fn get_sign(&self) -> i32 {
         match self {
-            Numeric::NegativeInfinity => Sign::Minus,
-            Numeric::Finite(decimal) => decimal.mantissa.sign(),
-            Numeric::PositiveInfinity | Numeric::NotANumber => Sign::Plus,
+            Numeric::NegativeInfinity => -1,
+            Numeric::Finite(decimal) => decimal.mantissa.cmp(&IBig::ZERO) as i32,
+            Numeric::PositiveInfinity | Numeric::NotANumber => 1,
         }
     }
 }
@@ -240,7 +247,7 @@ impl Decimal {
     }
 
     /// Returns both mantissas at the larger scale, and that scale.
-    fn align(&self, other: &Decimal) -> (BigInt, BigInt, i32) {
+    fn align(&self, other: &Decimal) -> (IBig, IBig, i32) {
         let scale = self.scale.max(other.scale);
         (
             self.round(scale).mantissa,
@@ -263,10 +270,9 @@ impl Decimal {
 
     /// Chooses the quotient's scale like `select_div_scale`. `other` is not zero.
     fn divide(&self, other: &Decimal) -> Decimal {
-        let (left_weight, left_digits) = self.split_digits();
-        let (right_weight, right_digits) = other.split_digits();
-        let weight =
-            left_weight - right_weight - i32::from(left_digits.first() <= right_digits.first());
+        let (left_weight, left_digit) = self.find_leading_digit();
+        let (right_weight, right_digit) = other.find_leading_digit();
+        let weight = left_weight - right_weight - i32::from(left_digit <= right_digit);
         let scale = (MIN_QUOTIENT_DIGITS - weight * 4)
             .max(self.scale)
             .max(other.scale)
@@ -280,35 +286,49 @@ impl Decimal {
         }
     }
 
+    /// Returns the weight and the value of the first base-10000 digit. Both are 0 for zero.
+    fn find_leading_digit(&self) -> (i32, u16) {
+        let Ok(magnitude @ 1..) = u64::try_from((&self.mantissa).unsigned_abs()) else {
+            let (weight, digits) = self.split_digits();
+            return (weight, digits.first().copied().unwrap_or(0));
+        };
+        let weight = (magnitude.ilog10() as i32 - self.scale).div_euclid(4);
+        let digit = match self.scale + 4 * weight {
+            exponent @ 0.. => magnitude / 10u64.pow(exponent as u32),
+            exponent => magnitude * 10u64.pow(exponent.unsigned_abs()),
+        };
+        (weight, digit as u16)
+    }
+
     /// Returns the weight and the base-10000 digits, without leading zeros. Zero has weight 0.
     fn split_digits(&self) -> (i32, Vec<u16>) {
-        if self.mantissa.sign() == Sign::NoSign {
+        if self.mantissa.is_zero() {
             return (0, Vec::new());
         }
         let fraction_digit_count = (self.scale + 3) / 4;
-        let (_, decimal_digits) = self
+        let text = self
             .round(fraction_digit_count * 4)
             .mantissa
-            .to_radix_be(10);
+            .unsigned_abs()
+            .to_string();
         let combine = |group: &[u8]| {
             group
                 .iter()
-                .fold(0, |sum, &digit| sum * 10 + u16::from(digit))
+                .fold(0, |sum, &digit| sum * 10 + u16::from(digit - b'0'))
         };
-        let digits: Vec<u16> = decimal_digits.rchunks(4).rev().map(combine).collect();
+        let digits: Vec<u16> = text.as_bytes().rchunks(4).rev().map(combine).collect();
         (digits.len() as i32 - 1 - fraction_digit_count, digits)
     }
 }
 
-fn compute_power_of_ten(exponent: i32) -> BigInt {
-    let exponent = exponent as u32;
-    10u128
-        .checked_pow(exponent)
-        .map_or_else(|| BigInt::from(10).pow(exponent), BigInt::from)
+fn compute_power_of_ten(exponent: i32) -> IBig {
+    let small_power = 10u64.checked_pow(exponent as u32);
+    small_power.map_or_else(|| IBig::from(10).pow(exponent as usize), IBig::from)
 }
 
 /// Rounds half away from zero.
-fn divide_rounded(dividend: &BigInt, divisor: &BigInt) -> BigInt {
-    let magnitude = (dividend.magnitude() + (divisor.magnitude() >> 1u32)) / divisor.magnitude();
-    BigInt::from_biguint(dividend.sign() * divisor.sign(), magnitude)
+fn divide_rounded(dividend: &IBig, divisor: &IBig) -> IBig {
+    let divisor_magnitude = divisor.unsigned_abs();
+    let magnitude = (dividend.unsigned_abs() + (&divisor_magnitude >> 1)) / divisor_magnitude;
+    IBig::from_parts(dividend.sign() * divisor.sign(), magnitude)
 }

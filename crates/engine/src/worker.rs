@@ -8,7 +8,7 @@ use lakeshared_plan::ScanError;
 use crate::aggregate::aggregate_partially;
 use crate::chunk::{Chunk, check_columns};
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
-use crate::fragment::compile_root;
+use crate::fragment::{Mode, compile_root};
 use crate::join::JoinTable;
 use crate::pipeline::{BuildSide, CompiledPlan, MorselList, Pipeline, list_scan_types};
 use crate::row_output::stream_rows;
@@ -25,13 +25,18 @@ pub fn execute_fragment(
 ) -> Result<()> {
     let (plan, aggregation) = compile_root(&fragment.plan)?;
     let mut items = load_morsels(&plan, source)?;
-    if fragment.is_dry_run
-        && !fragment
+    let has_external_build_rows = || {
+        fragment
             .build_sides
             .iter()
             .any(|chunk| has_external_datums(&chunk.columns))
-    {
-        items.retain(|(_, morsel)| has_external_datums(&morsel.columns));
+    };
+    match fragment.mode {
+        Mode::CheckSources => return Ok(()),
+        Mode::CheckToastPointers if !has_external_build_rows() => {
+            items.retain(|(_, morsel)| has_external_datums(&morsel.columns))
+        }
+        Mode::CheckToastPointers | Mode::Execute => {}
     }
     if items.is_empty() {
         return Ok(());
@@ -42,7 +47,7 @@ pub fn execute_fragment(
         join_tables: &join_tables,
         context,
     };
-    if fragment.is_dry_run {
+    if fragment.mode == Mode::CheckToastPointers {
         return check_for_refusal(&morsels);
     }
     let Some(aggregation) = aggregation else {

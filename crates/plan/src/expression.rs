@@ -73,7 +73,8 @@ pub struct TimeZone {
     pub initial_offset: i32,
     /// Ascending pairs of a time and the offset that applies from that time on.
     pub transitions: Vec<(i64, i32)>,
-    /// The offset is unknown from this time on, so a later finite value refuses the query.
+    /// `transitions` is complete before this time. Later offsets repeat those of the 400 years
+    /// that end two days before it. It is `i64::MAX` if the last offset applies forever.
     pub valid_until: i64,
 }
 

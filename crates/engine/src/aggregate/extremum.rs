@@ -1,7 +1,6 @@
 //! `min` and `max`.
 
 use std::cmp::Ordering;
-use std::rc::Rc;
 
 use lakeshared_columnar::{Bitmap, Bounds, ColumnBuilder, Interpretation, Value};
 use lakeshared_plan::DataType;
@@ -9,18 +8,23 @@ use lakeshared_types::Datum;
 
 use super::grouper::GroupIds;
 use crate::Result;
-use crate::kernels::{build_mask, fill_masked, intersect_validity};
-use crate::value::{compare_values, get_sort_key, is_float};
+use crate::kernels::{fill_masked, map_values};
+use crate::value::{compare_values, decode_float, encode_float, is_float};
 use crate::vector::Vector;
 
-/// Keeps an integer for inputs whose integers are ordered and mean the same as in the first such
-/// vector, and a datum for all other inputs.
+/// The rank of a group without integer inputs. A numeric never has it. A word can, but a group of
+/// words has no other kind of input.
+const LOWEST_RANK: i64 = i64::MIN;
+
+/// Keeps the highest *rank* among the inputs whose integers are ordered and mean the same as in the
+/// first such vector, and a datum for all other inputs. A rank is an invertible function of the
+/// integer that is higher for preferred values.
 pub struct Extremum {
     data_type: DataType,
     /// `Less` for `min` and `Greater` for `max`.
     preference: Ordering,
     interpretation: Option<Interpretation>,
-    integers: Vec<Option<i64>>,
+    ranks: Vec<i64>,
     datums: Vec<Datum>,
     datum_bytes: usize,
 }
@@ -31,16 +35,14 @@ impl Extremum {
             data_type,
             preference,
             interpretation: None,
-            integers: Vec::new(),
+            ranks: Vec::new(),
             datums: Vec::new(),
             datum_bytes: 0,
         }
     }
 
     pub fn get_byte_size(&self) -> usize {
-        self.integers.capacity() * 16
-            + self.datums.capacity() * size_of::<Datum>()
-            + self.datum_bytes
+        self.ranks.capacity() * 8 + self.datums.capacity() * size_of::<Datum>() + self.datum_bytes
     }
 
     /// None of `rows` is NULL.
@@ -49,76 +51,81 @@ impl Extremum {
         group_count: usize,
         groups: &GroupIds,
         rows: &Bitmap,
-        vector: &Rc<Vector>,
+        vector: &Vector,
     ) -> Result<()> {
-        let is_ordered = !matches!(vector.interpretation, Interpretation::Datums(_))
-            && vector.display_scales.is_none();
-        if !is_ordered
-            || *self
-                .interpretation
-                .get_or_insert_with(|| vector.interpretation.clone())
-                != vector.interpretation
-        {
+        if !self.try_use_ranks(vector) {
             self.datums.resize(group_count, Datum::Null);
             return rows
                 .iter_ones()
                 .try_for_each(|row| self.add_datum(groups.get(row), vector.get_value(row)));
         }
-        self.integers.resize(group_count, None);
-        let data_type = self.data_type;
-        let extreme_row;
-        let rows = match groups {
-            GroupIds::Single(_) => {
-                extreme_row =
-                    find_extreme_row(&vector.to_sort_keys(data_type), rows, self.preference);
-                &extreme_row
-            }
-            GroupIds::PerRow(_) => rows,
+        let (data_type, inversion) = (self.data_type, self.get_inversion());
+        let mut ranks = if is_float(data_type) {
+            map_values(&vector.values, move |word| {
+                rank_float(decode_float(data_type, word)) ^ inversion
+            })
+        } else {
+            map_values(&vector.values, move |integer| integer ^ inversion)
         };
-        match (self.preference, is_float(data_type)) {
-            (Ordering::Less, false) => {
-                self.add_integers(groups, rows, vector, |new, old| new < old)
-            }
-            (_, false) => self.add_integers(groups, rows, vector, |new, old| new > old),
-            (preference, true) => self.add_integers(groups, rows, vector, |new, old| {
-                get_sort_key(data_type, new).cmp(&get_sort_key(data_type, old)) == preference
-            }),
+        fill_masked(&mut ranks, rows, false, LOWEST_RANK);
+        self.ranks.resize(group_count, LOWEST_RANK);
+        let group_ranks = self.ranks.as_mut_slice();
+        let mut raise_rank = |group: u32, rank: i64| {
+            let group_rank = &mut group_ranks[group as usize];
+            *group_rank = rank.max(*group_rank);
+        };
+        match groups {
+            &GroupIds::Single(group) => raise_rank(group, Bounds::from_values(&ranks).max),
+            GroupIds::PerRow(groups) => groups
+                .iter()
+                .zip(ranks)
+                .for_each(|(&group, rank)| raise_rank(group, rank)),
         }
         Ok(())
     }
 
+    /// `group` has at least one input.
     pub fn append_result(&self, group: usize, builder: &mut ColumnBuilder) -> Result<()> {
-        let integer = self
-            .integers
-            .get(group)
-            .copied()
-            .flatten()
-            .zip(self.interpretation.as_ref());
-        let integer = integer.map_or(Value::Null, |(integer, interpretation)| {
-            interpretation.get_value(integer)
-        });
+        let rank = self.ranks.get(group).copied().unwrap_or(LOWEST_RANK);
+        let integer = rank ^ self.get_inversion();
+        let ranked = match &self.interpretation {
+            _ if is_float(self.data_type) => {
+                Value::Word(encode_float(self.data_type, restore_float(integer)))
+            }
+            Some(Interpretation::Word) => Value::Word(integer),
+            Some(scaled) if rank != LOWEST_RANK => scaled.get_value(integer),
+            _ => Value::Null,
+        };
         let datum = self.datums.get(group).map_or(Value::Null, Value::from);
-        builder.push_value(if self.is_preferred(datum, integer)? {
+        builder.push_value(if self.is_preferred(datum, ranked)? {
             datum
         } else {
-            integer
+            ranked
         });
         Ok(())
     }
 
-    #[inline]
-    fn add_integers(
-        &mut self,
-        groups: &GroupIds,
-        rows: &Bitmap,
-        vector: &Vector,
-        is_preferred: impl Fn(i64, i64) -> bool,
-    ) {
-        for row in rows.iter_ones() {
-            let (extremum, integer) = (&mut self.integers[groups.get(row)], vector.values[row]);
-            if extremum.is_none_or(|extremum| is_preferred(integer, extremum)) {
-                *extremum = Some(integer);
+    fn try_use_ranks(&mut self, vector: &Vector) -> bool {
+        let is_ordered = match vector.interpretation {
+            Interpretation::Word => true,
+            Interpretation::Scaled { .. } => {
+                vector.display_scales.is_none() && vector.bounds.get_magnitude() < i64::MAX as u64
             }
+            Interpretation::Datums(_) => false,
+        };
+        is_ordered
+            && *self
+                .interpretation
+                .get_or_insert_with(|| vector.interpretation.clone())
+                == vector.interpretation
+    }
+
+    /// Inverting all bits reverses the order.
+    fn get_inversion(&self) -> i64 {
+        if self.preference == Ordering::Less {
+            -1
+        } else {
+            0
         }
     }
 
@@ -146,26 +153,24 @@ impl Extremum {
     }
 }
 
-/// Returns one of `rows` that has the preferred key, or no row if there is none.
-fn find_extreme_row(keys: &Vector, rows: &Bitmap, preference: Ordering) -> Bitmap {
-    let mut values = keys.values.clone();
-    let is_min = preference == Ordering::Less;
-    fill_masked(
-        &mut values,
-        rows,
-        false,
-        if is_min { i64::MAX } else { i64::MIN },
-    );
-    let Bounds { min, max } = Bounds::from_values(&values);
-    let extreme = if is_min { min } else { max };
-    let extreme_rows = intersect_validity(
-        rows,
-        Some(&build_mask(&values, move |value| value == extreme)),
-    );
-    let mut first_row = Bitmap::new(rows.len(), false);
-    extreme_rows
-        .iter_ones()
-        .take(1)
-        .for_each(|row| first_row.set(row, true));
-    first_row
+/// Unlike a sort key, the rank distinguishes -0 from 0.
+#[inline]
+fn rank_float(value: f64) -> i64 {
+    invert_negative_magnitude(
+        if value.is_nan() {
+            f64::NAN.abs()
+        } else {
+            value
+        }
+        .to_bits() as i64,
+    )
+}
+
+fn restore_float(rank: i64) -> f64 {
+    f64::from_bits(invert_negative_magnitude(rank) as u64)
+}
+
+#[inline]
+fn invert_negative_magnitude(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use lakeshared_plan::DateUnit;
 
-const DAYS_PER_400_YEARS: i64 = 146_097;
+pub const DAYS_PER_400_YEARS: i64 = 146_097;
 /// 2000-03-01. The formulas start each year in March, so that a leap day is its last day.
 const CYCLE_START_DAY: i64 = 60;
 /// 2000-01-03.

@@ -63,7 +63,7 @@ pub fn convert_time_zone(
         }
         let second = get_second(source_type, timestamp);
         if !seconds.contains(&second) {
-            (offset, seconds) = time_zone.find_known_offset(second)?;
+            (offset, seconds) = time_zone.find_offset(second);
         }
         let shift = match source_type {
             DataType::TimestampTz => offset,
@@ -171,7 +171,7 @@ impl DateFunction {
         function: impl Fn(&Period) -> Result<i64>,
     ) -> Result<Vector> {
         let evaluate = |value: i64| {
-            let period = self.find_period(get_second(data_type, value))?;
+            let period = self.find_period(get_second(data_type, value));
             Ok((function(&period)?, period.seconds))
         };
         let max_period_count = 1 + active.len() / MIN_ROWS_PER_PERIOD;
@@ -205,8 +205,8 @@ impl DateFunction {
         })
     }
 
-    fn find_period(&self, second: i64) -> Result<Period> {
-        let (offset, offset_seconds) = self.time_zone.find_known_offset(second)?;
+    fn find_period(&self, second: i64) -> Period {
+        let (offset, offset_seconds) = self.time_zone.find_offset(second);
         let local_second = second + offset;
         let truncate_to = |length: i64| {
             let start = local_second - local_second.rem_euclid(length);
@@ -223,11 +223,11 @@ impl DateFunction {
         };
         let start = (local.start - offset).max(offset_seconds.start);
         let end = (local.end - offset).min(offset_seconds.end);
-        Ok(Period {
+        Period {
             seconds: start..end,
             local_start: local.start,
             offset,
-        })
+        }
     }
 
     fn truncate_period(&self, period: &Period) -> Result<i64> {

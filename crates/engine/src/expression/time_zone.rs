@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use lakeshared_plan::{ScanError, TimeZone};
+use lakeshared_plan::TimeZone;
 
-use crate::Result;
+use super::calendar::DAYS_PER_400_YEARS;
 
 pub const SECONDS_PER_DAY: i64 = 86_400;
+
+/// The calendar, including the days of the week, repeats after this long.
+const SECONDS_PER_CYCLE: i64 = DAYS_PER_400_YEARS * SECONDS_PER_DAY;
 
 #[derive(Debug)]
 pub struct ZoneRules(TimeZone);
@@ -16,32 +19,31 @@ impl ZoneRules {
         ZoneRules(time_zone)
     }
 
-    /// Like `find_offset`, but refuses the query near or after the end of the zone's data.
-    pub fn find_known_offset(&self, second: i64) -> Result<(i64, Range<i64>)> {
-        // Resolving a local time looks at transitions up to a day away from it.
-        let known_until = self.0.valid_until.saturating_sub(2 * SECONDS_PER_DAY);
-        if second >= known_until {
-            return Err(ScanError::Refused(
-                "a timestamp is later than the known time zone rules".into(),
-            ));
+    /// Returns the UTC offset at `second`, and a range of seconds around it in which it applies.
+    /// The range ends at the next transition, or at least two days after `second`.
+    pub fn find_offset(&self, second: i64) -> (i64, Range<i64>) {
+        let cycle_end = self.0.valid_until.saturating_sub(2 * SECONDS_PER_DAY);
+        if second < cycle_end {
+            return self.find_listed_offset(second);
         }
-        let (offset, seconds) = self.find_offset(second);
-        Ok((offset, seconds.start..seconds.end.min(known_until)))
+        let shift = ((second - cycle_end) / SECONDS_PER_CYCLE + 1) * SECONDS_PER_CYCLE;
+        let (offset, seconds) = self.find_listed_offset(second - shift);
+        let start = seconds.start.max(cycle_end - SECONDS_PER_CYCLE);
+        (offset, start + shift..seconds.end.saturating_add(shift))
     }
 
-    /// Returns the UTC offset at `second`, and the range of seconds in which it applies.
-    fn find_offset(&self, second: i64) -> (i64, Range<i64>) {
+    fn find_listed_offset(&self, second: i64) -> (i64, Range<i64>) {
         let TimeZone {
             initial_offset,
             transitions,
-            ..
+            valid_until,
         } = &self.0;
         let (past, future) =
             transitions.split_at(transitions.partition_point(|&(time, _)| time <= second));
         let (start, offset) = past.last().copied().unwrap_or((i64::MIN, *initial_offset));
         (
             offset.into(),
-            start..future.first().map_or(i64::MAX, |&(time, _)| time),
+            start..future.first().map_or(*valid_until, |&(time, _)| time),
         )
     }
 

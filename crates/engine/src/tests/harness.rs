@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, LazyLock};
 
+use dashu_int::IBig;
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{DataType, Plan, ResultBatch};
 use lakeshared_types::Datum;
-use num_bigint::BigInt;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::cluster::{Cluster, create_scan};
@@ -123,7 +123,7 @@ pub fn parse_numeric(text: &str) -> Datum {
         "-Infinity" => Numeric::NegativeInfinity,
         _ => {
             let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
-            let mantissa: BigInt = format!("{integer}{fraction}").parse().unwrap();
+            let mantissa: IBig = format!("{integer}{fraction}").parse().unwrap();
             Numeric::from_scaled(mantissa, fraction.len() as u16)
         }
     };

@@ -6,9 +6,7 @@ use std::sync::{Arc, mpsc};
 use lakeshared_columnar::{Bitmap, Value};
 use lakeshared_plan::AggregateFunction::{Count, Sum};
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::{
-    Aggregate, ComparisonOperator, DataType, DateUnit, Plan, ScanError, TimeZone,
-};
+use lakeshared_plan::{Aggregate, ComparisonOperator, DataType, Plan, ScanError, TimeZone};
 use lakeshared_types::Datum;
 
 use super::builders::*;
@@ -243,31 +241,45 @@ fn toast_pointer_is_returned_but_refuses_expressions_before_any_output() {
 }
 
 #[test]
-fn timestamp_beyond_the_time_zone_data_is_refused() {
+fn time_zone_rules_repeat_every_400_years() {
+    const CYCLE_SECONDS: i64 = 146_097 * 86_400;
     let types = [DataType::TimestampTz];
-    let time_zone = Some(TimeZone {
-        initial_offset: 3600,
-        transitions: Vec::new(),
-        valid_until: 1_000_000,
-    });
-    let day = Expression::DateTrunc {
-        unit: DateUnit::Day,
+    let time_zone = TimeZone {
+        initial_offset: 0,
+        transitions: vec![(100, 3600), (1000, 0)],
+        valid_until: CYCLE_SECONDS,
+    };
+    let local_time = Expression::ConvertTimeZone {
         operand: Column(0).into(),
         time_zone,
     };
-    let plan = add_projection(scan_all_columns(0, &types), vec![day]);
-    let truncate = |timestamp| {
-        run_plan(
-            &plan,
-            &[vec![create_morsel(&types, &[vec![Datum::Word(timestamp)]])]],
-            1,
-        )
+    let plan = add_projection(scan_all_columns(0, &types), vec![local_time]);
+    let create_rows = |seconds: [i64; 4]| {
+        let create_cycle = |cycle: i64| {
+            seconds.map(|second| vec![Datum::Word((cycle * CYCLE_SECONDS + second) * 1_000_000)])
+        };
+        [0, 1, 20].map(create_cycle).concat()
     };
-    assert_eq!(truncate(0), Ok(vec![vec![Datum::Word(-3_600_000_000)]]));
-    assert!(matches!(
-        truncate(1_000_000_000_000),
-        Err(ScanError::Refused(_))
-    ));
+    let table = vec![create_morsel(&types, &create_rows([99, 100, 999, 1000]))];
+    assert_eq!(
+        run_plan(&plan, &[table], 1),
+        Ok(create_rows([99, 3700, 4599, 1000]))
+    );
+}
+
+#[test]
+fn error_of_one_source_precedes_the_rows_of_all_nodes() {
+    let valid_morsel = create_morsel(&PAIR_TYPES, &[vec![Datum::Word(1); 2]]);
+    let invalid_morsel = Morsel {
+        row_count: 2,
+        ..valid_morsel.clone()
+    };
+    let outcome = count_rows(
+        &scan_pairs(0),
+        &[vec![valid_morsel, invalid_morsel]],
+        &create_context(usize::MAX),
+    );
+    assert!(matches!(outcome, (0, Err(ScanError::Internal(_)))));
 }
 
 #[test]
