@@ -1,6 +1,6 @@
 //! Reading of log files through the file cache.
 
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 
 use bytes::{Buf, Bytes};
 use lakeshared_types::{BlockNumber, Lsn, StripeId};
@@ -82,22 +82,33 @@ impl LogFile {
         after_lsn: Lsn,
         max_lsn: Lsn,
     ) -> Result<Vec<StoredChange>, LakeError> {
-        let chunks = self.get_change_chunks(stripe);
-        let first_index = chunks.partition_point(|chunk| chunk.last_block < block);
+        self.iterate_block_changes(stripe, block..=block, after_lsn, max_lsn)
+            .collect()
+    }
+
+    /// Streams the changes of `blocks` in (block, LSN) order, and reads each chunk at most once.
+    pub fn iterate_block_changes(
+        &self,
+        stripe: StripeId,
+        blocks: RangeInclusive<BlockNumber>,
+        after_lsn: Lsn,
+        max_lsn: Lsn,
+    ) -> impl Iterator<Item = Result<StoredChange, LakeError>> {
+        let (first_block, last_block) = blocks.clone().into_inner();
+        let block_bits = blocks.take(u64::BITS as usize).map(get_block_bit);
+        let block_mask = block_bits.fold(0, |mask, bit| mask | bit);
         let lsn_range = build_lsn_range(after_lsn, max_lsn);
-        let mut changes = Vec::new();
-        for chunk in &chunks[first_index..] {
-            if chunk.first_block > block {
-                break;
-            }
-            if chunk.block_mask & get_block_bit(block) != 0
-                && chunk.chunk.overlaps_range(after_lsn, max_lsn)
-            {
-                let is_selected = |other, lsn| other == block && lsn_range.contains(&lsn);
-                changes.append(&mut self.read_changes(&chunk.chunk, is_selected)?);
-            }
-        }
-        Ok(changes)
+        let is_selected = move |block, lsn| {
+            (first_block..=last_block).contains(&block) && lsn_range.contains(&lsn)
+        };
+        let chunks = self.get_change_chunks(stripe);
+        let first_index = chunks.partition_point(|chunk| chunk.last_block < first_block);
+        chunks[first_index..]
+            .iter()
+            .take_while(move |chunk| chunk.first_block <= last_block)
+            .filter(move |chunk| chunk.block_mask & block_mask != 0)
+            .filter(move |chunk| chunk.chunk.overlaps_range(after_lsn, max_lsn))
+            .flat_map(move |chunk| flatten_result(self.read_changes(&chunk.chunk, is_selected)))
     }
 
     /// Streams the changes of one stripe in (block, LSN) order, one chunk at a time.
@@ -107,13 +118,7 @@ impl LogFile {
         after_lsn: Lsn,
         max_lsn: Lsn,
     ) -> impl Iterator<Item = Result<StoredChange, LakeError>> {
-        let lsn_range = build_lsn_range(after_lsn, max_lsn);
-        let chunks = self.get_change_chunks(stripe).iter();
-        chunks
-            .filter(move |chunk| chunk.chunk.overlaps_range(after_lsn, max_lsn))
-            .flat_map(move |chunk| {
-                flatten_result(self.read_changes(&chunk.chunk, |_, lsn| lsn_range.contains(&lsn)))
-            })
+        self.iterate_block_changes(stripe, 0..=BlockNumber::MAX, after_lsn, max_lsn)
     }
 
     /// Streams the outcomes in LSN order, one chunk at a time.
