@@ -252,6 +252,7 @@ impl Bucket {
         let download = self.download_once(name, GetOptions::default(), attempt);
         match download.await {
             Ok((_, etag)) if etag.as_ref() == expected_etag => Err(refusal),
+            Ok(_) if attempt.is_first => Ok(PutOutcome::Refused),
             Ok(download) => Ok(PutOutcome::Superseded(download)),
             Err(AttemptError::Store(Error::NotFound { .. })) if expected_etag.is_none() => {
                 Err(refusal)

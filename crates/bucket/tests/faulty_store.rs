@@ -174,3 +174,14 @@ fn mutated_records_and_other_versions_are_refused() {
         }
     }
 }
+
+#[test]
+fn creating_a_record_with_a_long_history_is_a_conflict() {
+    let (_store, bucket) = start_store(0.0);
+    let bucket = bucket.with_retry_policy(RetryPolicy::default());
+    for entry in 0..20 {
+        assert_eq!(append_entry(&bucket, entry), Some(true));
+    }
+    let result = bucket.create_record("record", &Entries::default());
+    assert!(matches!(result, Err(BucketError::Conflict { .. })));
+}
