@@ -183,8 +183,15 @@ impl Head {
     fn truncate_fork(&mut self, fork: ForkId, lsn: Lsn, removed_blocks: Range<BlockNumber>) {
         self.record_old_size(fork, lsn, Some(removed_blocks.end));
         let block_count = removed_blocks.start;
+        // If the relation later gets a descriptor, scans cannot replay the stripe's earlier changes.
+        let requires_image = fork.fork == Fork::Main
+            && (self.state.get_relation(fork.relation))
+                .is_some_and(|state| state.descriptor.is_none());
         for stripe in list_shard_stripes(self.shard_map, self.shard, fork, removed_blocks) {
             (self.open_layer).add_truncation(stripe, Truncation { lsn, block_count });
+            if requires_image {
+                self.open_layer.required_images.insert(stripe, lsn);
+            }
         }
     }
 

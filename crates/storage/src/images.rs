@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use anyhow::Context as _;
-use lakeshared_lake::{FileKind, FileUploader, ImageEntry, ImageKind, PageImageWriter};
+use lakeshared_lake::{
+    FileKind, FileUploader, ImageEntry, ImageKind, PageImageWriter, map_concurrently,
+};
 use lakeshared_parquet_image::{ImageSource, TransactionResolver, TransactionStatus, encode_image};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{BlockNumber, Fork, Page, ShardMap, StripeId, TableDescriptor, Xid};
-
-use crate::threads::map_concurrently;
 
 /// One batch has at most this many stripes, and at most one full stripe's worth of pages.
 const MAX_BATCH_STRIPE_COUNT: usize = 256;

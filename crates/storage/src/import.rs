@@ -8,7 +8,7 @@ use anyhow::Context as _;
 use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::{FileUploader, Manifest, create_manifest};
+use lakeshared_lake::{FileUploader, Manifest, create_manifest, map_concurrently};
 use lakeshared_pgstate::{SystemState, read_data_directory};
 use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, PAGE_SIZE, Page, ShardId, ShardMap};
 
@@ -17,7 +17,6 @@ use crate::context::IO_CONCURRENCY;
 use crate::head::list_shard_stripes;
 use crate::images::{ImageWriter, get_live_blocks, split_into_batches};
 use crate::state_files::upload_state;
-use crate::threads::map_concurrently;
 
 const BLOCKS_PER_SEGMENT_FILE: BlockNumber = 131_072;
 /// This many shards, and this many batches of each, are in memory at a time.

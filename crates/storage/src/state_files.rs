@@ -8,15 +8,15 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context as _, ensure};
 use lakeshared_bucket::Bucket;
-use lakeshared_lake::{FileKind, FileRef, FileUploader, LakeError, Manifest};
+use lakeshared_lake::{FileKind, FileRef, FileUploader, LakeError, Manifest, map_concurrently};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{BlockNumber, ForkId, Lsn};
 
 use crate::context::Context;
 use crate::size_history::SizeChange;
-use crate::threads::map_concurrently;
 
 const FORMAT_VERSION: u8 = 1;
+const MAX_COMPRESSION_RATIO: usize = 255;
 const SIZES_PREFIX: &str = "sizes/";
 
 fn upload_chunk(uploader: &FileUploader, name: &str, data: &[u8]) -> Result<FileRef, LakeError> {
@@ -29,10 +29,20 @@ fn upload_chunk(uploader: &FileUploader, name: &str, data: &[u8]) -> Result<File
 }
 
 fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<Vec<u8>> {
-    let (name, content) = (&file.name, file.download_content(bucket)?);
+    let content = file.download_content(bucket)?;
+    decode_chunk(&content).with_context(|| format!("{} is corrupt", file.name))
+}
+
+pub(crate) fn decode_chunk(content: &[u8]) -> anyhow::Result<Vec<u8>> {
     let block = content.strip_prefix(&[FORMAT_VERSION]);
-    let block = block.with_context(|| format!("{name} is not of version {FORMAT_VERSION}"))?;
-    lz4_flex::decompress_size_prepended(block).with_context(|| format!("{name} is corrupt"))
+    let block = block.with_context(|| format!("its format version is not {FORMAT_VERSION}"))?;
+    let (byte_count, block) = lz4_flex::block::uncompressed_size(block)?;
+    ensure!(
+        byte_count <= block.len() * MAX_COMPRESSION_RATIO,
+        "{} bytes cannot expand to {byte_count}",
+        block.len()
+    );
+    Ok(lz4_flex::decompress(block, byte_count)?)
 }
 
 fn parse_sizes_key(key: &str) -> Option<Lsn> {

@@ -1,9 +1,7 @@
 //! Thread helpers.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread::ScopedJoinHandle;
-
 use crossbeam_channel::Sender;
+use lakeshared_lake::join_thread;
 use parking_lot::{Condvar, Mutex};
 
 const BACKGROUND_NICE_VALUE: i32 = 10;
@@ -54,45 +52,6 @@ impl WorkerPool {
         let send_result = self.jobs.send(job);
         send_result.expect("the workers outlive the pool");
     }
-}
-
-pub(crate) fn join_thread<T>(thread: ScopedJoinHandle<'_, T>) -> T {
-    (thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-/// Maps `items` on at most `thread_count` temporary threads, for calls that wait for the object
-/// store. The results keep their order. After an error, the remaining items are skipped.
-pub(crate) fn map_concurrently<T: Sync, R: Send, E: Send>(
-    items: &[T],
-    thread_count: usize,
-    convert: impl Fn(&T) -> Result<R, E> + Sync,
-) -> Result<Vec<R>, E> {
-    if items.len() <= 1 || thread_count <= 1 {
-        return items.iter().map(convert).collect();
-    }
-    let next_index = AtomicUsize::new(0);
-    let convert_items = || {
-        let mut results = Vec::new();
-        loop {
-            let index = next_index.fetch_add(1, Ordering::Relaxed);
-            let Some(item) = items.get(index) else {
-                return results;
-            };
-            let result = convert(item);
-            if result.is_err() {
-                next_index.store(items.len(), Ordering::Relaxed);
-            }
-            results.push((index, result));
-        }
-    };
-    let mut results: Vec<_> = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..thread_count.min(items.len()))
-            .map(|_| scope.spawn(convert_items))
-            .collect();
-        threads.into_iter().flat_map(join_thread).collect()
-    });
-    results.sort_by_key(|&(index, _)| index);
-    results.into_iter().map(|(_, result)| result).collect()
 }
 
 pub(crate) struct Semaphore {

@@ -3,12 +3,11 @@
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use lakeshared_lake::{LakeError, LogFile, LogFileEntry, Manifest};
+use lakeshared_lake::{LakeError, LogFile, LogFileEntry, Manifest, map_concurrently};
 use lakeshared_types::{Lsn, StripeId};
 
 use crate::cache::Caches;
 use crate::catalog::Catalog;
-use crate::threads::map_concurrently;
 
 pub(crate) struct Version {
     pub(crate) catalog: Catalog,

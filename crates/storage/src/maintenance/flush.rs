@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lakeshared_lake::{EncodedLogFile, FileUploader, LogFileWriter, Manifest, TableEntry};
+use lakeshared_lake::{
+    EncodedLogFile, FileUploader, LogFileWriter, TableEntry, join_thread, map_concurrently,
+};
 use lakeshared_pgstate::SystemState;
-use lakeshared_types::{Fork, Lsn};
+use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 
 use crate::catalog::{Activity, Catalog, LogSummary};
 use crate::context::Context;
 use crate::head::FrozenLayer;
 use crate::state_files::upload_state;
-use crate::threads::{join_thread, map_concurrently, run_at_low_priority};
+use crate::threads::run_at_low_priority;
 
 /// Uploads what `layers` hold above the covered LSN, and advances `catalog` to their end.
 ///
@@ -65,10 +67,10 @@ pub(super) fn flush_layers(
     };
 
     catalog.manifest.state_chunks = state_chunks?;
+    catalog.manifest.tables = build_tables(catalog, layers, &last.state);
     for (entry, summary) in log_files?.into_iter().flatten() {
         catalog.add_log_file(entry, summary);
     }
-    update_tables(&mut catalog.manifest, layers, &last.state);
     catalog.storage_state.open_xids = last.open_xids.clone();
     catalog.manifest.covered_lsn = last.state.get_lsn();
     Ok(())
@@ -107,20 +109,28 @@ fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFil
     (!summary.is_empty() || !outcomes.is_empty()).then(|| (writer.finish_file(), summary))
 }
 
-fn update_tables(manifest: &mut Manifest, layers: &[Arc<FrozenLayer>], state: &SystemState) {
+/// Returns the user tables of `state`. `catalog` does not include `layers` yet.
+fn build_tables(
+    catalog: &Catalog,
+    layers: &[Arc<FrozenLayer>],
+    state: &SystemState,
+) -> BTreeMap<RelationId, TableEntry> {
+    let manifest = &catalog.manifest;
     let mut tables = BTreeMap::new();
     for (relation, relation_state) in state.list_relations() {
         let main_fork = relation_state.forks[Fork::Main as usize];
         if let Some((descriptor, fork)) = relation_state.descriptor.as_deref().zip(main_fork) {
-            let old_entry = manifest.tables.remove(&relation);
-            let old_entry = old_entry.filter(|old| old.creation_lsn == fork.creation_lsn);
+            let required_image_lsns = match manifest.tables.get(&relation) {
+                Some(old) if old.creation_lsn == fork.creation_lsn => {
+                    old.required_image_lsns.clone()
+                }
+                _ => list_logged_stripes(catalog, relation, fork.creation_lsn),
+            };
             let entry = TableEntry {
                 descriptor: descriptor.clone(),
                 creation_lsn: fork.creation_lsn,
                 block_count: fork.block_count,
-                required_image_lsns: old_entry
-                    .map(|old| old.required_image_lsns)
-                    .unwrap_or_default(),
+                required_image_lsns,
             };
             tables.insert(relation, entry);
         }
@@ -135,5 +145,20 @@ fn update_tables(manifest: &mut Manifest, layers: &[Arc<FrozenLayer>], state: &S
             table.required_image_lsns.insert(stripe.index, lsn);
         }
     }
-    manifest.tables = tables;
+    tables
+}
+
+/// Returns the index and last LSN of each stripe that was published before its first descriptor.
+fn list_logged_stripes(
+    catalog: &Catalog,
+    relation: RelationId,
+    creation_lsn: Lsn,
+) -> BTreeMap<u32, Lsn> {
+    let fork = relation.with_fork(Fork::Main);
+    let [first, last] = [0, u32::MAX].map(|index| StripeId { fork, index });
+    (catalog.list_log_files())
+        .flat_map(|(_, summary)| summary.range(first..=last))
+        .filter(|(_, activity)| creation_lsn < activity.last_lsn)
+        .map(|(stripe, activity)| (stripe.index, activity.last_lsn))
+        .collect()
 }

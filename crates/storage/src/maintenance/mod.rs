@@ -12,12 +12,12 @@ mod policy;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use lakeshared_lake::{Manifest, ManifestWatcher, ShardOwner};
+use lakeshared_lake::{Manifest, ManifestWatcher, ShardOwner, map_concurrently};
 use lakeshared_types::{Generation, Lsn, PAGE_SIZE, StripeId};
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::threads::{Job, map_concurrently, run_at_low_priority};
+use crate::threads::{Job, run_at_low_priority};
 use crate::version::Version;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;

@@ -111,8 +111,7 @@ pub(super) fn check_tables(
 }
 
 fn is_scannable(manifest: &Manifest) -> bool {
-    let catalog = Catalog::decode(manifest).unwrap();
-    is_imaged_through(&catalog, Lsn::INVALID)
+    Catalog::decode(manifest).is_ok_and(|catalog| is_imaged_through(&catalog, Lsn::INVALID))
 }
 
 /// Returns the addresses of the committed rows.

@@ -7,7 +7,6 @@ mod store;
 mod tests;
 mod workload;
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -246,12 +245,15 @@ impl Simulation {
         }
     }
 
-    fn open_file_cache(&self) -> anyhow::Result<FileCache> {
-        Ok(FileCache::open(
-            self.bucket.clone(),
-            &self.directory.path().join("cache"),
-            1 << 30,
-        )?)
+    fn check_tables(&self, manifest: &Arc<Manifest>) -> anyhow::Result<()> {
+        let directory = self.directory.path().join("cache");
+        let files = FileCache::open(self.bucket.clone(), &directory, 1 << 30)?;
+        check_tables(
+            &files,
+            self.config.shard_map,
+            manifest,
+            &self.workload.lock(),
+        )
     }
 
     fn check_manifest(&self) -> anyhow::Result<()> {
@@ -273,12 +275,7 @@ impl Simulation {
             check_files_exist(&names, pinned_manifest, "pinned")?;
         }
         if (&manifest.images, &manifest.log_files) != (&previous.images, &previous.log_files) {
-            check_tables(
-                &self.open_file_cache()?,
-                self.config.shard_map,
-                &manifest,
-                &self.workload.lock(),
-            )?;
+            self.check_tables(&manifest)?;
         }
         Ok(())
     }
@@ -322,23 +319,30 @@ impl Simulation {
             node.run_maintenance(*self.time.lock(), false)?;
             node.jobs.drain(..).for_each(|job| job());
             self.check_manifest()?;
+            if self.check_only_images_remain(end_lsn).is_ok() {
+                break;
+            }
         }
+        self.check_only_images_remain(end_lsn)?;
+        self.check_fresh_node()
+    }
+
+    fn check_only_images_remain(&self, end_lsn: Lsn) -> anyhow::Result<()> {
         let manifest = self.last_manifest.lock().clone();
-        ensure!(manifest.covered_lsn == end_lsn, "the log was not covered");
+        ensure!(
+            manifest.gc.history_floor == end_lsn,
+            "the history floor did not reach {end_lsn}"
+        );
         ensure!(
             manifest.log_files.is_empty(),
             "log files remain although images cover them"
         );
-        let named_files: BTreeSet<_> = manifest
-            .list_files()
-            .map(|file| file.name.clone())
-            .collect();
-        let orphans: Vec<_> = list_object_names(&self.bucket)?
-            .difference(&named_files)
-            .cloned()
-            .collect();
-        ensure!(orphans.is_empty(), "objects {orphans:?} were not deleted");
-        self.check_fresh_node()
+        let mut names = list_object_names(&self.bucket)?;
+        for file in manifest.list_files() {
+            names.remove(&file.name);
+        }
+        ensure!(names.is_empty(), "objects {names:?} were not deleted");
+        Ok(())
     }
 }
 

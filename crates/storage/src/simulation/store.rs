@@ -28,8 +28,7 @@ pub(super) enum Delivery {
     Delayed,
 }
 
-pub(super) const DELIVERIES: [Delivery; 3] =
-    [Delivery::Lost, Delivery::Immediate, Delivery::Delayed];
+const DELIVERIES: [Delivery; 3] = [Delivery::Lost, Delivery::Immediate, Delivery::Delayed];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {

@@ -1,15 +1,18 @@
 //! Simulated runs. `LAKESHARED_SIMULATION_SEEDS` sets the number of seeds of the random one.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 
+use lakeshared_lake::{ShardOwner, map_concurrently};
 use lakeshared_storage_client::{ReadPosition, Request, Response};
 use lakeshared_types::{Fork, PAGE_SIZE, PageId};
 
-use super::store::DELIVERIES;
+use super::store::Delivery;
 use super::*;
+use crate::catalog::Catalog;
 use crate::server::handle_request;
 use crate::shard::Shard;
-use crate::threads::map_concurrently;
+use crate::state_files::decode_chunk;
 
 const THREAD_COUNT: usize = 8;
 
@@ -56,12 +59,14 @@ fn crash_or_pause_at_each_write_loses_nothing() {
     assert!(trace.iter().any(|request| request.starts_with("delete")));
 
     let is_write = |request: &&String| request.starts_with("put") || request.starts_with("delete");
-    let faults = DELIVERIES
-        .map(Fault::Crash)
-        .into_iter()
-        .chain([Fault::Pause]);
+    // A crash that loses a write leaves the same objects as a crash just after the previous one.
+    let faults = [
+        Fault::Crash(Delivery::Immediate),
+        Fault::Crash(Delivery::Delayed),
+        Fault::Pause,
+    ];
     let scenarios: Vec<Scenario> = (0..trace.iter().filter(is_write).count())
-        .flat_map(|index| faults.clone().map(move |fault| Some((index, fault))))
+        .flat_map(|index| faults.map(|fault| Some((index, fault))))
         .map(|scripted_fault| Scenario {
             scripted_fault,
             ..scenario
@@ -97,6 +102,69 @@ fn missing_manifest_fencing_is_caught() {
 fn garbage_collection_that_ignores_pins_is_caught() {
     let message = find_violation(SeededBug::InvisiblePins);
     assert!(message.contains("pinned"), "{message}");
+}
+
+/// Returns a run without faults, stopped at a manifest whose tables need its log files.
+fn run_until_tables_need_log_files() -> (Arc<Simulation>, Arc<Manifest>) {
+    let simulation = Simulation::create(Scenario::default());
+    for _ in 0..100 {
+        simulation.run_actions(20);
+        let manifest = simulation.last_manifest.lock().clone();
+        let without_log_files = Arc::new(Manifest {
+            log_files: Vec::new(),
+            ..Manifest::clone(&manifest)
+        });
+        let result = simulation.check_tables(&without_log_files);
+        if result.is_err_and(|error| error.to_string().contains("are wrong")) {
+            return (simulation, manifest);
+        }
+    }
+    panic!("the check of tables never noticed missing log files");
+}
+
+#[test]
+fn checks_notice_missing_changes() {
+    let (simulation, manifest) = run_until_tables_need_log_files();
+    simulation.check_tables(&manifest).unwrap();
+    simulation.check_fresh_node().unwrap();
+
+    let mut catalog = Catalog::decode(&manifest).unwrap();
+    (0..manifest.log_files.len()).for_each(|_| catalog.remove_log_file(0));
+    let mut owner = ShardOwner::acquire(&simulation.bucket, SHARD, "faulty").unwrap();
+    owner.publish(&catalog.into_manifest()).unwrap();
+    assert!(simulation.check_fresh_node().is_err());
+}
+
+#[test]
+fn mutated_state_is_refused_or_decoded_without_a_panic() {
+    let (simulation, manifest) = run_until_tables_need_log_files();
+    let files = manifest.state_chunks.values();
+    let chunks: Vec<_> = files
+        .map(|file| file.download_content(&simulation.bucket).unwrap())
+        .collect();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut mutate_bytes = |bytes: &[u8]| {
+        let mut bytes = bytes.to_vec();
+        let index = random.random_range(0..bytes.len());
+        match random.random_bool(0.2) {
+            true => bytes.truncate(index),
+            false => bytes[index] = random.random(),
+        }
+        bytes
+    };
+    let mut error_counts = [0; 2];
+    for chunk in chunks.iter().cycle().take(2000) {
+        let mutated_manifest = Manifest {
+            storage_state: mutate_bytes(&manifest.storage_state),
+            ..Manifest::clone(&manifest)
+        };
+        error_counts[0] += usize::from(Catalog::decode(&mutated_manifest).is_err());
+        error_counts[1] += usize::from(decode_chunk(&mutate_bytes(chunk)).is_err());
+    }
+    assert!(
+        error_counts.iter().all(|&count| count > 200),
+        "{error_counts:?}"
+    );
 }
 
 /// Returns a run without faults that has ended with images only, and a node with an empty disk.
