@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lakeshared_pgformat::{BlockChange, RowChange};
-use lakeshared_types::{Lsn, StripeId, Xid};
+use lakeshared_types::{ForkId, Lsn, StripeId, Xid};
 
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{
@@ -51,6 +51,24 @@ impl ShardReader {
 
     pub fn get_manifest(&self) -> &Arc<Manifest> {
         &self.manifest
+    }
+
+    /// Returns the last stripe of `fork` that lost blocks to a truncation above `lsn`.
+    pub fn find_last_truncated_stripe(&self, fork: ForkId, lsn: Lsn) -> Option<StripeId> {
+        let files = self
+            .log_files
+            .iter()
+            .filter(|file| file.get_entry().end_lsn > lsn);
+        let stripes = files
+            .flat_map(LogFile::list_stripes)
+            .filter(|(stripe, summary)| {
+                stripe.fork == fork
+                    && summary
+                        .truncations
+                        .iter()
+                        .any(|truncation| truncation.lsn > lsn)
+            });
+        stripes.map(|(stripe, _)| stripe).max()
     }
 
     /// Returns the history of a table's `stripe` from its newest image at or below `oldest_lsn`,

@@ -22,6 +22,12 @@ pub enum ScanRequest {
     Execute(Query),
     /// A request from a coordinating scan node, in an encoding private to scan nodes.
     Peer(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// Asks the node to keep the row versions from `oldest_lsn` on in memory for a few seconds. It
+    /// has no response. A scan below every hold has to load its tables again from older images.
+    HoldSnapshots {
+        holder: String,
+        oldest_lsn: Lsn,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

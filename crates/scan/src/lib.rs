@@ -43,6 +43,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
             settings.file_cache_mib << 20,
         )?,
         bucket: bucket.clone(),
+        holds: Arc::default(),
         load_pool: load_pool.build()?,
         memory_limit_bytes: table_memory_bytes / shard_ids.len().max(1),
     });
@@ -51,5 +52,5 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
         shards.insert(shard_id, Shard::start(shard_id, resources.clone())?);
     }
     pin::start_pin_renewal(node, bucket, shards.values().cloned().collect())?;
-    QueryServer::new(node, shards)?.serve(listener)
+    QueryServer::new(node, shards, resources.holds.clone())?.serve(listener)
 }

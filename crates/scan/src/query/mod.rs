@@ -16,7 +16,7 @@ use lakeshared_types::ShardId;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::peer::Peer;
-use crate::shard::Shard;
+use crate::shard::{Shard, SnapshotHolds};
 
 const SCAN_SERVICE: Service = Service {
     name: SCAN_PROTOCOL_NAME,
@@ -28,11 +28,16 @@ pub struct QueryServer {
     shards: BTreeMap<ShardId, Arc<Shard>>,
     /// The other scan nodes, by name.
     peers: BTreeMap<String, Peer>,
+    holds: Arc<SnapshotHolds>,
     pool: Arc<ThreadPool>,
 }
 
 impl QueryServer {
-    pub fn new(node: &NodeContext, shards: BTreeMap<ShardId, Arc<Shard>>) -> anyhow::Result<Self> {
+    pub fn new(
+        node: &NodeContext,
+        shards: BTreeMap<ShardId, Arc<Shard>>,
+        holds: Arc<SnapshotHolds>,
+    ) -> anyhow::Result<Self> {
         let other_nodes = node
             .config
             .list_nodes(node.role)
@@ -48,6 +53,7 @@ impl QueryServer {
                 .collect(),
             node: node.clone(),
             shards,
+            holds,
             pool: Arc::new(pool),
         })
     }

@@ -99,6 +99,9 @@ impl Session<'_> {
             is_cancelled: &self.is_cancelled,
         };
         match request {
+            ScanRequest::HoldSnapshots { holder, oldest_lsn } => {
+                self.server.holds.renew_hold(holder, oldest_lsn)
+            }
             ScanRequest::Execute(query) => {
                 self.respond(RequestKind::Query, || self.run_query(&query, control))
             }

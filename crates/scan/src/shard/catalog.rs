@@ -19,7 +19,8 @@ use crate::table::{IngestError, Table};
 const RUNNING_TRANSACTIONS_INFO: u8 = 0x10;
 const OLDEST_RUNNING_XID_OFFSET: usize = 16;
 
-#[derive(Clone)]
+pub const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
+
 pub enum LoadState {
     /// Scans wait for the loader.
     Requested,
@@ -38,12 +39,22 @@ pub enum LoadState {
 }
 
 impl LoadState {
-    pub fn block(error: ScanError, min_covered_lsn: Lsn, retry_delay: Duration) -> LoadState {
+    fn block(error: ScanError, min_covered_lsn: Lsn, retry_delay: Duration) -> LoadState {
         LoadState::Blocked {
             error,
             min_covered_lsn,
             retry_time: Instant::now() + retry_delay,
         }
+    }
+
+    pub fn report_failure(error: &dyn std::fmt::Display) -> LoadState {
+        let message = format!("cannot load the table: {error:#}");
+        tracing::warn!("{message}");
+        LoadState::block(
+            ScanError::Unavailable(message),
+            Lsn::INVALID,
+            FAILURE_RETRY_DELAY,
+        )
     }
 
     pub fn await_image(min_covered_lsn: Lsn) -> LoadState {
@@ -65,6 +76,15 @@ pub enum Relation {
     },
     /// A user table whose records are skipped. A load replays them from files and the log.
     Unloaded(LoadState),
+}
+
+impl Relation {
+    pub fn from_table(table: Table) -> Relation {
+        Relation::Loaded {
+            table: Box::new(table),
+            last_use: Instant::now(),
+        }
+    }
 }
 
 pub struct Catalog {
@@ -229,11 +249,7 @@ impl Catalog {
         };
         match relation {
             Relation::Empty { creation_lsn } => {
-                let table = Box::new(Table::new(Arc::new(descriptor), *creation_lsn));
-                *relation = Relation::Loaded {
-                    table,
-                    last_use: Instant::now(),
-                };
+                *relation = Relation::from_table(Table::new(Arc::new(descriptor), *creation_lsn));
             }
             Relation::Loaded { table, .. } => table.set_descriptor(&descriptor),
             Relation::Unloaded(_) => {}

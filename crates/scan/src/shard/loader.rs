@@ -4,24 +4,20 @@
 //! there with a second subscription, and moves the tables into the shard when both are at the same
 //! LSN. Ingest and scans of other tables continue meanwhile.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{LakeError, ShardReader, TableEntry, read_manifest};
-use lakeshared_plan::ScanError;
-use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
+use lakeshared_lake::{ShardReader, read_manifest};
+use lakeshared_types::{Lsn, RelationId};
+use parking_lot::MutexGuard;
 use rayon::prelude::*;
 
-use super::catalog::{Catalog, LoadState, Relation};
-use super::stripe::load_stripe;
+use super::catalog::{Catalog, FAILURE_RETRY_DELAY, LoadState, Relation};
+use super::table_load::TableLoad;
 use super::wal_cursor::WalCursor;
 use super::{Shard, ShardState};
-use crate::table::Table;
 
 const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The last step of a replay blocks ingest and scans for at most about this long.
 const LOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_millis(5);
 const UNLOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -33,7 +29,7 @@ pub fn run_loader(shard: &Shard) -> ! {
     loop {
         std::thread::sleep(REQUEST_POLL_INTERVAL);
         let includes_blocked = manifest_time.elapsed() >= MANIFEST_POLL_INTERVAL;
-        if list_loadable_relations(shard, includes_blocked.then_some(Lsn::MAX)).is_empty() {
+        if list_requests(shard, includes_blocked.then_some(Lsn::MAX)).is_empty() {
             continue;
         }
         if let Err(error) = load_tables(shard) {
@@ -44,77 +40,93 @@ pub fn run_loader(shard: &Shard) -> ! {
     }
 }
 
-/// Returns the requested tables, and the blocked ones for which `covered_lsn` suffices.
-fn list_loadable_relations(shard: &Shard, covered_lsn: Option<Lsn>) -> Vec<RelationId> {
+struct LoadRequest {
+    relation: RelationId,
+    /// A snapshot that is older than the floor of the loaded table.
+    history_lsn: Option<Lsn>,
+}
+
+/// Includes the blocked tables for which `covered_lsn` suffices.
+fn list_requests(shard: &Shard, covered_lsn: Option<Lsn>) -> Vec<LoadRequest> {
     let now = Instant::now();
-    let mut state = shard.state.lock();
-    let relations = state
-        .catalog
-        .list_relations()
-        .filter(|(_, relation)| match relation {
+    let state = &mut *shard.state.lock();
+    let requests = state.catalog.list_relations().filter_map(|(id, relation)| {
+        let history_lsn = state
+            .history_demands
+            .get(&id)
+            .and_then(|demand| demand.requested_lsn);
+        let is_requested = match relation {
             Relation::Unloaded(LoadState::Requested) => true,
             Relation::Unloaded(LoadState::Blocked {
                 min_covered_lsn,
                 retry_time,
                 ..
             }) => covered_lsn >= Some(*min_covered_lsn) && now >= *retry_time,
+            Relation::Loaded { table, .. } => {
+                history_lsn.is_some_and(|lsn| lsn < table.get_floor())
+            }
             _ => false,
-        });
-    relations.map(|(id, _)| id).collect()
+        };
+        is_requested.then_some(LoadRequest {
+            relation: id,
+            history_lsn,
+        })
+    });
+    requests.collect()
 }
 
 fn load_tables(shard: &Shard) -> anyhow::Result<()> {
     let resources = &shard.resources;
     let start_time = Instant::now();
     let manifest = read_manifest(&resources.bucket, shard.id)?;
-    let relations = list_loadable_relations(shard, Some(manifest.covered_lsn));
-    if relations.is_empty() {
+    let history_floor = manifest.gc.history_floor;
+    for demand in shard.state.lock().history_demands.values_mut() {
+        if let Some(lsn) = demand.requested_lsn.filter(|&lsn| lsn < history_floor) {
+            demand.finish_request(lsn, history_floor);
+        }
+    }
+    let requests = list_requests(shard, Some(manifest.covered_lsn));
+    if requests.is_empty() {
         return Ok(());
     }
     let reader = ShardReader::open(&resources.cache, manifest.clone());
-    let oldest_lsn = wait_for_oldest_snapshot(shard).max(manifest.gc.history_floor);
-    let load = Load {
-        shard,
-        oldest_lsn,
-        loaded_bytes: AtomicUsize::new(0),
-    };
+    let snapshot_lsn = wait_for_oldest_snapshot(shard).min(resources.holds.get_oldest_lsn());
+    let load = TableLoad::new(shard);
     // A table that the manifest lacks is newer, and the replay builds it from its creation.
-    let load_relation = |&id: &RelationId| {
-        let entry = manifest.tables.get(&id)?;
-        let reader = reader.as_ref().map_err(|error| block_after_failure(error));
+    let load_relation = |request: &LoadRequest| {
+        let entry = manifest.tables.get(&request.relation)?;
+        let oldest_lsn = request
+            .history_lsn
+            .unwrap_or(Lsn::MAX)
+            .min(snapshot_lsn)
+            .max(history_floor);
+        let reader = reader
+            .as_ref()
+            .map_err(|error| LoadState::report_failure(error));
         Some((
-            id,
-            reader.and_then(|reader| load.load_table(reader, id, entry)),
+            request.relation,
+            reader.and_then(|reader| load.load_table(reader, entry, oldest_lsn)),
         ))
     };
     let results: Vec<_> = resources
         .load_pool
-        .install(|| relations.par_iter().filter_map(load_relation).collect());
+        .install(|| requests.par_iter().filter_map(load_relation).collect());
 
     let mut catalog = Catalog::new(resources.config.shard_map, shard.id);
-    let mut table_count = relations.len();
+    let mut table_count = requests.len();
     for (id, result) in results {
         table_count -= usize::from(result.is_err());
-        let relation = match result {
-            Ok(table) => Relation::Loaded {
-                table: Box::new(table),
-                last_use: Instant::now(),
-            },
-            Err(load_state) => Relation::Unloaded(load_state),
-        };
-        catalog.insert_relation(id, relation);
+        catalog.insert_relation(
+            id,
+            result.map_or_else(Relation::Unloaded, Relation::from_table),
+        );
     }
     if table_count == 0 {
-        move_relations(
-            shard,
-            &mut catalog,
-            &mut shard.state.lock().catalog,
-            &relations,
-        );
+        install_relations(shard, &mut catalog, shard.state.lock(), &requests);
         return Ok(());
     }
-    replay_and_install(shard, catalog, manifest.covered_lsn, &relations)?;
-    let byte_count = load.loaded_bytes.into_inner();
+    replay_and_install(shard, catalog, manifest.covered_lsn, &requests)?;
+    let byte_count = load.get_byte_count();
     tracing::info!(shard = %shard.id, table_count, byte_count, time = ?start_time.elapsed(), "loaded tables");
     Ok(())
 }
@@ -130,91 +142,11 @@ fn wait_for_oldest_snapshot(shard: &Shard) -> Lsn {
     shard.get_oldest_snapshot_lsn().unwrap_or(Lsn::MAX)
 }
 
-fn block_after_failure(error: &dyn std::fmt::Display) -> LoadState {
-    let message = format!("cannot load the table: {error:#}");
-    tracing::warn!("{message}");
-    LoadState::block(
-        ScanError::Unavailable(message),
-        Lsn::INVALID,
-        FAILURE_RETRY_DELAY,
-    )
-}
-
-struct Load<'a> {
-    shard: &'a Shard,
-    /// The lowest LSN at which the tables should be readable.
-    oldest_lsn: Lsn,
-    loaded_bytes: AtomicUsize,
-}
-
-impl Load<'_> {
-    fn load_table(
-        &self,
-        reader: &ShardReader,
-        id: RelationId,
-        entry: &TableEntry,
-    ) -> Result<Table, LoadState> {
-        let resources = &self.shard.resources;
-        let shard_map = resources.config.shard_map;
-        let descriptor = Arc::new(entry.descriptor.clone());
-        let stripe_count = entry.block_count.div_ceil(shard_map.blocks_per_stripe);
-        let stripes = (0..stripe_count).into_par_iter().map(|index| StripeId {
-            fork: id.with_fork(Fork::Main),
-            index,
-        });
-        let table_bytes = AtomicUsize::new(0);
-        let load_one_stripe = |stripe| {
-            let history =
-                reader
-                    .read_stripe(stripe, self.oldest_lsn)
-                    .map_err(|error| match error {
-                        LakeError::AwaitingImage(_) => LoadState::await_image(Lsn::INVALID),
-                        _ => block_after_failure(&error),
-                    })?;
-            let table = load_stripe(&resources.cache, &descriptor, stripe, history);
-            let table = table.map_err(|error| block_after_failure(&error))?;
-            self.reserve_memory(&table_bytes, table.get_byte_size())?;
-            Ok(table)
-        };
-        let result = stripes
-            .filter(|&stripe| shard_map.get_shard(stripe) == self.shard.id)
-            .map(load_one_stripe);
-        let parts = result
-            .collect::<Result<Vec<Table>, LoadState>>()
-            .inspect_err(|_| {
-                self.loaded_bytes
-                    .fetch_sub(table_bytes.load(Ordering::Relaxed), Ordering::Relaxed);
-            })?;
-        let mut table = Table::new(descriptor, entry.creation_lsn);
-        parts.into_iter().for_each(|part| table.absorb(part));
-        Ok(table)
-    }
-
-    /// A table that fits only without the others of this load waits for a scan to request it.
-    fn reserve_memory(
-        &self,
-        table_bytes: &AtomicUsize,
-        added_bytes: usize,
-    ) -> Result<(), LoadState> {
-        let limit_bytes = self.shard.resources.memory_limit_bytes;
-        let total_bytes = self.loaded_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes;
-        if table_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes > limit_bytes {
-            Err(LoadState::Oversize {
-                since: Instant::now(),
-            })
-        } else if total_bytes > limit_bytes {
-            Err(LoadState::Evicted)
-        } else {
-            Ok(())
-        }
-    }
-}
-
 fn replay_and_install(
     shard: &Shard,
     mut catalog: Catalog,
     start_lsn: Lsn,
-    relations: &[RelationId],
+    requests: &[LoadRequest],
 ) -> anyhow::Result<()> {
     let mut cursor = WalCursor::new(&shard.resources.config, start_lsn);
     loop {
@@ -227,7 +159,7 @@ fn replay_and_install(
             cursor.apply_records(&mut catalog, target_lsn);
         }
         if cursor.get_lsn() == target_lsn {
-            move_relations(shard, &mut catalog, &mut state.catalog, relations);
+            install_relations(shard, &mut catalog, state, requests);
             return Ok(());
         }
         if cursor.get_lsn() > target_lsn {
@@ -244,21 +176,36 @@ fn replay_and_install(
 
 /// A relation that was dropped during the load is missing from both catalogs, or its ID names a
 /// newer relation that both have followed from its creation.
-fn move_relations(
+fn install_relations(
     shard: &Shard,
     source: &mut Catalog,
-    target: &mut Catalog,
-    relations: &[RelationId],
+    mut state: MutexGuard<'_, ShardState>,
+    requests: &[LoadRequest],
 ) {
-    for &id in relations {
-        if let Some(Relation::Unloaded(_)) = target.get_relation(id)
-            && let Some(mut relation) = source.remove_relation(id)
-        {
+    let mut replaced_relations = Vec::new();
+    for &LoadRequest {
+        relation: id,
+        history_lsn,
+    } in requests
+    {
+        let get_floor =
+            |catalog: &mut Catalog| catalog.get_table(id).map(|table| table.get_floor());
+        let is_improvement = match (state.catalog.get_relation(id), get_floor(source)) {
+            (Some(Relation::Unloaded(_)), _) => true,
+            (Some(Relation::Loaded { table, .. }), Some(floor)) => floor < table.get_floor(),
+            _ => false,
+        };
+        if is_improvement && let Some(mut relation) = source.remove_relation(id) {
             if let Relation::Loaded { last_use, .. } = &mut relation {
                 *last_use = Instant::now();
             }
-            target.insert_relation(id, relation);
+            replaced_relations.push(state.catalog.insert_relation(id, relation));
+        }
+        let floor = get_floor(&mut state.catalog).unwrap_or(Lsn::INVALID);
+        if let Some((lsn, demand)) = history_lsn.zip(state.history_demands.get_mut(&id)) {
+            demand.finish_request(lsn, floor);
         }
     }
+    drop(state);
     shard.state_changed.notify_all();
 }

@@ -18,11 +18,17 @@ pub fn run_maintenance(shard: &Shard) -> ! {
 fn rewrite_segments(shard: &Shard) {
     let mut rewrites = Vec::new();
     {
-        let mut state = shard.state.lock();
-        let floor = state.oldest_snapshot_lsn;
+        let state = &mut *shard.state.lock();
+        let floor = state
+            .oldest_snapshot_lsn
+            .min(shard.resources.holds.get_oldest_lsn());
+        state
+            .history_demands
+            .retain(|_, demand| !demand.is_expired());
         for (id, relation) in state.catalog.list_relations() {
             if let Relation::Loaded { table, .. } = relation {
-                table.raise_floor(floor);
+                let demand = state.history_demands.get(&id);
+                table.raise_floor(demand.map_or(floor, |demand| demand.retained_lsn.min(floor)));
                 rewrites.extend(
                     table
                         .plan_rewrites()

@@ -1,16 +1,19 @@
 //! The user tables of one shard, and the three threads that keep them readable.
 
 mod catalog;
+mod history;
 mod ingest;
 mod loader;
 mod maintenance;
 mod stripe;
+mod table_load;
 mod wal_cursor;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::FileCache;
@@ -19,6 +22,8 @@ use lakeshared_types::{Lsn, RelationId, ShardId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use self::catalog::{Catalog, LoadState, Relation};
+use self::history::HistoryDemand;
+pub use self::history::SnapshotHolds;
 use crate::table::SegmentSnapshot;
 
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -30,6 +35,7 @@ pub struct ShardResources {
     pub config: ClusterConfig,
     pub bucket: Bucket,
     pub cache: FileCache,
+    pub holds: Arc<SnapshotHolds>,
     pub load_pool: rayon::ThreadPool,
     /// The limit for each shard's tables.
     pub memory_limit_bytes: usize,
@@ -42,6 +48,7 @@ struct ShardState {
     applied_lsn: Lsn,
     /// The writer's oldest snapshot, or invalid while that is unknown.
     oldest_snapshot_lsn: Lsn,
+    history_demands: HashMap<RelationId, HistoryDemand>,
 }
 
 pub struct Shard {
@@ -64,6 +71,7 @@ impl Shard {
             catalog: Catalog::new(resources.config.shard_map, id),
             applied_lsn: Lsn::INVALID,
             oldest_snapshot_lsn: Lsn::INVALID,
+            history_demands: HashMap::default(),
         };
         let shard = Arc::new(Shard {
             id,
@@ -99,40 +107,9 @@ impl Shard {
         limit: WaitLimit<'_>,
     ) -> Result<Vec<SegmentSnapshot>, ScanError> {
         let mut state = self.lock_at_lsn(lsn, limit)?;
-        let refuse_below = |floor: Lsn| {
-            Err(ScanError::Refused(format!(
-                "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
-            )))
-        };
         loop {
-            match state.catalog.get_relation(relation) {
-                None => {
-                    return Err(ScanError::Refused(format!(
-                        "relation {relation} has no table descriptor in the log"
-                    )));
-                }
-                Some(Relation::Empty { creation_lsn }) if lsn < *creation_lsn => {
-                    return refuse_below(*creation_lsn);
-                }
-                Some(Relation::Empty { .. }) => return Ok(Vec::new()),
-                Some(Relation::Loaded { table, .. }) if lsn < table.get_floor() => {
-                    return refuse_below(table.get_floor());
-                }
-                Some(Relation::Loaded { table, last_use }) => {
-                    *last_use = Instant::now();
-                    return Ok(table.take_snapshot(lsn));
-                }
-                Some(Relation::Unloaded(LoadState::Blocked { error, .. })) => {
-                    return Err(error.clone());
-                }
-                Some(Relation::Unloaded(LoadState::Oversize { since }))
-                    if since.elapsed() < OVERSIZE_RETRY_DELAY =>
-                {
-                    return Err(ScanError::Refused(
-                        "the table exceeds scan.table_memory_mib".to_owned(),
-                    ));
-                }
-                Some(Relation::Unloaded(load_state)) => *load_state = LoadState::Requested,
+            if let Some(snapshots) = state.take_or_request_snapshot(relation, lsn)? {
+                return Ok(snapshots);
             }
             self.wait_for_change(&mut state, limit, |_| {
                 format!("relation {relation} is still loading")
@@ -177,5 +154,51 @@ impl Shard {
         self.state_changed
             .wait_until(state, limit.deadline.min(now + CANCELLATION_CHECK_INTERVAL));
         Ok(())
+    }
+}
+
+impl ShardState {
+    /// Returns `None` if the caller must wait for the loader.
+    fn take_or_request_snapshot(
+        &mut self,
+        id: RelationId,
+        lsn: Lsn,
+    ) -> Result<Option<Vec<SegmentSnapshot>>, ScanError> {
+        let refuse = |reason: String| Err(ScanError::Refused(reason));
+        let refuse_below = |floor: Lsn| {
+            refuse(format!(
+                "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
+            ))
+        };
+        match self.catalog.get_relation(id) {
+            None => return refuse(format!("relation {id} has no table descriptor in the log")),
+            Some(Relation::Empty { creation_lsn }) if lsn < *creation_lsn => {
+                return refuse_below(*creation_lsn);
+            }
+            Some(Relation::Empty { .. }) => return Ok(Some(Vec::new())),
+            Some(Relation::Loaded { table, last_use }) if lsn >= table.get_floor() => {
+                *last_use = Instant::now();
+                if lsn < self.oldest_snapshot_lsn
+                    && let Some(demand) = self.history_demands.get_mut(&id)
+                {
+                    demand.last_use = *last_use;
+                }
+                return Ok(Some(table.take_snapshot(lsn)));
+            }
+            Some(Relation::Loaded { .. }) => {}
+            Some(Relation::Unloaded(LoadState::Blocked { error, .. })) => return Err(error.clone()),
+            Some(Relation::Unloaded(LoadState::Oversize { since }))
+                if since.elapsed() < OVERSIZE_RETRY_DELAY =>
+            {
+                return refuse("the table exceeds scan.table_memory_mib".to_owned());
+            }
+            Some(Relation::Unloaded(load_state)) => *load_state = LoadState::Requested,
+        }
+        let demand = self.history_demands.entry(id).or_default();
+        if lsn < demand.unavailable_below {
+            return refuse_below(demand.unavailable_below);
+        }
+        demand.request_lsn(lsn);
+        Ok(None)
     }
 }
