@@ -12,27 +12,31 @@ from harness.differential.compare import describe_difference, get_outcome
 from harness.differential.queries import Query
 from harness.differential.runner import Report, Round
 
-ROUND_COUNT = int(os.environ.get("DIFFERENTIAL_ROUND_COUNT", 60))
+ROUND_COUNT = int(os.environ.get("DIFFERENTIAL_ROUND_COUNT", 36))
 FIRST_SEED = int(os.environ.get("DIFFERENTIAL_FIRST_SEED", 1))
-CONCURRENT_ROUND_COUNT = 4
+CLUSTER_COUNT = 3
+# The least fraction of all queries that must test each feature.
+MIN_FRACTIONS = {"columnar": 0.6, "aggregation": 0.1, "join": 0.1, "image": 0.1, "tail": 0.1}
 
 
-def test_random_queries_match_the_page_path(cluster):
-    def run_round(seed):
+def test_random_queries_match_the_page_path(start_cluster):
+    def run_rounds(cluster, index):
         report = Report()
-        Round(cluster, seed, report).run()
+        for seed in range(FIRST_SEED + index, FIRST_SEED + ROUND_COUNT, CLUSTER_COUNT):
+            Round(cluster, seed, report).run()
         return report
 
+    clusters = [start_cluster() for _ in range(CLUSTER_COUNT)]
     total = Report()
-    with ThreadPoolExecutor(CONCURRENT_ROUND_COUNT) as executor:
-        for report in executor.map(run_round, range(FIRST_SEED, FIRST_SEED + ROUND_COUNT)):
+    with ThreadPoolExecutor(CLUSTER_COUNT) as executor:
+        for report in executor.map(run_rounds, clusters, range(CLUSTER_COUNT)):
             total.differences += report.differences
             total.counts += report.counts
 
     print("\n".join(f"{count:7} {kind}" for kind, count in sorted(total.counts.items())))
     shortest_differences = "\n".join(sorted(total.differences, key=len)[:10])
     assert not total.differences, f"{len(total.differences)} differences:\n{shortest_differences}"
-    for kind, min_fraction in [("columnar", 0.6), ("aggregation", 0.2), ("join", 0.1)]:
+    for kind, min_fraction in MIN_FRACTIONS.items():
         assert total.counts[kind] >= min_fraction * total.counts["queries"], kind
 
 

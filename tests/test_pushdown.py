@@ -299,6 +299,58 @@ def test_parameters_and_stable_expressions_are_evaluated_for_each_scan(columnar,
         assert_same_rows(columnar, pages, sql)
 
 
+def test_a_guarded_constant_raises_no_error(columnar):
+    columnar.execute("""
+        SET plan_cache_mode = force_generic_plan;
+        PREPARE guarded (int) AS SELECT count(*) FROM items WHERE $1 = 0 OR id <= 100 / $1
+    """)
+    assert fetch_rows(columnar, "EXECUTE guarded (0)") == [(1000,)]
+    assert fetch_rows(columnar, "EXECUTE guarded (5)") == [(20,)]
+
+
+@pytest.mark.parametrize(
+    ("condition", "is_pushed_down"),
+    [
+        ("code = 'é  '", True),
+        ("code NOT IN ('a', 'abcd')", True),
+        ("code = longer_code", False),
+        ("code < 'b'", False),
+        ("state = 'happy'", True),
+        ("state < 'happy'", False),
+        ("day > timestamp '2000-01-01 12:00'", True),
+        ("day < timestamp 'infinity'", True),
+        ("day = moment", True),
+        ("moment::timestamptz > current_date - 1", True),
+        ("moment AT TIME ZONE 'Europe/Berlin' > now()", True),
+        ("moment AT TIME ZONE 'CET' > now()", False),
+        ("moment > now()", False),
+        ("label = ANY (string_to_array(current_user, 'g')::varchar[])", True),
+    ],
+)
+def test_comparisons_are_pushed_down_only_if_exact(columnar, pages, condition, is_pushed_down):
+    pages.execute("""
+        CREATE TYPE mood AS ENUM ('happy'); ALTER TYPE mood ADD VALUE 'sad' BEFORE 'happy';
+        CREATE TABLE t (
+            code char(3), longer_code char(5), state mood, day date, moment timestamp, label varchar
+        );
+        INSERT INTO t VALUES ('é', 'é', 'sad', '5874897-12-31', 'infinity', 'post'),
+            ('a', 'b', 'happy', 'infinity', 'infinity', 'pre')
+    """)
+    scan = assert_same_rows(columnar, pages, f"SELECT * FROM t WHERE {condition}")
+    assert ("Pushed Filter" in scan) == is_pushed_down
+
+
+def test_a_refusal_by_one_scan_node_comes_before_any_row(columnar, pages):
+    pages.execute("""
+        CREATE TABLE more_items () INHERITS (items);
+        INSERT INTO more_items SELECT n FROM generate_series(1, 200000) n
+    """)
+    columnar.execute(PREFER_COLUMNAR_SQL)
+    for _ in range(8):
+        pages.execute("VACUUM FULL items")
+        assert columnar.execute("SELECT id FROM items").rowcount == 201000
+
+
 def test_the_row_path_is_rescanned_with_new_parameters(columnar, pages):
     sql = "SELECT n, (SELECT sum(price) FROM items WHERE kind = n) FROM generate_series(1, 5) n"
     columnar.execute(f"{PREFER_COLUMNAR_SQL}; SET default_transaction_isolation = serializable")

@@ -11,8 +11,18 @@ DATETIME_OVERFLOW = "22008"
 
 NUMBER_FAMILIES = ("integer", "numeric", "float")
 TIME_FAMILIES = ("date", "timestamp", "timestamptz")
-FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, "text", "char", "enum", "time", "bool")
+FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, "text", "char", "enum", "time", "uuid", "bool")
 DATE_UNITS = ("second", "minute", "hour", "day", "week", "month", "quarter", "year")
+TIME_ZONES = (
+    "UTC",
+    "America/New_York",
+    "Europe/Berlin",
+    "America/Sao_Paulo",
+    "Asia/Kathmandu",
+    "Australia/Lord_Howe",
+    "Pacific/Apia",
+    "CET-1CEST,M3.5.0,M10.5.0/3",
+)
 LIKE_PATTERNS = ("a%", "%b%", "_", "a\\%", "a\\_c", "%", "", "_b_", "%語", "a\\\\b", "%a%c")
 
 
@@ -131,6 +141,9 @@ class QueryGenerator:
         self.query.possible_sqlstates.add(DATETIME_OVERFLOW)
         if self.rng.random() < (1 if family == "date" else 0.3):
             return f"({self.generate(self.rng.choice(TIME_FAMILIES), depth).sql})::{family}"
+        if self.rng.random() < 0.2:
+            operand = self.generate("timestamptz" if family == "timestamp" else "timestamp", depth)
+            return f"({operand.sql} AT TIME ZONE '{self.rng.choice(TIME_ZONES)}')"
         unit = self.rng.choice(DATE_UNITS)
         return f"date_trunc('{unit}', {self.generate(family, depth).sql})"
 
@@ -175,6 +188,7 @@ class QueryGenerator:
             "integer": ["sum", "avg", "min", "max"],
             "numeric": ["sum", "sum", "avg", "min", "max"],
             "bool": ["bool_and", "bool_or"],
+            "uuid": [],
         }.get(family, ["min", "max"])
         function = self.rng.choice([*functions, "count"])
         is_distinct = self.rng.random() < 0.2 and (argument.is_canonical or function == "count")

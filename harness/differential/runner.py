@@ -16,21 +16,11 @@ from harness.differential.compare import (
     get_outcome,
     list_columnar_scans,
 )
-from harness.differential.queries import Query, QueryGenerator
+from harness.differential.queries import TIME_ZONES, Query, QueryGenerator
 from harness.differential.schema import CREATE_TYPES_SQL, Table
 
 STEP_COUNT = 12
 QUERIES_PER_STEP = 12
-TIME_ZONES = (
-    "UTC",
-    "America/New_York",
-    "Europe/Berlin",
-    "America/Sao_Paulo",
-    "Asia/Kathmandu",
-    "Australia/Lord_Howe",
-    "Pacific/Apia",
-    "CET-1CEST,M3.5.0,M10.5.0/3",
-)
 
 
 def has_limit_node(connection: Connection, sql: str) -> bool:
@@ -91,13 +81,21 @@ class Round:
         elif choice < 0.6:
             writer.execute(f"VACUUM ANALYZE {table.name}")
         elif choice < 0.7:
-            self.cluster.flush(image_all_stripes=True)
+            self.reload_scan_nodes()
         # Scan nodes refuse a rewritten table until it has a Parquet image.
         reader.execute("SET lakeshared.columnar = require")
         wait_until(
             lambda: not get_outcome(reader, f"SELECT count(*) FROM {table.name}", set()).sqlstate,
             f"scan nodes accept {table.name} in round {self.seed}",
         )
+
+    def reload_scan_nodes(self) -> None:
+        """Makes the scan nodes read the tables from Parquet images or from log files."""
+        self.cluster.flush(image_all_stripes=self.rng.random() < 0.7)
+        names = [node.name for node in self.cluster.list_nodes("scan")]
+        self.cluster.kill_nodes(*names)
+        for name in names:
+            self.cluster.start_node(name)
 
     @contextmanager
     def write_concurrently(self, writer: Connection, reader: Connection) -> Iterator[None]:
@@ -157,3 +155,5 @@ class Round:
         self.report.counts["columnar"] += bool(scans)
         self.report.counts["aggregation"] += any("Pushed Aggregates" in scan for scan in scans)
         self.report.counts["join"] += any("JOIN" in scan["Relations"] for scan in scans)
+        self.report.counts["image"] += any(scan.get("Image Rows") for scan in scans)
+        self.report.counts["tail"] += any(scan.get("Tail Rows") for scan in scans)

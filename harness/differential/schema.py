@@ -54,6 +54,8 @@ TIME_EDGES = (
     *DATE_EDGES[:4],
     "1883-11-18 16:59:00+00",
     "2299-07-01 12:00+00",
+    "2600-03-09 12:00+00",
+    "9999-07-01 03:30+00",
     "2011-12-30 10:00+00",
 )
 
@@ -95,7 +97,7 @@ COLUMN_TYPES = (
     ColumnType("char(3)", "char", PADDED_TEXTS),
     ColumnType("char(5)", "char", PADDED_TEXTS, ("abcde",)),
     ColumnType("bpchar", "char", PADDED_TEXTS, ("abc     ", "abcdef"), False),
-    ColumnType("uuid", "opaque", ("0" * 32, "f" * 32, "0123456789abcdef" * 2)),
+    ColumnType("uuid", "uuid", ("0" * 32, "f" * 32, "0123456789abcdef" * 2)),
     ColumnType("jsonb", "opaque", ("{}", "[1, 2.0]", '{"a": null}')),
     ColumnType("int4[]", "opaque", ("{}", "{1,NULL}", "{{1},{2}}")),
     ColumnType("interval", "opaque", ("1 day", "-1 mon 3 hours", "infinity")),

@@ -32,7 +32,7 @@ pub struct Row<'a> {
 }
 
 impl Row<'_> {
-    /// Returns `None` for NULL. A pass-by-reference result is in the current memory context.
+    /// Returns `None` for NULL. A pass-by-reference result is in the batch or the current memory context.
     pub fn read_output(
         &self,
         output: Output,
@@ -74,7 +74,7 @@ impl Row<'_> {
             let bytes = get_bytes(column, self.index);
             bytes
                 .filter(|bytes| has_length(bytes, layout.length))
-                .map(copy_aligned)
+                .map(|bytes| align_datum(bytes, layout.length))
         };
         datum.map(Some).ok_or(MalformedBatch)
     }
@@ -104,7 +104,16 @@ fn has_length(bytes: &[u8], type_length: i16) -> bool {
     }
 }
 
-fn copy_aligned(bytes: &[u8]) -> Datum {
+/// Returns a pointer to `bytes`, or to a copy if PostgreSQL needs a stricter alignment.
+fn align_datum(bytes: &[u8], type_length: i16) -> Datum {
+    let alignment = match type_length {
+        -1 if bytes[0] & 1 == 1 => 1,
+        -1 => align_of::<u32>(),
+        _ => align_of::<u64>(),
+    };
+    if bytes.as_ptr().addr().is_multiple_of(alignment) {
+        return bytes.as_ptr().into();
+    }
     // SAFETY: The allocation has the length of `bytes`.
     unsafe {
         let copy = pg_sys::palloc(bytes.len()).cast::<u8>();

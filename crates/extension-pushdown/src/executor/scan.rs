@@ -139,8 +139,6 @@ impl ColumnarScan {
 
     /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
     pub fn store_next_row(&mut self) -> bool {
-        // SAFETY: The slot belongs to the node.
-        unsafe { pg_sys::ExecClearTuple(self.node.ss.ss_ScanTupleSlot) };
         while let Phase::Streaming(stream) = &mut self.phase {
             if stream.next_row_index < stream.batch.row_count {
                 store_row(self.node, stream, &self.output_layouts).unwrap_or_else(
@@ -158,6 +156,8 @@ impl ColumnarScan {
                 Err(error) => raise_scan_error(error),
             }
         }
+        // SAFETY: The slot belongs to the node.
+        unsafe { pg_sys::ExecClearTuple(self.node.ss.ss_ScanTupleSlot) };
         false
     }
 
@@ -321,7 +321,10 @@ unsafe fn copy_values(
     }
 }
 
-/// Stores the next row of `stream` in the empty scan slot, in memory that `ExecScan` resets.
+/// Stores the next row of `stream` in the scan slot, in memory that `ExecScan` resets.
+///
+/// It avoids calls into PostgreSQL, each of which costs a `sigsetjmp`. The slot never owns memory,
+/// because parent nodes only see its projection.
 fn store_row(
     node: Pointer<CustomScanState>,
     stream: &mut RowStream,
@@ -337,15 +340,16 @@ fn store_row(
     unsafe {
         let slot = node.ss.ss_ScanTupleSlot;
         let row_memory = (*node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory;
-        let outer_memory = pg_sys::MemoryContextSwitchTo(row_memory);
+        let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
         for (index, &layout) in layouts.iter().enumerate() {
             let output = stream.outputs.get(index);
             let value = output.map_or(Ok(None), |&output| row.read_output(output, layout))?;
             *(*slot).tts_values.add(index) = value.unwrap_or(pg_sys::Datum::null());
             *(*slot).tts_isnull.add(index) = value.is_none();
         }
-        pg_sys::MemoryContextSwitchTo(outer_memory);
-        pg_sys::ExecStoreVirtualTuple(slot);
+        pg_sys::CurrentMemoryContext = outer_memory;
+        (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
+        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber;
     }
     Ok(())
 }

@@ -21,6 +21,8 @@ use crate::translate::{Unsupported, check_fragment};
 
 /// The cost of a hash table lookup, in vectorized operations.
 const PROBE_OPERATION_COUNT: usize = 4;
+/// Bounds the depth of a plan, which scan nodes decode recursively.
+const MAX_TABLE_COUNT: usize = 32;
 
 /// One way to build a join relation. The inner relation becomes the build side.
 pub struct JoinInputs {
@@ -163,6 +165,11 @@ fn describe_join(
 ) -> Result<Candidate, Unsupported> {
     let probe = get_candidate(inputs.outer_rel).expect("recorded inputs have candidates")?;
     let build = get_candidate(inputs.inner_rel).expect("recorded inputs have candidates")?;
+    if probe.source.list_tables().len() + build.source.list_tables().len() > MAX_TABLE_COUNT {
+        return Err(Unsupported::new(format!(
+            "joins of more than {MAX_TABLE_COUNT} tables"
+        )));
+    }
     let mut join = JoinSource {
         kind,
         probe: probe.source.clone(),
@@ -188,10 +195,11 @@ fn describe_join(
     if join.keys.is_empty() {
         return Err(Unsupported::new("a join without an equality condition"));
     }
-    // The build side is sent to the coordinating node, and from there to the other nodes.
+    // The build side is sent to the coordinating node, and from there to the other nodes. Its
+    // columns stay encoded, so they cost little.
     let cost = probe.cost
         + build.cost
-        + 2.0 * estimate_transfer_cost(inputs.inner_rel.rows)
+        + 2.0 * estimate_transfer_cost(inputs.inner_rel.rows, 0)
         + estimate_vectorized_cost(inputs.outer_rel.rows, PROBE_OPERATION_COUNT)
         + estimate_vectorized_cost(rel.rows, conditions.len());
     Ok(Candidate {

@@ -44,9 +44,9 @@ pub fn estimate_vectorized_cost(row_count: f64, operation_count: usize) -> Cost 
 }
 
 /// Returns the cost of sending `row_count` rows to another process and decoding them there.
-pub fn estimate_transfer_cost(row_count: f64) -> Cost {
-    // SAFETY: Only this thread sets the variable.
-    row_count * unsafe { pg_sys::cpu_tuple_cost }
+pub fn estimate_transfer_cost(row_count: f64, column_count: usize) -> Cost {
+    // SAFETY: Only this thread sets the variables.
+    row_count * unsafe { pg_sys::cpu_tuple_cost + column_count as f64 * pg_sys::cpu_operator_cost }
 }
 
 pub fn list_paths(paths: *mut List) -> Vec<Pointer<Path>> {
@@ -133,7 +133,7 @@ fn estimate_costs(specification: &ScanSpecification, row_path: &Path) -> (Cost, 
     let mut startup_cost = STARTUP_COST.get() + residual_cost.startup + target_cost.startup;
     let total_cost = startup_cost
         + specification.remote_cost
-        + estimate_transfer_cost(row_count)
+        + estimate_transfer_cost(row_count, specification.fragment.outputs.len())
         + residual_cost.per_tuple * row_count
         + target_cost.per_tuple * row_path.rows;
     if specification.fragment.is_grouped {

@@ -5,8 +5,9 @@ use pgrx::pg_sys::{self, Oid};
 
 use super::Unsupported;
 
-/// `bool_ops`, `datetime_ops`, `float_ops`, `integer_ops`, `numeric_ops`, `text_ops` and `time_ops`.
-const ORDERED_FAMILY_OIDS: [u32; 7] = [424, 434, 1970, 1976, 1988, 1994, 1996];
+/// The B-tree families for `bool`, dates and timestamps, floats, integers, `numeric`, `text`, `time`
+/// and `uuid`.
+const ORDERED_FAMILY_OIDS: [u32; 8] = [424, 434, 1970, 1976, 1988, 1994, 1996, 2968];
 /// `bpchar_ops` and `enum_ops`, of which only equality follows from the stored bytes.
 const EQUALITY_FAMILY_OIDS: [u32; 2] = [426, 3522];
 
@@ -24,6 +25,7 @@ pub fn get_data_type(base_type: Oid) -> DataType {
         pg_sys::FLOAT4OID => DataType::Float4,
         pg_sys::FLOAT8OID => DataType::Float8,
         pg_sys::NUMERICOID => DataType::Numeric,
+        pg_sys::UUIDOID => DataType::Uuid,
         pg_sys::DATEOID => DataType::Date,
         pg_sys::TIMESTAMPOID => DataType::Timestamp,
         pg_sys::TIMESTAMPTZOID => DataType::TimestampTz,
@@ -107,6 +109,8 @@ pub enum Function {
     Arithmetic(ArithmeticOperator),
     Negate,
     Cast,
+    /// A cast to or from `timestamptz`, or `AT TIME ZONE`.
+    ConvertTimeZone,
     Round,
     Like,
     NotLike,
@@ -146,6 +150,12 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
         | F_INT8_INT2 | F_INT8_INT4 | F_INT8_NUMERIC | F_NUMERIC_INT2 | F_NUMERIC_INT4
         | F_NUMERIC_INT8 | F_FLOAT8_INT2 | F_FLOAT8_INT4 | F_FLOAT8_INT8 | F_FLOAT8_FLOAT4
         | F_DATE_TIMESTAMP | F_TIMESTAMP_DATE => Function::Cast,
+        F_TIMESTAMP_TIMESTAMPTZ
+        | F_DATE_TIMESTAMPTZ
+        | F_TIMESTAMPTZ_TIMESTAMP
+        | F_TIMESTAMPTZ_DATE
+        | F_TIMEZONE_TEXT_TIMESTAMP
+        | F_TIMEZONE_TEXT_TIMESTAMPTZ => Function::ConvertTimeZone,
         F_ROUND_NUMERIC | F_ROUND_NUMERIC_INT4 => Function::Round,
         F_TEXTLIKE => Function::Like,
         F_TEXTNLIKE => Function::NotLike,

@@ -5,9 +5,9 @@ use pgrx::FromDatum;
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{Function, check_collation, get_function};
-use super::comparison::{build_operator_error, unify_operand_types};
+use super::comparison::{Operand, build_operator_error, unify_operand_types};
 use super::expression::{build_null, get_expression_type, negate_if};
-use super::time_zone::get_session_time_zone;
+use super::time_zone::{get_named_time_zone, get_session_time_zone};
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, read_c_string};
 
@@ -76,6 +76,9 @@ impl Translator {
                 self.translate_expression(arguments[0])?,
             ))),
             Function::Cast => Ok(self.translate_operand(arguments[0])?.cast_to(result_type)),
+            Function::ConvertTimeZone => {
+                self.translate_time_zone_conversion(arguments, result_type)
+            }
             Function::Round => self.translate_round(arguments),
             Function::Like => self.translate_like(arguments, collation),
             Function::NotLike => Ok(negate_if(true, self.translate_like(arguments, collation)?)),
@@ -100,6 +103,35 @@ impl Translator {
             left: Box::new(left),
             right: Box::new(right),
         })
+    }
+
+    /// `arguments` are an optional zone name and the value.
+    fn translate_time_zone_conversion(
+        &mut self,
+        arguments: &[Expr],
+        result_type: DataType,
+    ) -> Result<Expression, Unsupported> {
+        let operand = self.translate_operand(arguments[arguments.len() - 1])?;
+        let time_zone = match *arguments {
+            [name, _] => match self.get_constant_text(name)? {
+                Some(name) => get_named_time_zone(name)?,
+                None => return Ok(build_null(result_type)),
+            },
+            _ => get_session_time_zone()?,
+        };
+        let (source_type, data_type) = match operand.data_type {
+            DataType::TimestampTz => (DataType::TimestampTz, DataType::Timestamp),
+            _ => (DataType::Timestamp, DataType::TimestampTz),
+        };
+        let expression = Expression::ConvertTimeZone {
+            operand: Box::new(operand.cast_to(source_type)),
+            time_zone,
+        };
+        Ok(Operand {
+            expression,
+            data_type,
+        }
+        .cast_to(result_type))
     }
 
     fn translate_round(&mut self, arguments: &[Expr]) -> Result<Expression, Unsupported> {
@@ -169,7 +201,7 @@ impl Translator {
             return Ok(build_null(result_type));
         };
         let unit = parse_date_unit(&unit_name)?;
-        let needs_time_zone = operand_type == DataType::TimestampTz && !self.is_planning();
+        let needs_time_zone = operand_type == DataType::TimestampTz;
         let time_zone = needs_time_zone.then(get_session_time_zone).transpose()?;
         match (function, unit, operand_type) {
             (Function::DateTrunc, ..) => Ok(Expression::DateTrunc {

@@ -1,6 +1,7 @@
-//! The session's time zone as a table of transitions.
+//! Time zones as tables of transitions.
 
 use std::cell::RefCell;
+use std::ffi::CString;
 
 use lakeshared_plan::TimeZone;
 use pgrx::pg_sys::{self, pg_tz};
@@ -22,7 +23,24 @@ thread_local! {
 
 pub fn get_session_time_zone() -> Result<TimeZone, Unsupported> {
     // SAFETY: Only this thread sets the variable.
-    let zone = unsafe { pg_sys::session_timezone };
+    get_time_zone(unsafe { pg_sys::session_timezone })
+}
+
+/// Accepts only UTC and names such as `Europe/Berlin`, since PostgreSQL first looks a name up among
+/// the session's abbreviations.
+pub fn get_named_time_zone(name: Vec<u8>) -> Result<TimeZone, Unsupported> {
+    let is_full_name = name.contains(&b'/') || name.eq_ignore_ascii_case(b"UTC");
+    let name = CString::new(name).ok().filter(|_| is_full_name);
+    // SAFETY: The name is a C string.
+    match name.map(|name| unsafe { pg_sys::pg_tzset(name.as_ptr()) }) {
+        Some(zone) if !zone.is_null() => get_time_zone(zone),
+        _ => Err(Unsupported::new(
+            "a time zone that is not UTC or Area/Location",
+        )),
+    }
+}
+
+fn get_time_zone(zone: *mut pg_tz) -> Result<TimeZone, Unsupported> {
     let time_zone = match LAST_TIME_ZONE.take() {
         Some((last_zone, time_zone)) if last_zone == zone => time_zone,
         _ => read_transitions(zone)?,
@@ -60,7 +78,7 @@ fn read_transitions(zone: *mut pg_tz) -> Result<TimeZone, Unsupported> {
             return Ok(time_zone);
         }
         if status < 0 || boundary <= time {
-            return Err(Unsupported::new("the session's time zone"));
+            return Err(Unsupported::new("this time zone"));
         }
         if boundary >= END_SECONDS {
             time_zone.valid_until = boundary - POSTGRES_EPOCH_SECONDS;
