@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use lakeshared_lake::{LogFile, Truncation};
 use lakeshared_pgformat::{BlockChange, redo};
-use lakeshared_storage_client::MAX_PAGES_PER_REQUEST;
 use lakeshared_types::{BlockNumber, Lsn, PAGE_SIZE, Page, StripeId};
 
 use crate::cache::PageVersion;
@@ -86,18 +85,10 @@ impl PageBuilder {
         if let Some(summary) = file.get_stripe_summary(stripe) {
             self.apply_truncations(&summary.truncations);
         }
-        if self.blocks.len() > MAX_PAGES_PER_REQUEST as usize {
-            for change in file.iterate_stripe_changes(stripe, self.get_min_lsn(), target_lsn) {
-                let change = change?;
-                self.apply_change(change.block, change.lsn, &change.payload)?;
-            }
-            return Ok(());
-        }
-        for (index, block) in self.blocks.clone().enumerate() {
-            let after_lsn = self.progress[index].lsn;
-            for change in file.read_page_changes(stripe, block, after_lsn, target_lsn)? {
-                self.apply_change(block, change.lsn, &change.payload)?;
-            }
+        let blocks = self.blocks.start..=self.blocks.end - 1;
+        for change in file.iterate_block_changes(stripe, blocks, self.get_min_lsn(), target_lsn) {
+            let change = change?;
+            self.apply_change(change.block, change.lsn, &change.payload)?;
         }
         Ok(())
     }
