@@ -13,8 +13,8 @@ from harness.ledger import FreshnessChecker, load_ledger, run_write_mix
 SAMPLE_COUNT = 60
 # The mean of the last quarter may exceed that of the second quarter by this factor, plus the slack.
 GROWTH_LIMIT = 1.25
-SLACK = {"objects": 20, "tail rows": 1000}
-SLACK_MIB = 32
+# In files or MiB.
+SLACK = 20
 MIB = 1 << 20
 
 # Payments add rows, so the rest of the system can level off only if old ones are removed.
@@ -49,11 +49,9 @@ def measure_memory(pid: int) -> float:
 def take_sample(cluster: Cluster) -> dict[str, float]:
     sample: dict[str, float] = {}
     sample["objects"], sample["store MiB"] = measure_directory(cluster.bucket_directory)
-    with cluster.connect(columnar="require") as connection:
-        [([result],)] = connection.execute(
-            "EXPLAIN (ANALYZE, FORMAT JSON) SELECT count(*) FROM loans"
-        )
-    sample["tail rows"] = result["Plan"]["Tail Rows"]
+    shards = cluster.get_node_reports()["storage1"]["shards"]
+    sample["log files"] = sum(shard["log_file_count"] for shard in shards)
+    sample["unpublished MiB"] = sum(shard["unpublished_bytes"] for shard in shards) / MIB
     for role in ["log", "storage", "scan", "writer"]:
         nodes = cluster.list_nodes(role)
         sample[f"{role} memory MiB"] = max(measure_memory(node.pid) for node in nodes if node.pid)
@@ -71,7 +69,7 @@ def find_growing_measures(samples: list[dict[str, float]]) -> list[str]:
         values = [sample[name] for sample in samples]
         means = [mean(values[index * quarter_length :][:quarter_length]) for index in range(4)]
         print(f"{name:<20}" + "".join(f"{value:>12,.0f}" for value in means))
-        if means[3] > means[1] * GROWTH_LIMIT + SLACK.get(name, SLACK_MIB):
+        if means[3] > means[1] * GROWTH_LIMIT + SLACK:
             growing_names.append(name)
     return growing_names
 

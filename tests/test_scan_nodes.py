@@ -2,11 +2,13 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import psycopg
 import pytest
 
+from bench.measurement import read_cpu_seconds
 from harness.cluster import wait_until
 from harness.ledger import FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
 
@@ -116,6 +118,29 @@ def test_scans_survive_a_killed_or_paused_scan_node(start_cluster):
             check_scans()
             os.kill(pid, signal.SIGCONT)
             check_scans()
+
+
+@pytest.mark.parametrize("name", ["scan1", "scan2"])
+def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
+    # Each row matches 300 rows, which keeps the nodes busy.
+    sql = """SELECT count(*), sum(a.id::bigint + b.id)
+             FROM entries a JOIN entries b ON a.id % 1000 = b.id % 1000"""
+    expected_row = (300_000 * 300, 2 * 300 * sum(range(300_001)))
+    pid = cluster.get_node(name).pid
+    initial_cpu_seconds = read_cpu_seconds([pid])
+
+    def run_query():
+        with cluster.connect(columnar="require") as client:
+            return client.execute(sql).fetchone()
+
+    # Clients choose their coordinators, so the killed node has both roles.
+    with ThreadPoolExecutor() as executor:
+        results = [executor.submit(run_query) for _ in range(4)]
+        wait_until(lambda: read_cpu_seconds([pid]) > initial_cpu_seconds + 0.3, "the queries run")
+        os.kill(pid, signal.SIGKILL)
+        assert not all(result.done() for result in results)
+        assert [result.result() for result in results] == [expected_row] * 4
+    cluster.start()
 
 
 def test_tables_beyond_the_memory_limit_are_evicted_or_use_pages(start_cluster):
