@@ -14,7 +14,7 @@ use lakeshared_types::Lsn;
 
 use crate::support::{Cluster, Writer};
 
-const RUN_TIME: Duration = Duration::from_secs(4);
+const RUN_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 struct Workload {
