@@ -86,33 +86,8 @@ pub fn prefetch<T>(value: &T) {
     }
 }
 
-/// A non-empty slice whose lookups have no branch, so that they become gather instructions.
-#[derive(Clone, Copy)]
-pub struct LookupTable<'a, T> {
-    entries: &'a [T],
-}
-
-impl<'a, T: Copy> LookupTable<'a, T> {
-    pub fn new(entries: &'a [T]) -> LookupTable<'a, T> {
-        assert!(!entries.is_empty());
-        LookupTable { entries }
-    }
-
-    /// Returns the last entry if `index` is beyond it.
-    #[inline(always)]
-    pub fn get(self, index: usize) -> T {
-        // SAFETY: `new` checked that there is a last entry, and the index does not exceed it.
-        unsafe {
-            *self
-                .entries
-                .get_unchecked(index.min(self.entries.len() - 1))
-        }
-    }
-}
-
 pub fn gather_values<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
-    let table = LookupTable::new(values);
-    map_values(indexes, move |index| table.get(index as usize))
+    map_values(indexes, move |index| values[index as usize])
 }
 
 /// Returns the rows whose value satisfies `predicate`.

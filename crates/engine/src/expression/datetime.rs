@@ -10,7 +10,7 @@ use super::operand::Operand;
 use super::time_zone::{SECONDS_PER_DAY, ZoneRules};
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
-use crate::kernels::{build_mask, map_values};
+use crate::kernels::build_mask;
 use crate::numeric::Numeric;
 use crate::vector::Vector;
 
@@ -174,27 +174,27 @@ impl DateFunction {
             let period = self.find_period(get_second(data_type, value));
             Ok((function(&period)?, period.seconds))
         };
+        let create_vector = |values, results: &[i64]| {
+            Vector::from_bounded_words(values, Bounds::from_values(results), operand.get_validity())
+        };
+        if let Some((_, results)) = list_periods(data_type, operand.get_encoding().0, 1, evaluate) {
+            return Ok(create_vector(vec![results[0]; active.len()], &results));
+        }
+        // The batch's own bounds are often much tighter than the zone map of its morsel.
+        let vector = operand.decode();
+        let bounds = Bounds::from_values(&vector.values);
         let max_period_count = 1 + active.len() / MIN_ROWS_PER_PERIOD;
-        if let Some((ends, results)) = list_periods(
-            data_type,
-            operand.get_encoding().0,
-            max_period_count,
-            evaluate,
-        ) {
-            let find_result = |value| results[ends.partition_point(|&end| end <= value)];
+        if let Some((ends, results)) = list_periods(data_type, bounds, max_period_count, evaluate) {
+            let find_result = |&value: &i64| results[ends.partition_point(|&end| end <= value)];
             let values = match *results {
                 [result] => vec![result; active.len()],
-                _ => map_values(&operand.decode().values, find_result),
+                _ => vector.values.iter().map(find_result).collect(),
             };
-            return Ok(Vector::from_bounded_words(
-                values,
-                Bounds::from_values(&results),
-                operand.get_validity(),
-            ));
+            return Ok(create_vector(values, &results));
         }
         // Adjacent rows often fall in the same period.
         let (mut result, mut seconds) = (0, 0..0);
-        operand.decode().try_map_words(active, |_, value| {
+        vector.try_map_words(active, |_, value| {
             if !is_finite(data_type, value) {
                 return Ok(value);
             }

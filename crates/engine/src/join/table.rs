@@ -9,7 +9,7 @@ use crate::batch::split_into_batches;
 use crate::chunk::Chunk;
 use crate::context::Reservation;
 use crate::expression::{Scalar, evaluate_scalars};
-use crate::kernels::{LookupTable, build_mask, collect_indexes, map_values};
+use crate::kernels::{build_mask, collect_indexes, map_values};
 use crate::keys::{DictionaryCache, KeyEncoder, KeyList, KeyTable};
 use crate::vector::{Vector, list_values};
 use crate::{ExecutionContext, Result};
@@ -107,11 +107,13 @@ impl JoinTable {
             candidates = key.get_valid_rows(&candidates);
             words.push(encoder.look_up(key, &candidates)?);
         }
-        let first_rows = LookupTable::new(&self.first_rows);
+        // The slot of an absent key is beyond the last real one, so it gives `NO_ROW`.
+        let first_rows = self.first_rows.as_slice();
+        let get_first_row = move |slot: usize| first_rows[slot.min(first_rows.len() - 1)];
         let (rows, slots) = match &self.index {
             &KeyIndex::Direct { bounds } => {
                 let build_rows = map_values(&words[0].values, move |key| {
-                    first_rows.get(get_offset(bounds, key))
+                    get_first_row(get_offset(bounds, key))
                 });
                 candidates.intersect(&build_mask(&build_rows, |row| row != NO_ROW));
                 return Ok((candidates, build_rows));
@@ -121,15 +123,11 @@ impl JoinTable {
                 presence,
                 ranks,
             } => {
-                let (keys, bounds, bits) = (
-                    &words[0].values,
-                    *bounds,
-                    LookupTable::new(presence.as_words()),
-                );
+                let (keys, bounds, bits) = (&words[0].values, *bounds, presence.as_words());
                 let last_bit = presence.len() - 1;
                 candidates.intersect(&build_mask(keys, move |key| {
                     let offset = get_offset(bounds, key).min(last_bit);
-                    bits.get(offset / 64) >> (offset % 64) & 1 != 0
+                    bits[offset / 64] >> (offset % 64) & 1 != 0
                 }));
                 let rows = collect_indexes(&candidates);
                 let slots = map_values(&rows, |row| {
@@ -143,10 +141,9 @@ impl JoinTable {
                 (rows, table.find_keys(&keys))
             }
         };
-        // The slot of an absent key is beyond the last one, so it gives `NO_ROW`.
         let mut build_rows = vec![NO_ROW; active.len()];
         for (row, slot) in rows.into_iter().zip(slots) {
-            build_rows[row as usize] = first_rows.get(slot as usize);
+            build_rows[row as usize] = get_first_row(slot as usize);
         }
         candidates.intersect(&build_mask(&build_rows, |row| row != NO_ROW));
         Ok((candidates, build_rows))

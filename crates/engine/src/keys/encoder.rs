@@ -9,7 +9,7 @@ use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, V
 use lakeshared_plan::DataType;
 
 use crate::Result;
-use crate::kernels::{LookupTable, map_values};
+use crate::kernels::map_values;
 use crate::numeric::Numeric;
 use crate::value::{get_content, get_power_of_ten};
 use crate::vector::Vector;
@@ -166,8 +166,8 @@ fn translate_codes(codes: &[i64], table: &[i64]) -> Vec<i64> {
             (packed.wrapping_shr((code as u32) << 2) & 15) as i64
         });
     }
-    let table = LookupTable::new(table);
-    map_values(codes, move |code| table.get(code as usize))
+
+    map_values(codes, move |code| table[code as usize])
 }
 
 impl DictionaryCache {

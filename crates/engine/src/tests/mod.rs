@@ -1,5 +1,6 @@
 //! Tests of whole queries.
 
+mod access_paths;
 mod builders;
 mod cluster;
 mod generator;

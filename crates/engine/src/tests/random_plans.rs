@@ -94,7 +94,7 @@ fn format_plan(plan: &Plan) -> String {
 
 /// Returns sorted rows, without the differences that PostgreSQL leaves unspecified: which of
 /// several equal values represents them, and the bits of a NaN.
-fn format_rows(plan: &Plan, rows: Vec<Row>) -> Vec<String> {
+pub fn format_rows(plan: &Plan, rows: Vec<Row>) -> Vec<String> {
     let types = list_output_types(plan);
     let is_representative = |index: usize| match plan {
         Plan::Aggregate {
