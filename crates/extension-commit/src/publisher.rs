@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::ffi::{ProcArrayEndTransactionLocked, with_proc_array_lock};
 use crate::shared::Shared;
-use crate::slot::{Commit, SlotState, WaitSlot};
+use crate::slot::{Commit, MAX_GROUP_SIZE, SlotState, WaitSlot};
 
 struct Waiter {
     slot: &'static WaitSlot,
@@ -54,9 +54,15 @@ impl Publisher {
         });
     }
 
+    /// Wake-ups are the streamer's largest cost, so it delegates most of them to the processes that
+    /// it wakes. See journal/commit-order.md.
     pub(crate) fn wake_waiters(&mut self) {
-        for waiter in self.waiters.drain(..) {
-            waiter.slot.release();
+        let group_size = self.waiters.len().isqrt().clamp(1, MAX_GROUP_SIZE);
+        for group in self.waiters.chunks(group_size) {
+            group[0]
+                .slot
+                .release_group(group[1..].iter().map(|waiter| waiter.slot));
         }
+        self.waiters.clear();
     }
 }

@@ -10,6 +10,9 @@ use std::time::Duration;
 use nix::sys::time::TimeSpec;
 use pgrx::pg_sys::{PGPROC, TransactionId};
 
+/// The publisher wakes one process of a group, and that process wakes the others.
+pub(crate) const MAX_GROUP_SIZE: usize = 5;
+
 const IDLE: u32 = 0;
 const INSERTING: u32 = 1;
 const COMMITTING: u32 = 2;
@@ -43,6 +46,8 @@ pub(crate) struct WaitSlot {
     lower_bound: AtomicU64,
     lsn: AtomicU64,
     process: AtomicPtr<PGPROC>,
+    /// Released slots whose owners this slot's owner must wake. Unused entries are null.
+    delegated_slots: [AtomicPtr<WaitSlot>; MAX_GROUP_SIZE - 1],
 }
 
 impl WaitSlot {
@@ -86,8 +91,29 @@ impl WaitSlot {
         self.state.load(SeqCst) == IDLE
     }
 
-    pub(crate) fn release(&self) {
+    /// Releases `self` and `others`, but wakes only the owner of `self`. If that process stalls, the
+    /// other owners notice their release at their next timeout.
+    pub(crate) fn release_group(&self, others: impl Iterator<Item = &'static WaitSlot>) {
+        for (entry, slot) in self.delegated_slots.iter().zip(others) {
+            slot.state.store(IDLE, SeqCst);
+            entry.store(std::ptr::from_ref(slot).cast_mut(), Relaxed);
+        }
         self.state.store(IDLE, SeqCst);
+        self.wake_owner();
+    }
+
+    /// The owner calls this after its release. A needless wake-up is harmless.
+    pub(crate) fn wake_delegated_slots(&self) {
+        for entry in &self.delegated_slots {
+            // SAFETY: slots lie in shared memory, which has the same address in every process.
+            let Some(slot) = (unsafe { entry.swap(std::ptr::null_mut(), Relaxed).as_ref() }) else {
+                return;
+            };
+            slot.wake_owner();
+        }
+    }
+
+    fn wake_owner(&self) {
         self.call_futex(libc::FUTEX_WAKE, 1, Duration::ZERO);
     }
 

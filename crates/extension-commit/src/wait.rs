@@ -61,6 +61,7 @@ fn wait_until_visible(lsn: XLogRecPtr, commit: Option<Commit>) {
             disconnect_client();
         }
     }
+    slot.wake_delegated_slots();
 }
 
 /// Tells the client that its outcome is unknown, and closes the connection. The backend exits at
