@@ -1,12 +1,14 @@
 """Commits become visible in WAL order, and each snapshot is one LSN."""
 
+import fcntl
 import re
+import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.cluster import parse_lsn, run_program
+from harness.cluster import parse_lsn, run_program, wait_until
 
 WRITER_COUNT = 12
 READER_COUNT = 4
@@ -90,6 +92,39 @@ def test_every_snapshot_is_the_wal_prefix_at_its_lsn(cluster):
     commit_starts = [[starts_by_xid[xid] for xid in xids] for xids in xid_lists]
     assert len({lsn for lsn, _ in snapshots}) > 1
     assert find_non_prefix_snapshots(snapshots, commit_starts) == []
+
+
+def test_commit_waits_for_an_earlier_one_that_has_not_updated_the_clog(start_cluster):
+    cluster = start_cluster("--set=transaction_buffers=16", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE events (id int)")
+    earlier, later, observer = (cluster.connect(columnar="off") for _ in range(3))
+    earlier.execute("BEGIN; INSERT INTO events VALUES (1)")
+    observer.execute("SELECT count(*) FROM events")
+    # Each subtransaction takes an XID, and 17 pages of them evict the first CLOG page.
+    cluster.query(
+        """DO $$ BEGIN FOR i IN 1..17 * 32768 LOOP
+               BEGIN PERFORM pg_logical_emit_message(true, '', '');
+               EXCEPTION WHEN division_by_zero THEN NULL; END;
+           END LOOP; END $$"""
+    )
+    later.execute("BEGIN; INSERT INTO events VALUES (2)")
+    clog_path = cluster.get_node("writer1").data_directory / "pgdata/pg_xact/0000"
+    with ThreadPoolExecutor(2) as pool, clog_path.open("rb") as clog_file:
+        # A file lease blocks other processes in open(), and notifies with an ignored signal.
+        fcntl.fcntl(clog_file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(clog_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        commits = [pool.submit(earlier.execute, "COMMIT")]
+        wait_until(
+            lambda: fcntl.fcntl(clog_file, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+            "the earlier commit opens the CLOG",
+        )
+        commits.append(pool.submit(later.execute, "COMMIT"))
+        assert not wait(commits, timeout=1).done
+        assert observer.execute("SELECT count(*) FROM events").fetchone() == (0,)
+    assert [commit.exception() for commit in commits] == [None, None]
+    assert observer.execute("SELECT count(*) FROM events").fetchone() == (2,)
+    for connection in [earlier, later, observer]:
+        connection.close()
 
 
 def test_imported_snapshot_keeps_its_lsn_in_scans_and_parallel_workers(cluster):
