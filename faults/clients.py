@@ -174,6 +174,7 @@ class ReadClient(Client):
             session = self.get_session()
             now = time.monotonic()
             first_read = Read(snapshot_id, paths[0], now, now, account_ids, writer=session.writer)
+            first_read.writer_start_time = session.writer_start_time
             if self.max_snapshot_age:
                 self.run_transaction(recorder, session, first_read, paths)
             else:

@@ -71,6 +71,12 @@ class Node:
             self.process = None
         wait_until(lambda: not self.host.list_processes(), f"the children of {self.name} exit", 60)
 
+    def terminate(self) -> None:
+        if self.process:
+            self.process.terminate()
+        wait_until(lambda: not self.host.list_processes(), f"{self.name} exits after SIGTERM")
+        self.kill()
+
     def pause(self) -> None:
         """Returns once every process of the node is stopped."""
         while pids := [pid for pid, state in self.host.list_processes().items() if state != "T"]:

@@ -44,6 +44,7 @@ class Read:
     outcome: Outcome = "unknown"
     completed_at: float = math.inf
     writer: str = ""
+    writer_start_time: str = ""
     lsn: int = 0
     results: dict[str, Rows] = field(default_factory=dict)  # By the names in `faults.schema`.
     error: str = ""

@@ -1,6 +1,7 @@
 """The kinds of faults. Each is a context that injects the fault on entry and ends it on exit."""
 
 import random
+import signal
 import threading
 import time
 from collections.abc import Iterator
@@ -12,12 +13,13 @@ from faults.history import Fault, Incident, Recorder
 from faults.machines import set_links_dropped
 
 PARTITION_KINDS = ("partition", "partition_inbound", "partition_outbound", "partition_partial")
-COMMON_KINDS = ("kill", "pause", "power_loss", "full_disk", *PARTITION_KINDS)
+COMMON_KINDS = ("kill", "terminate", "pause", "power_loss", "full_disk", *PARTITION_KINDS)
 DISK_LOSS_KINDS = ("empty_disk", "rolled_back_disk", "initial_disk", "corrupt_files")
 STORE_KINDS = ("failing_uploads", "blocked_uploads")
 KINDS_BY_ROLE = {
     "store": (*COMMON_KINDS, *STORE_KINDS),
-    **dict.fromkeys(("writer", "log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
+    "writer": (*COMMON_KINDS, *DISK_LOSS_KINDS, "partial_pause"),
+    **dict.fromkeys(("log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
 }
 FLIPPED_BITS_PER_FILE = 4
 
@@ -50,6 +52,10 @@ class Injector:
         match kind:
             case "kill" | "power_loss" | "empty_disk" | "initial_disk":
                 return self.crash_nodes(kind, *nodes)
+            case "terminate":
+                return self.terminate_node(node)
+            case "partial_pause":
+                return self.pause_some_processes(node)
             case "pause":
                 return self.pause_node(node)
             case "rolled_back_disk":
@@ -115,6 +121,25 @@ class Injector:
             yield
         for node in nodes:
             node.start()
+
+    @contextmanager
+    def terminate_node(self, node: Node) -> Iterator[None]:
+        """For the active writer, this is a planned switchover."""
+        self.check_exit_code(node)
+        node.terminate()
+        with self.record_fault("terminate", node, are_stopped=True):
+            yield
+        node.start()
+
+    @contextmanager
+    def pause_some_processes(self, node: Node) -> Iterator[None]:
+        """Backends can then outlive the lease, or the lease can outlive stalled backends."""
+        generator = random.Random(self.random.random())
+        pids = [pid for pid in sorted(node.host.list_processes()) if generator.random() < 0.5]
+        node.send_signal(signal.SIGSTOP, pids)
+        with self.record_fault("partial_pause", node):
+            yield
+        node.resume()
 
     @contextmanager
     def pause_node(self, node: Node) -> Iterator[None]:

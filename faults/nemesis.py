@@ -49,13 +49,11 @@ class Nemesis:
         self.random = random.Random(seed)
         role_kinds = [(role, kind) for role, kinds in KINDS_BY_ROLE.items() for kind in kinds]
         self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
-        self.writer_kinds = shuffle_repeatedly([*ISOLATING_KINDS, "kill"], self.random)
+        self.writer_kinds = shuffle_repeatedly([*ISOLATING_KINDS, "kill", "terminate"], self.random)
 
     def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
         self.wait_for_recovery()
-        self.wait_for_redundancy()
-        early_log_files = list(self.cluster.local.bucket_directory.glob("shards/*/log/*"))
         cycle = [name for name in names for _ in range(SCENARIO_COUNTS[name])]
         for name in itertools.islice(shuffle_repeatedly(cycle, self.random), scenario_count):
             print_event(f"scenario {name}")
@@ -64,9 +62,7 @@ class Nemesis:
             self.wait_for_recovery()
             self.injector.nodes_with_disk_errors.clear()
         self.wait_for_redundancy()
-        self.wait_until(
-            lambda: not all(map(Path.exists, early_log_files)), "GC has deleted a log file"
-        )
+        self.wait_for_garbage_collection()
 
     def sleep_between(self, min_seconds: float, max_seconds: float) -> None:
         time.sleep(self.random.uniform(min_seconds, max_seconds))
@@ -111,6 +107,15 @@ class Nemesis:
         lsn = max(state.get("commit_lsn", 0) for state in get_log_states())
         self.wait_until(is_wal_published, f"all shards cover LSN {lsn}")
 
+    def wait_for_garbage_collection(self) -> None:
+        """Waits until every shard has deleted one of its current log files."""
+        directories = self.cluster.local.bucket_directory.glob("shards/*/log")
+        shard_files = [list(directory.iterdir()) for directory in directories]
+        self.wait_until(
+            lambda: not any(all(map(Path.exists, paths)) for paths in shard_files),
+            "every shard has deleted a log file",
+        )
+
     def get_writers(self) -> list[Node]:
         """Returns the writer that acknowledged the latest commit, then the standby."""
         writers = self.cluster.list_nodes("writer")
@@ -137,7 +142,8 @@ class Nemesis:
         for stack, (kind, node) in zip(stacks, faults, strict=True):
             stack.enter_context(self.inject_fault(kind, node))
             self.sleep_between(0, 0.7)
-        self.sleep_between(0, 4)
+        # A long fault outlasts the retention period, so a node returns to a trimmed log.
+        self.sleep_between(*((8, 14) if self.random.random() < 0.15 else (0, 4)))
         for stack in self.random.sample(stacks, len(stacks)):
             self.sleep_between(0, 0.7)
             stack.close()

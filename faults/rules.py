@@ -24,6 +24,7 @@ from faults.schema import ACCOUNT_COUNT, READ_PATHS
 RECOVERY_TIMEOUT = 120
 REFUSAL_TIMEOUT = 30
 
+EXPIRED_SNAPSHOT_ERROR = "is older than the table's columnar data"
 FINAL_STATE_SOURCES = ("pages", "columnar", "parquet")
 Messages = Iterator[str]
 
@@ -229,6 +230,18 @@ def check_refusal(evidence: Evidence) -> Messages:
                 yield f"no write was refused in the first {REFUSAL_TIMEOUT} s of {outage}"
 
 
+def check_snapshot_retention(evidence: Evidence) -> Messages:
+    """A scan is refused for the age of its snapshot only after its writer's last commit."""
+    last_commit_times: dict[tuple[str, str], float] = defaultdict(float)
+    for write in evidence.acknowledged_writes:
+        instance = (write.writer, write.writer_start_time)
+        last_commit_times[instance] = max(last_commit_times[instance], write.commit_sent_at)
+    for read in evidence.history.reads:
+        last_commit_time = last_commit_times[read.writer, read.writer_start_time]
+        if EXPIRED_SNAPSHOT_ERROR in read.error and read.completed_at < last_commit_time:
+            yield f"the data of a live snapshot was not kept: {read}"
+
+
 def check_final_states(evidence: Evidence) -> Messages:
     """After all caches are lost, pages, columnar scans and the Parquet files have the same rows."""
     states = evidence.history.final_states
@@ -286,6 +299,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "single_writer": check_single_writer,
     "majority": check_majority,
     "refusal": check_refusal,
+    "snapshot_retention": check_snapshot_retention,
     "final_states": check_final_states,
     "progress": check_progress,
     "incidents": check_incidents,

@@ -16,7 +16,7 @@ from faults.history import (
     load_history,
 )
 from faults.report import Report
-from faults.rules import FINAL_STATE_SOURCES, RULES, check_history
+from faults.rules import EXPIRED_SNAPSHOT_ERROR, FINAL_STATE_SOURCES, RULES, check_history
 from faults.schema import ACCOUNT_COUNT, INITIAL_BALANCE
 
 TOTAL_BALANCE = ACCOUNT_COUNT * INITIAL_BALANCE
@@ -199,6 +199,11 @@ def time_out_without_refusal(history):
     history.writes.append(build_write(44, 41, 46, outcome="unknown", error="no reply within 5 s"))
 
 
+def refuse_old_snapshot(history, completed_at=6):
+    read = Read("old", "columnar", 0, 5, [], "failed", completed_at, "writer1", "first")
+    history.reads.append(replace(read, error=f"0A000: the snapshot {EXPIRED_SNAPSHOT_ERROR}"))
+
+
 def omit_row_from_parquet(history):
     del history.final_states[2].accounts[7]
 
@@ -245,6 +250,7 @@ VIOLATIONS = {
     acknowledge_on_deposed_writer: {"single_writer"},
     acknowledge_without_majority: {"majority"},
     time_out_without_refusal: {"refusal"},
+    refuse_old_snapshot: {"snapshot_retention"},
     omit_row_from_parquet: {"final_states"},
     omit_final_states: {"final_states"},
     stop_scanning: {"progress"},
@@ -277,6 +283,11 @@ def test_commit_sent_before_a_fault_may_be_acknowledged_during_it(history):
     history.faults.append(Fault("kill", [], 11, 25, stopped_nodes=["log1", "log2"]))
     history.writes[2] = build_write(33, 11, 12, writer="writer2", writer_start_time="second")
     history.writes[2].commit_sent_at = 10.9
+    assert check_history(history) == {}
+
+
+def test_snapshot_of_a_deposed_writer_may_be_refused(history):
+    refuse_old_snapshot(history, completed_at=40)
     assert check_history(history) == {}
 
 
