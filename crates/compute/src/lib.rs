@@ -7,5 +7,5 @@ mod server;
 mod settings;
 mod supervisor;
 
-pub use initdb::create_initial_data_directory;
+pub use initdb::{copy_initial_data_directory, create_initial_data_directory};
 pub use supervisor::run_node;
