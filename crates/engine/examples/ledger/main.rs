@@ -1,6 +1,8 @@
 //! Measures the engine on the six queries of `bench/ledger`, over generated columns.
 //!
 //! Usage: `cargo run --release -p lakeshared-engine --example ledger [ROWS [THREADS [QUERY]]]`
+//!
+//! `QUERY` is a part of a name. `other_` selects additional shapes, which do not run by default.
 
 #[path = "../../src/tests/builders.rs"]
 mod builders;
@@ -44,7 +46,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         "query", "min ms", "p50 ms", "max ms", "CPU ns/row", "rows"
     );
     for (name, plans) in queries::list_queries() {
-        if !name.contains(&name_filter) {
+        if !name.contains(&name_filter) || (name_filter.is_empty() && name.starts_with("other_")) {
             continue;
         }
         let (mut wall_times, mut cpu_times, mut output_row_count) = (Vec::new(), Vec::new(), 0);
