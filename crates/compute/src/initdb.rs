@@ -93,7 +93,7 @@ fn prepare_data_directory(
     run_statement(
         "postgres",
         &format!(
-            "DO 'BEGIN CREATE ROLE postgres; EXCEPTION WHEN duplicate_object THEN END';
+            "DO $$BEGIN IF to_regrole('postgres') IS NULL THEN CREATE ROLE postgres; END IF; END$$;
             ALTER ROLE postgres SUPERUSER LOGIN PASSWORD '{literal}'"
         ),
     )?;
