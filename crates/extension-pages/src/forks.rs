@@ -125,16 +125,7 @@ fn fetch_block_count(fork: ForkId) -> Option<BlockNumber> {
     let state = get_shared_state();
     let get_size_lsn = || state.written_lsns.get_lsn(LsnKey::Size(fork));
     let size_lsn = get_size_lsn();
-    let block_count = storage::call_shard(
-        storage::get_shard_map().get_page_shard(fork.with_block(0)),
-        size_lsn,
-        format_args!("the size of relation {fork}"),
-        |position| Request::ForkSize { fork, position },
-        |response| match response {
-            Response::ForkSize(block_count) => Some(block_count),
-            _ => None,
-        },
-    );
+    let block_count = storage::fetch_block_count(fork, size_lsn);
     // A concurrent change either has advanced the LSN by now or will overwrite this entry.
     let value = block_count.map_or(MISSING_FORK, u64::from);
     let is_current = |is_cached: bool| !is_cached && get_size_lsn() == size_lsn;
@@ -142,8 +133,9 @@ fn fetch_block_count(fork: ForkId) -> Option<BlockNumber> {
     block_count
 }
 
-/// Returns the number of forks in storage that match both filters, and their size in bytes.
-pub fn fetch_usage(tablespace: Option<Oid>, database: Option<Oid>) -> (u64, u64) {
+/// Returns the number of forks in storage that match both filters, and their size in bytes, at
+/// `lsn` or later.
+pub fn fetch_usage(tablespace: Option<Oid>, database: Option<Oid>, lsn: Lsn) -> (u64, u64) {
     let build_request = |position| Request::Usage {
         tablespace,
         database,
@@ -156,6 +148,5 @@ pub fn fetch_usage(tablespace: Option<Oid>, database: Option<Oid>) -> (u64, u64)
         } => Some((fork_count, byte_count)),
         _ => None,
     };
-    let lsn = wal::get_insert_lsn();
     storage::call_shard(ShardId(0), lsn, "relation sizes", build_request, extract)
 }

@@ -8,23 +8,26 @@
 
 mod descriptor;
 mod descriptor_log;
-mod ffi;
+pub mod ffi;
 mod forks;
 mod init_forks;
-mod read;
+pub mod read;
 mod read_ahead;
 mod relation_cache;
 mod shared_state;
 mod smgr;
-mod storage;
+mod source;
+pub mod storage;
 mod wal;
 mod write_out;
-mod written_lsn;
+pub mod written_lsn;
 
 pub use descriptor::{build_descriptor, copy_datum};
 pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
+pub use smgr::add_usage;
+pub use source::PageSource;
 
 /// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
 pub fn install_hooks(node: &'static NodeContext) {
@@ -32,7 +35,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     if unsafe { pg_sys::wal_level } != pg_sys::WalLevel::WAL_LEVEL_LOGICAL as i32 {
         error!("lakeshared requires wal_level = logical");
     }
-    storage::set_cluster_config(&node.config);
+    storage::configure_client(&node.config, &source::NewestPages);
     shared_state::install_hooks();
     wal::register_resource_manager();
     read::install_hooks();

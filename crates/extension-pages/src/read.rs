@@ -16,8 +16,7 @@ use pgrx::{pg_guard, pg_sys};
 
 use crate::ffi::{ForkNumber, to_locator};
 use crate::read_ahead::{MAX_WINDOW_BLOCKS, ReadAhead};
-use crate::shared_state::get_shared_state;
-use crate::{forks, storage};
+use crate::storage::{self, get_page_source};
 
 /// The oldest requests are cancelled to keep the queue below this many pages.
 const MAX_QUEUED_PAGES: usize = 2 * MAX_WINDOW_BLOCKS as usize;
@@ -34,15 +33,19 @@ struct PageRequest {
     ticket: Ticket,
     /// The pages include every change through this LSN.
     lsn: Lsn,
+    /// The pages include no change above this LSN.
+    max_lsn: Lsn,
     /// The concatenated pages, once they have arrived.
     data: Option<Bytes>,
 }
 
 fn find_request(queue: &VecDeque<PageRequest>, page: PageId, written_lsn: Lsn) -> Option<usize> {
+    let max_lsn = get_page_source().get_max_lsn();
     queue.iter().position(|request| {
         request.blocks.contains(&page.block)
             && request.fork == page.fork
             && request.lsn >= written_lsn
+            && request.max_lsn <= max_lsn
     })
 }
 
@@ -85,16 +88,18 @@ fn look_up_written_lsns(
     fork: ForkId,
     blocks: impl Iterator<Item = BlockNumber>,
 ) -> Vec<(BlockNumber, Lsn)> {
-    let table = &get_shared_state().written_lsns;
+    let source = get_page_source();
     blocks
-        .map(|block| (block, table.get_page_lsn(fork.with_block(block))))
+        .map(|block| (block, source.get_page_lsn(fork.with_block(block))))
         .collect()
 }
 
 fn start_read_ahead(fork: ForkId, blocks: Range<BlockNumber>) {
     let window = READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.record_read(fork, blocks));
     if !window.is_empty() {
-        let end = window.end.min(forks::get_block_count(fork).unwrap_or(0));
+        let end = window
+            .end
+            .min(get_page_source().get_block_count(fork).unwrap_or(0));
         let is_missing = |&block: &BlockNumber| !is_in_shared_buffers(fork.with_block(block));
         prefetch_pages(fork, (window.start..end).filter(is_missing));
     }
@@ -109,6 +114,7 @@ fn is_in_shared_buffers(page: PageId) -> bool {
         forkNum: page.fork.fork as ForkNumber,
         blockNum: page.block,
     };
+    get_page_source().set_buffer_version(&mut tag);
     // SAFETY: the lookup runs under its partition's lock, and no reader holds such a lock.
     unsafe {
         let hash = pg_sys::BufTableHashCode(&mut tag);
@@ -147,7 +153,7 @@ fn request_missing_pages(fork: ForkId, written_lsns: &[(BlockNumber, Lsn)]) -> V
 }
 
 fn send_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> Ticket {
-    let position = storage::prepare_read_position(written_lsn);
+    let position = get_page_source().prepare_read_position(written_lsn);
     let first_page = fork.with_block(blocks.start);
     let page_count = blocks.len();
     storage::use_client(|client| {
@@ -165,6 +171,7 @@ fn send_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> T
                 blocks,
                 ticket,
                 lsn: position.min_lsn,
+                max_lsn: position.max_lsn,
                 data: None,
             });
             ticket

@@ -5,7 +5,7 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use lakeshared_types::{BlockNumber, Fork, ForkId, Page};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page};
 use pgrx::pg_sys::{self, Oid, RelFileLocatorBackend, RmgrIds, SMgrRelation};
 use pgrx::{PgSqlErrorCode, ereport, pg_guard};
 
@@ -296,10 +296,18 @@ unsafe extern "C-unwind" fn measure_relations(
     database: Oid,
     size: *mut i64,
 ) -> bool {
-    let to_filter = |oid: Oid| (oid != Oid::INVALID).then(|| oid.into());
-    let (fork_count, byte_count) = forks::fetch_usage(to_filter(tablespace), to_filter(database));
     // SAFETY: `size` is null or points to the caller's total.
-    if let Some(size) = unsafe { size.as_mut() } {
+    add_usage(tablespace, database, wal::get_insert_lsn(), unsafe {
+        size.as_mut()
+    })
+}
+
+/// Implements `measure_relations`, from the state of storage at `lsn` or later.
+pub fn add_usage(tablespace: Oid, database: Oid, lsn: Lsn, size: Option<&mut i64>) -> bool {
+    let to_filter = |oid: Oid| (oid != Oid::INVALID).then(|| oid.into());
+    let (fork_count, byte_count) =
+        forks::fetch_usage(to_filter(tablespace), to_filter(database), lsn);
+    if let Some(size) = size {
         *size += byte_count as i64;
     }
     fork_count > 0

@@ -9,15 +9,15 @@ use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_storage_client::{
     ClientError, ReadPosition, Request, Response, StorageClient, StorageError, Ticket,
 };
-use lakeshared_types::{Lsn, ShardId, ShardMap};
+use lakeshared_types::{BlockNumber, ForkId, Lsn, ShardId, ShardMap};
 use pgrx::{PgSqlErrorCode, ereport, pg_sys};
 
-use crate::shared_state::get_shared_state;
-use crate::wal;
+use crate::source::PageSource;
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 static CLUSTER_CONFIG: OnceLock<&'static ClusterConfig> = OnceLock::new();
+static PAGE_SOURCE: OnceLock<&'static dyn PageSource> = OnceLock::new();
 
 thread_local! {
     /// The postmaster never uses the client, so no process inherits a connection.
@@ -26,8 +26,13 @@ thread_local! {
     static CALL_TICKET: Cell<Option<Ticket>> = const { Cell::new(None) };
 }
 
-pub fn set_cluster_config(config: &'static ClusterConfig) {
+pub fn configure_client(config: &'static ClusterConfig, source: &'static dyn PageSource) {
     CLUSTER_CONFIG.get_or_init(|| config);
+    PAGE_SOURCE.get_or_init(|| source);
+}
+
+pub fn get_page_source() -> &'static dyn PageSource {
+    *PAGE_SOURCE.get().expect("the hooks are installed")
 }
 
 fn get_cluster_config() -> &'static ClusterConfig {
@@ -50,18 +55,6 @@ fn create_client() -> StorageClient {
 /// `operation` must not call PostgreSQL.
 pub fn use_client<T>(operation: impl FnOnce(&mut StorageClient) -> T) -> T {
     CLIENT.with_borrow_mut(operation)
-}
-
-/// Returns the position for reading data that last changed at or below `written_lsn`, after making
-/// sure that storage will receive the WAL through it.
-///
-/// The upper bound keeps a deposed writer from reading its successor's changes.
-pub fn prepare_read_position(written_lsn: Lsn) -> ReadPosition {
-    let min_lsn = written_lsn.max(get_shared_state().get_start_lsn());
-    ReadPosition {
-        min_lsn,
-        max_lsn: wal::flush_through(min_lsn),
-    }
 }
 
 /// Processes interrupts while it waits, unless the caller holds them off.
@@ -88,7 +81,7 @@ pub fn is_position_expired(error: &ClientError) -> bool {
     matches!(
         error,
         ClientError::Storage(StorageError::BelowHorizon { horizon, .. })
-            if *horizon <= wal::get_flush_lsn()
+            if *horizon <= get_page_source().prepare_read_position(Lsn::INVALID).max_lsn
     )
 }
 
@@ -102,7 +95,7 @@ pub fn call_shard<T>(
     extract: impl FnOnce(Response) -> Option<T>,
 ) -> T {
     let result = loop {
-        let request = build_request(prepare_read_position(written_lsn));
+        let request = build_request(get_page_source().prepare_read_position(written_lsn));
         let ticket = use_client(|client| client.send_request(shard, request));
         if let Some(previous_ticket) = CALL_TICKET.replace(Some(ticket)) {
             use_client(|client| client.cancel_request(previous_ticket));
@@ -119,5 +112,25 @@ pub fn call_shard<T>(
 
 pub fn raise_read_error(subject: impl Display, error: &ClientError) -> ! {
     let message = format!("could not read {subject} from storage: {error}");
-    ereport!(ERROR, PgSqlErrorCode::ERRCODE_IO_ERROR, message);
+    let code = match error {
+        ClientError::Storage(StorageError::BelowHorizon { .. }) => {
+            PgSqlErrorCode::ERRCODE_SNAPSHOT_TOO_OLD
+        }
+        _ => PgSqlErrorCode::ERRCODE_IO_ERROR,
+    };
+    ereport!(ERROR, code, message);
+}
+
+/// Returns `None` if the fork does not exist. Its size last changed at or below `size_lsn`.
+pub fn fetch_block_count(fork: ForkId, size_lsn: Lsn) -> Option<BlockNumber> {
+    call_shard(
+        get_shard_map().get_page_shard(fork.with_block(0)),
+        size_lsn,
+        format_args!("the size of relation {fork}"),
+        |position| Request::ForkSize { fork, position },
+        |response| match response {
+            Response::ForkSize(block_count) => Some(block_count),
+            _ => None,
+        },
+    )
 }

@@ -28,6 +28,6 @@ pub use log_file::{
 pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, TableEntry};
 pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{PageImageWriter, decode_page_image};
-pub use pins::PinHolder;
+pub use pins::{PinHolder, renew_pin_forever};
 pub use threads::{join_thread, map_concurrently};
 pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_min_covered_lsn};

@@ -11,6 +11,10 @@ use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::watcher::read_manifests;
 
 const PIN_DIRECTORY: &str = "pins";
+/// How long the pin of a stopped node delays garbage collection.
+const PIN_LIFETIME: Duration = Duration::from_secs(600);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Pin {
@@ -122,6 +126,30 @@ impl PinHolder {
                 oldest_lsn: manifest.gc.horizon,
             }),
             None => Ok(()),
+        }
+    }
+}
+
+/// Keeps the pin of `node_name` at the LSN of its oldest snapshot, whenever that is known.
+pub fn renew_pin_forever(
+    bucket: Bucket,
+    node_name: &str,
+    shards: Vec<ShardId>,
+    retention: Duration,
+    get_oldest_lsn: impl Fn() -> Option<Lsn>,
+) -> ! {
+    let mut holder = PinHolder::new(bucket, node_name, shards, PIN_LIFETIME);
+    // A snapshot is pinned well before the retention period would stop protecting it.
+    let interval = (retention / 4).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL);
+    loop {
+        std::thread::sleep(interval);
+        let Some(lsn) = get_oldest_lsn() else {
+            continue;
+        };
+        match holder.renew_pin(lsn, SystemTime::now()) {
+            // The pin is stored and keeps whatever history remains, which each read checks.
+            Ok(()) | Err(LakeError::OutsideRetention { .. }) => {}
+            Err(error) => tracing::warn!(%error, %lsn, "cannot renew the pin"),
         }
     }
 }
