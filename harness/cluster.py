@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 import psycopg
 from psycopg.abc import Params
+from psycopg.conninfo import make_conninfo
 
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 DIST_DIRECTORY = Path(os.environ.get("LAKESHARED_DIST", REPOSITORY_ROOT / "dist"))
@@ -105,6 +106,11 @@ def reserve_port_range() -> Iterator[int]:
     raise RuntimeError(f"no free port range between {FIRST_PORT} and {LAST_PORT}")
 
 
+def open_connection(dsn: str, dbname: str, columnar: str | None) -> Connection:
+    options = f"-c lakeshared.columnar={columnar}" if columnar else None
+    return psycopg.connect(dsn, dbname=dbname, options=options, autocommit=True)
+
+
 @dataclass(frozen=True)
 class Node:
     name: str
@@ -115,13 +121,14 @@ class Node:
 
 
 class Cluster:
-    """Nodes are named store, writer1, log1, storage1, scan1 and so on."""
+    """Nodes are named store, writer1, log1, storage1, scan1, reader1 and so on."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.config_path = directory / "cluster.toml"
         self.bucket_directory = directory / "nodes" / "store" / "objects" / "lakeshared"
         self.dsn = ""
+        self.reader_dsn = ""
 
     def run_local_command(self, *arguments: object) -> str:
         return run_program("lakeshared", "local", *arguments, "--data-dir", self.directory)
@@ -129,7 +136,8 @@ class Cluster:
     def start(self, *options: object) -> None:
         """Runs `local up`, which also starts the stopped nodes of a running cluster."""
         self.run_local_command("up", *options)
-        self.dsn = self.get_status()["writer_dsn"]
+        status = self.get_status()
+        self.dsn, self.reader_dsn = status["writer_dsn"], status["reader_dsn"]
 
     def stop(self) -> None:
         if self.config_path.exists():
@@ -174,7 +182,7 @@ class Cluster:
 
     def restart_from_empty_disks(self) -> None:
         """Leaves the log nodes and the object store as the only copies of the data."""
-        names = [node.name for node in self.list_nodes("writer", "storage", "scan")]
+        names = [node.name for node in self.list_nodes("writer", "reader", "storage", "scan")]
         self.kill_nodes(*names, empty_disks=True)
         self.start()
 
@@ -199,8 +207,17 @@ class Cluster:
 
     def connect(self, dbname: str = "postgres", columnar: str | None = None) -> Connection:
         """Opens an autocommit connection, optionally with `lakeshared.columnar` set."""
-        options = f"-c lakeshared.columnar={columnar}" if columnar else None
-        return psycopg.connect(self.dsn, dbname=dbname, options=options, autocommit=True)
+        return open_connection(self.dsn, dbname, columnar)
+
+    def connect_to_reader(
+        self, dbname: str = "postgres", columnar: str | None = None, name: str | None = None
+    ) -> Connection:
+        """Like `connect`, but to the reader `name`, or else through `reader_dsn`."""
+        dsn = self.reader_dsn
+        if name is not None:
+            host, _, port = self.get_node(name).address.rpartition(":")
+            dsn = make_conninfo(dsn, host=host, port=port)
+        return open_connection(dsn, dbname, columnar)
 
     def query(self, sql: str, parameters: Params | None = None) -> list[Row]:
         """Runs `sql` on a new connection and returns its rows, if it has any."""

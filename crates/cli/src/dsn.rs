@@ -1,11 +1,24 @@
-//! Connections to the writer.
+//! Connections to the writer and the readers.
 
-use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 
 /// Returns a libpq connection string that lists every writer candidate.
 pub fn build_writer_dsn(config: &ClusterConfig) -> String {
-    let writers = config.list_nodes(Role::Writer);
-    let (hosts, ports): (Vec<&str>, Vec<&str>) = writers
+    build_dsn(config, &config.list_nodes(Role::Writer)) + " target_session_attrs=read-write"
+}
+
+/// Returns a connection string that picks one of the readers, or the writer if there is none.
+pub fn build_reader_dsn(config: &ClusterConfig) -> String {
+    let readers = config.list_nodes(Role::Reader);
+    match readers.len() {
+        0 => build_writer_dsn(config),
+        1 => build_dsn(config, &readers),
+        _ => build_dsn(config, &readers) + " load_balance_hosts=random",
+    }
+}
+
+fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
+    let (hosts, ports): (Vec<&str>, Vec<&str>) = nodes
         .iter()
         .filter_map(|node| node.address.rsplit_once(':'))
         .unzip();
@@ -17,8 +30,11 @@ pub fn build_writer_dsn(config: &ClusterConfig) -> String {
     if let Some(password) = &config.writer.superuser_password {
         dsn += &format!(" password={}", quote_dsn_value(&password.0));
     }
-    // The timeout makes libpq move on from a paused candidate.
-    dsn + " dbname=postgres target_session_attrs=read-write connect_timeout=5"
+    if nodes.len() > 1 {
+        // The timeout makes libpq move on from a paused node.
+        dsn += " connect_timeout=3";
+    }
+    dsn + " dbname=postgres"
 }
 
 fn quote_dsn_value(value: &str) -> String {
@@ -30,4 +46,11 @@ fn quote_dsn_value(value: &str) -> String {
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, postgres::Error> {
     postgres::Client::connect(&build_writer_dsn(config), postgres::NoTls)
+}
+
+pub fn connect_to_reader(
+    config: &ClusterConfig,
+    reader: &NodeConfig,
+) -> Result<postgres::Client, postgres::Error> {
+    postgres::Client::connect(&build_dsn(config, &[reader]), postgres::NoTls)
 }

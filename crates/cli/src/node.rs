@@ -50,7 +50,7 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
         Role::Log => lakeshared_log::run_node(&node),
         Role::Storage => lakeshared_storage::run_node(&node),
         Role::Scan => lakeshared_scan::run_node(&node),
-        Role::Writer => lakeshared_compute::run_node(&node),
+        Role::Writer | Role::Reader => lakeshared_compute::run_node(&node),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Builds the writer's data directory from storage.
+//! Builds PostgreSQL's data directory from storage.
 
 use std::fs::File;
 use std::io::Write;
@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, NodeContext};
 use lakeshared_log_client::Leadership;
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::{ClientError, ReadPosition, StorageClient};
@@ -34,7 +34,7 @@ pub(crate) fn write_configuration(
     Ok(())
 }
 
-/// What a writer needs from storage.
+/// What PostgreSQL needs from storage.
 pub(crate) struct StartState {
     system_state: SystemState,
     init_forks: Vec<(ForkId, Vec<Page>)>,
@@ -51,14 +51,27 @@ impl StartState {
         client.set_timeout(REQUEST_TIMEOUT);
         while !leadership.is_deposed() {
             match StartState::fetch_once(&mut client, leadership) {
-                Err(error) if error.is::<ClientError>() => {
-                    tracing::warn!(%error, "cannot fetch the base backup; retrying");
-                    std::thread::sleep(RETRY_DELAY);
-                }
+                Err(error) if error.is::<ClientError>() => wait_before_retry(&error),
                 result => return result.map(Some),
             }
         }
         Ok(None)
+    }
+
+    /// Fetches a recent state for a reader, and retries while storage is unavailable.
+    pub(crate) fn fetch_latest(config: &ClusterConfig) -> anyhow::Result<StartState> {
+        let mut client = StorageClient::new(config);
+        client.set_timeout(REQUEST_TIMEOUT);
+        let base_backup = loop {
+            match client.fetch_latest_base_backup() {
+                Ok(base_backup) => break base_backup,
+                Err(error) => wait_before_retry(&error),
+            }
+        };
+        Ok(StartState {
+            system_state: SystemState::decode_base_backup(&base_backup)?,
+            init_forks: Vec::new(),
+        })
     }
 
     fn fetch_once(
@@ -99,6 +112,23 @@ impl StartState {
         }
         Ok(())
     }
+
+    /// Turns the directory from [`StartState::write_files`] into that of a reader.
+    pub(crate) fn write_reader_files(&self, path: &Path) -> anyhow::Result<()> {
+        // A reader tracks prepared transactions like any running one, and needs no locks for them.
+        recreate_directory(&path.join("pg_twophase"), 0o700)?;
+        std::fs::write(path.join("standby.signal"), "")?;
+        let base_backup = self.system_state.encode_base_backup();
+        Ok(std::fs::write(
+            path.join(NodeContext::BASE_BACKUP_NAME),
+            base_backup,
+        )?)
+    }
+}
+
+fn wait_before_retry(error: &dyn std::fmt::Display) {
+    tracing::warn!(%error, "cannot fetch the base backup; retrying");
+    std::thread::sleep(RETRY_DELAY);
 }
 
 fn read_fork(

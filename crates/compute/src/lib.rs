@@ -1,4 +1,4 @@
-//! The writer node, which prepares and supervises PostgreSQL.
+//! Writer and reader nodes, which prepare and supervise PostgreSQL.
 
 mod data_directory;
 mod initdb;

@@ -1,11 +1,12 @@
-//! The writer's life cycle: campaign, build a data directory, run PostgreSQL, and start over.
+//! A node's life cycle: campaign if it is a writer, build a data directory, run PostgreSQL, and
+//! start over.
 
 use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lakeshared_config::{ClusterConfig, NodeContext, WriterSettings};
+use lakeshared_config::{ClusterConfig, NodeContext, Role, WriterSettings};
 use lakeshared_log_client::Leadership;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -15,6 +16,8 @@ use crate::installation::{Installation, run_to_completion};
 use crate::server::Server;
 use crate::settings::Settings;
 
+/// A reader has no WAL files to send.
+const READER_ARGUMENTS: [&str; 2] = ["--hot_standby=on", "--max_wal_senders=0"];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
@@ -32,7 +35,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
             SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
         )?,
     };
-    while supervisor.run_term()? == Outcome::Restart {}
+    while supervisor.run_server()? == Outcome::Restart {}
     tracing::info!("stopped");
     Ok(())
 }
@@ -52,25 +55,28 @@ struct Supervisor<'a> {
 }
 
 impl Supervisor<'_> {
-    fn run_term(&self) -> anyhow::Result<Outcome> {
+    fn run_server(&self) -> anyhow::Result<Outcome> {
         self.prepare_configuration()?;
-        let config = self.node.config.clone();
-        let election = std::thread::spawn(move || win_term(&config));
+        let node = self.node.clone();
+        let preparation = std::thread::spawn(move || match node.role {
+            Role::Reader => Ok((None, StartState::fetch_latest(&node.config)?)),
+            _ => win_term(&node.config).map(|(leadership, state)| (Some(leadership), state)),
+        });
         if self
-            .wait_until(|| Ok(election.is_finished().then_some(())))?
+            .wait_until(|| Ok(preparation.is_finished().then_some(())))?
             .is_none()
         {
             return Ok(Outcome::Stop);
         }
-        let (leadership, start_state) = election.join().expect("a panic aborts the process")?;
-        (start_state.write_files(&self.data_directory))
-            .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
+        let (leadership, start_state) = preparation.join().expect("a panic aborts the process")?;
+        self.write_start_files(start_state)
             .with_context(|| format!("cannot build {}", self.data_directory.display()))?;
-        drop(start_state);
-        let mut server = Server::start(self.build_server_command(&leadership)?)
+        let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
             .context("cannot start PostgreSQL")?;
         let exit_status = self.wait_until(|| Ok(server.get_exit_status()?))?;
-        if server.stop()? {
+        if server.stop()?
+            && let Some(leadership) = leadership
+        {
             leadership.release();
         }
         let Some(status) = exit_status else {
@@ -81,7 +87,7 @@ impl Supervisor<'_> {
             self.data_directory.join("postmaster.opts").exists(),
             "PostgreSQL could not start ({status}); its message is above"
         );
-        tracing::warn!(%status, "PostgreSQL exited; campaigning again");
+        tracing::warn!(%status, "PostgreSQL exited; starting over");
         Ok(Outcome::Restart)
     }
 
@@ -96,19 +102,33 @@ impl Supervisor<'_> {
         run_to_completion(command.args(["-C", "port"]), "").context("invalid PostgreSQL settings")
     }
 
-    fn build_server_command(&self, leadership: &Leadership) -> anyhow::Result<Command> {
+    fn write_start_files(&self, start_state: StartState) -> anyhow::Result<()> {
+        start_state.write_files(&self.data_directory)?;
+        if self.node.role == Role::Reader {
+            start_state.write_reader_files(&self.data_directory)?;
+        }
+        Ok(self.installation.transfer_ownership(&self.data_directory)?)
+    }
+
+    /// A reader has no `leadership`.
+    fn build_server_command(&self, leadership: Option<&Leadership>) -> anyhow::Result<Command> {
         let access_path = self.installation.get_access_path(&self.data_directory);
         let context = NodeContext {
             data_directory: access_path.to_owned(),
             ..self.node.clone()
         };
-        let handover = serde_json::to_string(&leadership.get_handover())?;
         let mut command = self
             .installation
             .build_command("postgres", &self.data_directory);
         command.args(&self.settings.arguments);
         command.envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)));
-        command.env(WriterSettings::HANDOVER_VARIABLE, handover);
+        match leadership {
+            Some(leadership) => {
+                let handover = serde_json::to_string(&leadership.get_handover())?;
+                command.env(WriterSettings::HANDOVER_VARIABLE, handover)
+            }
+            None => command.args(READER_ARGUMENTS),
+        };
         Ok(command)
     }
 

@@ -52,11 +52,12 @@ pub enum Role {
     Storage,
     Scan,
     Writer,
+    Reader,
 }
 
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(["store", "log", "storage", "scan", "writer"][*self as usize])
+        formatter.pad(["store", "log", "storage", "scan", "writer", "reader"][*self as usize])
     }
 }
 

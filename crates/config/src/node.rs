@@ -21,6 +21,9 @@ pub struct NodeContext {
 }
 
 impl NodeContext {
+    /// The file in which a reader's launcher passes the system state to PostgreSQL.
+    pub const BASE_BACKUP_NAME: &str = "lakeshared.state";
+
     pub fn new(
         config: ClusterConfig,
         name: &str,

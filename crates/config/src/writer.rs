@@ -28,7 +28,7 @@ pub struct WriterSettings {
     /// A write fails after it has waited this long at one of the limits for all writes.
     #[serde(with = "humantime_serde")]
     pub backpressure_timeout: Duration,
-    /// PostgreSQL settings, by name.
+    /// PostgreSQL settings, by name. Readers use them too.
     pub postgres: BTreeMap<String, String>,
 }
 

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use lakeshared_log_client::read_boot_clock;
+use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
 use crate::shared::get_shared;
@@ -47,6 +48,13 @@ pub(crate) extern "C-unwind" fn check_lease() {
         // SAFETY: the guard turns the error into a PostgreSQL error; this frame has no destructor.
         unsafe { pgrx::pgrx_extern_c_guard(wait_for_lease) };
     }
+}
+
+/// Returns an LSN that covers every commit that any writer acknowledged before the call, or `None`
+/// if the lease has expired.
+pub fn read_leased_visible_lsn() -> Option<Lsn> {
+    let lsn = Lsn(get_shared().get_visible_lsn());
+    is_lease_live().then_some(lsn)
 }
 
 fn is_lease_live() -> bool {

@@ -20,6 +20,7 @@ use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
 use pgrx::prelude::*;
 
 use crate::ffi::CommitHooks;
+pub use crate::lease::read_leased_visible_lsn;
 use crate::shared::Shared;
 
 static COMMIT_HOOKS: CommitHooks = CommitHooks {

@@ -132,7 +132,7 @@ impl Background {
 
 /// Starts a thread that never runs a signal handler, nor do the threads that it starts.
 /// PostgreSQL's handlers assume that they interrupt the main thread.
-pub(crate) fn spawn_without_signals(
+pub fn spawn_without_signals(
     name: &str,
     run_thread: impl FnOnce() + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {

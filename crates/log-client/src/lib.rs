@@ -16,6 +16,7 @@ mod record;
 mod subscription;
 
 pub use administration::{MembershipError, change_members, fetch_node_status, list_members};
+pub use background::spawn_without_signals;
 pub use clock::read_boot_clock;
 pub use leadership::{Handover, Leadership};
 pub use proposer::{Proposer, ProposerError, ProposerState};

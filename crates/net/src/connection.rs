@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::NetError;
 use crate::frame::{FrameDecoder, MAX_MESSAGE_BYTES, RETAINED_BUFFER_BYTES, encode_frame};
-use crate::handshake::{MAX_HANDSHAKE_BYTES, Service, run_client_handshake};
+use crate::handshake::{MAX_HANDSHAKE_BYTES, Service, run_client_handshake, run_server_handshake};
 
 /// The two halves are public so that they can move to different threads.
 pub struct Connection {
@@ -27,16 +27,41 @@ impl Connection {
         secret: &str,
         timeout: Duration,
     ) -> Result<Connection, NetError> {
+        Connection::connect_with_preamble(address, &[], service, secret, timeout)
+    }
+
+    /// Sends `preamble` before the handshake, for a server that shares its port with another
+    /// protocol.
+    pub fn connect_with_preamble(
+        address: &str,
+        preamble: &[u8],
+        service: Service,
+        secret: &str,
+        timeout: Duration,
+    ) -> Result<Connection, NetError> {
         let mut stream = Err(io::Error::other(format!("{address} has no IP address")));
         for socket_address in address.to_socket_addrs()? {
             stream = stream.or_else(|_| TcpStream::connect_timeout(&socket_address, timeout));
         }
-        Connection::establish(stream?, |connection| {
+        let mut stream = stream?;
+        stream.write_all(preamble)?;
+        Connection::establish(stream, |connection| {
             run_client_handshake(connection, service, secret, timeout)
         })
     }
 
-    pub(crate) fn establish(
+    /// Authenticates the client of an accepted `stream`.
+    pub fn accept(
+        stream: TcpStream,
+        service: Service,
+        secret: &str,
+    ) -> Result<Connection, NetError> {
+        Connection::establish(stream, |connection| {
+            run_server_handshake(connection, service, secret)
+        })
+    }
+
+    fn establish(
         stream: TcpStream,
         run_handshake: impl FnOnce(&mut Connection) -> Result<(), NetError>,
     ) -> Result<Connection, NetError> {

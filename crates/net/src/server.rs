@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::handshake::{Service, run_server_handshake};
+use crate::handshake::Service;
 use crate::{Connection, NetError};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -31,9 +31,7 @@ pub fn serve_connections(
                 .name(format!("{}-client", service.name))
                 .spawn(move || {
                     let (secret, handle_connection) = &*shared;
-                    let connection = Connection::establish(stream, |connection| {
-                        run_server_handshake(connection, service, secret)
-                    });
+                    let connection = Connection::accept(stream, service, secret);
                     match connection.and_then(handle_connection) {
                         Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}
                         Err(error) => tracing::warn!(%peer, %error, "closed a connection"),

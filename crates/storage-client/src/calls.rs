@@ -92,7 +92,16 @@ impl StorageClient {
 
     /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
     pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
-        match self.call_shard(ShardId(0), Request::BaseBackup { lsn }, &mut || {})? {
+        self.request_base_backup(Request::BaseBackup { lsn })
+    }
+
+    /// Returns the serialized system state at some recent LSN.
+    pub fn fetch_latest_base_backup(&mut self) -> Result<Bytes, ClientError> {
+        self.request_base_backup(Request::LatestBaseBackup)
+    }
+
+    fn request_base_backup(&mut self, request: Request) -> Result<Bytes, ClientError> {
+        match self.call_shard(ShardId(0), request, &mut || {})? {
             Response::BaseBackup(data) => Ok(data),
             _ => Err(ClientError::UnexpectedResponse),
         }

@@ -76,6 +76,8 @@ pub enum Request {
         lsn: Lsn,
         image_all_stripes: bool,
     },
+    /// The serialized system state at the shard's applied LSN.
+    LatestBaseBackup,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

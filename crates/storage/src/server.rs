@@ -67,6 +67,10 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
             Ok(Response::Descriptor(descriptor.map(Arc::unwrap_or_clone)))
         }
         Request::BaseBackup { lsn } => return encode_base_backup(shard, lsn),
+        Request::LatestBaseBackup => {
+            let state = shard.view.read().head.state.clone();
+            Ok(Response::BaseBackup(state.encode_base_backup().into()))
+        }
         Request::Status => Ok(Response::Status(get_status(shard))),
         Request::Flush {
             lsn,

@@ -1,5 +1,6 @@
 //! The options of `local up`, and the configuration that they produce.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
@@ -24,8 +25,8 @@ pub struct UpOptions {
     /// [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=256))]
     scan_nodes: Option<u16>,
-    /// Read-only PostgreSQL nodes. Only 0 is supported.
-    #[arg(long, value_name = "COUNT")]
+    /// Read-only PostgreSQL nodes. They can be added to a running cluster. [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=64))]
     readers: Option<u16>,
     /// Writers that take over when the active one fails. [default: 0]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=8))]
@@ -39,6 +40,9 @@ pub struct UpOptions {
     /// How long replaced objects and old WAL are kept, such as 30s. [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
+    /// Creates the cluster from a copy of this stopped PostgreSQL 17 data directory.
+    #[arg(long, value_name = "DIR")]
+    pub import: Option<PathBuf>,
     /// A PostgreSQL setting. Repeatable.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     postgres_settings: Vec<(String, String)>,
@@ -69,10 +73,6 @@ fn generate_secret() -> Secret {
 impl UpOptions {
     /// Returns `previous`, or a new configuration, with these options applied.
     pub fn build_config(&self, previous: Option<&ClusterConfig>) -> anyhow::Result<ClusterConfig> {
-        ensure!(
-            self.readers.unwrap_or(0) == 0,
-            "this release has no readers; use --readers 0"
-        );
         let mut config = previous.cloned().unwrap_or_else(|| {
             let object_store = lakeshared_test_store::build_client_config("", generate_secret());
             let mut config = ClusterConfig::new(generate_secret(), object_store);
@@ -129,6 +129,8 @@ impl UpOptions {
             (Role::Log, self.log_nodes, 3),
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),
+            // Readers are last, so that their number does not affect the ports of other nodes.
+            (Role::Reader, self.readers, 0),
         ] {
             let previous_nodes = config.list_nodes(role);
             let unchanged_count = if config.nodes.is_empty() {

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{Read, Seek, SeekFrom};
+use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -17,6 +18,7 @@ use super::directory::ClusterDirectory;
 use crate::node::{create_private_directory, find_lock_holder};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node gets to exit after each signal.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long `start` watches a new process for an immediate failure, such as a busy port.
@@ -70,6 +72,10 @@ impl StartedNode {
         if find_process(directory, node)?.is_some() {
             return Ok(None);
         }
+        // A process that exits releases its lock before its port. The node reports a busy port.
+        wait_until(PORT_RELEASE_TIMEOUT, || {
+            Ok(TcpListener::bind(&node.address).is_ok())
+        })?;
         let (log_path, lock_path) = (directory.get_log_path(node), directory.get_lock_path(node));
         for parent in [log_path.parent(), lock_path.parent()]
             .into_iter()
@@ -149,7 +155,13 @@ pub fn stop_nodes<'a>(
     nodes: impl IntoIterator<Item = &'a NodeConfig>,
 ) -> anyhow::Result<()> {
     let mut nodes: Vec<&NodeConfig> = nodes.into_iter().collect();
-    nodes.sort_by_key(|node| (node.role != Role::Writer, node.role == Role::Store));
+    nodes.sort_by_key(|node| {
+        (
+            node.role != Role::Reader,
+            node.role != Role::Writer,
+            node.role == Role::Store,
+        )
+    });
     for group in nodes.chunk_by(|left, right| left.role == right.role) {
         // SIGCONT lets a paused node handle SIGTERM.
         let is_stopped = signal_until_exit(directory, group, &[Signal::SIGTERM, Signal::SIGCONT])?

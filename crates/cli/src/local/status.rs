@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::directory::ClusterDirectory;
 use super::process::find_process;
-use crate::dsn::build_writer_dsn;
+use crate::dsn::{build_reader_dsn, build_writer_dsn};
 
 #[derive(Serialize)]
 struct ClusterStatus {
@@ -38,10 +38,9 @@ pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Resu
             data_dir: directory.get_data_directory(node),
         });
     }
-    let writer_dsn = build_writer_dsn(&config);
     let status = ClusterStatus {
-        reader_dsn: writer_dsn.clone(),
-        writer_dsn,
+        writer_dsn: build_writer_dsn(&config),
+        reader_dsn: build_reader_dsn(&config),
         nodes,
     };
 
@@ -62,5 +61,9 @@ pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Resu
             node.name, node.role, node.address
         )?;
     }
-    Ok(writeln!(output, "\npsql \"{}\"", status.writer_dsn)?)
+    writeln!(output, "\nWriter: psql \"{}\"", status.writer_dsn)?;
+    if status.reader_dsn != status.writer_dsn {
+        writeln!(output, "Reader: psql \"{}\"", status.reader_dsn)?;
+    }
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The `local up` command.
 
 use std::net::TcpStream;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -9,7 +10,7 @@ use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 use super::directory::ClusterDirectory;
 use super::options::UpOptions;
 use super::process::{StartedNode, find_process, stop_nodes, wait_until};
-use crate::dsn::connect_to_writer;
+use crate::dsn::{connect_to_reader, connect_to_writer};
 use crate::node::create_private_directory;
 
 /// Storage nodes with empty disks may first have to download files and replay WAL.
@@ -23,6 +24,10 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
         .is_created()
         .then(|| directory.load_config())
         .transpose()?;
+    ensure!(
+        previous.is_none() || options.import.is_none(),
+        "--import needs a new --data-dir"
+    );
     let config = options.build_config(previous.as_ref())?;
     match &previous {
         Some(previous) => check_running_nodes(directory, previous, &config)?,
@@ -40,6 +45,7 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
     let mut launcher = Launcher {
         directory,
         config: &config,
+        import_source: options.import.as_deref(),
         started_nodes: Vec::new(),
     };
     let result = launcher.start_all(previous.is_none());
@@ -62,8 +68,22 @@ fn check_running_nodes(
 ) -> anyhow::Result<()> {
     let mut running_names = Vec::new();
     for node in &previous.nodes {
-        running_names.extend(find_process(directory, node)?.map(|_| node.name.as_str()));
+        if find_process(directory, node)?.is_some() {
+            ensure!(
+                node.role != Role::Reader || config.nodes.contains(node),
+                "run `local stop {}` before removing that reader or changing its port",
+                node.name
+            );
+            running_names.push(node.name.as_str());
+        }
     }
+    // No node depends on the list of readers.
+    let remove_readers = |config: &ClusterConfig| {
+        let mut config = config.clone();
+        config.nodes.retain(|node| node.role != Role::Reader);
+        config
+    };
+    let (previous, config) = (remove_readers(previous), remove_readers(config));
     if running_names.is_empty() || config == previous {
         return Ok(());
     }
@@ -81,6 +101,7 @@ fn check_running_nodes(
 struct Launcher<'a> {
     directory: &'a ClusterDirectory,
     config: &'a ClusterConfig,
+    import_source: Option<&'a Path>,
     started_nodes: Vec<StartedNode>,
 }
 
@@ -91,9 +112,19 @@ impl Launcher<'_> {
         if is_new {
             self.create_cluster().context("cannot create the cluster")?;
         }
-        self.start_roles(&[Role::Log, Role::Storage, Role::Scan, Role::Writer])?;
+        self.start_roles(&[
+            Role::Log,
+            Role::Storage,
+            Role::Scan,
+            Role::Writer,
+            Role::Reader,
+        ])?;
         self.wait_for_listeners()?;
         self.wait_for_writer()?;
+        if self.import_source.is_some() {
+            super::import::finish_import(self.config)?;
+        }
+        self.wait_for_readers()?;
         if is_new {
             self.directory.finish_creation()?;
         }
@@ -111,8 +142,16 @@ impl Launcher<'_> {
     fn create_cluster(&self) -> anyhow::Result<()> {
         let work_directory = self.directory.get_work_directory();
         create_private_directory(&work_directory)?;
-        let data_directory =
-            lakeshared_compute::create_initial_data_directory(self.config, &work_directory)?;
+        let data_directory = match self.import_source {
+            Some(source) => lakeshared_compute::copy_initial_data_directory(
+                self.config,
+                &work_directory,
+                source,
+            )?,
+            None => {
+                lakeshared_compute::create_initial_data_directory(self.config, &work_directory)?
+            }
+        };
         let start_lsn = lakeshared_storage::import_data_directory(self.config, &data_directory)?;
         lakeshared_log::create_log(self.config, start_lsn)?;
         Ok(std::fs::remove_dir_all(work_directory)?)
@@ -138,6 +177,16 @@ impl Launcher<'_> {
         self.wait_for_success("the writer", || {
             Ok(connect_to_writer(config)?.batch_execute("SELECT 1")?)
         })
+    }
+
+    fn wait_for_readers(&mut self) -> anyhow::Result<()> {
+        let config = self.config;
+        for reader in config.list_nodes(Role::Reader) {
+            self.wait_for_success(&reader.name, || {
+                Ok(connect_to_reader(config, reader)?.batch_execute("SELECT 1")?)
+            })?;
+        }
+        Ok(())
     }
 
     /// Repeats `probe` until it succeeds, and fails early if a started node exits.
