@@ -1,6 +1,6 @@
 //! Records that concern transactions, relations and databases instead of single pages.
 
-use lakeshared_types::{BlockNumber, Fork, ForkId, Oid, RelationId, TableDescriptor, Xid};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Oid, RelationId, TableDescriptor, Xid};
 
 use crate::error::{Result, format_error};
 use crate::maps::{FreeSpaceMapSlot, VisibilityMapSlot};
@@ -18,6 +18,8 @@ pub enum Event {
     Prepare {
         xid: Xid,
         subtransactions: Vec<Xid>,
+        /// The LSN at the replication origin, or 0.
+        origin_lsn: Lsn,
     },
     /// A shutdown checkpoint: each transaction that has neither ended nor prepared is aborted.
     AbortUnprepared,
@@ -52,6 +54,8 @@ pub struct TransactionEnd {
     pub was_prepared: bool,
     /// Microseconds since 2000-01-01 UTC.
     pub timestamp: i64,
+    /// The LSN at the replication origin, if the record has one.
+    pub origin_lsn: Option<Lsn>,
     /// The time at the replication origin, if the record has one.
     pub origin_timestamp: Option<i64>,
 }
@@ -192,6 +196,7 @@ fn decode_transaction_end(record: &Record) -> Result<TransactionEnd> {
         dropped_relations: Vec::new(),
         was_prepared: has_section(section::TWO_PHASE),
         timestamp,
+        origin_lsn: None,
         origin_timestamp: None,
     };
     if has_section(section::DATABASE) {
@@ -217,8 +222,9 @@ fn decode_transaction_end(record: &Record) -> Result<TransactionEnd> {
     }
     if has_section(section::ORIGIN) {
         // The origin section is last, after a global transaction ID of variable length.
-        let timestamp = reader.get_remainder().last_chunk();
-        end.origin_timestamp = timestamp.map(|bytes| i64::from_le_bytes(*bytes));
+        reader.read_bytes(reader.get_remainder().len().saturating_sub(16))?;
+        end.origin_lsn = Some(Lsn(reader.read_u64()?));
+        end.origin_timestamp = Some(reader.read_u64()? as i64);
     }
     Ok(end)
 }
@@ -232,10 +238,12 @@ fn decode_prepare(main_data: &[u8]) -> Result<Event> {
     let subtransaction_count = reader.read_u32()?;
     reader.read_bytes(22)?;
     let global_id_length = usize::from(reader.read_u16()?);
-    reader.read_bytes(16 + align_to_maximum(global_id_length))?;
+    let origin_lsn = Lsn(reader.read_u64()?);
+    reader.read_bytes(8 + align_to_maximum(global_id_length))?;
     Ok(Event::Prepare {
         xid,
         subtransactions: reader.read_list(subtransaction_count, ByteReader::read_xid)?,
+        origin_lsn,
     })
 }
 

@@ -16,8 +16,18 @@ const MULTIXACT_ZERO_OFFSET_PAGE: u8 = 0x00;
 const MULTIXACT_ZERO_MEMBER_PAGE: u8 = 0x10;
 pub(crate) const MULTIXACT_CREATE: u8 = 0x20;
 pub(crate) const MULTIXACT_TRUNCATE: u8 = 0x30;
+pub(crate) const ORIGIN_SET: u8 = 0x00;
+pub(crate) const ORIGIN_DROP: u8 = 0x10;
 const TABLESPACE_CREATE: u8 = 0x00;
 const TABLESPACE_DROP: u8 = 0x10;
+
+/// Returns whether `record` removes the status of old transactions or multixacts.
+pub fn is_status_truncation(record: &Record) -> bool {
+    matches!(
+        (record.resource_manager, record.info),
+        (ResourceManager::Clog, CLOG_TRUNCATE) | (ResourceManager::MultiXact, MULTIXACT_TRUNCATE)
+    )
+}
 
 impl SystemState {
     /// Applies the record that follows [`SystemState::get_lsn`], and appends its effects to
@@ -55,12 +65,14 @@ impl SystemState {
     ) -> Result<(), StateError> {
         let lsn = record.end_lsn;
         match event {
-            Event::Commit(end) => self.end_transaction(end, CLOG_COMMITTED, lsn, effects),
-            Event::Abort(end) => self.end_transaction(end, CLOG_ABORTED, lsn, effects),
+            Event::Commit(end) => self.end_transaction(end, CLOG_COMMITTED, record, effects),
+            Event::Abort(end) => self.end_transaction(end, CLOG_ABORTED, record, effects),
             Event::Prepare {
                 xid,
                 subtransactions,
+                origin_lsn,
             } => {
+                self.advance_origin(record.origin_id, origin_lsn, lsn);
                 let xids = std::iter::once(xid).chain(subtransactions).collect();
                 let state_data = record.main_data.to_vec();
                 self.add_prepared(PreparedTransaction { xids, state_data }, lsn);
@@ -101,9 +113,13 @@ impl SystemState {
         &mut self,
         end: TransactionEnd,
         status: u8,
-        lsn: Lsn,
+        record: &Record,
         effects: &mut Vec<Effect>,
     ) {
+        let lsn = record.end_lsn;
+        if let Some(origin_lsn) = end.origin_lsn {
+            self.advance_origin(record.origin_id, origin_lsn, lsn);
+        }
         for xid in end.list_xids() {
             self.set_clog_status(xid, status, lsn);
         }
@@ -122,7 +138,7 @@ impl SystemState {
 
     /// Applies the records that have no [`Event`].
     fn apply_bookkeeping_record(&mut self, record: &Record) -> Result<(), StateError> {
-        use ResourceManager::{Clog, MultiXact, RelationMap, Tablespace, Xlog};
+        use ResourceManager::{Clog, MultiXact, RelationMap, ReplicationOrigin, Tablespace, Xlog};
         let (data, lsn) = (record.main_data, record.end_lsn);
         let counters = &mut self.header.counters;
         match (record.resource_manager, record.info) {
@@ -144,6 +160,8 @@ impl SystemState {
             (MultiXact, MULTIXACT_CREATE) => self.create_multixact(data, lsn)?,
             (MultiXact, MULTIXACT_TRUNCATE) => self.truncate_multixacts(data)?,
             (RelationMap, _) => self.update_relation_map(data, lsn)?,
+            (ReplicationOrigin, ORIGIN_SET) => self.set_origin(data, lsn)?,
+            (ReplicationOrigin, ORIGIN_DROP) => self.drop_origin(data, lsn)?,
             (Tablespace, TABLESPACE_CREATE) => {
                 (self.directories.modify(lsn).tablespaces).insert(read_u32(data, 0)?);
             }

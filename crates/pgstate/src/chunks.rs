@@ -17,6 +17,7 @@ const FORMAT_VERSION: u8 = 1;
 const HEADER_NAME: &str = "header";
 const DIRECTORIES_NAME: &str = "directories";
 const PREPARED_NAME: &str = "prepared";
+const ORIGINS_NAME: &str = "origins";
 const RELATIONS_PREFIX: &str = "relations";
 
 /// One part of a serialized state. Within a cluster, equal names and versions mean equal contents.
@@ -34,6 +35,7 @@ enum Source<'a> {
     Header(&'a SystemState),
     Directories(&'a SystemState),
     Prepared(&'a SystemState),
+    Origins(&'a SystemState),
     Relations(&'a RelationBucket),
     Segment(&'a [u8]),
 }
@@ -46,6 +48,7 @@ impl Chunk<'_> {
             Source::Header(state) => seal(&(self.version, (&state.header, state.list_versions()))),
             Source::Directories(state) => seal(&(self.version, &*state.directories)),
             Source::Prepared(state) => seal(&(self.version, &*state.prepared)),
+            Source::Origins(state) => seal(&(self.version, &*state.origins)),
             Source::Relations(bucket) => {
                 seal(&(self.version, bucket.iter().collect::<BTreeMap<_, _>>()))
             }
@@ -73,6 +76,10 @@ impl SystemState {
             Source::Directories(self),
         );
         add_chunk(PREPARED_NAME, self.prepared.version, Source::Prepared(self));
+        // This chunk exists from the first use of a replication origin.
+        if self.origins.version != Lsn::default() {
+            add_chunk(ORIGINS_NAME, self.origins.version, Source::Origins(self));
+        }
         for (index, bucket) in self.relations.iter().enumerate() {
             let name = format!("{RELATIONS_PREFIX}/{index}");
             add_chunk(&name, bucket.version, Source::Relations(bucket));
@@ -107,11 +114,15 @@ impl SystemState {
             slrus: <[Slru; 3]>::default(),
             directories: unseal_versioned(DIRECTORIES_NAME, take_chunk(DIRECTORIES_NAME)?)?,
             prepared: unseal_versioned(PREPARED_NAME, take_chunk(PREPARED_NAME)?)?,
+            origins: Versioned::default(),
             relations: Default::default(),
         };
         for (index, bucket) in state.relations.iter_mut().enumerate() {
             let name = format!("{RELATIONS_PREFIX}/{index}");
             *bucket = decode_bucket(&name, take_chunk(&name)?, index)?;
+        }
+        if let Some(data) = chunks.remove(ORIGINS_NAME) {
+            state.origins = unseal_versioned(ORIGINS_NAME, data)?;
         }
         for (name, data) in chunks {
             state.add_segment_chunk(name, data)?;

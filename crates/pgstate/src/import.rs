@@ -13,6 +13,7 @@ use crate::layout::{
     CONTROL_FILE_PATH, DEFAULT_TABLESPACE, GLOBAL_TABLESPACE, RELATION_MAP_NAME,
     get_tablespace_path,
 };
+use crate::origins::ORIGIN_FILE_PATH;
 use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES};
 use crate::state::Header;
 use crate::versioned::Versioned;
@@ -35,6 +36,10 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
         &path.join(CONTROL_FILE_PATH),
     )?)?)?;
     state.read_slrus(path)?;
+    let origin_path = path.join(ORIGIN_FILE_PATH);
+    if origin_path.exists() {
+        state.import_origin_file(&read_file(&origin_path)?)?;
+    }
     if !list_directory(&path.join("pg_twophase"))?.is_empty() {
         let message = "the data directory has prepared transactions; commit or roll them back";
         return Err(StateError::Unsupported(message.to_owned()));
@@ -78,6 +83,7 @@ pub(crate) fn create_empty_state(control_file: ControlFile) -> Result<SystemStat
         slrus: Default::default(),
         directories: Versioned::default(),
         prepared: Versioned::default(),
+        origins: Versioned::default(),
         relations: Default::default(),
     })
 }

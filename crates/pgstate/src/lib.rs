@@ -11,6 +11,7 @@ mod error;
 mod import;
 mod layout;
 mod multixact;
+mod origins;
 mod relations;
 mod slru;
 mod start_files;
@@ -20,6 +21,7 @@ mod tests;
 mod transactions;
 mod versioned;
 
+pub use apply::is_status_truncation;
 pub use chunks::Chunk;
 pub use control::Counters;
 pub use error::StateError;

@@ -10,11 +10,12 @@ use lakeshared_pgformat::wal::{
     NewRecord, ResourceManager, WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, encode_page_header,
     get_record_start, get_segment_file_name,
 };
-use lakeshared_types::{ForkId, Lsn, RelationId};
+use lakeshared_types::{ForkId, Lsn, Oid, RelationId};
 
 use crate::SystemState;
 use crate::layout::{CONTROL_FILE_PATH, RELATION_MAP_NAME, get_database_path, get_tablespace_path};
 use crate::multixact::{MEMBERS_PER_PAGE, OFFSETS_PER_PAGE};
+use crate::origins::ORIGIN_FILE_PATH;
 use crate::slru::{PAGES_PER_SEGMENT, SEGMENT_BYTES, SLRU_DIRECTORIES};
 use crate::transactions::XIDS_PER_PAGE;
 
@@ -52,6 +53,23 @@ impl SystemState {
         get_database_path(tablespace, database, catalog_version).join(name)
     }
 
+    /// Writes the relation map of a database into `root`, with `suffix` after the file's name.
+    /// Database 0 has the map of the shared catalogs.
+    pub fn write_relation_map(&self, root: &Path, database: Oid, suffix: &str) -> io::Result<()> {
+        let catalog_version = self.header.control_file.get_catalog_version();
+        for (&(tablespace, owner), map) in &self.directories.relation_maps {
+            if owner == database {
+                let path = root.join(get_database_path(tablespace, database, catalog_version));
+                std::fs::create_dir_all(&path)?;
+                if !path.join("PG_VERSION").exists() {
+                    std::fs::write(path.join("PG_VERSION"), MAJOR_VERSION)?;
+                }
+                std::fs::write(path.join(format!("{RELATION_MAP_NAME}{suffix}")), map)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Fills the empty directory `root` with everything but settings and relation files, as if
     /// PostgreSQL had shut down with a checkpoint record that follows [`SystemState::get_lsn`].
     /// Every tablespace becomes a directory inside `root`.
@@ -60,17 +78,15 @@ impl SystemState {
             std::fs::create_dir_all(root.join(directory))?;
         }
         std::fs::write(root.join("PG_VERSION"), MAJOR_VERSION)?;
-        let catalog_version = self.header.control_file.get_catalog_version();
-        for (&(tablespace, database), map) in &self.directories.relation_maps {
-            let path = root.join(get_database_path(tablespace, database, catalog_version));
-            std::fs::write(path.join("PG_VERSION"), MAJOR_VERSION)?;
-            std::fs::write(path.join(RELATION_MAP_NAME), map)?;
+        for &(_, database) in self.directories.relation_maps.keys() {
+            self.write_relation_map(root, database, "")?;
         }
         for (xid, transaction) in self.prepared.iter() {
             let checksum = crc32c::crc32c(&transaction.state_data).to_le_bytes();
             let contents = [&transaction.state_data[..], &checksum].concat();
             std::fs::write(root.join(format!("pg_twophase/{:016X}", xid.0)), contents)?;
         }
+        std::fs::write(root.join(ORIGIN_FILE_PATH), self.encode_origin_file())?;
         self.write_slrus(root)?;
         self.write_shutdown_checkpoint(root, unix_time)
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::control::ControlFile;
+use crate::origins::OriginProgress;
 use crate::relations::{BUCKET_COUNT, RelationBucket};
 use crate::slru::Slru;
 use crate::transactions::PreparedTransaction;
@@ -24,6 +25,7 @@ pub struct SystemState {
     pub(crate) slrus: [Slru; 3],
     pub(crate) directories: Versioned<Directories>,
     pub(crate) prepared: Versioned<BTreeMap<FullXid, PreparedTransaction>>,
+    pub(crate) origins: Versioned<OriginProgress>,
     pub(crate) relations: [RelationBucket; BUCKET_COUNT],
 }
 

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::TransactionStatus::{Aborted, Committed, InProgress, Truncated};
-use crate::apply::{CLOG_TRUNCATE, MULTIXACT_CREATE, MULTIXACT_TRUNCATE};
+use crate::apply::{CLOG_TRUNCATE, MULTIXACT_CREATE, MULTIXACT_TRUNCATE, ORIGIN_DROP, ORIGIN_SET};
 use crate::control::ControlFile;
 use crate::import::create_empty_state;
 use crate::transactions::XIDS_PER_PAGE;
@@ -402,5 +402,32 @@ fn start_files_hold_a_valid_checkpoint_at_every_page_and_segment_offset() {
         assert_eq!(imported.get_counters(), state.get_counters());
         assert_eq!(*imported.directories, *state.directories);
         assert_eq!(imported.get_statuses([100, 101]), [Committed, Aborted]);
+    }
+}
+
+#[test]
+fn origin_progress_survives_both_encodings() {
+    let mut state = create_state(100);
+    let is_forced = 1 << 16;
+    for (remote_lsn, id_and_flag) in [(50, 1), (40, 1), (50, 2), (40, 2 | is_forced), (50, 3)] {
+        let words = [remote_lsn, 0, id_and_flag, 0];
+        state.append(ResourceManager::ReplicationOrigin, ORIGIN_SET, 0, &words);
+    }
+    state.append(ResourceManager::ReplicationOrigin, ORIGIN_DROP, 0, &[3]);
+    assert_eq!(*state.origins, [(1, Lsn(50)), (2, Lsn(40))].into());
+    let base_backup = state.encode_base_backup();
+    assert_eq!(
+        SystemState::decode_base_backup(&base_backup).unwrap(),
+        state
+    );
+
+    let (file, mut imported) = (state.encode_origin_file(), create_state(100));
+    imported.import_origin_file(&file).unwrap();
+    assert_eq!(*imported.origins, *state.origins);
+    for index in 0..file.len() {
+        let mut corrupt_file = file.clone();
+        corrupt_file[index] ^= 1;
+        assert!(imported.import_origin_file(&corrupt_file).is_err());
+        assert!(imported.import_origin_file(&file[..index]).is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! Transaction status: CLOG and prepared transactions.
 
-use lakeshared_types::{Lsn, PAGE_SIZE, Xid};
+use lakeshared_types::{FullXid, Lsn, PAGE_SIZE, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::SystemState;
@@ -58,6 +58,18 @@ impl SystemState {
     /// Returns the XIDs of prepared transactions and of their subtransactions.
     pub fn list_prepared_xids(&self) -> impl Iterator<Item = Xid> + '_ {
         (self.prepared.values()).flat_map(|transaction| transaction.xids.iter().copied())
+    }
+
+    /// Returns the assigned XIDs whose status is [`TransactionStatus::InProgress`]. Prepared ones
+    /// can appear twice.
+    pub fn list_running_xids(&self) -> impl Iterator<Item = Xid> + '_ {
+        let counters = &self.header.counters;
+        let oldest_xid = counters.oldest_xid.widen(counters.next_xid);
+        let first_xid = self.header.term_first_xid.max(oldest_xid);
+        (first_xid.0..counters.next_xid.0)
+            .map(|xid| FullXid(xid).to_xid())
+            .filter(|&xid| self.get_transaction_status(xid) == TransactionStatus::InProgress)
+            .chain(self.list_prepared_xids())
     }
 
     fn is_prepared(&self, xid: Xid) -> bool {

@@ -147,6 +147,7 @@ fn prepared_transactions_name_their_subtransactions() -> Result<()> {
             Some(Event::Prepare {
                 xid,
                 subtransactions,
+                ..
             }) => prepared.push((xid, subtransactions)),
             Some(Event::Commit(end) | Event::Abort(end)) if end.was_prepared => {
                 ended.push((end.xid, end.subtransactions));
