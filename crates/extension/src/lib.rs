@@ -1,6 +1,6 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
-use lakeshared_config::NodeContext;
+use lakeshared_config::{NodeContext, Role};
 use pgrx::prelude::*;
 
 pgrx::pg_module_magic!();
@@ -16,7 +16,12 @@ pub extern "C-unwind" fn _PG_init() {
         Ok(node) => Box::leak(Box::new(node)),
         Err(error) => error!("{error}"),
     };
-    lakeshared_extension_commit::install_hooks(node);
-    lakeshared_extension_pages::install_hooks(node);
+    if node.role == Role::Reader {
+        lakeshared_extension_reader::install_hooks(node);
+    } else {
+        lakeshared_extension_commit::install_hooks(node);
+        lakeshared_extension_pages::install_hooks(node);
+        lakeshared_extension_reader::install_writer_hooks(node);
+    }
     lakeshared_extension_pushdown::install_hooks(node);
 }

@@ -1,0 +1,87 @@
+//! The LSN at which each transaction ended, which gives a snapshot at any LSN.
+//!
+//! **Invariant:** for every L from the history floor through the replay LSN, an assigned XID was
+//! running at L exactly when its entry exceeds L. So an entry that is at most the floor can be zero.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+
+use lakeshared_types::{FullXid, Lsn, Xid};
+
+use crate::memory::{SparseArray, share_value};
+
+pub(crate) struct EndLsnTable {
+    entries: SparseArray,
+    /// The full XID below which the entries do not matter.
+    first_xid: &'static AtomicU64,
+}
+
+impl EndLsnTable {
+    pub(crate) fn create(directory: &Path) -> io::Result<EndLsnTable> {
+        Ok(EndLsnTable {
+            entries: SparseArray::create(directory)?,
+            first_xid: share_value(AtomicU64::new(u64::MAX))?,
+        })
+    }
+
+    /// Must be called for each XID below the first one that gets an entry.
+    pub(crate) fn lower_first_xid(&self, xid: FullXid) {
+        self.first_xid.fetch_min(xid.0, SeqCst);
+    }
+
+    pub(crate) fn set_running(&self, xid: Xid) {
+        self.set_end_lsn(xid, Lsn::MAX);
+    }
+
+    pub(crate) fn set_end_lsn(&self, xid: Xid, lsn: Lsn) {
+        self.entries.get_word(xid.0.into()).store(lsn.0, Release);
+    }
+
+    pub(crate) fn is_running_at(&self, xid: Xid, lsn: Lsn) -> bool {
+        let first_xid = FullXid(self.first_xid.load(Acquire)).to_xid();
+        xid.is_normal()
+            && !xid.precedes(first_xid)
+            && self.entries.get_word(xid.0.into()).load(Acquire) > lsn.0
+    }
+
+    /// Forgets the oldest transactions that ended at or below `floor`. Every XID below `next_xid`
+    /// must have its entry.
+    pub(crate) fn trim_entries(&self, floor: Lsn, next_xid: FullXid) {
+        let old_first_xid = self.first_xid.load(SeqCst);
+        let is_needed = |&xid: &u64| self.entries.get_word(xid).load(Acquire) > floor.0;
+        let first_xid = ((old_first_xid..next_xid.0).find(is_needed)).unwrap_or(next_xid.0);
+        self.first_xid.store(first_xid, SeqCst);
+        self.entries.discard_words(old_first_xid..first_xid);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn trimming_across_wraparound_preserves_answers_from_the_floor_on() {
+        let table = EndLsnTable::create(&std::env::temp_dir()).unwrap();
+        let xids = (1 << 32) - 200_000..(1 << 32) + 200_000_u64;
+        let running_xid = xids.end - 70_000;
+        let get_end_lsn = |xid: u64| match xid == running_xid {
+            true => Lsn::MAX,
+            false => Lsn(xid - xids.start + xid % 7 * 1000),
+        };
+        table.lower_first_xid(FullXid(xids.start));
+        for xid in xids.clone() {
+            table.set_end_lsn(FullXid(xid).to_xid(), get_end_lsn(xid));
+        }
+        for floor in [0, 150_000, 200_001, 300_000, 900_000] {
+            table.trim_entries(Lsn(floor), FullXid(xids.end));
+            for (full_xid, lsn) in xids.clone().zip([floor, floor + 5000].into_iter().cycle()) {
+                let xid = FullXid(full_xid).to_xid();
+                let expected = xid.is_normal() && get_end_lsn(full_xid) > Lsn(lsn);
+                assert_eq!(table.is_running_at(xid, Lsn(lsn)), expected, "{full_xid}");
+            }
+        }
+        assert_eq!(table.first_xid.load(SeqCst), running_xid);
+    }
+}
