@@ -55,6 +55,18 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     println!("one page: {:.1?}", start_time.elapsed() / READ_COUNT);
 
+    for batch_size in [1, 32] {
+        let start_time = Instant::now();
+        for block in (0..BLOCK_COUNT).step_by(batch_size as usize) {
+            let blocks = block..=block + batch_size - 1;
+            let changes = file.iterate_block_changes(get_stripe(block), blocks, Lsn(0), Lsn::MAX);
+            let change_count = changes.flatten().count() as u64;
+            assert_eq!(change_count, CHANGES_PER_BLOCK * u64::from(batch_size));
+        }
+        let page_time = start_time.elapsed() / BLOCK_COUNT;
+        println!("consecutive pages in batches of {batch_size}: {page_time:.1?} each");
+    }
+
     let start_time = Instant::now();
     let floors = MergeFloors {
         get_stripe_floor: &|_| Lsn(0),
