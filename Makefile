@@ -5,7 +5,7 @@ PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build demo test lint postgres python-environment packages
+.PHONY: build demo test lint postgres python-environment packages test-tools
 
 build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
@@ -18,7 +18,7 @@ demo:
 		--write-clients 16 --scan-clients 2 --skip-duckdb \
 		--queries $(basename $(notdir $(wildcard bench/ledger/queries/*.sql)))
 
-test: lint build
+test: lint build test-tools
 	cargo test --workspace
 	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --durations 10
 
@@ -40,6 +40,19 @@ python-environment: build/venv.stamp
 build/venv.stamp: requirements-dev.txt | packages
 	python3 -m venv build/venv
 	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
+	touch $@
+
+test-tools: build/node.stamp build/pgvector.stamp
+	@scripts/install-packages.sh --test
+
+build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
+	@scripts/install-packages.sh --test
+	install -D -m 644 -t build/node $^
+	npm ci --prefix build/node --ignore-scripts --no-audit --no-fund
+	touch $@
+
+build/pgvector.stamp: scripts/build-pgvector.sh build/postgres.stamp
+	scripts/build-pgvector.sh
 	touch $@
 
 packages:

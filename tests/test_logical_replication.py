@@ -1,0 +1,149 @@
+"""Logical replication between the writer and stock PostgreSQL, in both directions."""
+
+import psycopg
+import pytest
+from psycopg import sql
+
+from harness.cluster import run_program, wait_until
+from harness.stock import run_stock_server
+
+SELECT_EVENTS = "SELECT id, note FROM events ORDER BY id"
+
+
+@pytest.fixture(scope="module")
+def stock_dsn():
+    with run_stock_server() as dsn:
+        yield dsn
+
+
+@pytest.fixture
+def dsns(request, cluster, stock_dsn):
+    """The connection strings of a new database on the cluster and on the stock server."""
+    name = request.node.name[:50]
+    dsns = [f"{dsn} dbname={name}" for dsn in (cluster.dsn, stock_dsn)]
+    for server_dsn, dsn in zip((cluster.dsn, stock_dsn), dsns, strict=True):
+        run_sql(server_dsn, f"CREATE DATABASE {name}")
+        # Without a key, a transaction that is applied twice leaves duplicate rows.
+        run_sql(dsn, "CREATE TABLE events (id int, note text)")
+        run_sql(dsn, "ALTER TABLE events REPLICA IDENTITY FULL")
+    return dsns
+
+
+def run_sql(dsn, statement):
+    with psycopg.connect(dsn, autocommit=True) as connection:
+        cursor = connection.execute(statement)
+        return cursor.fetchall() if cursor.description else []
+
+
+def insert_events(dsn, first_id, last_id):
+    run_sql(dsn, f"INSERT INTO events SELECT generate_series({first_id}, {last_id}), 'new'")
+
+
+def subscribe(publisher, subscriber, name):
+    run_sql(publisher, "CREATE PUBLICATION events FOR TABLE events")
+    connection = sql.quote(publisher)
+    run_sql(subscriber, f"CREATE SUBSCRIPTION {name} CONNECTION {connection} PUBLICATION events")
+    is_ready = "SELECT 1 FROM pg_subscription_rel WHERE srsubstate = 'r'"
+    wait_until(lambda: run_sql(subscriber, is_ready), "the table is copied")
+
+
+def assert_replicated(publisher, subscriber, last_id):
+    has_last_row = f"SELECT 1 FROM events WHERE id = {last_id}"
+    wait_until(lambda: run_sql(subscriber, has_last_row), f"row {last_id} is replicated")
+    assert run_sql(subscriber, SELECT_EVENTS) == run_sql(publisher, SELECT_EVENTS)
+
+
+def change_events(dsn):
+    """Ends with row 3000."""
+    long_note = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 1000) i)"
+    run_sql(dsn, f"UPDATE events SET note = {long_note} WHERE id = 1")
+    run_sql(dsn, "DELETE FROM events WHERE id % 100 = 0")
+    run_sql(dsn, "BEGIN; DELETE FROM events; ROLLBACK")
+    insert_events(dsn, 1001, 3000)
+
+
+def test_pg_recvlogical_streams_commits(dsns):
+    dsn, _ = dsns
+    options = [f"--dbname={dsn}", "--slot=receiver"]
+    run_program("pg_recvlogical", *options, "--create-slot")
+    run_sql(dsn, "BEGIN; INSERT INTO events VALUES (0, 'aborted'); ROLLBACK")
+    insert_events(dsn, 1, 1)
+    [(end_lsn,)] = run_sql(dsn, "SELECT pg_current_wal_lsn()")
+    options += ["--start", "--file=-", "--option=include-xids=0", "--option=skip-empty-xacts"]
+    output = run_program("pg_recvlogical", *options, f"--endpos={end_lsn}", timeout=120)
+    insertion = "table public.events: INSERT: id[integer]:1 note[text]:'new'"
+    assert output.splitlines() == ["BEGIN", insertion, "COMMIT"]
+
+
+def test_publication_stops_with_an_error_after_restart(cluster, dsns):
+    publisher, subscriber = dsns
+    insert_events(publisher, 1, 1000)
+    subscribe(publisher, subscriber, "outbound")
+    change_events(publisher)
+    assert_replicated(publisher, subscriber, 3000)
+
+    cluster.restart_from_empty_disks()
+    options = [f"--dbname={publisher}", "--slot=outbound", "--start", "--file=-", "--no-loop"]
+    with pytest.raises(RuntimeError, match='replication slot "outbound" does not exist'):
+        run_program("pg_recvlogical", *options, timeout=120)
+    run_sql(subscriber, "ALTER SUBSCRIPTION outbound DISABLE")
+
+
+def test_subscription_applies_each_transaction_once(cluster, dsns):
+    subscriber, publisher = dsns
+    insert_events(publisher, 1, 1000)
+    subscribe(publisher, subscriber, "inbound")
+    # The copy is the slot of a publisher that has not received the later acknowledgements.
+    run_sql(publisher, "SELECT pg_copy_logical_replication_slot('inbound', 'unacknowledged')")
+    change_events(publisher)
+    assert_replicated(publisher, subscriber, 3000)
+    run_sql(subscriber, "ALTER SUBSCRIPTION inbound DISABLE")
+    run_sql(subscriber, "ALTER SUBSCRIPTION inbound SET (slot_name = 'unacknowledged')")
+
+    cluster.flush()
+    cluster.restart_from_empty_disks()
+    run_sql(subscriber, "ALTER SUBSCRIPTION inbound ENABLE")
+    insert_events(publisher, 3001, 3001)
+    assert_replicated(publisher, subscriber, 3001)
+    columnar_subscriber = f"{subscriber} options='-c lakeshared.columnar=require'"
+    totals = "SELECT count(*), sum(id) FROM events"
+    assert run_sql(columnar_subscriber, totals) == run_sql(publisher, totals)
+    run_sql(subscriber, "DROP SUBSCRIPTION inbound")
+
+
+def test_origin_progress_survives_restart(cluster):
+    transaction_ends = {
+        "committed": ["COMMIT"],
+        "prepared": ["PREPARE TRANSACTION 'first'"],
+        "committed_prepared": ["PREPARE TRANSACTION 'second'", "COMMIT PREPARED 'second'"],
+        "aborted_prepared": ["PREPARE TRANSACTION 'third'", "ROLLBACK PREPARED 'third'"],
+    }
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE applied (name text)")
+        for name, statements in transaction_ends.items():
+            connection.execute("SELECT pg_replication_origin_create(%s)", [name])
+            connection.execute("SELECT pg_replication_origin_session_setup(%s)", [name])
+            connection.execute("BEGIN; INSERT INTO applied VALUES ('row')")
+            for index, statement in enumerate(statements):
+                connection.execute(f"SELECT pg_replication_origin_xact_setup('7/{index}', now())")
+                connection.execute(statement)
+            connection.execute("SELECT pg_replication_origin_session_reset()")
+        connection.execute("SELECT pg_replication_origin_create('advanced')")
+        connection.execute("SELECT pg_replication_origin_create('dropped')")
+        connection.execute("SELECT pg_replication_origin_advance('advanced', '9/0')")
+        connection.execute("SELECT pg_replication_origin_advance('advanced', '8/0')")
+        connection.execute("SELECT pg_replication_origin_advance('dropped', '9/0')")
+        connection.execute("SELECT pg_replication_origin_drop('dropped')")
+
+    cluster.restart_from_empty_disks()
+    progress = dict(
+        cluster.query("SELECT external_id, remote_lsn FROM pg_replication_origin_status")
+    )
+    cluster.query("COMMIT PREPARED 'first'")
+    assert progress == {
+        "committed": "7/0",
+        "prepared": "7/0",
+        "committed_prepared": "7/1",
+        "aborted_prepared": "7/1",
+        "advanced": "8/0",
+    }
