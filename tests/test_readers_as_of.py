@@ -1,0 +1,221 @@
+"""Reads as of an LSN, and the lookup of an LSN by time."""
+
+import time
+from datetime import timedelta
+
+import pytest
+from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.ledger import QUERIES, load_ledger, read_text_rows, run_write_mix
+
+LOAN_COUNT = 5_000
+POINT_READS = [
+    "SELECT * FROM loans WHERE loan_id IN (1, 2, 3, 50, 4000) ORDER BY loan_id",
+    "SELECT * FROM payments WHERE loan_id BETWEEN 1 AND 20 ORDER BY payment_id",
+]
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--readers=1", "--retention=30m")
+
+
+@pytest.fixture
+def writer(cluster):
+    with cluster.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def reader(cluster):
+    with cluster.connect_to_reader() as connection:
+        yield connection
+
+
+def commit_change(writer, sql):
+    """Returns an LSN that includes the change."""
+    writer.execute(sql)
+    [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    return lsn
+
+
+def query_as_of(reader, lsn, sql):
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    return reader.execute(sql).fetchall()
+
+
+def restart_reader(cluster):
+    cluster.kill_nodes("reader1", empty_disks=True)
+    cluster.start()
+
+
+def test_writer_snapshots_under_load_are_reproduced_on_both_paths(cluster, writer):
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    writer.execute("SET lakeshared.columnar = off")
+    queries, samples = [*QUERIES.values(), *POINT_READS], {}
+    with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=8", "--rate=3000", "--time=600"):
+        for index in range(9):
+            with writer.transaction():
+                lsn = commit_change(writer, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+                samples[lsn] = {sql: read_text_rows(writer, sql) for sql in queries}
+            writer.execute("VACUUM (FREEZE) loans, payments")
+            if index % 3 == 0:
+                cluster.flush(image_all_stripes=True)
+            if index == 4:
+                restart_reader(cluster)
+        assert len(samples) == 9
+        with cluster.connect_to_reader() as reader:
+            for lsn in sorted(samples, key=hash):
+                assert query_as_of(reader, lsn, "SELECT lakeshared.snapshot_lsn()::text") == [
+                    (lsn,)
+                ]
+                for mode, mode_queries in [("off", queries), ("require", QUERIES.values())]:
+                    reader.execute(f"SET lakeshared.columnar = {mode}")
+                    for sql in mode_queries:
+                        assert read_text_rows(reader, sql) == samples[lsn][sql], (lsn, mode, sql)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_earlier_definitions_and_dropped_tables_are_served(cluster, writer, is_restarted):
+    changes = [
+        "CREATE TABLE shapes AS SELECT g AS id, NULLIF(g % 3, 0) AS a FROM generate_series(1, 900) g",
+        "UPDATE shapes SET a = 9 WHERE a IS NULL; ALTER TABLE shapes ALTER a SET NOT NULL",
+        "ALTER TABLE shapes ADD b text DEFAULT 'new'",
+        "CREATE UNIQUE INDEX ON shapes (id)",
+        "ALTER TABLE shapes ALTER a TYPE numeric USING a / 2.0",
+        "ALTER TABLE shapes DROP b",
+        "VACUUM FULL shapes",
+        "TRUNCATE shapes",
+        "DROP TABLE shapes; CREATE TABLE shapes AS SELECT 7 AS id, 1 AS a",
+    ]
+    queries = [
+        "SELECT * FROM shapes ORDER BY id",
+        "SELECT * FROM shapes WHERE id = 7",
+        "SELECT count(*), sum(id) FROM shapes WHERE a IS NOT NULL",
+    ]
+    samples = {}
+    for change in changes:
+        lsn = commit_change(writer, change)
+        samples[lsn] = [read_text_rows(writer, sql) for sql in queries]
+    writer.execute("DROP TABLE shapes")
+    if is_restarted:
+        restart_reader(cluster)
+    with cluster.connect_to_reader() as reader:
+        reader.execute("SET lakeshared.min_columnar_table_size = 0")
+        reader.execute("SET lakeshared.columnar_startup_cost = 0")
+        for lsn in [*samples, *reversed(samples)]:
+            reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+            assert [read_text_rows(reader, sql) for sql in queries] == samples[lsn]
+        reader.execute("RESET lakeshared.as_of")
+        with pytest.raises(errors.UndefinedTable):
+            reader.execute("TABLE shapes")
+
+
+def test_timestamp_finds_the_commits_before_it(cluster, writer):
+    writer.execute("CREATE TABLE ticks AS SELECT 0 AS value")
+    times = []
+    for value in range(1, 101):
+        times += writer.execute("SELECT clock_timestamp()").fetchone()
+        writer.execute("UPDATE ticks SET value = %s", [value])
+        if value == 50:
+            restart_reader(cluster)
+    with cluster.connect_to_reader() as reader:
+        find_lsn = "SELECT lakeshared.lsn_at(%s)::text"
+        for value, timestamp in enumerate(times):
+            [(lsn,)] = reader.execute(find_lsn, [timestamp])
+            assert query_as_of(reader, lsn, "TABLE ticks") == [(value,)]
+        [(lsn,)] = reader.execute("SELECT lakeshared.lsn_at(now())::text")
+        assert query_as_of(reader, lsn, "TABLE ticks") == [(100,)]
+        with pytest.raises(errors.InvalidParameterValue, match="future"):
+            reader.execute(find_lsn, [times[0] + timedelta(days=1)])
+        with pytest.raises(errors.DatabaseError, match="outside retention"):
+            reader.execute(find_lsn, [times[0] - timedelta(days=1)])
+
+
+def test_invalid_positions_fail_clearly(cluster, writer, reader):
+    lsn = commit_change(writer, "CREATE TABLE positions ()")
+    for value, sqlstate in [("FFFF/0", "22023"), ("0/1", "72000"), ("yesterday", "22023")]:
+        with pytest.raises(errors.DatabaseError) as failure:
+            query_as_of(reader, value, "SELECT 1")
+        assert failure.value.sqlstate == sqlstate
+    assert query_as_of(reader, "", "TABLE positions") == []
+    with pytest.raises(errors.FeatureNotSupported, match="lakeshared.as_of"):
+        query_as_of(writer, lsn, "SELECT 1")
+    with pytest.raises(errors.FeatureNotSupported, match="only on readers"):
+        writer.execute("SELECT lakeshared.lsn_at(now())")
+
+    with pytest.raises(errors.ActiveSqlTransaction):
+        reader.execute(
+            f"DO $$ BEGIN SET lakeshared.as_of = '{lsn}'; PERFORM FROM positions; END $$"
+        )
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE positions")
+    with pytest.raises(errors.ActiveSqlTransaction):
+        query_as_of(reader, lsn, "TABLE positions")
+
+    writer.execute("CREATE DATABASE later")
+    with cluster.connect_to_reader("later") as connection:
+        with pytest.raises(errors.InvalidCatalogName):
+            query_as_of(connection, lsn, "SELECT 1")
+        assert query_as_of(connection, "", "SELECT 1") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "restriction",
+    [
+        "REVOKE SELECT ON secrets FROM analysts",
+        "REVOKE analysts FROM analyst",
+        "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
+        "ALTER TABLE secrets ENABLE ROW LEVEL SECURITY",
+        "ALTER ROLE analyst NOBYPASSRLS",
+        "CREATE OR REPLACE VIEW some_secrets AS TABLE secrets LIMIT 0",
+    ],
+)
+def test_earlier_position_does_not_restore_lost_access(writer, reader, restriction):
+    lsn = commit_change(
+        writer,
+        """DROP TABLE IF EXISTS secrets CASCADE; DROP ROLE IF EXISTS analyst, analysts;
+           CREATE ROLE analysts; CREATE ROLE analyst BYPASSRLS IN ROLE analysts;
+           CREATE TABLE secrets AS SELECT 1 AS id; CREATE VIEW some_secrets AS TABLE secrets;
+           GRANT SELECT ON secrets TO analysts; GRANT USAGE ON SCHEMA public TO PUBLIC""",
+    )
+    writer.execute("UPDATE secrets SET id = 2; GRANT INSERT ON secrets TO analysts")
+    writer.execute("VACUUM FULL ANALYZE secrets")
+    reader.execute("SET ROLE analyst")
+    assert query_as_of(reader, lsn, "TABLE secrets") == [(1,)]
+    writer.execute(restriction)
+    with pytest.raises(errors.InsufficientPrivilege, match="only a superuser"):
+        reader.execute("TABLE public.secrets")
+    reader.execute("RESET ROLE")
+    assert reader.execute("TABLE secrets").fetchall() == [(1,)]
+
+
+def test_position_before_a_catalog_rewrite_is_refused_after_a_restart(cluster, writer, reader):
+    lsn = commit_change(writer, "CREATE TABLE survivors AS SELECT 1")
+    writer.execute("VACUUM FULL pg_class")
+    assert query_as_of(reader, lsn, "TABLE survivors") == [(1,)]
+    restart_reader(cluster)
+    with (
+        cluster.connect_to_reader() as connection,
+        pytest.raises(errors.DatabaseError, match="outside retention"),
+    ):
+        query_as_of(connection, lsn, "TABLE survivors")
+
+
+def test_position_is_exact_until_it_leaves_retention(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=3s")
+    with cluster.connect() as writer, cluster.connect_to_reader() as reader:
+        lsn = commit_change(writer, "CREATE TABLE expiring AS SELECT 0 AS value")
+
+        def find_sqlstate():
+            writer.execute("UPDATE expiring SET value = value + 1")
+            cluster.flush(image_all_stripes=True)
+            # A position that is in use when the reader renews its pin stays available.
+            time.sleep(1)
+            try:
+                assert query_as_of(reader, lsn, "TABLE expiring") == [(0,)]
+            except errors.DatabaseError as error:
+                return error.sqlstate
+            return None
+
+        assert wait_until(find_sqlstate, "the position has expired") == "72000"

@@ -1,0 +1,239 @@
+"""Readers that start, fall behind or hold a snapshot while other nodes fail.
+
+LAKESHARED_HOLD_SECONDS=1200 makes the long query last 20 minutes.
+"""
+
+import os
+import time
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness.cluster import list_process_tree, wait_until
+from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
+from harness.writer import get_active_writer, pause_processes, query_when_available
+
+LOAN_COUNT = 20_000
+HOLD_SECONDS = int(os.environ.get("LAKESHARED_HOLD_SECONDS", "20"))
+LIST_EVENTS = "SELECT name FROM events ORDER BY name"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=0", "--standby-writers=1")
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    return cluster
+
+
+@pytest.fixture
+def reader(cluster):
+    cluster.start("--readers=1")
+    cluster.query("DROP TABLE IF EXISTS events; CREATE TABLE events (name text)")
+    with cluster.connect_to_reader() as connection:
+        connection.execute("SET lakeshared.freshness_timeout = '2min'")
+        yield connection
+
+
+def list_events(connection):
+    results = []
+    for mode in ["off", "require"]:
+        connection.execute(f"SET lakeshared.columnar = {mode}")
+        results.append([name for (name,) in connection.execute(LIST_EVENTS)])
+    assert results[0] == results[1]
+    return results[0]
+
+
+def list_node_pids(cluster, *names):
+    return [pid for name in names for pid in list_process_tree(cluster.get_node(name).pid)]
+
+
+def find_active_writer(cluster):
+    with cluster.connect() as connection:
+        return get_active_writer(cluster, connection)
+
+
+def test_readers_are_added_under_load_amid_open_transactions(cluster):
+    cluster.start("--readers=0")
+    assert cluster.reader_dsn == cluster.dsn
+    cluster.query("CREATE TABLE events (name text)")
+    sessions = {name: cluster.connect() for name in ["committed", "aborted", "prepared"]}
+    for name, session in sessions.items():
+        session.execute(f"BEGIN; SAVEPOINT first; INSERT INTO events VALUES ('{name}')")
+    sessions["prepared"].execute("PREPARE TRANSACTION 'open'")
+    old_nodes = cluster.list_nodes()
+    with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=8", "--rate=3000", "--time=600") as load:
+        cluster.flush()
+        cluster.start("--readers=2")
+        assert cluster.list_nodes()[:-2] == old_nodes
+        readers = [cluster.connect_to_reader(name=name) for name in ["reader1", "reader2"]]
+        for sql, session, expected in [
+            ("ROLLBACK", "aborted", []),
+            ("COMMIT", "committed", ["committed"]),
+            ("COMMIT PREPARED 'open'", "prepared", ["committed", "prepared"]),
+        ]:
+            sessions[session].execute(sql)
+            sessions[session].close()
+            assert [list_events(reader) for reader in readers] == [expected, expected]
+        assert compare_scan_paths(readers[1], QUERIES) == []
+        assert load.is_running()
+    for reader in readers:
+        reader.close()
+    with pytest.raises(RuntimeError, match="local stop reader2"):
+        cluster.start("--readers=1")
+    cluster.run_local_command("stop", "reader2")
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_session_survives_writer_failover(cluster, reader, fault):
+    old_writer = find_active_writer(cluster)
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO events VALUES ('prepared'); PREPARE TRANSACTION 'p'")
+    unfinished = cluster.connect()
+    unfinished.execute("BEGIN; INSERT INTO events VALUES ('unfinished')")
+    cluster.query("INSERT INTO events VALUES ('before')")
+    assert list_events(reader) == ["before"]
+    with pause_processes(list_node_pids(cluster, old_writer) if fault == "pause" else []):
+        if fault == "kill":
+            cluster.kill_nodes(old_writer)
+        query_when_available(cluster, "SELECT 1")
+        cluster.query("INSERT INTO events VALUES ('after')")
+        if fault == "kill":
+            assert list_events(reader) == ["after", "before"]
+    # The reader's connection to a paused writer is still open when that writer resumes.
+    assert list_events(reader) == ["after", "before"]
+    cluster.query("COMMIT PREPARED 'p'")
+    assert list_events(reader) == ["after", "before", "prepared"]
+    unfinished.close()
+
+
+def test_session_survives_failures_of_storage_and_log_nodes(cluster, reader):
+    expected = []
+    for name in ["log1", "log2", "log3", "storage1", "storage2"]:
+        cluster.kill_nodes(name, empty_disks=name.startswith("storage"))
+        query_when_available(cluster, "SELECT 1")
+        cluster.query("INSERT INTO events VALUES (%s)", [name])
+        expected.append(name)
+        assert list_events(reader) == expected
+        assert compare_scan_paths(reader, QUERIES) == []
+        cluster.start()
+        wait_until(
+            lambda: all(
+                report.get("log", {}).get("is_verified", "error" not in report)
+                for report in cluster.get_node_reports().values()
+            ),
+            "the node has recovered",
+        )
+
+
+@pytest.mark.parametrize("role", ["writer", "log"])
+def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
+    cluster.query("INSERT INTO events VALUES ('old')")
+    reader.execute("SET lakeshared.freshness_timeout = '3s'")
+    held = cluster.connect_to_reader(columnar="off")
+    held.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+
+    def is_refused():
+        try:
+            assert reader.execute(LIST_EVENTS).fetchall() == [("old",)]
+        except errors.CannotConnectNow as error:
+            return "could not establish freshness" in str(error)
+        return False
+
+    names = [node.name for node in cluster.list_nodes(role)]
+    with pause_processes(list_node_pids(cluster, *names)):
+        wait_until(is_refused, "the writer's lease has expired")
+        assert is_refused()
+        assert held.execute(LIST_EVENTS).fetchall() == [("old",)]
+        held.execute("COMMIT")
+    query_when_available(cluster, "SELECT 1")
+    wait_until(lambda: not is_refused(), "the reader answers again")
+    held.close()
+
+
+def test_statement_waits_for_stalled_replay_and_then_fails(cluster, reader):
+    [(replay_pid,)] = reader.execute(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"
+    )
+    reader.execute("SET lakeshared.freshness_timeout = '2s'")
+    with pause_processes([replay_pid]):
+        cluster.query("INSERT INTO events VALUES ('new')")
+        with pytest.raises(errors.CannotConnectNow):
+            reader.execute(LIST_EVENTS)
+    assert list_events(reader) == ["new"]
+
+
+def test_reader_that_falls_behind_the_retained_log_starts_over(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=2s", "--config=log.segment_bytes=1048576")
+    cluster.query("CREATE TABLE filler (value text)")
+    with cluster.connect_to_reader() as reader:
+        [(replay_pid,)] = reader.execute(
+            "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"
+        )
+    row_count = 0
+
+    def is_log_trimmed():
+        nonlocal row_count
+        cluster.query("INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 10000)")
+        row_count += 10000
+        cluster.flush()
+        return "log1" in cluster.get_node_reports() and row_count >= 150_000
+
+    with pause_processes([replay_pid]):
+        wait_until(is_log_trimmed, "socket buffers are full and the log is trimmed")
+        time.sleep(5)
+
+    def count_rows():
+        try:
+            with cluster.connect_to_reader() as reader:
+                return reader.execute("SELECT count(*) FROM filler").fetchall()
+        except psycopg.OperationalError:
+            return None
+
+    assert wait_until(count_rows, "the reader answers") == [(row_count,)]
+    assert "was trimmed" in cluster.read_log("reader1")
+
+
+def test_long_queries_outlast_retention_and_hold_nothing_back_on_the_writer(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=3s")
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    cluster.query("CREATE TABLE hot AS SELECT generate_series(1, 1000) AS id, 0 AS value")
+    cluster.flush(image_all_stripes=True)
+    writer, fresh_reader = cluster.connect(columnar="off"), cluster.connect_to_reader()
+    expected_rows = {name: read_text_rows(writer, sql) for name, sql in QUERIES.items()}
+    expected_loans = sorted(writer.execute("SELECT loan_id, balance FROM loans"))
+    initial_images = set(cluster.list_parquet_files("loans"))
+    [(initial_size,)] = writer.execute("SELECT pg_relation_size('hot')")
+    readers = [cluster.connect_to_reader(columnar=mode) for mode in ["off", "require"]]
+    for reader in readers:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        reader.execute("DECLARE held CURSOR FOR SELECT loan_id, balance FROM loans")
+    first_rows = [reader.execute("FETCH 10 FROM held").fetchall() for reader in readers]
+
+    def churn_tables(seconds):
+        options = ["--client=4", "--rate=1000", f"--time={seconds}"]
+        with run_write_mix(cluster.dsn, LOAN_COUNT, *options) as load:
+            while load.is_running():
+                rows = writer.execute("UPDATE hot SET value = value + 1 RETURNING value").fetchall()
+                assert fresh_reader.execute("SELECT value FROM hot").fetchall() == rows
+                writer.execute("VACUUM (FREEZE) hot, loans")
+                cluster.flush(image_all_stripes=True)
+                time.sleep(HOLD_SECONDS / 60)
+            load.wait_for_result()
+
+    churn_tables(HOLD_SECONDS)
+    assert writer.execute("SELECT pg_relation_size('hot')").fetchone()[0] <= 5 * initial_size
+    # Only pinned files can give empty nodes this snapshot again.
+    cluster.kill_nodes("scan1", "scan2", "storage1", "storage2", empty_disks=True)
+    cluster.start()
+    for reader, rows in zip(readers, first_rows, strict=True):
+        assert sorted(rows + reader.execute("FETCH ALL FROM held").fetchall()) == expected_loans
+        assert reader.execute("SELECT count(*), sum(value) FROM hot").fetchall() == [(1000, 0)]
+        assert {name: read_text_rows(reader, sql) for name, sql in QUERIES.items()} == expected_rows
+        reader.close()
+
+    churn_tables(3)
+    wait_until(
+        lambda: not initial_images & set(cluster.list_parquet_files("loans")),
+        "the images of the snapshot are deleted",
+    )
