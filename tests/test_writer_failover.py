@@ -62,7 +62,7 @@ def test_paused_writer_acknowledges_nothing_and_serves_no_stale_read(start_clust
             reader.execute(LIST_IDS)
         with pytest.raises(errors.CannotConnectNow, match="lease has expired"):
             committer.execute("COMMIT")
-    wait_until(lambda: "campaigning again" in cluster.read_log(name), "the old writer has stopped")
+    wait_until(lambda: "PostgreSQL exited" in cluster.read_log(name), "the old writer has stopped")
     assert cluster.query(LIST_IDS) == [([2],)]
     reader.close()
     committer.close()

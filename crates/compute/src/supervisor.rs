@@ -1,9 +1,10 @@
 //! A node's life cycle: campaign if it is a writer, build a data directory, run PostgreSQL, and
 //! start over.
 
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lakeshared_config::{ClusterConfig, NodeContext, Role, WriterSettings};
@@ -19,6 +20,10 @@ use crate::settings::Settings;
 /// A reader has no WAL files to send.
 const READER_ARGUMENTS: [&str; 2] = ["--hot_standby=on", "--max_wal_senders=0"];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A node does not campaign with less free space, which is two WAL segments.
+const MIN_FREE_BYTES: u64 = 32 << 20;
+/// Long enough for a standby to win the election.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(2);
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
 /// thread before any other starts, because later threads inherit its signal mask.
@@ -35,7 +40,11 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
             SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
         )?,
     };
-    while supervisor.run_server()? == Outcome::Restart {}
+    while supervisor
+        .run_server()
+        .or_else(|error| supervisor.wait_for_disk_space(error))?
+        == Outcome::Restart
+    {}
     tracing::info!("stopped");
     Ok(())
 }
@@ -57,6 +66,7 @@ struct Supervisor<'a> {
 impl Supervisor<'_> {
     fn run_server(&self) -> anyhow::Result<Outcome> {
         self.prepare_configuration()?;
+        self.check_disk_space()?;
         let node = self.node.clone();
         let preparation = std::thread::spawn(move || match node.role {
             Role::Reader => Ok((None, StartState::fetch_latest(&node.config)?)),
@@ -69,8 +79,12 @@ impl Supervisor<'_> {
             return Ok(Outcome::Stop);
         }
         let (leadership, start_state) = preparation.join().expect("a panic aborts the process")?;
-        self.write_start_files(start_state)
-            .with_context(|| format!("cannot build {}", self.data_directory.display()))?;
+        if let Err(error) = self.write_start_files(start_state) {
+            if let Some(leadership) = leadership {
+                leadership.release();
+            }
+            return Err(error.context(format!("cannot build {}", self.data_directory.display())));
+        }
         let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
             .context("cannot start PostgreSQL")?;
         let exit_status = self.wait_until(|| Ok(server.get_exit_status()?))?;
@@ -89,6 +103,35 @@ impl Supervisor<'_> {
         );
         tracing::warn!(%status, "PostgreSQL exited; starting over");
         Ok(Outcome::Restart)
+    }
+
+    fn check_disk_space(&self) -> io::Result<()> {
+        let usage = nix::sys::statvfs::statvfs(&self.node.data_directory)?;
+        if usage.blocks_available() * usage.fragment_size() < MIN_FREE_BYTES {
+            let message = format!("the disk has fewer than {MIN_FREE_BYTES} free bytes");
+            return Err(io::Error::new(ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+
+    /// Delays the next attempt if the disk is full. Otherwise it returns `error`.
+    fn wait_for_disk_space(&self, error: anyhow::Error) -> anyhow::Result<Outcome> {
+        let is_full = |error: &io::Error| {
+            matches!(
+                error.kind(),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+            )
+        };
+        // PostgreSQL's own failures have no error code, so the disk is checked too.
+        if !error.downcast_ref().is_some_and(is_full)
+            && !self.check_disk_space().as_ref().is_err_and(is_full)
+        {
+            return Err(error);
+        }
+        tracing::warn!("{error:#}; retrying in {FULL_DISK_DELAY:?}");
+        let retry_time = Instant::now() + FULL_DISK_DELAY;
+        let result = self.wait_until(|| Ok((Instant::now() >= retry_time).then_some(())))?;
+        Ok(result.map_or(Outcome::Stop, |()| Outcome::Restart))
     }
 
     /// Runs before the election, so that a standby reports a wrong setting at once.
