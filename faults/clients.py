@@ -25,7 +25,7 @@ class Progress:
     """Shared memory with the invocation time of the latest operation that produced each event."""
 
     def __init__(self, writers: list[str]) -> None:
-        self.events = ["write", "refusal", *schema.READ_PATHS, *writers]
+        self.events = ["write", "refusal", *schema.READ_PATHS, schema.LSN_PATH, *writers]
         self.times = PROCESS_CONTEXT.RawArray("d", len(self.events))
         self.stop_event = PROCESS_CONTEXT.Event()
 

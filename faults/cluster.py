@@ -29,7 +29,6 @@ CLUSTER_OPTIONS = [
     "--config=storage.page_cache_mib=4",
     "--config=storage.target_log_file_count=4",
     "--config=scan.worker_threads=2",
-    "--set=shared_buffers=2MB",
     "--set=max_connections=300",
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",
@@ -97,9 +96,9 @@ class Node:
 
 
 class IsolatedCluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, shared_buffers: str) -> None:
         self.local = Cluster(directory)
-        self.local.start(*CLUSTER_OPTIONS)
+        self.local.start(*CLUSTER_OPTIONS, f"--set=shared_buffers={shared_buffers}")
         self.local.stop()
         config_text = self.local.config_path.read_text()
         self.nodes: dict[str, Node] = {}

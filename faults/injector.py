@@ -18,7 +18,7 @@ DISK_LOSS_KINDS = ("empty_disk", "rolled_back_disk", "initial_disk", "corrupt_fi
 STORE_KINDS = ("failing_uploads", "blocked_uploads")
 KINDS_BY_ROLE = {
     "store": (*COMMON_KINDS, *STORE_KINDS),
-    "writer": (*COMMON_KINDS, *DISK_LOSS_KINDS, "partial_pause"),
+    "writer": (*COMMON_KINDS, *DISK_LOSS_KINDS, "partial_pause", "partition_from_log"),
     **dict.fromkeys(("log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
 }
 FLIPPED_BITS_PER_FILE = 4
@@ -71,6 +71,8 @@ class Injector:
         peers = [peer for peer in self.cluster.nodes.values() if peer is not node]
         if kind == "partition_partial":
             peers = self.random.sample(peers, self.random.randint(1, len(peers) - 1))
+        elif kind == "partition_from_log":
+            peers = self.cluster.list_nodes("log")
         return self.partition_node(kind, node, peers)
 
     @contextmanager

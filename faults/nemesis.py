@@ -49,7 +49,8 @@ class Nemesis:
         self.random = random.Random(seed)
         role_kinds = [(role, kind) for role, kinds in KINDS_BY_ROLE.items() for kind in kinds]
         self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
-        self.writer_kinds = shuffle_repeatedly([*ISOLATING_KINDS, "kill", "terminate"], self.random)
+        writer_kinds = [*ISOLATING_KINDS, "partition_from_log", "kill", "terminate"]
+        self.writer_kinds = shuffle_repeatedly(writer_kinds, self.random)
 
     def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
@@ -195,14 +196,18 @@ class Nemesis:
             self.sleep_between(4, 6)
 
     def replace_shard_owner(self) -> None:
-        """A storage node returns after the other has taken over its shards and published."""
+        """A storage node returns after the other has taken over its shards and published.
+
+        The successor is down by then, so that it cannot repair a manifest that was overwritten.
+        """
         self.wait_for_redundancy()
         former_owner, successor = self.shuffle_nodes("storage")
-        with self.inject_fault(self.random.choice(ISOLATING_KINDS), former_owner):
-            self.sleep_between(8, 12)
-        self.sleep_between(1, 3)
-        with self.inject_fault("empty_disk", successor, *self.cluster.list_nodes("scan")):
-            self.sleep_between(0, 1)
+        emptied_nodes = [successor, *self.cluster.list_nodes("scan")]
+        with ExitStack() as stack:
+            with self.inject_fault(self.random.choice(ISOLATING_KINDS), former_owner):
+                self.sleep_between(10, 14)
+                stack.enter_context(self.inject_fault("empty_disk", *emptied_nodes))
+            self.sleep_between(2, 4)
 
     def lose_all_caches(self) -> None:
         with self.inject_fault("empty_disk", *self.cluster.list_nodes("writer", "storage", "scan")):

@@ -18,7 +18,7 @@ from faults.model import (
     merge_positions,
 )
 from faults.outages import WRITERS, find_outages, list_refusal_outages, measure_refusal_delay
-from faults.schema import ACCOUNT_COUNT, READ_PATHS
+from faults.schema import ACCOUNT_COUNT, LSN_PATH, READ_PATHS
 
 # Liveness bounds in seconds. They detect hangs, and hold on an overloaded machine.
 RECOVERY_TIMEOUT = 120
@@ -36,7 +36,11 @@ class Evidence:
         self.history = history
         self.acknowledged_writes = history.list_acknowledged_writes()
         self.writes_by_token = {write.token: write for write in history.writes}
-        self.snapshots = [(read, get_positions(read)) for read in history.list_successful_reads()]
+        self.snapshots = [
+            (read, get_positions(read))
+            for read in history.list_successful_reads()
+            if read.path != LSN_PATH
+        ]
         self.acknowledgements = Timeline(
             (write.completed_at, build_positions(write.lane, write.sequence))
             for write in self.acknowledged_writes
@@ -83,6 +87,17 @@ def check_freshness(evidence: Evidence) -> Messages:
             if missing := find_missing_entries(expected, positions):
                 yield f"entries {missing} were {verb} earlier, but are not in {read}"
                 break
+
+
+def check_lsn_freshness(evidence: Evidence) -> Messages:
+    """A snapshot's LSN is past every commit that was acknowledged before it was requested."""
+    writes = sorted(evidence.acknowledged_writes, key=lambda write: write.completed_at)
+    max_lsns = list(itertools.accumulate((write.wal_lsn for write in writes), max))
+    completion_times = [write.completed_at for write in writes]
+    for read in evidence.history.list_successful_reads():
+        write_count = bisect.bisect_left(completion_times, read.snapshot_requested_at)
+        if write_count and read.lsn <= (lsn := max_lsns[write_count - 1]):
+            yield f"a commit above LSN {lsn} was acknowledged before {read}"
 
 
 def check_snapshot_order(evidence: Evidence) -> Messages:
@@ -263,7 +278,8 @@ def list_success_intervals(history: History) -> dict[str, list[tuple[float, floa
     for write in history.list_acknowledged_writes():
         intervals["write"].append((write.invoked_at, write.completed_at))
     for read in history.list_successful_reads():
-        intervals[read.path].append((read.invoked_at, read.completed_at))
+        if read.path != LSN_PATH:
+            intervals[read.path].append((read.invoked_at, read.completed_at))
     return {kind: sorted(kind_intervals) for kind, kind_intervals in intervals.items()}
 
 
@@ -290,6 +306,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "durability": check_durability,
     "provenance": check_provenance,
     "freshness": check_freshness,
+    "lsn_freshness": check_lsn_freshness,
     "snapshot_order": check_snapshot_order,
     "repeatable_reads": check_repeatable_reads,
     "commit_order": check_commit_order,

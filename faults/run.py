@@ -70,7 +70,9 @@ def main(options: RunOptions, output_directory: Path) -> None:
     prepare_namespaces()
     history_directory = output_directory / "history"
     recorder = Recorder(history_directory, "nemesis")
-    cluster = IsolatedCluster(output_directory / "cluster")
+    # With 2MB most reads need storage nodes. With 32MB a deposed writer can answer them by itself.
+    shared_buffers = "32MB" if options.seed % 3 == 0 else "2MB"
+    cluster = IsolatedCluster(output_directory / "cluster", shared_buffers)
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
     for node in cluster.nodes.values():
         node.pause()

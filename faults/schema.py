@@ -31,6 +31,8 @@ CREATE_TABLES = f"""
 """
 
 READ_PATHS = ("index", "pages", "columnar", "auto")
+# Reads only the snapshot's LSN. It needs no page, so a writer that is cut off can still run it.
+LSN_PATH = "lsn"
 COLUMNAR_SETTINGS = {"index": "off", "pages": "off", "columnar": "require", "auto": "auto"}
 
 # Each query returns an array of integers for each row. Those that start with `lane` and the lane's
@@ -61,6 +63,8 @@ def build_path_settings(path: str) -> str:
 
 def build_read(path: str, account_ids: list[int]) -> str:
     """Returns SQL for one row: the snapshot's LSN and a JSON object of results by query name."""
+    if path == LSN_PATH:
+        return "SELECT lakeshared.snapshot_lsn(), '{}'"
     queries = {
         **(INDEX_QUERIES if path == "index" else SCAN_QUERIES),
         "accounts": f"""SELECT ARRAY[{ACCOUNT_COLUMNS}] FROM accounts

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from faults.clients import PROCESS_CONTEXT, Client, ClientOptions, Progress, ReadClient, WriteClient
-from faults.schema import READ_PATHS
+from faults.schema import LSN_PATH, READ_PATHS
 from faults.session import Endpoint
 
 PROCESS_COUNT = 4
@@ -36,7 +36,7 @@ def create_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> 
     for endpoint in endpoints:
         for index, think_time in enumerate([0.05, IDLE_THINK_TIME, IDLE_THINK_TIME]):
             write_options.append(create_pinned_options(endpoint, f"write-{index}", think_time))
-            for path in ("index", "columnar"):
+            for path in ("index", "columnar", LSN_PATH):
                 options = create_pinned_options(endpoint, f"read-{path}-{index}", think_time)
                 clients.append(ReadClient(options, seed, progress, (path,)))
         options = create_pinned_options(endpoint, "long-snapshot", 1)

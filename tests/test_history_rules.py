@@ -17,7 +17,7 @@ from faults.history import (
 )
 from faults.report import Report
 from faults.rules import EXPIRED_SNAPSHOT_ERROR, FINAL_STATE_SOURCES, RULES, check_history
-from faults.schema import ACCOUNT_COUNT, INITIAL_BALANCE
+from faults.schema import ACCOUNT_COUNT, INITIAL_BALANCE, LSN_PATH
 
 TOTAL_BALANCE = ACCOUNT_COUNT * INITIAL_BALANCE
 WEIGHTED_BALANCE = sum(range(ACCOUNT_COUNT + 1)) * INITIAL_BALANCE
@@ -116,6 +116,10 @@ def miss_acknowledged_commit(history):
 
 def miss_commit_that_was_read(history):
     history.reads.append(build_read("columnar", 13, 60, []))
+
+
+def read_stale_lsn(history):
+    history.reads.append(Read("probe", LSN_PATH, 21, 21, outcome="ok", completed_at=22, lsn=50))
 
 
 def fork_snapshots(history):
@@ -232,6 +236,7 @@ VIOLATIONS = {
     store_different_amount: {"provenance"},
     miss_acknowledged_commit: {"freshness"},
     miss_commit_that_was_read: {"freshness"},
+    read_stale_lsn: {"lsn_freshness"},
     fork_snapshots: {"snapshot_order"},
     add_commit_at_same_lsn: {"snapshot_order"},
     change_lsn_in_transaction: {"repeatable_reads"},
