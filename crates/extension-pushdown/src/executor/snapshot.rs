@@ -6,7 +6,7 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, Oid, SnapshotData};
 
 use crate::fragment::Source;
-use crate::nodes::Pointer;
+use crate::nodes::{Pointer, get_relation_name};
 use crate::settings::{ColumnarMode, MODE};
 use crate::translate::open_locked_relation;
 
@@ -29,13 +29,14 @@ pub fn get_scan_lsn(source: &Source, snapshot: Pointer<SnapshotData>) -> Result<
         .flat_map(|table| &table.leaf_oids)
     {
         let relation = open_locked_relation(leaf_oid);
-        let name = relation.name();
         if may_have_written(&relation) {
+            let name = get_relation_name(leaf_oid);
             return Err(format!("this transaction may have written to \"{name}\""));
         }
         // SAFETY: An open relation has a `pg_class` row.
         let current_storage = get_storage(unsafe { &*relation.rd_rel });
         if read_storage_in_snapshot(leaf_oid, snapshot) != Some(current_storage) {
+            let name = get_relation_name(leaf_oid);
             return Err(format!(
                 "\"{name}\" was created or rewritten after the snapshot"
             ));
