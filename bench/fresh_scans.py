@@ -34,6 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--rate", type=int, default=20_000, help="offered write commits per second")
     add_option("--write-clients", type=int, default=128, help="pgbench connections")
     add_option("--scan-clients", type=int, default=1, help="concurrent scan clients")
+    add_option("--readers", type=int, default=0, help="with any, scan clients connect to them")
     add_option("--think-seconds", type=float, default=0, help="mean pause between a client's scans")
     add_option(
         "--queries",
@@ -57,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
 def start_cluster(stack: ExitStack, arguments: argparse.Namespace) -> Cluster:
     options = [
         "--retention=30s",
+        f"--readers={arguments.readers}",
         f"--config=scan.worker_threads={arguments.scan_cores}",
         *arguments.cluster_options,
     ]
@@ -94,6 +96,9 @@ def run_phase(title: str, cluster: Cluster, load: Load) -> Measurements:
     for name, scan_latencies in sorted(result.scan_latencies.items()):
         rate = len(scan_latencies) / load.seconds
         print(f"  {name}: {rate:.1f}/s, {format_latencies(scan_latencies)}")
+    if result.reader_waits:
+        print(f"  reader's freshness wait: {format_latencies(result.reader_waits)}")
+        print(f"  reader's point reads: {format_latencies(result.point_read_latencies)}")
     if scan_count := len(result.freshness_waits):
         print(f"  freshness wait: {format_latencies(result.freshness_waits)}")
         core_seconds = result.scan_node_core_seconds / scan_count
@@ -110,7 +115,10 @@ def run_phase(title: str, cluster: Cluster, load: Load) -> Measurements:
 def compare_paths_under_load(cluster: Cluster, load: Load) -> list[str]:
     print("All queries on columns and on pages, in one snapshot under write load")
     options = replace(load, seconds=COMPARISON_TIMEOUT_SECONDS).list_pgbench_options()
-    with run_write_mix(cluster.dsn, load.loan_count, *options), cluster.connect() as connection:
+    with (
+        run_write_mix(cluster.dsn, load.loan_count, *options),
+        cluster.connect_to_reader() as connection,
+    ):
         differing_names = compare_scan_paths(connection, QUERIES)
     print(f"  different: {differing_names}" if differing_names else "  equal")
     return differing_names
@@ -157,6 +165,8 @@ def main() -> int:
         is_correct = run_benchmark(cluster, arguments, scan_cpus)
         if arguments.data_dir:
             print(f'\nConnect:  {get_program("psql")} "{cluster.dsn}"')
+            if arguments.readers:
+                print(f'Reader:   {get_program("psql")} "{cluster.reader_dsn}"')
             print(
                 f"Stop:     {get_program('lakeshared')} local down --data-dir {cluster.directory}"
             )

@@ -16,6 +16,7 @@ from harness.cluster import Cluster
 from harness.ledger import FreshnessChecker, run_write_mix
 
 CHECK_INTERVAL_SECONDS = 2
+POINT_READ_INTERVAL_SECONDS = 0.005
 CLIENTS_PER_PGBENCH_THREAD = 16
 
 
@@ -48,6 +49,9 @@ class Measurements:
     commit_latencies: list[float] = field(default_factory=list)
     scan_latencies: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
     freshness_waits: list[float] = field(default_factory=list)
+    # Of the point reads on a reader, which run at a fixed interval throughout the phase.
+    reader_waits: list[float] = field(default_factory=list)
+    point_read_latencies: list[float] = field(default_factory=list)
     scan_node_core_seconds: float = 0
     check_count: int = 0
     violations: list[str] = field(default_factory=list)
@@ -56,7 +60,7 @@ class Measurements:
 def run_scan_client(
     cluster: Cluster, load: Load, is_done: threading.Event, result: Measurements
 ) -> None:
-    with cluster.connect(columnar="require") as connection:
+    with cluster.connect_to_reader(columnar="require") as connection:
         while not is_done.wait(load.think_seconds * random.expovariate(1)):
             name = random.choice(list(load.queries))
             start_time = time.perf_counter()
@@ -64,6 +68,22 @@ def run_scan_client(
             result.scan_latencies[name].append((time.perf_counter() - start_time) * 1000)
             [(wait,)] = connection.execute("SHOW lakeshared.last_freshness_wait_us")
             result.freshness_waits.append(int(wait) / 1000)
+
+
+def run_point_reader(
+    cluster: Cluster, load: Load, is_done: threading.Event, result: Measurements
+) -> None:
+    with cluster.connect_to_reader() as connection:
+        while not is_done.wait(POINT_READ_INTERVAL_SECONDS):
+            start_time = time.perf_counter()
+            [(wait,)] = connection.execute(
+                "SELECT current_setting('lakeshared.last_reader_wait_us') FROM loans"
+                " WHERE loan_id = %s",
+                [random.randint(1, load.loan_count)],
+                prepare=True,
+            )
+            result.point_read_latencies.append((time.perf_counter() - start_time) * 1000)
+            result.reader_waits.append(int(wait) / 1000)
 
 
 def run_checker(cluster: Cluster, is_done: threading.Event, result: Measurements) -> None:
@@ -80,7 +100,7 @@ def run_load(cluster: Cluster, load: Load) -> Measurements:
     is_done = threading.Event()
     with (
         tempfile.TemporaryDirectory() as log_directory,
-        ThreadPoolExecutor(load.scan_client_count + 1) as executor,
+        ThreadPoolExecutor(load.scan_client_count + 2) as executor,
     ):
         options = [*load.list_pgbench_options(), "--log", f"--log-prefix={log_directory}/log"]
         start_cpu_seconds = read_cpu_seconds(scan_pids)
@@ -88,6 +108,8 @@ def run_load(cluster: Cluster, load: Load) -> Measurements:
             executor.submit(run_scan_client, cluster, load, is_done, result)
             for _ in range(load.scan_client_count)
         ]
+        if cluster.reader_dsn != cluster.dsn:
+            clients.append(executor.submit(run_point_reader, cluster, load, is_done, result))
         try:
             with run_write_mix(cluster.dsn, load.loan_count, *options) as write_mix:
                 result.commits_per_second = write_mix.wait_for_result().commits_per_second

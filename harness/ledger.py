@@ -95,11 +95,11 @@ def compare_scan_paths(connection: Connection, queries: Mapping[str, str]) -> li
 
 
 class FreshnessChecker:
-    """Commits a payment on one connection, and then expects it in a scan on another."""
+    """Commits a payment on one connection, and then expects it in a scan through `reader_dsn`."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.writer = cluster.connect()
-        self.scanner = cluster.connect(columnar="require")
+        self.scanner = cluster.connect_to_reader(columnar="require")
         self.channel = f"check-{uuid.uuid4().hex}"
         self.payment_count = 0
 

@@ -79,7 +79,7 @@ def test_writer_snapshots_under_load_are_reproduced_on_both_paths(cluster, write
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_earlier_definitions_and_dropped_tables_are_served(cluster, writer, is_restarted):
     changes = [
-        "CREATE TABLE shapes AS SELECT g AS id, NULLIF(g % 3, 0) AS a FROM generate_series(1, 900) g",
+        "CREATE TABLE shapes AS SELECT id, NULLIF(id % 3, 0) AS a FROM generate_series(1, 900) id",
         "UPDATE shapes SET a = 9 WHERE a IS NULL; ALTER TABLE shapes ALTER a SET NOT NULL",
         "ALTER TABLE shapes ADD b text DEFAULT 'new'",
         "CREATE UNIQUE INDEX ON shapes (id)",
@@ -140,7 +140,7 @@ def test_invalid_positions_fail_clearly(cluster, writer, reader):
             query_as_of(reader, value, "SELECT 1")
         assert failure.value.sqlstate == sqlstate
     assert query_as_of(reader, "", "TABLE positions") == []
-    with pytest.raises(errors.FeatureNotSupported, match="lakeshared.as_of"):
+    with pytest.raises(errors.FeatureNotSupported, match="as_of"):
         query_as_of(writer, lsn, "SELECT 1")
     with pytest.raises(errors.FeatureNotSupported, match="only on readers"):
         writer.execute("SELECT lakeshared.lsn_at(now())")

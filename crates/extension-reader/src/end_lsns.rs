@@ -12,6 +12,11 @@ use lakeshared_types::{FullXid, Lsn, Xid};
 
 use crate::memory::{SparseArray, share_value};
 
+/// The history spans at most this many XIDs, whatever the retention period.
+const MAX_HISTORY_XID_COUNT: u64 = 1 << 30;
+/// Views and running transactions can extend it to this many, which 32-bit XIDs can still order.
+const MAX_ENTRY_COUNT: u64 = (1 << 31) - (1 << 20);
+
 pub(crate) struct EndLsnTable {
     entries: SparseArray,
     /// The full XID below which the entries do not matter.
@@ -44,6 +49,19 @@ impl EndLsnTable {
         xid.is_normal()
             && !xid.precedes(first_xid)
             && self.entries.get_word(xid.0.into()).load(Acquire) > lsn.0
+    }
+
+    pub(crate) fn can_compare_xid(&self, xid: FullXid) -> bool {
+        xid.0.saturating_sub(self.first_xid.load(SeqCst)) < MAX_ENTRY_COUNT
+    }
+
+    /// Returns the lowest floor that lets the table forget each transaction that has ended and is
+    /// too far below `next_xid`.
+    pub(crate) fn compute_min_floor(&self, next_xid: FullXid) -> Lsn {
+        let old_xids =
+            self.first_xid.load(SeqCst)..next_xid.0.saturating_sub(MAX_HISTORY_XID_COUNT);
+        let end_lsns = old_xids.map(|xid| Lsn(self.entries.get_word(xid).load(Acquire)));
+        (end_lsns.take_while(|&lsn| lsn != Lsn::MAX)).fold(Lsn::INVALID, Lsn::max)
     }
 
     /// Forgets the oldest transactions that ended at or below `floor`. Every XID below `next_xid`
@@ -83,5 +101,22 @@ mod tests {
             }
         }
         assert_eq!(table.first_xid.load(SeqCst), running_xid);
+    }
+
+    #[test]
+    fn history_is_limited_to_comparable_xids() {
+        let table = EndLsnTable::create(&std::env::temp_dir()).unwrap();
+        table.lower_first_xid(FullXid(10));
+        for (xid, lsn) in (10..).zip([Lsn(300), Lsn(200), Lsn(400), Lsn::MAX, Lsn(500)]) {
+            table.set_end_lsn(Xid(xid), lsn);
+        }
+        let get_floor = |xid| {
+            table
+                .compute_min_floor(FullXid(MAX_HISTORY_XID_COUNT + xid))
+                .0
+        };
+        assert_eq!([10, 12, 13, 15].map(get_floor), [0, 300, 400, 400]);
+        assert!(table.can_compare_xid(FullXid(MAX_HISTORY_XID_COUNT + 15)));
+        assert!(!table.can_compare_xid(FullXid(10 + (1 << 31))));
     }
 }

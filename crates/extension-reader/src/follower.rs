@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use anyhow::ensure;
 use foldhash::HashSet;
 use lakeshared_config::NodeContext;
 use lakeshared_extension_pages::written_lsn::LsnKey;
@@ -96,6 +97,10 @@ impl Follower {
                 while let Some(record) = decoder.decode_next(&mut input)? {
                     self.apply_record(&record)?;
                 }
+                ensure!(
+                    self.shared.end_lsns.can_compare_xid(self.next_xid),
+                    "a snapshot is nearly 2^31 transactions old"
+                );
                 self.publish_position();
             }
             self.apply_deferred_truncation();
@@ -119,7 +124,8 @@ impl Follower {
         let mut effects = Vec::new();
         self.state.apply(record, &mut effects)?;
         let next_xid = self.state.get_counters().next_xid;
-        for xid in (self.next_xid.0..next_xid.0).map(|xid| FullXid(xid).to_xid()) {
+        let new_xids = (self.next_xid.0..next_xid.0).map(|xid| FullXid(xid).to_xid());
+        for xid in new_xids.filter(|xid| xid.is_normal()) {
             self.shared.end_lsns.set_running(xid);
             self.running_xids.insert(xid);
         }

@@ -17,6 +17,8 @@ use lakeshared_types::{FullXid, Lsn, Oid};
 
 use crate::shared::Shared;
 
+/// A transaction takes over 32 bytes of WAL, so this much holds fewer than 2^30 of them.
+const MAX_EARLIER_HISTORY_BYTES: u64 = 32 << 30;
 const TRIM_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -43,12 +45,14 @@ pub(crate) fn maintain_history(shared: &Shared) -> anyhow::Error {
                 floor = floor.max(status.gc_horizon.min(positions.replay_lsn.get_lsn()));
             }
         }
+        let next_xid = FullXid(positions.next_xid.load(SeqCst));
+        floor = floor.max(shared.end_lsns.compute_min_floor(next_xid));
         positions.history_floor.set_lsn(floor);
         if !positions.is_history_loaded.swap(true, SeqCst) {
             positions.progress_notifier.notify_all();
         }
         let oldest_lsn = floor.min(shared.find_oldest_lsn());
-        (shared.end_lsns).trim_entries(oldest_lsn, FullXid(positions.next_xid.load(SeqCst)));
+        shared.end_lsns.trim_entries(oldest_lsn, next_xid);
         shared.earlier_commits.trim_entries(oldest_lsn);
         shared.later_commits.trim_entries(oldest_lsn);
         std::thread::sleep(TRIM_INTERVAL);
@@ -100,7 +104,11 @@ impl HistoryLoader<'_> {
             let byte_count = end_lsn.bytes_since(batch.start_lsn) as usize;
             let mut input = batch.bytes.get(..byte_count).unwrap_or(&batch.bytes);
             while let Some(record) = decoder.decode_next(&mut input)? {
-                self.apply_record(&record)?;
+                if end_lsn.bytes_since(record.end_lsn) > MAX_EARLIER_HISTORY_BYTES {
+                    self.floor = record.end_lsn;
+                } else {
+                    self.apply_record(&record)?;
+                }
             }
         }
         Ok(self.floor)

@@ -135,6 +135,21 @@ fn statuses_and_next_xid_survive_wraparound() {
 }
 
 #[test]
+fn running_xids_are_listed_across_wraparound() {
+    let first_xid = u32::MAX - 200;
+    let mut state = create_state(first_xid);
+    let running_xids = [first_xid, u32::MAX - 64, u32::MAX, 3, 95, 96];
+    for xid in (first_xid..=u32::MAX).chain(3..300) {
+        if !running_xids.contains(&xid) {
+            state.commit(xid);
+        }
+    }
+    assert!(state.list_running_xids().eq(running_xids.map(Xid)));
+    state.append_shutdown_checkpoint();
+    assert_eq!(state.list_running_xids().count(), 0);
+}
+
+#[test]
 fn new_term_aborts_only_unprepared_transactions() {
     let mut state = create_state(100);
     let mut prepare = [0; 20];

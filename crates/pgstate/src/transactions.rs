@@ -7,6 +7,8 @@ use crate::SystemState;
 use crate::slru::{CLOG, PAGES_PER_SEGMENT};
 
 pub(crate) const XIDS_PER_PAGE: u32 = PAGE_SIZE as u32 * 4;
+const XIDS_PER_WORD: u64 = 32;
+const LOW_STATUS_BITS: u64 = 0x5555_5555_5555_5555;
 pub(crate) const CLOG_COMMITTED: u8 = 1;
 pub(crate) const CLOG_ABORTED: u8 = 2;
 
@@ -66,10 +68,22 @@ impl SystemState {
         let counters = &self.header.counters;
         let oldest_xid = counters.oldest_xid.widen(counters.next_xid);
         let first_xid = self.header.term_first_xid.max(oldest_xid);
-        (first_xid.0..counters.next_xid.0)
+        let xids = first_xid.0..counters.next_xid.0;
+        (xids.start / XIDS_PER_WORD..xids.end.div_ceil(XIDS_PER_WORD))
+            .map(|word_index| word_index * XIDS_PER_WORD)
+            .filter(|&xid| !self.has_word_ended(FullXid(xid).to_xid()))
+            .flat_map(move |xid| xid.max(xids.start)..(xid + XIDS_PER_WORD).min(xids.end))
             .map(|xid| FullXid(xid).to_xid())
             .filter(|&xid| self.get_transaction_status(xid) == TransactionStatus::InProgress)
             .chain(self.list_prepared_xids())
+    }
+
+    /// Returns whether all XIDs of the CLOG word that starts at `xid` have committed or aborted.
+    fn has_word_ended(&self, xid: Xid) -> bool {
+        let page = self.slrus[CLOG].get_page(xid.0 / XIDS_PER_PAGE);
+        let bytes = page.and_then(|page| page[locate_status_bits(xid).0..].first_chunk());
+        let word = bytes.map_or(0, |bytes| u64::from_le_bytes(*bytes));
+        (word ^ word >> 1) & LOW_STATUS_BITS == LOW_STATUS_BITS
     }
 
     fn is_prepared(&self, xid: Xid) -> bool {

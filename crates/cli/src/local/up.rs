@@ -179,11 +179,12 @@ impl Launcher<'_> {
         })
     }
 
+    /// A reader accepts a connection only once it has caught up with the writer.
     fn wait_for_readers(&mut self) -> anyhow::Result<()> {
         let config = self.config;
         for reader in config.list_nodes(Role::Reader) {
             self.wait_for_success(&reader.name, || {
-                Ok(connect_to_reader(config, reader)?.batch_execute("SELECT 1")?)
+                Ok(connect_to_reader(config, reader).map(drop)?)
             })?;
         }
         Ok(())
