@@ -6,17 +6,20 @@ import multiprocessing
 import random
 import time
 from abc import ABC, abstractmethod
+from collections import deque
 from dataclasses import dataclass
 from pathlib import Path
 
 from faults import schema
 from faults.history import Read, Recorder, Write
-from faults.outages import is_refusal
+from faults.outages import WRITERS, is_refusal
+from faults.rules import RECOVERING_KINDS, get_read_kind
 from faults.session import Endpoint, Session, SessionError, StatementError
 from harness.cluster import parse_lsn
 
 PROCESS_CONTEXT = multiprocessing.get_context("spawn")
 RECONNECT_DELAY = 0.05
+AS_OF_LSN_COUNT = 40
 UNIQUE_VIOLATION = "23505"
 WRITE_MODES = {"plain": 8, "asynchronous": 4, "cancelled": 3, "subtransactions": 2, "rollback": 1}
 
@@ -24,8 +27,9 @@ WRITE_MODES = {"plain": 8, "asynchronous": 4, "cancelled": 3, "subtransactions":
 class Progress:
     """Shared memory with the invocation time of the latest operation that produced each event."""
 
-    def __init__(self, writers: list[str]) -> None:
-        self.events = ["write", "refusal", *schema.READ_PATHS, schema.LSN_PATH, *writers]
+    def __init__(self) -> None:
+        self.events = ["refusal", *RECOVERING_KINDS, *WRITERS]
+        self.latest_writer_lsn = PROCESS_CONTEXT.RawValue("Q", 0)
         self.times = PROCESS_CONTEXT.RawArray("d", len(self.events))
         self.stop_event = PROCESS_CONTEXT.Event()
 
@@ -135,7 +139,7 @@ class WriteClient(Client):
 
     def run_transaction(self, write: Write) -> None:
         session = self.get_session()
-        write.writer, write.writer_start_time = session.writer, session.writer_start_time
+        write.writer, write.writer_start_time = session.server, session.server_start_time
         [[wal_lsn]] = session.execute(schema.build_write(write))
         write.wal_lsn = parse_lsn(wal_lsn)
         if write.mode == "rollback":
@@ -173,14 +177,18 @@ class ReadClient(Client):
         try:
             session = self.get_session()
             now = time.monotonic()
-            first_read = Read(snapshot_id, paths[0], now, now, account_ids, writer=session.writer)
-            first_read.writer_start_time = session.writer_start_time
+            first_read = Read(snapshot_id, paths[0], now, now, account_ids, server=session.server)
+            first_read.server_start_time = session.server_start_time
+            self.prepare_snapshot(session, first_read)
             if self.max_snapshot_age:
                 self.run_transaction(recorder, session, first_read, paths)
             else:
                 self.run_read(recorder, session, first_read)
         except (StatementError, SessionError) as error:
             self.reset_session(error)
+
+    def prepare_snapshot(self, session: Session, read: Read) -> None:
+        """A subclass can choose another snapshot than the current one."""
 
     def run_transaction(
         self, recorder: Recorder, session: Session, template: Read, paths: list[str]
@@ -212,4 +220,23 @@ class ReadClient(Client):
         finally:
             read.completed_at = time.monotonic()
             recorder.append(read)
-        self.progress.report_event(read.path, read.invoked_at)
+        if (kind := get_read_kind(read)) in RECOVERING_KINDS:
+            self.progress.report_event(kind, read.invoked_at)
+        if read.server in WRITERS and read.path != schema.LSN_PATH:
+            self.progress.latest_writer_lsn.value = read.lsn
+
+
+class AsOfClient(ReadClient):
+    """Reads on a reader at LSNs at which other clients have recently read on a writer."""
+
+    def __init__(self, options: ClientOptions, seed: int, progress: Progress) -> None:
+        super().__init__(options, seed, progress, schema.READ_PATHS)
+        self.recent_lsns: deque[int] = deque(maxlen=AS_OF_LSN_COUNT)
+
+    def prepare_snapshot(self, session: Session, read: Read) -> None:
+        if lsn := self.progress.latest_writer_lsn.value:
+            self.recent_lsns.append(lsn)
+            read.as_of, read.snapshot_requested_at = self.random.choice(self.recent_lsns), 0
+            session.execute(
+                f"SET lakeshared.as_of = '{read.as_of >> 32:X}/{read.as_of & 0xFFFFFFFF:X}'"
+            )

@@ -21,6 +21,7 @@ from harness.cluster import Cluster, get_program, wait_until
 # log trimming, vacuum and GC run many times in a few minutes.
 CLUSTER_OPTIONS = [
     "--standby-writers=1",
+    "--readers=1",
     "--retention=3s",
     "--config=shard_map.blocks_per_stripe=64",
     "--config=log.segment_bytes=1048576",
@@ -33,6 +34,8 @@ CLUSTER_OPTIONS = [
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",
 ]
+# The roles whose disks hold nothing durable.
+CACHE_ROLES = ("writer", "reader", "storage", "scan")
 CRASH_PATTERN = re.compile(r"panicked at|terminated by signal (4|7|8|11)\b|TRAP:")
 
 
@@ -102,16 +105,16 @@ class IsolatedCluster:
         self.local.stop()
         config_text = self.local.config_path.read_text()
         self.nodes: dict[str, Node] = {}
-        self.endpoints: list[Endpoint] = []
+        self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": []}
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
             node = self.nodes[entry["name"]] = Node(self.local, entry["name"], entry["role"], index)
             port = entry["address"].rpartition(":")[2]
             config_text = config_text.replace(entry["address"], f"{node.host.address}:{port}")
-            if node.role == "writer":
+            if node.role in self.endpoints:
                 dsn = make_conninfo(
                     self.local.dsn, host=node.host.address, port=port, target_session_attrs="any"
                 )
-                self.endpoints.append(Endpoint(node.name, dsn))
+                self.endpoints[node.role].append(Endpoint(node.name, dsn))
         self.local.config_path.write_text(config_text)
         for node in self.nodes.values():
             node.start()

@@ -43,8 +43,9 @@ class Read:
     account_ids: list[int] = field(default_factory=list)
     outcome: Outcome = "unknown"
     completed_at: float = math.inf
-    writer: str = ""
-    writer_start_time: str = ""
+    server: str = ""  # A writer or a reader.
+    server_start_time: str = ""
+    as_of: int = 0  # The requested LSN, if any. `snapshot_requested_at` is then 0.
     lsn: int = 0
     results: dict[str, Rows] = field(default_factory=dict)  # By the names in `faults.schema`.
     error: str = ""

@@ -15,10 +15,11 @@ from faults.machines import set_links_dropped
 PARTITION_KINDS = ("partition", "partition_inbound", "partition_outbound", "partition_partial")
 COMMON_KINDS = ("kill", "terminate", "pause", "power_loss", "full_disk", *PARTITION_KINDS)
 DISK_LOSS_KINDS = ("empty_disk", "rolled_back_disk", "initial_disk", "corrupt_files")
+SERVER_KINDS = ("partial_pause", "partition_from_log")
 STORE_KINDS = ("failing_uploads", "blocked_uploads")
 KINDS_BY_ROLE = {
     "store": (*COMMON_KINDS, *STORE_KINDS),
-    "writer": (*COMMON_KINDS, *DISK_LOSS_KINDS, "partial_pause", "partition_from_log"),
+    **dict.fromkeys(("writer", "reader"), (*COMMON_KINDS, *DISK_LOSS_KINDS, *SERVER_KINDS)),
     **dict.fromkeys(("log", "storage", "scan"), (*COMMON_KINDS, *DISK_LOSS_KINDS)),
 }
 FLIPPED_BITS_PER_FILE = 4
@@ -197,7 +198,7 @@ class Injector:
         """Flips bits in about half of the files, and restarts the node at the end."""
         self.nodes_with_disk_errors.add(node.name)
         # The files of a running PostgreSQL server have no checksums.
-        is_stopped = node.role == "writer"
+        is_stopped = node.role in ("writer", "reader")
         if is_stopped:
             self.kill_node(node)
         generator = random.Random(self.random.random())

@@ -10,11 +10,10 @@ from pathlib import Path
 from typing import TypeVar
 
 from faults.clients import Progress
-from faults.cluster import Node
+from faults.cluster import CACHE_ROLES, Node
 from faults.history import Recovery
 from faults.injector import DISK_LOSS_KINDS, KINDS_BY_ROLE, Injector, print_event
-from faults.rules import RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
-from faults.schema import READ_PATHS
+from faults.rules import RECOVERING_KINDS, RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
 from harness.cluster import wait_until
 
 # How often each scenario occurs in one cycle. Each name is a method of `Nemesis`.
@@ -78,7 +77,7 @@ class Nemesis:
     def wait_for_recovery(self) -> None:
         recovery = Recovery(time.monotonic())
         self.injector.recorder.append(recovery)
-        for event in ("write", *READ_PATHS):
+        for event in RECOVERING_KINDS:
             self.wait_for_event(event, recovery.started_at)
 
     def wait_for_event(self, event: str, start_time: float) -> None:
@@ -210,7 +209,7 @@ class Nemesis:
             self.sleep_between(2, 4)
 
     def lose_all_caches(self) -> None:
-        with self.inject_fault("empty_disk", *self.cluster.list_nodes("writer", "storage", "scan")):
+        with self.inject_fault("empty_disk", *self.cluster.list_nodes(*CACHE_ROLES)):
             self.sleep_between(0, 1)
 
     def lose_power_everywhere(self) -> None:

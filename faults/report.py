@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 from faults.history import History, Read, Write
 from faults.outages import list_refusal_outages, measure_refusal_delay
-from faults.rules import check_history, list_success_intervals, measure_recovery_time
+from faults.rules import check_history, get_read_kind, list_success_intervals, measure_recovery_time
 
 FAILOVER_SCENARIO = "replace_writer"
 REPORTED_MESSAGE_COUNT = 2
@@ -29,16 +29,18 @@ class Report:
         for fault in history.faults:
             self.fault_counts[fault.kind] += 1
             self.role_counts.update({node.rstrip("0123456789") for node in fault.nodes})
-        operations: list[Write | Read] = [*history.writes, *history.reads]
-        for operation in operations:
-            # A write without a writer is a failed connection attempt.
-            if operation.writer:
-                kind = "write" if isinstance(operation, Write) else f"{operation.path} read"
-                self.operation_counts[f"{kind} {operation.outcome}"] += 1
-                state, _, message = operation.error.partition("\n")[0].partition(":")
-                if state:
-                    self.error_counts[state + ":" + re.sub(r"\w*\d\w*", "N", message)[:130]] += 1
+        for write in history.writes:
+            if write.writer:  # Otherwise the client could not connect.
+                self.add_operation("write", write)
+        for read in history.reads:
+            self.add_operation(f"{get_read_kind(read)} read", read)
         self.add_durations(history)
+
+    def add_operation(self, kind: str, operation: Write | Read) -> None:
+        self.operation_counts[f"{kind} {operation.outcome}"] += 1
+        state, _, message = operation.error.partition("\n")[0].partition(":")
+        if state:
+            self.error_counts[state + ":" + re.sub(r"\w*\d\w*", "N", message)[:130]] += 1
 
     def add_durations(self, history: History) -> None:
         writes = history.list_acknowledged_writes()

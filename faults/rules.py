@@ -25,8 +25,16 @@ RECOVERY_TIMEOUT = 120
 REFUSAL_TIMEOUT = 30
 
 EXPIRED_SNAPSHOT_ERROR = "is older than the table's columnar data"
+# The kinds of operations that must succeed again after faults.
+RECOVERING_KINDS = ("write", *READ_PATHS, "reader", "as_of")
 FINAL_STATE_SOURCES = ("pages", "columnar", "parquet")
 Messages = Iterator[str]
+
+
+def get_read_kind(read: Read) -> str:
+    if read.as_of:
+        return "as_of"
+    return read.path if read.server in WRITERS or read.path == LSN_PATH else "reader"
 
 
 class Evidence:
@@ -117,6 +125,13 @@ def check_repeatable_reads(evidence: Evidence) -> Messages:
         first_read = first_reads.setdefault(read.snapshot_id, read)
         if read.lsn != first_read.lsn:
             yield f"the LSN changed between {first_read} and {read}"
+
+
+def check_as_of(evidence: Evidence) -> Messages:
+    """A read as of an LSN is at that LSN. The other rules then check its contents."""
+    for read, _ in evidence.snapshots:
+        if read.as_of not in (0, read.lsn):
+            yield f"the LSN is not the requested one in {read}"
 
 
 def compute_dependencies(evidence: Evidence) -> dict[tuple[int, int], Positions]:
@@ -252,7 +267,7 @@ def check_snapshot_retention(evidence: Evidence) -> Messages:
         instance = (write.writer, write.writer_start_time)
         last_commit_times[instance] = max(last_commit_times[instance], write.commit_sent_at)
     for read in evidence.history.reads:
-        last_commit_time = last_commit_times[read.writer, read.writer_start_time]
+        last_commit_time = last_commit_times[read.server, read.server_start_time]
         if EXPIRED_SNAPSHOT_ERROR in read.error and read.completed_at < last_commit_time:
             yield f"the data of a live snapshot was not kept: {read}"
 
@@ -273,13 +288,13 @@ def check_final_states(evidence: Evidence) -> Messages:
 
 
 def list_success_intervals(history: History) -> dict[str, list[tuple[float, float]]]:
-    """Returns the sorted invocation and completion times, for "write" and for each read path."""
-    intervals: dict[str, list[tuple[float, float]]] = {kind: [] for kind in ("write", *READ_PATHS)}
+    """Returns the sorted invocation and completion times, for each of `RECOVERING_KINDS`."""
+    intervals: dict[str, list[tuple[float, float]]] = {kind: [] for kind in RECOVERING_KINDS}
     for write in history.list_acknowledged_writes():
         intervals["write"].append((write.invoked_at, write.completed_at))
     for read in history.list_successful_reads():
-        if read.path != LSN_PATH:
-            intervals[read.path].append((read.invoked_at, read.completed_at))
+        if (kind := get_read_kind(read)) in intervals:
+            intervals[kind].append((read.invoked_at, read.completed_at))
     return {kind: sorted(kind_intervals) for kind, kind_intervals in intervals.items()}
 
 
@@ -309,6 +324,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "lsn_freshness": check_lsn_freshness,
     "snapshot_order": check_snapshot_order,
     "repeatable_reads": check_repeatable_reads,
+    "as_of": check_as_of,
     "commit_order": check_commit_order,
     "snapshot_contents": check_snapshot_contents,
     "account_versions": check_account_versions,

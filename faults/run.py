@@ -1,13 +1,14 @@
 """One run: a new cluster, the workload, the nemesis and the final reads."""
 
 import json
+import os
 import subprocess
 import sys
 import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from faults.cluster import IsolatedCluster
+from faults.cluster import CACHE_ROLES, IsolatedCluster
 from faults.final_state import READ_ERRORS, create_tables, read_final_states
 from faults.history import History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
@@ -28,7 +29,9 @@ class RunOptions:
 def record_history(
     options: RunOptions, output_directory: Path, environment: dict[str, str] | None = None
 ) -> History:
-    """Runs `main` in new namespaces. It needs root. `output_directory` must not exist."""
+    """Runs `main` in new namespaces. `output_directory` must not exist."""
+    if os.geteuid() != 0:
+        raise PermissionError("fault runs need root, for namespaces and loop devices")
     output_directory.mkdir(parents=True)
     arguments = [json.dumps(asdict(options)), str(output_directory.resolve())]
     command = [*ISOLATION_COMMAND, sys.executable, "-m", "faults.run", *arguments]
@@ -44,8 +47,9 @@ def record_history(
 
 def run_faults(options: RunOptions, injector: Injector, history_directory: Path) -> None:
     cluster, recorder = injector.cluster, injector.recorder
-    create_tables(cluster.endpoints)
-    with run_workload(cluster.endpoints, options.seed, history_directory) as progress:
+    writers, readers = cluster.endpoints["writer"], cluster.endpoints["reader"]
+    create_tables(writers)
+    with run_workload(writers, readers, options.seed, history_directory) as progress:
         try:
             Nemesis(injector, progress, options.seed).run_scenarios(
                 options.scenarios, options.scenario_count
@@ -56,10 +60,10 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
             return
 
     injector.scenario = "final_state"
-    with injector.inject_fault("empty_disk", *cluster.list_nodes("writer", "storage", "scan")):
+    with injector.inject_fault("empty_disk", *cluster.list_nodes(*CACHE_ROLES)):
         pass
     try:
-        for state in read_final_states(cluster.endpoints, cluster.local):
+        for state in read_final_states(writers, cluster.local):
             recorder.append(state)
     except READ_ERRORS as error:
         recorder.append(Incident(time.monotonic(), f"cannot read the final state: {error}"))

@@ -1,4 +1,4 @@
-"""A connection to one writer whose statements time out on the client side."""
+"""A connection to one writer or reader whose statements time out on the client side."""
 
 import contextlib
 import select
@@ -14,7 +14,7 @@ UNKNOWN_OUTCOME_STATES = ("08007", "40003")
 
 @dataclass(frozen=True)
 class Endpoint:
-    writer: str
+    server: str
     dsn: str
 
 
@@ -28,14 +28,14 @@ class SessionError(Exception):
 
 class Session:
     def __init__(self, endpoint: Endpoint, timeout: float) -> None:
-        self.writer = endpoint.writer
+        self.server = endpoint.server
         self.timeout = timeout
         try:
             self.connection = psycopg.connect(endpoint.dsn, autocommit=True, connect_timeout=2)
         except psycopg.Error as error:
             raise SessionError(str(error)) from error
         try:
-            [[self.writer_start_time]] = self.execute("SELECT pg_postmaster_start_time()")
+            [[self.server_start_time]] = self.execute("SELECT pg_postmaster_start_time()")
         except (StatementError, SessionError) as error:
             self.close()
             raise SessionError(str(error)) from error

@@ -5,7 +5,15 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-from faults.clients import PROCESS_CONTEXT, Client, ClientOptions, Progress, ReadClient, WriteClient
+from faults.clients import (
+    PROCESS_CONTEXT,
+    AsOfClient,
+    Client,
+    ClientOptions,
+    Progress,
+    ReadClient,
+    WriteClient,
+)
 from faults.schema import LSN_PATH, READ_PATHS
 from faults.session import Endpoint
 
@@ -19,7 +27,7 @@ PINNED_TIMEOUT = 60
 IDLE_THINK_TIME = 6
 
 
-def create_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> list[Client]:
+def create_writer_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> list[Client]:
     def create_failover_options(name: str, max_think_time: float) -> ClientOptions:
         return ClientOptions(name, endpoints, FAILOVER_TIMEOUT, max_think_time)
 
@@ -46,8 +54,23 @@ def create_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> 
     ]
 
 
+def create_reader_clients(endpoint: Endpoint, seed: int, progress: Progress) -> list[Client]:
+    def create_client(name: str, think_time: float, *paths: str, max_age: float = 0) -> Client:
+        options = create_pinned_options(endpoint, name, think_time)
+        return ReadClient(options, seed, progress, paths, max_age)
+
+    return [
+        create_client("read-rows", 0.05, "index", "columnar"),
+        create_client("read-idle", IDLE_THINK_TIME, "index", "columnar"),
+        create_client("read-lsn", 0.05, LSN_PATH),
+        create_client("read-all", 1, *READ_PATHS, max_age=0.001),
+        create_client("long-snapshot", 1, *READ_PATHS, max_age=40),
+        AsOfClient(create_pinned_options(endpoint, "as-of", 0.3), seed, progress),
+    ]
+
+
 def create_pinned_options(endpoint: Endpoint, name: str, max_think_time: float) -> ClientOptions:
-    return ClientOptions(f"{endpoint.writer}-{name}", [endpoint], PINNED_TIMEOUT, max_think_time)
+    return ClientOptions(f"{endpoint.server}-{name}", [endpoint], PINNED_TIMEOUT, max_think_time)
 
 
 def run_clients(clients: list[Client], history_directory: Path) -> None:
@@ -57,11 +80,13 @@ def run_clients(clients: list[Client], history_directory: Path) -> None:
 
 @contextmanager
 def run_workload(
-    endpoints: list[Endpoint], seed: int, history_directory: Path
+    writers: list[Endpoint], readers: list[Endpoint], seed: int, history_directory: Path
 ) -> Iterator[Progress]:
     """Runs the clients for the duration of the context."""
-    progress = Progress([endpoint.writer for endpoint in endpoints])
-    clients = create_clients(endpoints, seed, progress)
+    progress = Progress()
+    clients = create_writer_clients(writers, seed, progress)
+    for reader in readers:
+        clients += create_reader_clients(reader, seed, progress)
     processes = [
         PROCESS_CONTEXT.Process(
             target=run_clients, args=(clients[index::PROCESS_COUNT], history_directory)

@@ -62,6 +62,7 @@ def build_read(path, invoked_at, lsn, tokens, duration=0.5):
             [ACCOUNT_COUNT, TOTAL_BALANCE, WEIGHTED_BALANCE + weighted_change, version_sum]
         ]
     read = Read(f"{path}/{invoked_at}", path, invoked_at, invoked_at, [1, 2, 3], "ok")
+    read.server = "writer1"
     return replace(read, completed_at=invoked_at + duration, lsn=lsn, results=results)
 
 
@@ -87,6 +88,13 @@ def history():
             *(
                 build_read(path, 30, 300, [11, 22, 33])
                 for path in ("index", "pages", "columnar", "auto")
+            ),
+            replace(build_read("pages", 31, 300, [11, 22, 33]), server="reader1"),
+            replace(
+                build_read("pages", 32, 100, [11]),
+                server="reader1",
+                as_of=100,
+                snapshot_requested_at=0,
             ),
         ],
         recoveries=[Recovery(0)],
@@ -134,8 +142,18 @@ def change_lsn_in_transaction(history):
     history.reads[2].snapshot_id = history.reads[1].snapshot_id
 
 
+def read_at_another_lsn_than_requested(history):
+    history.reads[7].as_of = 200
+
+
+def read_later_commit_as_of_earlier_lsn(history):
+    history.reads[7].results = history.reads[6].results
+
+
 def read_update_without_its_predecessor(history):
     history.reads[1] = build_read("index", 12, 100, [33])
+    history.reads[7].as_of = history.reads[7].lsn = 300
+    history.reads[7].results = history.reads[6].results
 
 
 def read_commit_without_earlier_acknowledged_one(history):
@@ -153,7 +171,7 @@ def read_commit_before_it_was_sent(history):
 
 
 def read_two_versions_of_row(history):
-    history.reads[1].results["accounts"].append([1, INITIAL_BALANCE, 0])
+    history.reads[0].results["accounts"].append([1, INITIAL_BALANCE, 0])
 
 
 def read_half_of_transfer(history):
@@ -240,6 +258,8 @@ VIOLATIONS = {
     fork_snapshots: {"snapshot_order"},
     add_commit_at_same_lsn: {"snapshot_order"},
     change_lsn_in_transaction: {"repeatable_reads"},
+    read_at_another_lsn_than_requested: {"as_of"},
+    read_later_commit_as_of_earlier_lsn: {"snapshot_order", "path_agreement"},
     read_update_without_its_predecessor: {"commit_order"},
     read_commit_without_earlier_acknowledged_one: {"commit_order"},
     read_commit_above_snapshot_lsn: {"commit_order"},
