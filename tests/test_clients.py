@@ -15,10 +15,6 @@ from harness.suites import build_libpq_environment
 
 CLIENTS_DIRECTORY = Path(__file__).with_name("clients")
 JDBC_DRIVER = os.environ.get("LAKESHARED_JDBC_DRIVER", "/usr/share/java/postgresql.jar")
-DRIVER_COMMANDS = {
-    "jdbc": ["java", "-cp", JDBC_DRIVER, CLIENTS_DIRECTORY / "JdbcScenarios.java"],
-    "node": ["node", CLIENTS_DIRECTORY / "node_scenarios.js"],
-}
 ROW_COUNT = 10001
 ALL_ROWS = "SELECT * FROM samples ORDER BY id"
 TOTALS = """SELECT bucket, count(*), sum(amount), avg(large), max(instant) FROM samples
@@ -28,16 +24,26 @@ FORMATS = pytest.mark.parametrize("binary", [False, True], ids=["text", "binary"
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster()
+    cluster = start_module_cluster("--readers=1")
     cluster.query((CLIENTS_DIRECTORY / "samples.sql").read_text())
     cluster.flush(image_all_stripes=True)
     cluster.query("UPDATE samples SET amount = amount + 1 WHERE id % 10 = 5")
     return cluster
 
 
-@pytest.fixture(params=["writer"])
+@pytest.fixture(params=["writer", "reader"])
 def dsn(request, cluster):
-    return cluster.get_status()[f"{request.param}_dsn"]
+    return cluster.reader_dsn if request.param == "reader" else cluster.dsn
+
+
+@pytest.fixture(scope="module", params=["jdbc", "node"])
+def driver_command(request, tmp_path_factory):
+    """The command that runs a scenario with the driver, without the scenario's name."""
+    if request.param == "node":
+        return ["node", CLIENTS_DIRECTORY / "node_scenarios.js"]
+    directory, source = tmp_path_factory.mktemp("classes"), CLIENTS_DIRECTORY / "JdbcScenarios.java"
+    subprocess.run(["javac", "-cp", JDBC_DRIVER, "-d", directory, source], check=True)
+    return ["java", "-cp", f"{JDBC_DRIVER}:{directory}", source.stem]
 
 
 @pytest.fixture
@@ -76,21 +82,19 @@ def export_rows(connection, sql):
 @pytest.mark.parametrize(
     "scenario", ["simple", "prepared", "binary", "cursor", "copy_out", "cancel"]
 )
-@pytest.mark.parametrize("driver", DRIVER_COMMANDS)
-def test_driver_reads(dsn, driver, scenario):
-    assert run_client(dsn, [*DRIVER_COMMANDS[driver], scenario]) == "passed\n"
+def test_driver_reads(dsn, driver_command, scenario):
+    assert run_client(dsn, [*driver_command, scenario]) == "passed\n"
 
 
-@pytest.mark.parametrize("driver", DRIVER_COMMANDS)
-def test_driver_writes(cluster, driver):
+def test_driver_writes(cluster, driver_command):
     cluster.query("TRUNCATE uploads")
-    assert run_client(cluster.dsn, [*DRIVER_COMMANDS[driver], "write"]) == "passed\n"
+    assert run_client(cluster.dsn, [*driver_command, "write"]) == "passed\n"
 
 
 def test_psql(cluster, dsn):
     script = rf"""
         \d+ samples
-        \dt+ samples
+        \dt
         \dT+
         \dn
         \l

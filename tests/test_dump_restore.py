@@ -20,7 +20,7 @@ REVENUE = "SELECT * FROM sales.revenue ORDER BY day"
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster()
+    cluster = start_module_cluster("--readers=1")
     cluster.query("CREATE DATABASE source")
     with cluster.connect("source") as connection:
         for name in ["samples.sql", "dump_schema.sql"]:
@@ -31,9 +31,9 @@ def cluster(start_module_cluster):
     return cluster
 
 
-@pytest.fixture(params=["writer"])
+@pytest.fixture(params=["writer", "reader"])
 def dsn(request, cluster):
-    return cluster.get_status()[f"{request.param}_dsn"]
+    return cluster.reader_dsn if request.param == "reader" else cluster.dsn
 
 
 @pytest.fixture
@@ -89,9 +89,9 @@ def test_restore_over_existing_objects(cluster, tmp_path):
         assert fetch_rows(source_dsn, "SELECT lakeshared.snapshot_lsn() > '0/0'") == [(True,)]
 
 
-def test_dumpall_restores_into_stock(cluster, stock_dsn):
+def test_dumpall_restores_into_stock(cluster, dsn, stock_dsn):
     command = [get_program("pg_dumpall")]
-    script = subprocess.check_output(command, env=build_libpq_environment(cluster.dsn))
+    script = subprocess.check_output(command, env=build_libpq_environment(dsn))
     # As between any two clusters, the bootstrap superuser exists already.
     script = script.replace(b"CREATE ROLE postgres;", b"")
     command = [get_program("psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1", stock_dsn]

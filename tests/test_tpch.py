@@ -53,7 +53,8 @@ def expected_results(data_directory):
 
 
 @pytest.fixture(scope="module")
-def loaded_cluster(cluster, data_directory):
+def loaded_cluster(start_module_cluster, data_directory):
+    cluster = start_module_cluster("--readers=1")
     with cluster.connect() as connection:
         load_data(connection, data_directory)
     cluster.flush(image_all_stripes=True)
@@ -76,3 +77,10 @@ def test_result_equals_stock_postgresql(loaded_cluster, expected_results, mode, 
         if mode == "require_without_nested_loops":
             scans = list_columnar_scans(connection, QUERIES[name])
             assert any("Snapshot LSN" in scan for scan in scans)
+
+
+@pytest.mark.parametrize("name", QUERIES)
+@pytest.mark.parametrize("mode", ["off", "require"])
+def test_reader_result_equals_stock_postgresql(loaded_cluster, expected_results, mode, name):
+    with loaded_cluster.connect_to_reader(columnar=mode) as connection:
+        assert fetch_text(connection, QUERIES[name]) == expected_results[name]

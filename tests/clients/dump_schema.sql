@@ -25,3 +25,7 @@ CREATE MATERIALIZED VIEW sales.revenue AS
 SELECT day, sum(price) FROM sales.orders JOIN sales.products p ON p.id = product_id GROUP BY day;
 CREATE UNLOGGED TABLE sales.carts AS SELECT generate_series(1, 100) AS id;
 SELECT lo_from_bytea(0, convert_to(repeat('contract ', 10000), 'UTF8'));
+
+-- A reader, like any standby, sees the value that a sequence has logged in advance. This logs the
+-- exact ones.
+SELECT setval('sales.products_id_seq', 1000), setval('sales.orders_id_seq', 20000);
