@@ -1,5 +1,6 @@
 //! Encoding and upload of images.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use anyhow::Context as _;
@@ -112,8 +113,15 @@ impl ImageWriter<'_> {
             first_block: self.shard_map.get_block_range(stripe).start,
             pages,
         };
-        let image = encode_image(&source, &StateResolver(self.state))
+        let resolver = StateResolver {
+            state: self.state,
+            has_truncated_id: Cell::new(false),
+        };
+        let image = encode_image(&source, &resolver)
             .with_context(|| format!("cannot encode {stripe} at {lsn}"))?;
+        if resolver.has_truncated_id.get() {
+            tracing::warn!(%stripe, table = descriptor.table_name, "imaged tuples whose transaction status is truncated; the table must be left from a crashed transaction");
+        }
         let kind = FileKind::ParquetImage { stripe, lsn };
         Ok(ImageEntry {
             lsn,
@@ -126,21 +134,35 @@ impl ImageWriter<'_> {
     }
 }
 
-struct StateResolver<'a>(&'a SystemState);
+/// Vacuum freezes every table that a catalog refers to before PostgreSQL truncates the CLOG or the
+/// multixacts. So only the table of a crashed transaction has older IDs, and nothing reads its
+/// rows. It must still be imaged, or it would keep its log files forever.
+struct StateResolver<'a> {
+    state: &'a SystemState,
+    has_truncated_id: Cell<bool>,
+}
 
 impl TransactionResolver for StateResolver<'_> {
     fn get_status(&self, xid: Xid) -> Option<TransactionStatus> {
         use lakeshared_pgstate::TransactionStatus as ClogStatus;
-        match self.0.get_transaction_status(xid) {
-            ClogStatus::InProgress => Some(TransactionStatus::InProgress),
-            ClogStatus::Committed => Some(TransactionStatus::Committed),
-            ClogStatus::Aborted => Some(TransactionStatus::Aborted),
-            ClogStatus::Truncated => None,
-        }
+        Some(match self.state.get_transaction_status(xid) {
+            ClogStatus::InProgress => TransactionStatus::InProgress,
+            ClogStatus::Committed => TransactionStatus::Committed,
+            ClogStatus::Aborted => TransactionStatus::Aborted,
+            ClogStatus::Truncated => {
+                self.has_truncated_id.set(true);
+                TransactionStatus::Aborted
+            }
+        })
     }
 
     fn get_multixact_updater(&self, multixact_id: u32) -> Option<Xid> {
-        let updater = self.0.get_multixact_updater(multixact_id).ok()?;
+        let oldest_multixact = self.state.get_counters().oldest_multixact;
+        if (multixact_id.wrapping_sub(oldest_multixact) as i32) < 0 {
+            self.has_truncated_id.set(true);
+            return Some(Xid::INVALID);
+        }
+        let updater = self.state.get_multixact_updater(multixact_id).ok()?;
         Some(updater.unwrap_or(Xid::INVALID))
     }
 }
