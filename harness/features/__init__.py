@@ -1,0 +1,1 @@
+"""A seeded concurrent workload over PostgreSQL's features, checked against a model."""
