@@ -5,7 +5,7 @@ PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build demo test lint postgres python-environment packages test-tools
+.PHONY: build demo test lint postgres python-environment packages test-tools seeded-bugs
 
 build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
@@ -18,7 +18,7 @@ demo:
 		--write-clients 16 --scan-clients 2 --skip-duckdb \
 		--queries $(basename $(notdir $(wildcard bench/ledger/queries/*.sql)))
 
-test: lint build test-tools
+test: lint build test-tools seeded-bugs
 	cargo test --workspace
 	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --durations 10
 
@@ -54,6 +54,10 @@ build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
 build/pgvector.stamp: scripts/build-pgvector.sh build/postgres.stamp
 	scripts/build-pgvector.sh
 	touch $@
+
+# A second release tree, with bugs that the history checker must find.
+seeded-bugs: build
+	faults/seeded_bugs/build.sh
 
 packages:
 	@scripts/install-packages.sh

@@ -1,6 +1,7 @@
-"""The intervals in which faults keep writers from reaching a log majority."""
+"""The intervals in which faults keep writers from reaching log nodes."""
 
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from faults.history import Fault, History, Write
@@ -20,20 +21,32 @@ def is_refusal(error: str) -> bool:
     return "majority" in error
 
 
-def has_majority(writer: str, faults: list[Fault]) -> bool:
-    unreachable_nodes = {node for fault in faults for node in fault.stopped_nodes}
-    for fault in faults:
-        unreachable_nodes.update(*(link for link in fault.dropped_links if writer in link))
-    return 2 * len(set(LOG_NODES) - unreachable_nodes) > len(LOG_NODES)
+def is_unreachable(writer: str, log_node: str, faults: list[Fault]) -> bool:
+    return any(
+        log_node in fault.stopped_nodes or {writer, log_node} in map(set, fault.dropped_links)
+        for fault in faults
+    )
 
 
-def find_outages(faults: list[Fault], writers: tuple[str, ...]) -> list[Outage]:
-    """Returns the maximal intervals in which none of `writers` has a majority."""
+def is_majority(node_count: int) -> bool:
+    return 2 * node_count > len(LOG_NODES)
+
+
+def is_majority_lost(faults: list[Fault]) -> bool:
+    """Returns whether `faults` leave no writer with a majority."""
+    return not any(
+        is_majority(sum(not is_unreachable(writer, node, faults) for node in LOG_NODES))
+        for writer in WRITERS
+    )
+
+
+def find_outages(faults: list[Fault], is_outage: Callable[[list[Fault]], bool]) -> list[Outage]:
+    """Returns the maximal intervals in which the faults in force satisfy `is_outage`."""
     times = sorted({time for fault in faults for time in (fault.started_at, fault.ended_at)})
     outages: list[Outage] = []
     for start, end in itertools.pairwise(times):
         active_faults = [fault for fault in faults if fault.started_at <= start < fault.ended_at]
-        if any(has_majority(writer, active_faults) for writer in writers):
+        if not is_outage(active_faults):
             continue
         if outages and outages[-1].ended_at == start:
             outages[-1].ended_at = end
@@ -47,7 +60,7 @@ def list_refusal_outages(history: History) -> list[Outage]:
     writer_faults = [fault for fault in history.faults if set(fault.stopped_nodes) & set(WRITERS)]
     return [
         outage
-        for outage in find_outages(history.faults, WRITERS)
+        for outage in find_outages(history.faults, is_majority_lost)
         if not any(
             fault.started_at < outage.ended_at and outage.started_at < fault.ended_at
             for fault in writer_faults

@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 
 from faults.history import History, Read, Write
 from faults.model import (
@@ -17,7 +18,15 @@ from faults.model import (
     get_positions,
     merge_positions,
 )
-from faults.outages import WRITERS, find_outages, list_refusal_outages, measure_refusal_delay
+from faults.outages import (
+    LOG_NODES,
+    WRITERS,
+    find_outages,
+    is_majority,
+    is_unreachable,
+    list_refusal_outages,
+    measure_refusal_delay,
+)
 from faults.schema import ACCOUNT_COUNT, LSN_PATH, READ_PATHS
 
 # Liveness bounds in seconds. They detect hangs, and hold on an overloaded machine.
@@ -243,12 +252,26 @@ def check_single_writer(evidence: Evidence) -> Messages:
 
 
 def check_majority(evidence: Evidence) -> Messages:
-    """No COMMIT is both sent and acknowledged while its writer has no log majority."""
-    outages = {writer: find_outages(evidence.history.faults, (writer,)) for writer in WRITERS}
+    """Between a COMMIT and its acknowledgement, its writer could reach a majority of log nodes.
+
+    It need not reach them at the same time.
+    """
+    outages = {
+        (writer, node): find_outages(evidence.history.faults, partial(is_unreachable, writer, node))
+        for writer in WRITERS
+        for node in LOG_NODES
+    }
     for write in evidence.acknowledged_writes:
-        for outage in outages[write.writer]:
-            if outage.started_at <= write.commit_sent_at and write.completed_at <= outage.ended_at:
-                yield f"{write} was acknowledged during {outage}"
+        reachable_nodes = [
+            node
+            for node in LOG_NODES
+            if not any(
+                outage.started_at <= write.commit_sent_at and write.completed_at <= outage.ended_at
+                for outage in outages[write.writer, node]
+            )
+        ]
+        if not is_majority(len(reachable_nodes)):
+            yield f"{write} was acknowledged, but could only reach {reachable_nodes}"
 
 
 def check_refusal(evidence: Evidence) -> Messages:

@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Installs the missing Debian packages that the build needs, or names them if it cannot.
-# With --test, it adds the clients that the tests run.
+# With --test, it adds the clients and tools that the tests run.
 set -euo pipefail
 packages=(
   bison build-essential bzip2 ca-certificates curl flex libclang-dev libicu-dev liblz4-dev
   libreadline-dev libssl-dev libzstd-dev patch perl pkg-config python3-venv rsync zlib1g-dev
 )
 if [ "${1:-}" = --test ]; then
-  packages+=(libpostgresql-jdbc-java)
+  packages+=(e2fsprogs iproute2 mount util-linux libpostgresql-jdbc-java)
   command -v javac > /dev/null || packages+=(default-jdk-headless)
   # Debian's npm conflicts with Node.js from other repositories, which includes its own.
   command -v npm > /dev/null || packages+=(nodejs npm)

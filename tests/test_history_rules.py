@@ -216,6 +216,11 @@ def acknowledge_without_majority(history):
     history.faults.append(Fault("partition", ["log2"], 9, 21, dropped_links=[["log2", "writer1"]]))
 
 
+def acknowledge_during_successive_faults_of_the_same_nodes(history):
+    history.faults.append(Fault("kill", [], 5, 15, stopped_nodes=["log1", "log2"]))
+    history.faults.append(Fault("pause", [], 14, 25, stopped_nodes=["log1", "log2"]))
+
+
 def time_out_without_refusal(history):
     history.faults.append(Fault("kill", [], 40, 80, stopped_nodes=["log1", "log2"]))
     history.writes.append(build_write(44, 41, 46, outcome="unknown", error="no reply within 5 s"))
@@ -274,6 +279,7 @@ VIOLATIONS = {
     scan_different_balance: {"path_agreement", "snapshot_contents"},
     acknowledge_on_deposed_writer: {"single_writer"},
     acknowledge_without_majority: {"majority"},
+    acknowledge_during_successive_faults_of_the_same_nodes: {"majority"},
     time_out_without_refusal: {"refusal"},
     refuse_old_snapshot: {"snapshot_retention"},
     omit_row_from_parquet: {"final_states"},
@@ -313,6 +319,12 @@ def test_commit_sent_before_a_fault_may_be_acknowledged_during_it(history):
 
 def test_snapshot_of_a_deposed_writer_may_be_refused(history):
     refuse_old_snapshot(history, completed_at=40)
+    assert check_history(history) == {}
+
+
+def test_majority_may_be_reached_one_node_at_a_time(history):
+    history.faults.append(Fault("kill", [], 5, 16, stopped_nodes=["log2", "log3"]))
+    history.faults.append(Fault("kill", [], 14, 25, stopped_nodes=["log1", "log2"]))
     assert check_history(history) == {}
 
 
