@@ -78,6 +78,17 @@ def test_every_statement_sees_the_last_acknowledged_commit(writer, reader, is_in
         assert reads[value % len(reads)]() == value
 
 
+@pytest.mark.parametrize("first_statement", ["SELECT 1", "DEALLOCATE ALL", "CLOSE ALL"])
+def test_snapshot_of_a_transaction_is_fresh(writer, reader, first_statement):
+    for _ in range(300):
+        lsn = get_value(
+            writer, "SELECT pg_logical_emit_message(true, 'mark', repeat('x', 100000))::text"
+        )
+        reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {first_statement}")
+        assert get_value(reader, "SELECT lakeshared.snapshot_lsn() > %s", [lsn])
+        reader.execute("COMMIT")
+
+
 def test_value_seen_on_reader_is_visible_on_writer(cluster, writer, reader):
     writer.execute("CREATE TABLE ascending AS SELECT 0 AS value")
 
@@ -140,6 +151,15 @@ def test_databases_and_rewritten_catalogs_are_followed(cluster, writer):
         idle.execute("SELECT 1")
     assert idle.closed
     held.close()
+
+
+def test_new_tablespace_is_followed(writer, reader):
+    writer.execute("SET allow_in_place_tablespaces = on")
+    writer.execute("CREATE TABLESPACE extra LOCATION ''")
+    writer.execute("CREATE TABLE relocated TABLESPACE extra AS SELECT 1 AS a")
+    sql = """SELECT a, pg_tablespace_location(oid), pg_relation_size('relocated')
+             FROM relocated, pg_tablespace WHERE spcname = 'extra'"""
+    assert reader.execute(sql).fetchall() == writer.execute(sql).fetchall()
 
 
 def test_open_transaction_blocks_neither_replay_nor_its_own_reads(cluster, writer, reader):

@@ -181,8 +181,10 @@ def test_earlier_position_does_not_restore_lost_access(writer, reader, restricti
     )
     writer.execute("UPDATE secrets SET id = 2; GRANT INSERT ON secrets TO analysts")
     writer.execute("VACUUM FULL ANALYZE secrets")
-    reader.execute("SET ROLE analyst")
-    assert query_as_of(reader, lsn, "TABLE secrets") == [(1,)]
+    reader.execute("SET ROLE analyst; SET debug_parallel_query = on")
+    with reader.transaction():
+        reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        assert query_as_of(reader, lsn, "TABLE secrets") == [(1,)]
     writer.execute(restriction)
     with pytest.raises(errors.InsufficientPrivilege, match="only a superuser"):
         reader.execute("TABLE public.secrets")

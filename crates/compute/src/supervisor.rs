@@ -17,8 +17,13 @@ use crate::installation::{Installation, run_to_completion};
 use crate::server::Server;
 use crate::settings::Settings;
 
-/// A reader has no WAL files to send.
-const READER_ARGUMENTS: [&str; 2] = ["--hot_standby=on", "--max_wal_senders=0"];
+const READER_ARGUMENTS: [&str; 3] = [
+    "--hot_standby=on",
+    // A reader has no WAL files to send.
+    "--max_wal_senders=0",
+    // A standby refuses to start if a tablespace is a directory instead of a link.
+    "--allow_in_place_tablespaces=on",
+];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;

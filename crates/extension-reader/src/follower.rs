@@ -142,6 +142,9 @@ impl Follower {
                 let database = ByteReader::new(record.main_data).read_u32()?;
                 relation_maps::add_version(self.shared, &self.state, database)?;
             }
+            ResourceManager::Tablespace => {
+                (self.state).create_directories(&self.shared.node.data_directory)?;
+            }
             ResourceManager::Standby if record.info == STANDBY_INVALIDATIONS => {
                 let mut reader = ByteReader::new(record.main_data);
                 reader.read_bytes(STANDBY_INVALIDATIONS_HEADER_BYTES)?;

@@ -119,6 +119,17 @@ fn list_access_facts() -> HashSet<(String, String)> {
         pg_sys::SetUserIdAndSecContext(pg_sys::BOOTSTRAP_SUPERUSERID.into(), restricted_context);
         let nest_level = pg_sys::NewGUCNestLevel();
         pg_sys::RestrictSearchPath();
+        // A parallel plan would take the transaction's snapshot, at the wrong LSN.
+        pg_sys::set_config_option(
+            c"max_parallel_workers_per_gather".as_ptr(),
+            c"0".as_ptr(),
+            pg_sys::GucContext::PGC_USERSET,
+            pg_sys::GucSource::PGC_S_SESSION,
+            pg_sys::GucAction::GUC_ACTION_SAVE,
+            true,
+            0,
+            false,
+        );
         pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(pg_sys::RelationRelationId));
         let facts = fetch_access_facts();
         pg_sys::PopActiveSnapshot();

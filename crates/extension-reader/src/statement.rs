@@ -30,11 +30,15 @@ enum StatementKind {
 
 /// # Safety
 /// `statement` must be null or a raw parse tree.
-unsafe fn classify_statement(statement: *mut pg_sys::Node) -> StatementKind {
+unsafe fn classify_statement(statement: *mut pg_sys::Node, is_repeatable: bool) -> StatementKind {
     // SAFETY: the caller's guarantee. The tag identifies the node's type.
     let get_set_kind = || unsafe { (*statement.cast::<pg_sys::VariableSetStmt>()).kind };
     // SAFETY: the caller's guarantee.
     match unsafe { statement.as_ref() }.map(|node| node.type_) {
+        // These take the transaction's snapshot if it has none.
+        Some(NodeTag::T_ClosePortalStmt | NodeTag::T_DeallocateStmt) if is_repeatable => {
+            StatementKind::Query
+        }
         Some(
             NodeTag::T_TransactionStmt
             | NodeTag::T_FetchStmt
@@ -83,7 +87,7 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
         }
         let is_repeatable = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as c_int;
         (
-            classify_statement(statement),
+            classify_statement(statement, is_repeatable),
             is_repeatable && pg_sys::FirstSnapshotSet,
         )
     };

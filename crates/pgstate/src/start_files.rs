@@ -74,9 +74,7 @@ impl SystemState {
     /// PostgreSQL had shut down with a checkpoint record that follows [`SystemState::get_lsn`].
     /// Every tablespace becomes a directory inside `root`.
     pub fn write_start_files(&self, root: &Path, unix_time: u64) -> io::Result<()> {
-        for directory in self.list_directories() {
-            std::fs::create_dir_all(root.join(directory))?;
-        }
+        self.create_directories(root)?;
         std::fs::write(root.join("PG_VERSION"), MAJOR_VERSION)?;
         for &(_, database) in self.directories.relation_maps.keys() {
             self.write_relation_map(root, database, "")?;
@@ -89,6 +87,12 @@ impl SystemState {
         std::fs::write(root.join(ORIGIN_FILE_PATH), self.encode_origin_file())?;
         self.write_slrus(root)?;
         self.write_shutdown_checkpoint(root, unix_time)
+    }
+
+    /// Creates the subdirectories of the data directory `root` that do not exist yet.
+    pub fn create_directories(&self, root: &Path) -> io::Result<()> {
+        (self.list_directories().iter())
+            .try_for_each(|path| std::fs::create_dir_all(root.join(path)))
     }
 
     fn list_directories(&self) -> BTreeSet<PathBuf> {
