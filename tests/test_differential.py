@@ -16,7 +16,14 @@ ROUND_COUNT = int(os.environ.get("DIFFERENTIAL_ROUND_COUNT", 36))
 FIRST_SEED = int(os.environ.get("DIFFERENTIAL_FIRST_SEED", 1))
 CLUSTER_COUNT = 3
 # The least fraction of all queries that must test each feature.
-MIN_FRACTIONS = {"columnar": 0.6, "aggregation": 0.1, "join": 0.1, "image": 0.1, "tail": 0.1}
+MIN_FRACTIONS = {
+    "columnar": 0.6,
+    "aggregation": 0.1,
+    "join": 0.1,
+    "image": 0.1,
+    "tail": 0.1,
+    "top-N": 0.05,
+}
 
 
 def test_random_queries_match_the_page_path(start_cluster):

@@ -111,7 +111,50 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
             "SELECT upper(name) FROM items WHERE name ~ '7$' AND id < 500",
             {"Pushed Filter": "id < 500", "Filter": "~", "Not Pushed Down": "operator ~"},
         ),
-        ("SELECT stddev(price) FROM items", {"Not Pushed Down": "aggregation: .* stddev"}),
+        ("SELECT stddev(price) FROM items", {"Pushed Aggregates": "stddev"}),
+        ("SELECT bit_or(id) FROM items", {"Not Pushed Down": "aggregation: .* bit_or"}),
+        (
+            "SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY price) FROM items GROUP BY kind",
+            {"Pushed Aggregates": "percentile_cont"},
+        ),
+        (
+            "SELECT upper(name) FROM items ORDER BY kind DESC, -price LIMIT 3 OFFSET 2",
+            {"Pushed Sort Key": "kind, .*price", "Pushed Limit": "3.* \\+ .*2"},
+        ),
+        (
+            "SELECT kind FROM items GROUP BY 1 HAVING min(id) > 2"
+            " ORDER BY sum(price) / count(*) LIMIT 2",
+            {"Pushed Group Filter": "min", "Pushed Sort Key": "sum"},
+        ),
+        (
+            "SELECT id FROM items ORDER BY kind FETCH FIRST 3 ROWS WITH TIES",
+            {"Not Pushed Down": "LIMIT: .* TIES"},
+        ),
+        (
+            'SELECT id FROM items ORDER BY name COLLATE "en-x-icu" LIMIT 3',
+            {"Not Pushed Down": "LIMIT: .* collation"},
+        ),
+        (
+            "SELECT id FROM items WHERE name ~ '7' ORDER BY id LIMIT 3",
+            {"Not Pushed Down": "LIMIT: .* filters"},
+        ),
+        (
+            "SELECT kind FROM items GROUP BY 1 HAVING max(name) ~ '99[12]' ORDER BY 1 DESC LIMIT 1",
+            {"Filter": "~", "Not Pushed Down": "HAVING: .* operator ~"},
+        ),
+        (
+            "SELECT id FROM items JOIN kinds USING (kind) WHERE name ~ right(label, 1)",
+            {"Relations": "INNER JOIN", "Filter": "~", "Not Pushed Down": "join filter: "},
+        ),
+        (
+            "SELECT id FROM items i JOIN kinds k USING (kind)"
+            " WHERE price > (SELECT avg(price) FROM items WHERE kind = k.kind)",
+            {"Relations": "INNER JOIN", "Filter": "SubPlan"},
+        ),
+        (
+            "WITH cheap AS (SELECT * FROM items WHERE price < 9) SELECT count(*) FROM cheap",
+            {"Pushed Filter": "price", "Pushed Aggregates": "count"},
+        ),
         ("SELECT kind, count(*) FROM items GROUP BY ROLLUP (1)", {"Not Pushed Down": "sets"}),
         ("SELECT DISTINCT kind FROM items", {"Pushed Group Key": "kind"}),
         (
@@ -121,7 +164,7 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         ("SELECT count(*) FROM items WHERE kind = 77 GROUP BY kind", {"Pushed Group Key": "kind"}),
         (
             "SELECT kind, sum(price) / count(*) FROM items GROUP BY 1 HAVING avg(id) > 500",
-            {"Pushed Aggregates": "avg", "Filter": "avg"},
+            {"Pushed Aggregates": "avg", "Pushed Group Filter": "avg"},
         ),
         ("SELECT id, label FROM items JOIN kinds USING (kind)", {"Relations": "items INNER"}),
         (
@@ -134,7 +177,7 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
             "SELECT id, label FROM items i LEFT JOIN kinds k USING (kind) WHERE k.kind IS NULL",
             {"Relations": "ANTI"},
         ),
-        ("SELECT * FROM items FULL JOIN kinds USING (kind)", {"Not Pushed Down": "join: "}),
+        ("SELECT * FROM items FULL JOIN kinds USING (kind)", {"Relations": "FULL JOIN"}),
         (
             "SELECT id, c FROM items LEFT JOIN (SELECT kind, 1 AS c FROM kinds) k USING (kind)",
             {"Not Pushed Down": "join: "},
@@ -299,6 +342,101 @@ def test_parameters_and_stable_expressions_are_evaluated_for_each_scan(columnar,
         assert_same_rows(columnar, pages, sql)
 
 
+def test_a_failing_stable_function_raises_its_error_only_if_a_row_reaches_it(columnar):
+    columnar.execute("SET lakeshared.columnar = prefer")
+    sql = "SELECT sum(CASE WHEN id > {} THEN current_setting('test.missing')::int END) FROM items"
+    with columnar.transaction():
+        assert fetch_rows(columnar, sql.format(1000)) == [(None,)]
+        assert "test.missing" in get_row_path_reason(columnar, sql.format(1000))
+    with pytest.raises(errors.UndefinedObject):
+        columnar.execute(sql.format(999))
+    columnar.execute("""
+        CREATE FUNCTION sleep_long() RETURNS int LANGUAGE plpgsql STABLE
+        AS 'BEGIN PERFORM pg_sleep(600); RETURN 1; END';
+        SET statement_timeout = '300ms'
+    """)
+    with pytest.raises(errors.QueryCanceled):
+        columnar.execute("SELECT sum(id + sleep_long()) FROM items")
+
+
+def test_a_limit_is_evaluated_for_each_scan(columnar, pages):
+    for connection in (columnar, pages):
+        connection.execute("""
+            SET plan_cache_mode = force_generic_plan;
+            PREPARE page (int8, int8) AS SELECT id FROM items ORDER BY price DESC LIMIT $1 OFFSET $2
+        """)
+    for arguments in ("5, 10", "NULL, 995", "3, NULL", f"{2**63 - 1}, 7", "-1, 0", "1, -1"):
+        assert_same_outcome(columnar, pages, f"EXECUTE page ({arguments})")
+    assert list_columnar_scans(columnar, "EXECUTE page (5, 10)")[0]["Actual Rows"] == 15
+    sql = "SELECT * FROM generate_series(1, 4) n, LATERAL (TABLE items ORDER BY id LIMIT n) i"
+    assert "Pushed Limit" in assert_same_rows(columnar, pages, sql)
+
+
+def test_a_float_average_overflows_where_postgres_does(columnar, pages):
+    pages.execute("CREATE TABLE t AS SELECT unnest('{1e200,-1e200,1}'::float8[]) AS a")
+    assert assert_same_outcome(columnar, pages, "SELECT avg(a) FROM t").sqlstate == "22003"
+    assert assert_same_outcome(columnar, pages, "SELECT avg(a) FROM t WHERE a > 1").rows
+    assert_same_rows(columnar, pages, "SELECT avg(a) FROM t WHERE a = 1")
+
+
+def test_a_refused_cast_comes_before_any_row(columnar, pages):
+    pages.execute("""
+        CREATE TABLE t AS SELECT n::text AS a FROM generate_series(1, 200000) n;
+        INSERT INTO t VALUES (' 0x10 ')
+    """)
+    columnar.execute("SET lakeshared.columnar = prefer")
+    sql = "SELECT a FROM t WHERE a::int > 0"
+    assert "plain decimal" in get_row_path_reason(columnar, sql)
+    assert columnar.execute(sql).rowcount == 200001
+
+
+def test_deeply_nested_expressions_stay_in_postgres(columnar, pages):
+    sql = f"SELECT count(*) FROM items WHERE id{' + kind' * 2000} > 5000"
+    assert "nested" in assert_same_rows(columnar, pages, sql)["Not Pushed Down"]
+
+
+def test_case_conversion_matches_for_every_character(columnar, pages):
+    pages.execute("""
+        CREATE TABLE t AS SELECT chr(n) AS a FROM generate_series(1, 131071) n
+        WHERE n NOT BETWEEN 55296 AND 57343
+    """)
+    for collation in ("default", "C"):
+        operand = f'a COLLATE "{collation}"'
+        sql = f"SELECT DISTINCT a, lower({operand}), upper({operand}) FROM t"
+        assert "upper" in assert_same_rows(columnar, pages, sql)["Pushed Group Key"]
+    scan = assert_same_rows(
+        columnar, pages, """SELECT a FROM t WHERE a COLLATE "tr-x-icu" ILIKE 'i'"""
+    )
+    assert "case conversion" in scan["Not Pushed Down"]
+
+
+def test_scans_are_counted_in_the_table_statistics(columnar):
+    sql = """
+        SELECT seq_scan, seq_tup_read FROM pg_stat_xact_user_tables WHERE relid = 'items'::regclass
+    """
+    with columnar.transaction():
+        [(scan_count, row_count)] = fetch_rows(columnar, sql)
+        assert fetch_rows(columnar, TOTAL_SQL) == TOTAL
+        assert fetch_rows(columnar, sql) == [(scan_count + 1, row_count + 1000)]
+
+
+def test_a_lock_timeout_on_one_table_does_not_stop_scans(columnar, pages):
+    columnar.execute("SET lock_timeout = '50ms'")
+    with pages.transaction():
+        pages.execute("LOCK kinds; INSERT INTO items VALUES (0)")
+        with pytest.raises(errors.LockNotAvailable):
+            columnar.execute("SELECT count(*) FROM kinds")
+        assert fetch_rows(columnar, TOTAL_SQL) == TOTAL
+    assert fetch_rows(columnar, "SELECT count(*) FROM items") == [(1001,)]
+
+
+def test_a_prepared_average_keeps_its_value(columnar, pages):
+    pages.execute("CREATE TABLE t AS SELECT unnest('{50500,50507}'::int8[]) AS a")
+    columnar.execute("PREPARE mean (int) AS SELECT round(avg(a) / 1024.0, 2) FROM t WHERE a > $1")
+    for _ in range(7):
+        assert fetch_rows(columnar, "EXECUTE mean (0)") == [(Decimal("49.32"),)]
+
+
 def test_a_guarded_constant_raises_no_error(columnar):
     columnar.execute("""
         SET plan_cache_mode = force_generic_plan;
@@ -455,7 +593,9 @@ def test_toasted_values_are_returned_and_filtered(columnar, pages):
         INSERT INTO items
         SELECT 0, 0, 0, string_agg(md5(n::text), '') FROM generate_series(1, 999) n;
         INSERT INTO items VALUES (-1, 0, 0, repeat('compressed', 999));
-        UPDATE items SET kind = -1 WHERE id <= 0
+        UPDATE items SET kind = -1 WHERE id <= 0;
+        ALTER TABLE items ADD amount numeric DEFAULT 1;
+        UPDATE items SET amount = translate(name, 'abcdef', '123456')::numeric WHERE id = 0
     """)
     assert_same_rows(columnar, pages, "SELECT name FROM items WHERE kind = -1")
     columnar.execute(PREFER_COLUMNAR_SQL)
@@ -463,6 +603,9 @@ def test_toasted_values_are_returned_and_filtered(columnar, pages):
         "SELECT id FROM items WHERE name NOT LIKE '%a'",
         "SELECT id FROM items WHERE name LIKE '%compressed' OR name = 'filler'",
         "SELECT name, count(*) FROM items GROUP BY 1",
+        "SELECT id FROM items WHERE amount + 1 > 0",
+        "SELECT id FROM items WHERE length(name) > 5",
+        "SELECT id, name FROM items ORDER BY name, id LIMIT 3",
     ):
         assert assert_same_outcome(columnar, pages, sql).rows
 
@@ -512,6 +655,11 @@ def test_toasted_values_are_returned_and_filtered(columnar, pages):
             " ALTER TABLE t ALTER b DROP DEFAULT, ALTER b TYPE text; INSERT INTO t VALUES (2)",
             "SELECT a, b",
         ),
+        (
+            "(a timestamp); INSERT INTO t VALUES ('2024-01-01')",
+            "SELECT age('infinity', a), 'infinity' - a > interval '1 day' IS TRUE",
+        ),
+        ("(a int, b text, c bool); INSERT INTO t VALUES (NULL, NULL, NULL)", "SELECT a, b, c"),
         ("(a int2); INSERT INTO t VALUES (32767)", "SELECT sum(a + 2::int2)"),
         ("(a numeric(38, 10)); INSERT INTO t VALUES (1e27), (1e27)", "SELECT sum(a * a)"),
     ],

@@ -1,13 +1,18 @@
 """Random, well-typed queries."""
 
 import random
+import re
 from dataclasses import dataclass, field
 
+from harness.differential.functions import (
+    CALL_TEMPLATES,
+    DATETIME_OVERFLOW,
+    LITERALS,
+    VALUE_OUT_OF_RANGE,
+)
 from harness.differential.schema import COLUMN_TYPES, TYPES_BY_NAME, ColumnType, Table
 
 DIVISION_BY_ZERO = "22012"
-VALUE_OUT_OF_RANGE = "22003"
-DATETIME_OVERFLOW = "22008"
 
 NUMBER_FAMILIES = ("integer", "numeric", "float")
 TIME_FAMILIES = ("date", "timestamp", "timestamptz")
@@ -23,6 +28,7 @@ TIME_ZONES = (
     "Pacific/Apia",
     "CET-1CEST,M3.5.0,M10.5.0/3",
 )
+VARIANCES = ("variance", "var_pop", "stddev", "stddev_pop")
 LIKE_PATTERNS = ("a%", "%b%", "_", "a\\%", "a\\_c", "%", "", "_b_", "%語", "a\\\\b", "%a%c")
 
 
@@ -63,7 +69,7 @@ class QueryGenerator:
         ]
 
     def choose_family(self) -> str:
-        families = [kind.family for kind in self.columns.values() if kind.family != "opaque"]
+        families = [kind.family for kind in self.columns.values() if kind.family in FAMILIES]
         return self.rng.choice(families if self.rng.random() < 0.9 else FAMILIES)
 
     def generate_constant(self, family: str) -> Expression:
@@ -90,9 +96,11 @@ class QueryGenerator:
         choice = self.rng.random()
         if depth <= 0 or choice < 0.3:
             return self.generate_column(family)
+        is_canonical = family not in ("numeric", "float", "char")
+        if self.rng.random() < 0.4 and (call := self.generate_call(family, depth - 1)):
+            return Expression(call, is_canonical)
         if family == "bool":
             return Expression(self.generate_condition(depth))
-        is_canonical = family not in ("numeric", "float", "char")
         has_functions = family in (*NUMBER_FAMILIES, *TIME_FAMILIES)
         if choice < 0.5 or not self.allows_errors or not has_functions:
             return Expression(self.generate_conditional(family, depth - 1), is_canonical)
@@ -100,13 +108,41 @@ class QueryGenerator:
             return Expression(self.generate_time(family, depth - 1))
         return Expression(self.generate_number(family, depth - 1), is_canonical)
 
+    def generate_call(self, family: str, depth: int) -> str | None:
+        templates = CALL_TEMPLATES.get(family, [])
+        templates = [entry for entry in templates if self.allows_errors or len(entry) == 1]
+        if not templates:
+            return None
+        # A call on constants only is evaluated by PostgreSQL, so those with a column are preferred.
+        weights = [
+            1 + 5 * any(self.list_columns(name) for name in re.findall(r"{(\w+)}", entry[0]))
+            for entry in templates
+        ]
+        [(template, *sqlstates)] = self.rng.choices(templates, weights)
+        self.query.possible_sqlstates.update(sqlstates)
+        operand_count = 0
+
+        def generate_field(field_match: re.Match[str]) -> str:
+            nonlocal operand_count
+            name = field_match[1]
+            if name in LITERALS:
+                return self.rng.choice(LITERALS[name])
+            operand_count += 1
+            if operand_count > 1:
+                return self.generate_operand(name, depth)
+            return self.generate(name, depth).sql
+
+        return re.sub(r"{(\w+)}", generate_field, template)
+
     def generate_conditional(self, family: str, depth: int) -> str:
         first, second = self.generate(family, depth).sql, self.generate_operand(family, depth)
-        match self.rng.randrange(4):
+        match self.rng.randrange(5):
             case 0:
                 return f"coalesce({first}, {second})"
             case 1:
                 return f"nullif({first}, {second})"
+            case 3 if family != "jsonb":
+                return f"{self.rng.choice(['greatest', 'least'])}({first}, {second})"
             case 2:
                 return f"CASE {first} WHEN {second} THEN {self.generate_operand(family, 0)} END"
             case _:
@@ -157,6 +193,12 @@ class QueryGenerator:
             return (
                 f"({self.generate_condition(depth - 1)} IS {self.rng.choice(['', 'NOT'])} {test})"
             )
+        if (
+            depth > 0
+            and self.rng.random() < 0.15
+            and (call := self.generate_call("bool", depth - 1))
+        ):
+            return call
         negation = self.rng.choice(["", "", "NOT"])
         if choice < 0.38:
             return f"({self.rng.choice(list(self.columns))} IS {negation} NULL)"
@@ -172,7 +214,7 @@ class QueryGenerator:
             left = f"({left})"
         elif self.rng.random() < 0.25:
             family = self.choose_comparable_family(family)
-        operator = self.rng.choice(["=", "<>", "<", "<=", ">", ">="])
+        operator = self.rng.choice(["=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM"])
         return f"({left} {operator} {self.generate_operand(family, depth - 1)})"
 
     def choose_comparable_family(self, family: str) -> str:
@@ -185,8 +227,8 @@ class QueryGenerator:
         family = self.choose_family()
         argument = self.generate(family, 2)
         functions = {
-            "integer": ["sum", "avg", "min", "max"],
-            "numeric": ["sum", "sum", "avg", "min", "max"],
+            "integer": ["sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
+            "numeric": ["sum", "sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
             "bool": ["bool_and", "bool_or"],
             "uuid": [],
         }.get(family, ["min", "max"])
@@ -200,6 +242,12 @@ class QueryGenerator:
         elif choice < 0.2:
             # Other float sums depend on the order of the rows.
             sql = f"{self.rng.choice(['sum', 'avg'])}(t0.id::float8)"
+        elif choice < 0.3:
+            is_continuous = family == "integer" and self.rng.random() < 0.7
+            function = "percentile_cont" if is_continuous else "percentile_disc"
+            order = f"{argument.sql} {self.rng.choice(['', 'DESC'])}"
+            fraction = self.rng.choice([0, 0.1, 0.5, 0.5, 0.99, 1])
+            sql = f"{function}({fraction}) WITHIN GROUP (ORDER BY {order})"
         else:
             sql = f"{function}({'DISTINCT ' * is_distinct}{argument.sql})"
         if self.rng.random() < 0.25:
@@ -207,13 +255,20 @@ class QueryGenerator:
         if choice < 0.2:
             # PREPARE needs every parameter to appear, and the argument can hold some.
             sql = f"CASE WHEN false THEN count({argument.sql}) ELSE {sql} END"
-        return Expression(sql, argument.is_canonical or function not in ("min", "max"))
+        returns_input = function in ("min", "max", "percentile_disc")
+        return Expression(sql, argument.is_canonical or not returns_input)
 
     def add_table(self, alias: str) -> str:
         table = self.rng.choice(self.tables)
         self.columns[f"{alias}.id"] = TYPES_BY_NAME["int4"]
         self.columns |= {f"{alias}.{name}": kind for name, kind in table.columns.items()}
-        return f"{table.name} {alias}"
+        match self.rng.randrange(10):
+            case 0:
+                return f"(SELECT * FROM {table.name} WHERE id % 3 <> 0) {alias}"
+            case 1:
+                return f"(WITH source AS (TABLE {table.name}) TABLE source) {alias}"
+            case _:
+                return f"{table.name} {alias}"
 
     def generate_join_condition(self, alias: str, is_filter: bool) -> str:
         """An inner or outer join always compares `id`, which bounds the size of its result."""
@@ -240,7 +295,7 @@ class QueryGenerator:
             outer_columns = dict(self.columns)
             table = self.add_table(alias)
             kind = self.rng.choice(
-                ["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "EXISTS", "NOT EXISTS"]
+                ["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN", "EXISTS", "NOT EXISTS"]
             )
             condition = self.generate_join_condition(alias, "EXISTS" in kind)
             if "EXISTS" in kind:
@@ -259,6 +314,10 @@ class QueryGenerator:
         if choice < 0.25:
             names = self.rng.choices(list(self.columns), k=self.rng.randint(1, 6))
             self.query.sql = f"SELECT {', '.join(names)} FROM {source}"
+            if all(self.columns[name].family in FAMILIES for name in names):
+                self.add_limit(
+                    [Expression(name, self.columns[name].is_canonical) for name in names]
+                )
             return self.query
         key_count = self.rng.choice([1, 2] if choice < 0.35 else [0, 0, 1, 1, 2, 3])
         outputs = [self.generate(self.choose_family(), 2) for _ in range(key_count)]
@@ -269,10 +328,29 @@ class QueryGenerator:
             positions = ", ".join(str(number + 1) for number in range(key_count))
             prefix, suffix = "SELECT", f"GROUP BY {positions or '()'}"
             if self.rng.random() < 0.15:
-                suffix += f" HAVING count(*) > {self.rng.randint(0, 5)}"
+                aggregate = self.rng.choice(["count(*)", "avg(t0.id) / 20"])
+                suffix += f" HAVING {aggregate} > {self.rng.randint(0, 5)}"
         select_list = ", ".join(output.sql for output in outputs)
         self.query.sql = f"{prefix} {select_list} FROM {source} {suffix}"
+        self.mark_ambiguous_columns(outputs)
+        self.add_limit(outputs)
+        return self.query
+
+    def mark_ambiguous_columns(self, outputs: list[Expression]) -> None:
         self.query.ambiguous_column_indexes = {
             index for index, output in enumerate(outputs) if not output.is_canonical
         }
-        return self.query
+
+    def add_limit(self, outputs: list[Expression]) -> None:
+        """Sometimes sorts by all outputs, so that rows which tie are equal, and limits the rows."""
+        if self.rng.random() < 0.65:
+            return
+        positions = self.rng.sample(range(1, len(outputs) + 1), len(outputs))
+        orders = ["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]
+        keys = ", ".join(f"{position} {self.rng.choice(orders)}" for position in positions)
+        limit = str(self.rng.choice([1, 2, 5, 40]))
+        if self.uses_parameters:
+            self.query.parameters.append(self.rng.choice([limit, limit, "NULL"]))
+            limit = f"${len(self.query.parameters)}::int4"
+        self.query.sql += f" ORDER BY {keys} LIMIT {limit} OFFSET {self.rng.choice([0, 0, 3])}"
+        self.mark_ambiguous_columns(outputs)

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 
 import psycopg
 
@@ -27,7 +28,11 @@ def has_limit_node(connection: Connection, sql: str) -> bool:
     """The planner adds a Limit when any one row gives the answer, as in `min` of a constant."""
     connection.execute("SET lakeshared.columnar = off")
     with suppress(psycopg.DataError, psycopg.NotSupportedError), connection.transaction():
-        return any("Limit" in line for (line,) in connection.execute(f"EXPLAIN {sql}".encode()))
+        lines = [line for (line,) in connection.execute(f"EXPLAIN {sql}".encode())]
+        # A Limit directly above a Sort still reads every row.
+        return any(
+            "Limit" in line and "Sort" not in following for line, following in pairwise(lines)
+        )
     return False
 
 
@@ -155,5 +160,6 @@ class Round:
         self.report.counts["columnar"] += bool(scans)
         self.report.counts["aggregation"] += any("Pushed Aggregates" in scan for scan in scans)
         self.report.counts["join"] += any("JOIN" in scan["Relations"] for scan in scans)
+        self.report.counts["top-N"] += any("Pushed Limit" in scan for scan in scans)
         self.report.counts["image"] += any(scan.get("Image Rows") for scan in scans)
         self.report.counts["tail"] += any(scan.get("Tail Rows") for scan in scans)

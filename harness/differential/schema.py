@@ -34,7 +34,7 @@ DECIMALS = split_words("0 1 -1 1.5 2.25 -0.05 10.10 99.99 0.01 3 1234.56")
 FLOATS = split_words("0 1 -1 0.5 8 8.1 1e-3 2.5 100")
 FLOAT_EDGES = split_words("NaN Infinity -Infinity -0 3e38 1e-37")
 TEXTS = ("", "a", "A", "ab", "abc", "b", "a%", "a_c", "é", "a ", "TX")
-TEXT_EDGES = ("a\\b", "日本語", "it's", "\U0001f600a", "z" * 20)
+TEXT_EDGES = ("a\\b", "日本語", "it's", "\U0001f600a", "z" * 20, "İßǅΣẞÉ", " a,b,,c ")
 PADDED_TEXTS = ("", "a", "a ", " a", "abc", "é", "日本")
 DATES = split_words("2024-02-29 2024-03-10 2023-12-31 2000-01-01 1999-12-31 2026-11-01")
 DATE_EDGES = ("infinity", "-infinity", "0001-01-01", "0044-03-15 BC", "4713-01-01 BC", "9999-12-31")
@@ -57,6 +57,27 @@ TIME_EDGES = (
     "2600-03-09 12:00+00",
     "9999-07-01 03:30+00",
     "2011-12-30 10:00+00",
+)
+INTERVALS = ("1 day", "24 hours", "-1 mon 3 hours", "1 mon", "30 days", "1 year 0.5 s", "0")
+INTERVAL_EDGES = ("infinity", "-infinity", "178000000 years", "-2147483648 days")
+DOCUMENTS = (
+    "{}",
+    '[1, 2.0, "a"]',
+    '{"a": null}',
+    '{"a": 1, "b": "12"}',
+    '{"a": 1.0}',
+    '{"b": {"a": [1, {"b": true}], "é": -0.50}, "a": "a"}',
+    '{"b": {"a": [{}]}}',
+    '"a"',
+    "1",
+    "[[1], false]",
+)
+DOCUMENT_EDGES = (
+    r'{"a": ["\"\\\n\u0001/", 1e30]}',
+    "[]",
+    "null",
+    # A container stores every 32nd offset, and this one is compressed.
+    str([*range(70), "b" * 3000, 2.5]).replace("'", '"'),
 )
 
 COLUMN_TYPES = (
@@ -98,9 +119,9 @@ COLUMN_TYPES = (
     ColumnType("char(5)", "char", PADDED_TEXTS, ("abcde",)),
     ColumnType("bpchar", "char", PADDED_TEXTS, ("abc     ", "abcdef"), False),
     ColumnType("uuid", "uuid", ("0" * 32, "f" * 32, "0123456789abcdef" * 2)),
-    ColumnType("jsonb", "opaque", ("{}", "[1, 2.0]", '{"a": null}')),
+    ColumnType("jsonb", "jsonb", DOCUMENTS, DOCUMENT_EDGES),
     ColumnType("int4[]", "opaque", ("{}", "{1,NULL}", "{{1},{2}}")),
-    ColumnType("interval", "opaque", ("1 day", "-1 mon 3 hours", "infinity")),
+    ColumnType("interval", "interval", INTERVALS, INTERVAL_EDGES, False),
     ColumnType("time", "time", ("00:00", "12:30", "23:59:59.999999", "24:00")),
     ColumnType("bytea", "opaque", ("", "\\x00ff")),
     ColumnType("mood", "enum", ("sad", "happy")),

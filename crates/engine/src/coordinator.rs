@@ -4,13 +4,16 @@ use std::sync::Arc;
 
 use lakeshared_plan::{Plan, ResultBatch, ScanError};
 
-use crate::aggregate::{AggregationPlan, merge_partial_results};
+use crate::aggregate::merge_partial_results;
 use crate::chunk::{Chunk, ChunkBuilder, ChunkList};
 use crate::context::Reservation;
 use crate::error::create_invalid_data_error;
-use crate::fragment::{Mode, compile_root};
-use crate::pipeline::{BuildSide, CompiledPlan};
+use crate::expression::RefusalRisk;
+use crate::fragment::{Mode, compile_root, split_top_n};
+use crate::pipeline::{BuildSide, CompiledPlan, MorselList};
 use crate::result_batch::send_chunk;
+use crate::row_output::stream_rows;
+use crate::top_n::{TopN, TopRows, select_top_rows};
 use crate::{ExecutionContext, Fragment, FragmentOutput, Result};
 
 /// Build rows have 32-bit indexes, and a fragment must fit in one message.
@@ -37,32 +40,69 @@ pub fn execute_query(
     context: &ExecutionContext,
     sink: &mut dyn FnMut(ResultBatch) -> Result<()>,
 ) -> Result<()> {
-    let (compiled, aggregation) = compile_root(plan)?;
     let mut coordinator = Coordinator { runner, context };
+    let (input, top_n) = split_top_n(plan);
+    if let Some(aggregation) = find_aggregation(input) {
+        let mut rows = coordinator.run_aggregation(aggregation)?;
+        if !std::ptr::eq(aggregation, plan) {
+            rows = transform_groups(input, top_n, &rows, context)?;
+        }
+        return (rows.as_slice().iter()).try_for_each(|chunk| send_chunk(chunk, sink));
+    }
+    let compiled = CompiledPlan::compile(input)?;
+    let types = &compiled.output_types;
     let (fragment, _reservation) = coordinator.create_fragment(plan, &compiled)?;
-    if let Some(aggregation) = aggregation {
-        let rows = coordinator.run_aggregation(&fragment, &aggregation)?;
-        return rows
-            .as_slice()
-            .iter()
-            .try_for_each(|chunk| send_chunk(chunk, sink));
+    if let Some(top_n) = top_n {
+        let mut rows = TopRows::new(top_n, types, context)?;
+        coordinator.runner.run_fragment(&fragment, &mut |output| {
+            output.chunk.check_types(types)?;
+            rows.add_chunk(&output.chunk)
+        })?;
+        return send_chunk(&rows.take_rows()?, sink);
     }
     // The client can use the row path only if a refusal comes before the first batch.
-    let (mode, build_sides) = if compiled.reads_text {
-        (Mode::CheckToastPointers, fragment.build_sides.clone())
-    } else {
-        (Mode::CheckSources, Vec::new())
-    };
-    let check = Fragment {
-        plan: fragment.plan.clone(),
-        build_sides,
-        mode,
-    };
+    let mut check = fragment.clone();
+    check.mode = Mode::Check(compiled.refusal_risk);
+    if compiled.refusal_risk == RefusalRisk::None {
+        check.build_sides.clear();
+    }
     coordinator.runner.run_fragment(&check, &mut |_| Ok(()))?;
     coordinator.runner.run_fragment(&fragment, &mut |output| {
-        output.chunk.check_types(&compiled.output_types)?;
+        output.chunk.check_types(types)?;
         send_chunk(&output.chunk, sink)
     })
+}
+
+/// Returns the aggregation that only filters and projections separate from the root of `plan`.
+fn find_aggregation(mut plan: &Plan) -> Option<&Plan> {
+    while let Plan::Filter { input, .. } | Plan::Project { input, .. } = plan {
+        plan = input;
+    }
+    matches!(plan, Plan::Aggregate { .. }).then_some(plan)
+}
+
+/// Runs the operators of `plan` that are above its aggregation, and then `top_n`, on `groups`. The
+/// result is materialized, so that an error comes before the first batch.
+fn transform_groups(
+    plan: &Plan,
+    top_n: Option<TopN<'_>>,
+    groups: &ChunkList,
+    context: &ExecutionContext,
+) -> Result<ChunkList> {
+    let compiled = CompiledPlan::compile(plan)?;
+    let (types, (_, pipeline)) = (&compiled.output_types, &compiled.pipelines[0]);
+    let items = (groups.as_slice().iter()).map(|chunk| (pipeline, chunk.clone().into_morsel()));
+    let morsels = MorselList {
+        items: items.collect(),
+        join_tables: &[],
+        context,
+    };
+    let mut rows = ChunkList::new(context);
+    match top_n {
+        Some(top_n) => rows.push(select_top_rows(top_n, types, &morsels)?)?,
+        None => stream_rows(&morsels, types, &mut |chunk| rows.push(chunk))?,
+    }
+    Ok(rows)
 }
 
 struct Coordinator<'a> {
@@ -116,11 +156,10 @@ impl Coordinator<'_> {
         Ok(builder.take_chunk())
     }
 
-    fn run_aggregation(
-        &mut self,
-        fragment: &Fragment,
-        aggregation: &AggregationPlan,
-    ) -> Result<ChunkList> {
+    fn run_aggregation(&mut self, plan: &Plan) -> Result<ChunkList> {
+        let (compiled, aggregation) = compile_root(plan)?;
+        let aggregation = &aggregation.expect("the plan is an aggregation");
+        let (fragment, _reservation) = &self.create_fragment(plan, &compiled)?;
         let groupings = &aggregation.partial_groupings;
         let mut partial_results: Vec<ChunkList> = groupings
             .iter()

@@ -11,11 +11,12 @@ pub fn check_depth(depth: usize) -> crate::Result<()> {
         return Ok(());
     }
     Err(ScanError::Refused(format!(
-        "the query is nested more than {MAX_NESTING_DEPTH} levels deep"
+        "the query or a value is nested more than {MAX_NESTING_DEPTH} levels deep"
     )))
 }
 
-fn create_sql_error(sqlstate: &str, message: impl Into<String>) -> ScanError {
+#[cold]
+pub fn create_sql_error(sqlstate: &str, message: impl Into<String>) -> ScanError {
     ScanError::Sql {
         sqlstate: sqlstate.to_owned(),
         message: message.into(),

@@ -8,26 +8,26 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::aggregate::AggregationPlan;
 use crate::chunk::Chunk;
+use crate::expression::RefusalRisk;
 use crate::pipeline::CompiledPlan;
+use crate::top_n::TopN;
 
 /// The part of a query that each node runs on its own shards. Cloning it is cheap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragment {
-    /// Nodes skip the build inputs of its joins, and compute a root aggregation partially.
+    /// Nodes skip the build inputs of its joins, and compute a root aggregation or top-N partially.
     pub(crate) plan: Arc<Plan>,
     /// The rows of each of [`CompiledPlan::build_sides`].
     pub(crate) build_sides: Vec<Chunk>,
     pub(crate) mode: Mode,
 }
 
-/// The two checks output nothing. They report the refusals that a real run would meet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Mode {
     Execute,
-    /// Only asks the source for its morsels. It needs no build sides.
-    CheckSources,
-    /// Also evaluates the morsels that can lead to a TOAST pointer.
-    CheckToastPointers,
+    /// Outputs nothing, but reports the refusals that a real run would meet. It asks the source for
+    /// its morsels, and evaluates those that are at risk. Without a risk, it needs no build sides.
+    Check(RefusalRisk),
 }
 
 /// A bounded part of a fragment's output. Only the coordinator interprets it.
@@ -52,4 +52,16 @@ pub(crate) fn compile_root(plan: &Plan) -> Result<(CompiledPlan<'_>, Option<Aggr
     let input = CompiledPlan::compile(input)?;
     let aggregation = AggregationPlan::compile(&input.output_types, keys, aggregates)?;
     Ok((input, Some(aggregation)))
+}
+
+/// Returns the plan below any root `TopN`, and that operator.
+pub(crate) fn split_top_n(plan: &Plan) -> (&Plan, Option<TopN<'_>>) {
+    match plan {
+        &Plan::TopN {
+            ref input,
+            ref keys,
+            row_count,
+        } => (input, Some(TopN { keys, row_count })),
+        _ => (plan, None),
+    }
 }

@@ -1,6 +1,8 @@
 //! Arbitrary-precision `numeric` arithmetic, for values that do not fit scaled integers. Mantissas
 //! of up to 128 bits need no allocation.
 
+mod functions;
+
 use std::cmp::Ordering;
 
 use dashu_int::IBig;
@@ -12,6 +14,7 @@ use lakeshared_pgformat::numeric::{
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
+pub use self::functions::Direction;
 use crate::Result;
 use crate::error::{
     create_division_by_zero_error, create_integer_conversion_error, create_integer_overflow_error,

@@ -1,4 +1,4 @@
-//! Compiles the operators below the aggregation, and pushes morsels through them.
+//! Compiles filters, projections and joins, and pushes morsels through them.
 
 use std::sync::Arc;
 
@@ -8,22 +8,24 @@ use lakeshared_plan::{DataType, Expression, JoinKind, Plan, TableScan};
 use crate::batch::{Batch, BatchColumn, split_into_batches};
 use crate::error::{check_depth, create_invalid_plan_error};
 use crate::expression::{
-    ExpressionCompiler, Predicate, Scalar, apply_predicates, check_compatible, list_types,
+    ExpressionCompiler, Predicate, RefusalRisk, Scalar, apply_predicates, check_compatible,
+    list_types,
 };
+use crate::fragment::compile_root;
 use crate::join::{JoinProbe, JoinTable};
 use crate::vector::Rows;
 use crate::{ExecutionContext, Morsel, Result};
 
-/// A plan without its aggregation and its build sides.
+/// The operators of a plan down to its scans or its aggregation, without build sides.
 #[derive(Default)]
 pub struct CompiledPlan<'p> {
-    /// One pipeline for each scan. Their outputs are concatenated.
-    pub pipelines: Vec<(&'p TableScan, Pipeline)>,
+    /// One pipeline for each scan, or one without a scan for the rows of an aggregation. Their
+    /// outputs are concatenated.
+    pub pipelines: Vec<(Option<&'p TableScan>, Pipeline)>,
     pub output_types: Vec<DataType>,
     /// Indexed by [`JoinProbe::table_index`].
     pub build_sides: Vec<BuildSide<'p>>,
-    /// Whether an expression can need the content of a text value.
-    pub reads_text: bool,
+    pub refusal_risk: RefusalRisk,
     /// The number of operators above the one that is being compiled.
     depth: usize,
 }
@@ -77,7 +79,7 @@ impl<'p> CompiledPlan<'p> {
         let first_pipeline = self.pipelines.len();
         let (operator, output_types) = match plan {
             Plan::Scan(scan) => {
-                self.pipelines.push((scan, Pipeline::default()));
+                self.pipelines.push((Some(scan), Pipeline::default()));
                 return Ok(list_scan_types(scan));
             }
             Plan::Append(inputs) => return self.add_inputs(inputs),
@@ -120,8 +122,11 @@ impl<'p> CompiledPlan<'p> {
                 self.compile_join(*kind, probe_types, build, keys, conditions)?
             }
             Plan::Aggregate { .. } => {
-                return Err(create_invalid_plan_error("Aggregate is not the root"));
+                self.pipelines.push((None, Pipeline::default()));
+                let aggregation = compile_root(plan)?.1.expect("the plan is an aggregation");
+                return Ok(aggregation.final_grouping.list_output_types());
             }
+            Plan::TopN { .. } => return Err(create_invalid_plan_error("TopN is not the root")),
         };
         let operator = Arc::new(operator);
         for (_, pipeline) in &mut self.pipelines[first_pipeline..] {
@@ -193,7 +198,7 @@ impl<'p> CompiledPlan<'p> {
     ) -> Result<T> {
         let compiler = ExpressionCompiler::new(input_types);
         let compiled = compile(&compiler)?;
-        self.reads_text |= compiler.reads_text();
+        self.refusal_risk = self.refusal_risk.max(compiler.get_refusal_risk());
         Ok(compiled)
     }
 }
@@ -245,6 +250,7 @@ impl MorselList<'_> {
         if !batch.selection.has_ones() {
             return Ok(());
         }
+        self.context.check_cancellation()?;
         let mut batch = batch.compact();
         let Some((operator, later_operators)) = operators.split_first() else {
             return consume(batch);

@@ -28,6 +28,10 @@ pub fn is_float(data_type: DataType) -> bool {
     matches!(data_type, DataType::Float4 | DataType::Float8)
 }
 
+pub fn is_varlena(data_type: DataType) -> bool {
+    matches!(data_type, DataType::Text | DataType::Numeric)
+}
+
 pub fn is_comparable(data_type: DataType) -> bool {
     !matches!(data_type, DataType::OpaqueWord | DataType::OpaqueBytes)
 }

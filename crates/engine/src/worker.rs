@@ -8,11 +8,13 @@ use lakeshared_plan::ScanError;
 use crate::aggregate::aggregate_partially;
 use crate::chunk::{Chunk, check_columns};
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
-use crate::fragment::{Mode, compile_root};
+use crate::expression::RefusalRisk;
+use crate::fragment::{Mode, compile_root, split_top_n};
 use crate::join::JoinTable;
 use crate::pipeline::{BuildSide, CompiledPlan, MorselList, Pipeline, list_scan_types};
 use crate::row_output::stream_rows;
 use crate::scheduler::map_items;
+use crate::top_n::select_top_rows;
 use crate::{ExecutionContext, Fragment, FragmentOutput, Morsel, Result, TableSource};
 
 /// Runs `fragment` on the rows of `source` and passes any number of outputs to `sink`. An error
@@ -23,7 +25,8 @@ pub fn execute_fragment(
     context: &ExecutionContext,
     sink: &mut dyn FnMut(FragmentOutput) -> Result<()>,
 ) -> Result<()> {
-    let (plan, aggregation) = compile_root(&fragment.plan)?;
+    let (plan, top_n) = split_top_n(&fragment.plan);
+    let (plan, aggregation) = compile_root(plan)?;
     let mut items = load_morsels(&plan, source)?;
     let has_external_build_rows = || {
         fragment
@@ -32,11 +35,11 @@ pub fn execute_fragment(
             .any(|chunk| has_external_datums(&chunk.columns))
     };
     match fragment.mode {
-        Mode::CheckSources => return Ok(()),
-        Mode::CheckToastPointers if !has_external_build_rows() => {
+        Mode::Check(RefusalRisk::None) => return Ok(()),
+        Mode::Check(RefusalRisk::ToastPointers) if !has_external_build_rows() => {
             items.retain(|(_, morsel)| has_external_datums(&morsel.columns))
         }
-        Mode::CheckToastPointers | Mode::Execute => {}
+        Mode::Check(_) | Mode::Execute => {}
     }
     if items.is_empty() {
         return Ok(());
@@ -47,16 +50,20 @@ pub fn execute_fragment(
         join_tables: &join_tables,
         context,
     };
-    if fragment.mode == Mode::CheckToastPointers {
+    if fragment.mode != Mode::Execute {
         return check_for_refusal(&morsels);
     }
     let Some(aggregation) = aggregation else {
-        return stream_rows(&morsels, &plan.output_types, &mut |chunk| {
+        let mut send_chunk = |chunk| {
             sink(FragmentOutput {
                 grouping_index: 0,
                 chunk,
             })
-        });
+        };
+        return match top_n {
+            Some(top_n) => send_chunk(select_top_rows(top_n, &plan.output_types, &morsels)?),
+            None => stream_rows(&morsels, &plan.output_types, &mut send_chunk),
+        };
     };
     for (grouping_index, rows) in aggregate_partially(&aggregation, &morsels)?
         .iter()
@@ -78,6 +85,8 @@ fn load_morsels<'a>(
 ) -> Result<Vec<(&'a Pipeline, Morsel)>> {
     let mut items = Vec::new();
     for (scan, pipeline) in &plan.pipelines {
+        let scan = scan
+            .ok_or_else(|| create_invalid_plan_error("Aggregate is below a join or an Append"))?;
         let types = list_scan_types(scan);
         for morsel in source.get_morsels(scan)? {
             check_columns(&morsel.columns, morsel.row_count, &types)?;

@@ -31,6 +31,8 @@ pub struct JoinKey {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JoinSource {
     pub kind: JoinKind,
+    /// Makes a `Left` join also keep the build rows without a match.
+    pub is_full: bool,
     pub probe: Source,
     pub build: Source,
     pub keys: Vec<JoinKey>,
@@ -47,6 +49,10 @@ pub enum Source {
 }
 
 impl Source {
+    pub fn contains_full_join(&self) -> bool {
+        matches!(self, Source::Join(join) if join.is_full || join.probe.contains_full_join() || join.build.contains_full_join())
+    }
+
     pub fn list_tables(&self) -> Vec<&TableSource> {
         match self {
             Source::Table(table) => vec![table],
@@ -56,11 +62,28 @@ impl Source {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub struct SortClause {
+    pub key: Expr,
+    pub operator_oid: Oid,
+    pub has_nulls_first: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TopN {
+    pub clauses: Vec<SortClause>,
+    pub limit: Expr,
+    pub offset: Option<Expr>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Fragment {
     pub source: Source,
     /// The columns of the scan tuple. If `is_grouped`, these are group keys and `Aggref` nodes.
     pub outputs: Vec<Expr>,
     pub is_grouped: bool,
+    /// The conditions of `HAVING`, over `outputs`.
+    pub group_conditions: Vec<Expr>,
+    pub top_n: Option<TopN>,
     /// The subexpressions that the executor evaluates before each scan. The plan node's
     /// `custom_exprs` lists their executable forms in the same order.
     pub runtime_constants: Vec<Expr>,
@@ -74,6 +97,8 @@ impl Fragment {
             source,
             outputs,
             is_grouped: false,
+            group_conditions: Vec::new(),
+            top_n: None,
             runtime_constants: Vec::new(),
             notes: Vec::new(),
         }

@@ -93,6 +93,9 @@ pub fn build_list<T>(elements: impl IntoIterator<Item = *mut T>) -> *mut List {
     })
 }
 
+/// Returns text for a message, which PostgreSQL takes to be in the database encoding. Text that is
+/// not UTF-8 is escaped, because a replacement character can be invalid in that encoding.
+///
 /// # Safety
 /// `text` must be null or a C string.
 pub unsafe fn read_c_string(text: *const c_char) -> String {
@@ -100,7 +103,11 @@ pub unsafe fn read_c_string(text: *const c_char) -> String {
         return String::new();
     }
     // SAFETY: The caller guarantees the terminator.
-    unsafe { CStr::from_ptr(text).to_string_lossy().into_owned() }
+    let text = unsafe { CStr::from_ptr(text) };
+    text.to_str().map_or_else(
+        |_| text.to_bytes().escape_ascii().to_string(),
+        str::to_owned,
+    )
 }
 
 pub fn get_relation_name(relation_oid: Oid) -> String {
@@ -128,8 +135,10 @@ implement_tagged_node! {
     BooleanTest = T_BooleanTest,
     CaseExpr = T_CaseExpr,
     CoalesceExpr = T_CoalesceExpr,
+    CoerceViaIO = T_CoerceViaIO,
     Const = T_Const,
     FuncExpr = T_FuncExpr,
+    MinMaxExpr = T_MinMaxExpr,
     NullTest = T_NullTest,
     OpExpr = T_OpExpr,
     Param = T_Param,
@@ -177,6 +186,12 @@ impl Expr {
     pub fn is_volatile(self) -> bool {
         // SAFETY: The node is an expression.
         unsafe { pg_sys::contain_volatile_functions(self.as_ptr()) }
+    }
+
+    /// Returns whether this is the result of a subquery or a value of an outer row.
+    pub fn is_executor_parameter(self) -> bool {
+        let parameter = self.downcast::<pg_sys::Param>();
+        parameter.is_some_and(|parameter| parameter.paramkind != pg_sys::ParamKind::PARAM_EXTERN)
     }
 
     pub fn copy_tree(self) -> Expr {

@@ -12,6 +12,8 @@ pub enum ColumnarMode {
     Auto,
     #[name = c"off"]
     Off,
+    #[name = c"prefer"]
+    Prefer,
     #[name = c"require"]
     Require,
 }
@@ -32,8 +34,8 @@ pub fn define_settings() {
         GucRegistry::define_enum_guc_with_hooks(
             c"lakeshared.columnar",
             c"Selects when scan nodes read tables.",
-            c"auto chooses by cost, off uses pages, and require fails if a user table would be \
-              scanned sequentially from pages.",
+            c"auto chooses by cost, off uses pages, prefer replaces sequential scans wherever \
+              possible, and require also fails where it is not.",
             &MODE,
             GucContext::Userset,
             GucFlags::EXPLAIN,

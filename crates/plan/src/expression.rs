@@ -3,6 +3,8 @@
 use lakeshared_types::Datum;
 use serde::{Deserialize, Serialize};
 
+use crate::ScalarFunction;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DataType {
     Bool,
@@ -118,7 +120,7 @@ pub enum Expression {
     },
     Coalesce(Vec<Expression>),
     /// Between integer types, between an integer type and `Numeric`, from an integer type or
-    /// `Float4` to `Float8`, and between `Date` and `Timestamp`.
+    /// `Float4` to `Float8`, from `Bool` to `Int4`, and between `Date` and `Timestamp`.
     Cast {
         operand: Box<Expression>,
         target_type: DataType,
@@ -150,5 +152,9 @@ pub enum Expression {
     ConvertTimeZone {
         operand: Box<Expression>,
         time_zone: TimeZone,
+    },
+    Call {
+        function: ScalarFunction,
+        arguments: Vec<Expression>,
     },
 }

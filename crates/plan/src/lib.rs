@@ -5,13 +5,15 @@
 //! the query, and the extension uses the row path.
 
 mod expression;
+mod function;
 mod operator;
 mod protocol;
 
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
 };
-pub use operator::{Aggregate, AggregateFunction, JoinKind, Plan, ScanColumn, TableScan};
+pub use function::{JsonbFunction, NumberFunction, ScalarFunction, TextFunction, TimeFunction};
+pub use operator::{Aggregate, AggregateFunction, JoinKind, Plan, ScanColumn, SortKey, TableScan};
 pub use protocol::{
     DatumColumn, Query, ResultBatch, SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanError,
     ScanRequest, ScanResponse, ScanStatistics,

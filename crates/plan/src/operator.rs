@@ -33,7 +33,7 @@ pub enum JoinKind {
     Anti,
 }
 
-/// The extension computes `avg` from `Sum` and `Count` with PostgreSQL's own division.
+/// A projection above the aggregation computes `avg` and variances from sums and counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AggregateFunction {
     /// `count(*)` without an argument. Returns `Int8`.
@@ -45,6 +45,13 @@ pub enum AggregateFunction {
     Min,
     /// On `Bool`, this is `bool_or`.
     Max,
+    /// `percentile_cont` of `Float8` values, or `percentile_disc` of any comparable type.
+    Percentile {
+        /// The bits of an `f64` from 0 to 1.
+        fraction_bits: u64,
+        is_continuous: bool,
+        is_descending: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -54,6 +61,13 @@ pub struct Aggregate {
     pub is_distinct: bool,
     /// `argument` raises no error for a row that fails this.
     pub filter: Option<Expression>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column_index: usize,
+    pub is_descending: bool,
+    pub has_nulls_first: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,10 +96,17 @@ pub enum Plan {
         conditions: Vec<Expression>,
     },
     /// Outputs the keys and then the final aggregates. Without keys, it outputs exactly one row.
-    /// It can only be the root of a plan.
+    /// Only `Filter`, `Project` and `TopN` can be above it.
     Aggregate {
         input: Box<Plan>,
         keys: Vec<Expression>,
         aggregates: Vec<Aggregate>,
+    },
+    /// The first `row_count` rows in the order of `keys`, with an arbitrary choice among ties. The
+    /// output is still unordered. It can only be the root of a plan.
+    TopN {
+        input: Box<Plan>,
+        keys: Vec<SortKey>,
+        row_count: usize,
     },
 }

@@ -9,6 +9,7 @@ mod aggregator;
 mod extremum;
 mod grouper;
 mod parallel;
+mod percentile;
 mod specification;
 mod sum;
 

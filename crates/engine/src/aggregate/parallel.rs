@@ -7,7 +7,8 @@ use lakeshared_types::Datum;
 
 use super::AggregationPlan;
 use super::aggregator::Aggregator;
-use super::specification::Grouping;
+use super::percentile::compute_percentiles;
+use super::specification::{Grouping, PairStep};
 use crate::batch::{gather_into_batches, split_into_batches};
 use crate::chunk::{Chunk, ChunkList};
 use crate::expression::evaluate_scalars;
@@ -55,8 +56,14 @@ pub fn merge_partial_results(
     let mut final_input = ChunkList::new(context);
     for (index, mut rows) in partial_results.into_iter().enumerate() {
         if let Some(pair_index) = index.checked_sub(1) {
-            let pairs = merge_rows(&plan.merge_groupings[index], rows, context)?;
-            rows = aggregate_chunks(&plan.pair_groupings[pair_index], &pairs, context)?;
+            let merge = &plan.merge_groupings[index];
+            let pairs = merge_rows(merge, rows, context)?;
+            rows = match &plan.pair_steps[pair_index] {
+                PairStep::Distinct(grouping) => aggregate_chunks(grouping, &pairs, context)?,
+                PairStep::Percentiles(percentiles) => {
+                    compute_percentiles(merge, percentiles, &pairs, context)?
+                }
+            };
         }
         for chunk in rows.as_slice() {
             final_input.push(insert_null_results(plan, index, chunk))?;

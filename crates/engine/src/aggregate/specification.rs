@@ -2,6 +2,7 @@
 
 use lakeshared_plan::{Aggregate, AggregateFunction, DataType, Expression};
 
+use super::percentile::Percentile;
 use crate::Result;
 use crate::error::create_invalid_plan_error;
 use crate::expression::{ExpressionCompiler, Predicate, Scalar, list_types};
@@ -60,15 +61,23 @@ struct Call<'e> {
     filter: Option<&'e Expression>,
 }
 
+/// Computes aggregates from the merged pairs of the keys and one argument.
+pub enum PairStep {
+    Distinct(Box<Grouping>),
+    /// Each pair is followed by its row count.
+    Percentiles(Vec<Percentile>),
+}
+
 /// The steps that compute an `Aggregate` plan.
 pub struct AggregationPlan {
     /// The groupings that run on the input rows. The first computes the plain aggregates. Each of
-    /// the others finds the distinct pairs of the keys and one `DISTINCT` argument.
+    /// the others finds the distinct pairs of the keys and one argument of `DISTINCT` or of
+    /// percentiles.
     pub partial_groupings: Vec<Grouping>,
     /// For each of `partial_groupings`, the grouping that merges its output.
     pub merge_groupings: Vec<Grouping>,
-    /// For each distinct grouping, the grouping that aggregates its merged pairs.
-    pub pair_groupings: Vec<Grouping>,
+    /// For each distinct grouping, the step that aggregates its merged pairs.
+    pub pair_steps: Vec<PairStep>,
     /// For each aggregate of the plan, its index in `partial_groupings`. The aggregates of one
     /// grouping are in plan order.
     pub grouping_indexes: Vec<usize>,
@@ -82,19 +91,19 @@ impl AggregationPlan {
         keys: &[Expression],
         aggregates: &[Aggregate],
     ) -> Result<AggregationPlan> {
-        let pair_argument = Expression::Column(keys.len());
         let mut plain_calls = Vec::new();
-        let mut distinct_inputs = Vec::new();
-        let mut pair_calls: Vec<Vec<Call>> = Vec::new();
+        let mut pair_inputs = Vec::new();
+        let mut pair_aggregates: Vec<Vec<(Function, Option<Percentile>)>> = Vec::new();
         let mut grouping_indexes = Vec::new();
         let mut results = Vec::new();
         for aggregate in aggregates {
             let (function, data_type) = resolve_function(input_types, aggregate)?;
             results.push((function, data_type));
             let (argument, filter) = (aggregate.argument.as_ref(), aggregate.filter.as_ref());
-            match argument.filter(|_| {
-                aggregate.is_distinct && !matches!(function, Function::Min | Function::Max)
-            }) {
+            let percentile = get_percentile(aggregate.function);
+            let needs_pairs = percentile.is_some()
+                || (aggregate.is_distinct && !matches!(function, Function::Min | Function::Max));
+            match argument.filter(|_| needs_pairs) {
                 None => {
                     plain_calls.push(Call {
                         function,
@@ -104,29 +113,29 @@ impl AggregationPlan {
                     grouping_indexes.push(0);
                 }
                 Some(argument) => {
-                    let index = find_or_append(&mut distinct_inputs, (argument, filter));
-                    pair_calls.resize_with(distinct_inputs.len(), Vec::new);
-                    pair_calls[index].push(Call {
-                        function,
-                        argument: Some(&pair_argument),
-                        filter: None,
-                    });
+                    let index =
+                        find_or_append(&mut pair_inputs, (argument, filter, percentile.is_some()));
+                    pair_aggregates.resize_with(pair_inputs.len(), Vec::new);
+                    pair_aggregates[index].push((function, percentile));
                     grouping_indexes.push(index + 1);
                 }
             }
         }
 
         let mut partial_groupings = vec![Grouping::compile(input_types, None, keys, &plain_calls)?];
-        let mut pair_groupings = Vec::new();
-        for (&(argument, filter), calls) in distinct_inputs.iter().zip(&pair_calls) {
+        let mut pair_steps = Vec::new();
+        for (&(argument, filter, is_percentile), aggregates) in
+            pair_inputs.iter().zip(&pair_aggregates)
+        {
             let pair_keys = [keys, std::slice::from_ref(argument)].concat();
-            let grouping = Grouping::compile(input_types, filter, &pair_keys, &[])?;
-            pair_groupings.push(Grouping::compile(
-                &grouping.list_output_types(),
-                None,
-                &list_columns(0..keys.len()),
-                calls,
-            )?);
+            let row_count = is_percentile.then_some(Call {
+                function: Function::Count,
+                argument: None,
+                filter: None,
+            });
+            let grouping =
+                Grouping::compile(input_types, filter, &pair_keys, row_count.as_slice())?;
+            pair_steps.push(PairStep::compile(&grouping, aggregates)?);
             partial_groupings.push(grouping);
         }
         Ok(AggregationPlan {
@@ -136,9 +145,35 @@ impl AggregationPlan {
                 .collect::<Result<_>>()?,
             final_grouping: Grouping::compile_merge(&partial_groupings[0].keys, &results)?,
             partial_groupings,
-            pair_groupings,
+            pair_steps,
             grouping_indexes,
         })
+    }
+}
+
+impl PairStep {
+    /// Either all or none of `aggregates` are percentiles.
+    fn compile(
+        pairs: &Grouping,
+        aggregates: &[(Function, Option<Percentile>)],
+    ) -> Result<PairStep> {
+        if let Some(percentiles) = aggregates
+            .iter()
+            .map(|&(_, percentile)| percentile)
+            .collect()
+        {
+            return Ok(PairStep::Percentiles(percentiles));
+        }
+        let columns = list_columns(0..pairs.keys.len());
+        let (argument, keys) = columns.split_last().expect("a pair has an argument");
+        let create_call = |&(function, _)| Call {
+            function,
+            argument: Some(argument),
+            filter: None,
+        };
+        let calls: Vec<_> = aggregates.iter().map(create_call).collect();
+        let grouping = Grouping::compile(&pairs.list_output_types(), None, keys, &calls)?;
+        Ok(PairStep::Distinct(Box::new(grouping)))
     }
 }
 
@@ -276,6 +311,12 @@ fn resolve_function(
         (AggregateFunction::Sum, Some(data_type)) if is_float(data_type) => Function::SumFloat,
         (AggregateFunction::Min, Some(data_type)) if is_comparable(data_type) => Function::Min,
         (AggregateFunction::Max, Some(data_type)) if is_comparable(data_type) => Function::Max,
+        // The final merge meets at most one result for each group.
+        (AggregateFunction::Percentile { is_continuous, .. }, Some(data_type))
+            if is_comparable(data_type) && (!is_continuous || data_type == DataType::Float8) =>
+        {
+            Function::Max
+        }
         (function, _) => {
             return Err(create_invalid_plan_error(format!(
                 "{function:?} of {argument_type:?}"
@@ -286,6 +327,22 @@ fn resolve_function(
         function,
         function.get_result_type(argument_type.unwrap_or(DataType::Int8)),
     ))
+}
+
+fn get_percentile(function: AggregateFunction) -> Option<Percentile> {
+    let AggregateFunction::Percentile {
+        fraction_bits,
+        is_continuous,
+        is_descending,
+    } = function
+    else {
+        return None;
+    };
+    Some(Percentile {
+        fraction: f64::from_bits(fraction_bits),
+        is_continuous,
+        is_descending,
+    })
 }
 
 fn list_columns(indexes: std::ops::Range<usize>) -> Vec<Expression> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use lakeshared_plan::DateUnit;
 
+pub const SECONDS_PER_DAY: i64 = 86_400;
 pub const DAYS_PER_400_YEARS: i64 = 146_097;
 /// 2000-03-01. The formulas start each year in March, so that a leap day is its last day.
 const CYCLE_START_DAY: i64 = 60;
@@ -57,7 +58,14 @@ pub fn truncate_day(unit: DateUnit, day: i64) -> Range<i64> {
     get_month_start(year, first_month)..get_month_start(year, first_month + month_count)
 }
 
-/// `month` can exceed 12.
+/// A day that the resulting month lacks becomes its last day.
+pub fn add_months(day: i64, month_count: i64) -> i64 {
+    let date = CivilDate::from_day(day);
+    let get_start = |offset| get_month_start(date.year, date.month + month_count + offset);
+    (get_start(0) + date.day).min(get_start(1)) - 1
+}
+
+/// `month` can be outside 1 to 12.
 fn get_month_start(year: i64, month: i64) -> i64 {
     let month_count = (year - 2000) * 12 + month - 3;
     let year_count = month_count.div_euclid(12);

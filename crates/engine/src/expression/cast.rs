@@ -15,7 +15,10 @@ use crate::vector::Vector;
 
 pub fn is_supported(source: DataType, target: DataType) -> bool {
     match (source, target) {
-        (Float4, Float8) | (Date, Timestamp) | (Timestamp, Date) => true,
+        (Float4, Float8)
+        | (DataType::Bool, DataType::Int4)
+        | (Date, Timestamp)
+        | (Timestamp, Date) => true,
         (DataType::Numeric, other) | (other, DataType::Numeric | Float8) if is_integer(other) => {
             true
         }

@@ -4,25 +4,37 @@ use std::cell::Cell;
 
 use lakeshared_columnar::Value;
 use lakeshared_plan::{
-    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, ScalarFunction,
+    TimeZone,
 };
 use lakeshared_types::Datum;
+use serde::{Deserialize, Serialize};
 
 use super::conditional::share_constant_dictionary;
 use super::datetime::DateFunction;
 use super::like::LikePattern;
 use super::time_zone::ZoneRules;
 use super::value_test::ValueTest;
-use super::{Predicate, Scalar, ScalarKind, cast};
+use super::{Predicate, Scalar, ScalarKind, cast, list_types};
 use crate::Result;
 use crate::error::{check_depth, create_invalid_plan_error};
-use crate::value::{get_storage_class, is_comparable, is_float, is_integer};
+use crate::function::Call;
+use crate::value::{get_storage_class, is_comparable, is_float, is_integer, is_varlena};
 use crate::vector::Vector;
+
+/// The values for which an expression can refuse the query, from fewest to most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RefusalRisk {
+    #[default]
+    None,
+    ToastPointers,
+    AnyValue,
+}
 
 /// Compiles expressions over the columns of one operator's input.
 pub struct ExpressionCompiler<'a> {
     input_types: &'a [DataType],
-    reads_text: Cell<bool>,
+    refusal_risk: Cell<RefusalRisk>,
     depth: Cell<usize>,
 }
 
@@ -30,14 +42,20 @@ impl ExpressionCompiler<'_> {
     pub fn new(input_types: &[DataType]) -> ExpressionCompiler<'_> {
         ExpressionCompiler {
             input_types,
-            reads_text: Cell::new(false),
+            refusal_risk: Cell::default(),
             depth: Cell::new(0),
         }
     }
 
-    /// Tells whether an expression compiled so far can need the content of a text value.
-    pub fn reads_text(&self) -> bool {
-        self.reads_text.get()
+    /// Returns the highest risk among the expressions compiled so far.
+    pub fn get_refusal_risk(&self) -> RefusalRisk {
+        self.refusal_risk.get()
+    }
+
+    fn add_refusal_risk(&self, is_present: bool, risk: RefusalRisk) {
+        if is_present {
+            self.refusal_risk.set(self.get_refusal_risk().max(risk));
+        }
     }
 
     pub fn compile_scalars(&self, expressions: &[Expression]) -> Result<Vec<Scalar>> {
@@ -56,10 +74,7 @@ impl ExpressionCompiler<'_> {
 
     /// Compiles an expression whose values are compared or hashed.
     pub fn compile_comparable(&self, expression: &Expression) -> Result<Scalar> {
-        let scalar = self.compile_operand(expression, is_comparable)?;
-        self.reads_text
-            .set(self.reads_text() || scalar.data_type == DataType::Text);
-        Ok(*scalar)
+        Ok(*self.compile_operand(expression, is_comparable)?)
     }
 
     pub fn compile_scalar(&self, expression: &Expression) -> Result<Scalar> {
@@ -156,6 +171,10 @@ impl ExpressionCompiler<'_> {
             Expression::ConvertTimeZone { operand, time_zone } => {
                 self.compile_zone_conversion(operand, time_zone)?
             }
+            Expression::Call {
+                function,
+                arguments,
+            } => self.compile_call(function, arguments)?,
             Expression::Compare { .. }
             | Expression::And(_)
             | Expression::Or(_)
@@ -225,6 +244,7 @@ impl ExpressionCompiler<'_> {
             let reason = format!("{:?} is not a valid operand type here", scalar.data_type);
             return Err(create_invalid_plan_error(reason));
         }
+        self.add_refusal_risk(is_varlena(scalar.data_type), RefusalRisk::ToastPointers);
         Ok(Box::new(scalar))
     }
 
@@ -306,6 +326,18 @@ impl ExpressionCompiler<'_> {
                 otherwise,
             },
         })
+    }
+
+    fn compile_call(
+        &self,
+        function: &ScalarFunction,
+        arguments: &[Expression],
+    ) -> Result<(DataType, ScalarKind)> {
+        let arguments = self.compile_scalars(arguments)?;
+        let call = Box::new(Call::new(function, list_types(&arguments))?);
+        self.add_refusal_risk(call.reads_varlena(), RefusalRisk::ToastPointers);
+        self.add_refusal_risk(call.can_refuse_inline_value(), RefusalRisk::AnyValue);
+        Ok((call.result_type, ScalarKind::Call { call, arguments }))
     }
 
     fn compile_zone_conversion(

@@ -5,20 +5,20 @@ use std::ops::Range;
 use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::{DataType, DateUnit, ScanError, TimeZone};
 
-use super::calendar::{CivilDate, truncate_day};
+use super::calendar::{CivilDate, SECONDS_PER_DAY, truncate_day};
 use super::operand::Operand;
-use super::time_zone::{SECONDS_PER_DAY, ZoneRules};
+use super::time_zone::ZoneRules;
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
 use crate::kernels::build_mask;
 use crate::numeric::Numeric;
 use crate::vector::Vector;
 
-const MICROS_PER_SECOND: i64 = 1_000_000;
+pub const MICROS_PER_SECOND: i64 = 1_000_000;
 
-const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
+pub const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
 /// 4714-11-24 BC, the first valid date and timestamp.
-const MIN_DAY: i64 = -2_451_545;
+pub const MIN_DAY: i64 = -2_451_545;
 /// 294277-01-01, the first day that has no valid timestamp.
 const END_TIMESTAMP_DAY: i64 = 106_751_983;
 const NEGATIVE_INFINITE_DATE: i64 = i32::MIN as i64;
@@ -74,7 +74,7 @@ pub fn convert_time_zone(
 }
 
 #[inline]
-fn create_timestamp(second: i64, micros: i64) -> Result<i64> {
+pub fn create_timestamp(second: i64, micros: i64) -> Result<i64> {
     if !(MIN_DAY * SECONDS_PER_DAY..END_TIMESTAMP_DAY * SECONDS_PER_DAY).contains(&second) {
         return Err(create_datetime_overflow_error("timestamp out of range"));
     }
@@ -99,14 +99,9 @@ struct Period {
 
 impl DateFunction {
     pub fn new(unit: DateUnit, time_zone: Option<TimeZone>) -> DateFunction {
-        let utc = TimeZone {
-            initial_offset: 0,
-            transitions: Vec::new(),
-            valid_until: i64::MAX,
-        };
         DateFunction {
             unit,
-            time_zone: ZoneRules::new(time_zone.unwrap_or(utc)),
+            time_zone: ZoneRules::new_or_utc(time_zone),
         }
     }
 
@@ -286,7 +281,7 @@ fn list_periods(
 }
 
 #[inline]
-fn get_second(data_type: DataType, value: i64) -> i64 {
+pub fn get_second(data_type: DataType, value: i64) -> i64 {
     match data_type {
         DataType::Date => value * SECONDS_PER_DAY,
         _ => value.div_euclid(MICROS_PER_SECOND),
@@ -294,7 +289,7 @@ fn get_second(data_type: DataType, value: i64) -> i64 {
 }
 
 #[inline]
-fn is_finite(data_type: DataType, value: i64) -> bool {
+pub fn is_finite(data_type: DataType, value: i64) -> bool {
     match data_type {
         DataType::Date => NEGATIVE_INFINITE_DATE < value && value < INFINITE_DATE,
         _ => i64::MIN < value && value < i64::MAX,

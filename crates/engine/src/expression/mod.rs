@@ -4,11 +4,11 @@
 //! any other row is unspecified.
 
 mod arithmetic;
-mod calendar;
+pub mod calendar;
 mod cast;
 mod compile;
 mod conditional;
-mod datetime;
+pub mod datetime;
 mod like;
 mod operand;
 mod predicate;
@@ -21,15 +21,16 @@ use lakeshared_columnar::Bitmap;
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
 pub use arithmetic::apply_to_floats;
-pub use compile::{ExpressionCompiler, check_compatible};
+pub use compile::{ExpressionCompiler, RefusalRisk, check_compatible};
 pub use predicate::{Predicate, apply_predicates};
+pub use time_zone::ZoneRules;
 
 use crate::Result;
 use crate::batch::Batch;
+use crate::function::Call;
 use crate::vector::Vector;
 use datetime::DateFunction;
 use operand::Operand;
-use time_zone::ZoneRules;
 
 /// An expression that yields a vector.
 #[derive(Debug)]
@@ -71,6 +72,10 @@ enum ScalarKind {
     Extract {
         operand: Box<Scalar>,
         function: DateFunction,
+    },
+    Call {
+        call: Box<Call>,
+        arguments: Vec<Scalar>,
     },
 }
 
@@ -137,6 +142,10 @@ impl Scalar {
                 &Operand::new(operand, batch, active)?,
                 active,
             )?,
+            ScalarKind::Call { call, arguments } => {
+                let arguments: Vec<_> = arguments.iter().map(evaluate).collect::<Result<_>>()?;
+                return call.evaluate(&arguments, active);
+            }
         };
         Ok(Rc::new(vector))
     }

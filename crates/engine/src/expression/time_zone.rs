@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use lakeshared_plan::TimeZone;
 
-use super::calendar::DAYS_PER_400_YEARS;
-
-pub const SECONDS_PER_DAY: i64 = 86_400;
+use super::calendar::{DAYS_PER_400_YEARS, SECONDS_PER_DAY};
 
 /// The calendar, including the days of the week, repeats after this long.
 const SECONDS_PER_CYCLE: i64 = DAYS_PER_400_YEARS * SECONDS_PER_DAY;
@@ -17,6 +15,14 @@ pub struct ZoneRules(TimeZone);
 impl ZoneRules {
     pub fn new(time_zone: TimeZone) -> ZoneRules {
         ZoneRules(time_zone)
+    }
+
+    pub fn new_or_utc(time_zone: Option<TimeZone>) -> ZoneRules {
+        ZoneRules(time_zone.unwrap_or(TimeZone {
+            initial_offset: 0,
+            transitions: Vec::new(),
+            valid_until: i64::MAX,
+        }))
     }
 
     /// Returns the UTC offset at `second`, and a range of seconds around it in which it applies.

@@ -6,7 +6,7 @@ use lakeshared_columnar::{Bitmap, Value};
 use lakeshared_plan::DataType::{self, *};
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DateUnit, Expression,
-    JoinKind, Plan, TimeZone,
+    JoinKind, NumberFunction, Plan, ScalarFunction, SortKey, TextFunction, TimeFunction, TimeZone,
 };
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
@@ -210,6 +210,28 @@ impl Generator {
 
     /// Table 0 is the probe side of all joins, and table 1 the build side.
     pub fn generate_plan(&mut self) -> Plan {
+        let plan = self.generate_unsorted_plan();
+        if !self.random.random_bool(0.25) {
+            return plan;
+        }
+        // Every column is a key, so that rows which tie are equal.
+        let generate_key = |column_index| SortKey {
+            column_index,
+            is_descending: self.random.random(),
+            has_nulls_first: self.random.random(),
+        };
+        let keys = (0..list_output_types(&plan).len())
+            .rev()
+            .map(generate_key)
+            .collect();
+        Plan::TopN {
+            input: plan.into(),
+            keys,
+            row_count: self.choose(&[0, 1, 3, 10, 100, 5000]),
+        }
+    }
+
+    fn generate_unsorted_plan(&mut self) -> Plan {
         let mut plan = self.generate_input(0);
         for _ in 0..self.choose(&[0, 0, 1]) {
             plan = self.generate_join(plan);
@@ -248,7 +270,9 @@ impl Generator {
             ..generator.generate_call(&types, !is_projected)
         });
         let has_argument = |aggregate: Aggregate| Aggregate {
-            is_distinct: aggregate.is_distinct && aggregate.argument.is_some(),
+            is_distinct: aggregate.is_distinct
+                && aggregate.argument.is_some()
+                && !matches!(aggregate.function, AggregateFunction::Percentile { .. }),
             ..aggregate
         };
         add_aggregation(
@@ -316,7 +340,12 @@ impl Generator {
     /// The sum of computed floats would depend on the order of the rows.
     fn generate_call(&mut self, types: &[DataType], has_stored_floats: bool) -> Aggregate {
         use AggregateFunction::{Count, Max, Min, Sum};
-        let function = self.choose(&[Count, Sum, Sum, Sum, Min, Max]);
+        let percentile = AggregateFunction::Percentile {
+            fraction_bits: self.choose(&[0.0, 0.3, 0.5, 1.0f64]).to_bits(),
+            is_continuous: false,
+            is_descending: self.random.random(),
+        };
+        let function = self.choose(&[Count, Sum, Sum, Sum, Min, Max, percentile]);
         let data_type = match function {
             Count if self.random.random_bool(0.5) => return create_call(Count, None),
             Sum if has_stored_floats => {
@@ -388,6 +417,7 @@ impl Generator {
                 otherwise: generate(self).into(),
             },
             2 => Expression::Coalesce(self.repeat(&[1, 2, 3], generate)),
+            3 if is_comparable(data_type) => self.generate_row_function(types, data_type, depth),
             _ if data_type == Bool => self.generate_predicate(types, depth),
             _ => self.generate_function(types, data_type, depth),
         }
@@ -440,6 +470,41 @@ impl Generator {
                 operand,
                 create_constant(right_type, self.generate_constant(right_type)),
             ),
+        }
+    }
+
+    fn generate_row_function(
+        &mut self,
+        types: &[DataType],
+        data_type: DataType,
+        depth: usize,
+    ) -> Expression {
+        use ScalarFunction::{Greatest, Least, Number, Time};
+        let text = ScalarFunction::Text;
+        let (function, argument_types) = match (data_type, self.random.random_range(0..5)) {
+            (Bool, 0) => (text(TextFunction::StartsWith), vec![Text, Text]),
+            (Int4, 0) => (text(TextFunction::Length), vec![Text]),
+            (Int4, 1) => (Time(TimeFunction::Subtract, None), vec![Date, Date]),
+            (Int2 | Int4 | Int8 | Float4 | Numeric, 2) => {
+                (Number(NumberFunction::Abs), vec![data_type])
+            }
+            (Numeric, 0) => (Number(NumberFunction::Floor), vec![Numeric]),
+            (Numeric, 1) => (
+                Time(TimeFunction::DayOfYear, create_time_zone(TimestampTz)),
+                vec![TimestampTz],
+            ),
+            (Float8, 0) => (Number(NumberFunction::Convert(Float8)), vec![Numeric]),
+            (Date, 0) => (Time(TimeFunction::AddDays, None), vec![Date, Int4]),
+            (Text, 0) => (text(TextFunction::Concatenate), vec![Text, Text]),
+            (Text, 1) => (text(TextFunction::Left), vec![Text, Int4]),
+            (Text, 2) => (Number(NumberFunction::Convert(Text)), vec![Numeric]),
+            (_, 3) => (Least, vec![data_type; 3]),
+            _ => (Greatest, vec![data_type; 2]),
+        };
+        let generate = |data_type| self.generate_operand(types, data_type, depth);
+        Expression::Call {
+            function,
+            arguments: argument_types.into_iter().map(generate).collect(),
         }
     }
 

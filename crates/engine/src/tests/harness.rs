@@ -10,8 +10,9 @@ use lakeshared_types::Datum;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::cluster::{Cluster, create_scan};
-use crate::fragment::compile_root;
+use crate::fragment::split_top_n;
 use crate::numeric::Numeric;
+use crate::pipeline::CompiledPlan;
 use crate::value::get_storage_class;
 use crate::{ExecutionContext, Morsel, Result, execute_query};
 
@@ -45,10 +46,9 @@ pub fn scan_all_columns(table_index: usize, types: &[DataType]) -> Plan {
 }
 
 pub fn list_output_types(plan: &Plan) -> Vec<DataType> {
-    let (input, aggregation) = compile_root(plan).unwrap();
-    aggregation.map_or(input.output_types, |aggregation| {
-        aggregation.final_grouping.list_output_types()
-    })
+    CompiledPlan::compile(split_top_n(plan).0)
+        .unwrap()
+        .output_types
 }
 
 pub fn run_plan(plan: &Plan, tables: &[Vec<Morsel>], node_count: usize) -> Result<Vec<Row>> {

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use lakeshared_plan::{
-    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, ScanError, TimeZone,
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, NumberFunction,
+    ScalarFunction, ScanError, TextFunction, TimeFunction, TimeZone,
 };
 use lakeshared_types::Datum;
 
@@ -80,7 +81,7 @@ fn create_expression(
     let parse_right = || create_constant(data_type, parse_value(data_type, arguments[0]));
     let apply =
         |operator| create_arithmetic(operator, data_type, Expression::Column(0), parse_right());
-    let time_zone = arguments.get(1).map(|name| zones[name].clone());
+    let time_zone = arguments.get(1).and_then(|name| zones.get(name).cloned());
     match function {
         "+" => apply(ArithmeticOperator::Add),
         "-" => apply(ArithmeticOperator::Subtract),
@@ -115,7 +116,53 @@ fn create_expression(
             operand,
             time_zone,
         },
-        _ => panic!("unknown function {function}"),
+        _ => {
+            let parse_argument = |text: &&str| {
+                let (type_name, value) = text.split_once(':').unwrap();
+                create_constant(
+                    parse_type(type_name),
+                    parse_value(parse_type(type_name), value),
+                )
+            };
+            let others = arguments.iter().map(parse_argument);
+            Expression::Call {
+                function: parse_function(function, zones),
+                arguments: [*operand].into_iter().chain(others).collect(),
+            }
+        }
+    }
+}
+
+/// `text` is a name and an optional parameter.
+fn parse_function(text: &str, zones: &HashMap<&str, TimeZone>) -> ScalarFunction {
+    use ScalarFunction::{Number, Text, Time};
+    let (name, parameter) = text.split_once(' ').unwrap_or((text, ""));
+    let time = |function| Time(function, zones.get(parameter).cloned());
+    match name {
+        "abs" => Number(NumberFunction::Abs),
+        "floor" => Number(NumberFunction::Floor),
+        "ceil" => Number(NumberFunction::Ceil),
+        "trunc" => Number(NumberFunction::Truncate {
+            scale: parameter.parse().unwrap(),
+        }),
+        "constrain" => Number(NumberFunction::Constrain {
+            precision: 7,
+            scale: parameter.parse().unwrap(),
+        }),
+        "convert" => Number(NumberFunction::Convert(parse_type(parameter))),
+        "substr" => Text(TextFunction::Substring),
+        "left" => Text(TextFunction::Left),
+        "right" => Text(TextFunction::Right),
+        "split_part" => Text(TextFunction::SplitPart),
+        "add_days" => time(TimeFunction::AddDays),
+        "subtract" => time(TimeFunction::Subtract),
+        "add_interval" => time(TimeFunction::AddInterval),
+        "subtract_interval" => time(TimeFunction::SubtractInterval),
+        "epoch" => time(TimeFunction::Epoch),
+        "dow" => time(TimeFunction::DayOfWeek),
+        "doy" => time(TimeFunction::DayOfYear),
+        "week" => time(TimeFunction::IsoWeek),
+        _ => panic!("unknown function {name}"),
     }
 }
 
@@ -124,6 +171,11 @@ fn parse_value(data_type: DataType, text: &str) -> Datum {
         (_, "NULL") => Datum::Null,
         (DataType::Numeric, _) => parse_numeric(text),
         (DataType::Text, _) => encode_text(text),
+        (DataType::OpaqueBytes, _) => {
+            // The hexadecimal fields of an interval, as sent: microseconds, days and months.
+            let fields = u128::from_str_radix(text, 16).unwrap().to_le_bytes();
+            Datum::Bytes([&fields[8..], &fields[4..8], &fields[..4]].concat())
+        }
         (DataType::Bool, _) => Datum::Word(text.starts_with('t').into()),
         (_, "NaN") => Datum::Word(encode_float(data_type, f64::NAN)),
         _ => Datum::Word(text.parse().unwrap()),
@@ -139,6 +191,9 @@ fn find_by_name<T: Copy + std::fmt::Debug>(variants: &[T], name: &str) -> T {
 
 fn parse_type(name: &str) -> DataType {
     use DataType::*;
+    if name == "interval" {
+        return OpaqueBytes;
+    }
     find_by_name(
         &[
             Int2,

@@ -8,6 +8,10 @@ DECLARE
   type_name name := (SELECT typname FROM pg_type WHERE oid = pg_typeof(value));
   bytes bytea;
 BEGIN
+  IF type_name = 'interval' AND value IS NOT NULL THEN
+    EXECUTE 'SELECT interval_send($1)' INTO bytes USING value;
+    RETURN encode(bytes, 'hex');
+  END IF;
   IF type_name NOT IN ('float4', 'float8', 'date', 'timestamp', 'timestamptz') OR value IS NULL THEN
     RETURN coalesce(value::text, 'NULL');
   END IF;
@@ -96,3 +100,39 @@ SELECT concat_ws('|', 'timezone', 'timestamp', pg_temp.format_value(local_time),
 FROM transitions, unnest(ARRAY[previous_offset, utc_offset]) AS local_offset, unnest('{-0.5,0,900}'::float8[]) AS shift,
      LATERAL (SELECT (time AT TIME ZONE 'UTC') + make_interval(secs => local_offset + shift) AS local_time) shifted
 WHERE time BETWEEN '2011-02-01' AND '2012-01-31';
+
+-- The functions of `Expression::Call`. Each argument after the first is `type:value`.
+SELECT concat_ws('|', name, type_name, encoded, pg_temp.evaluate(template, operand))
+FROM operands JOIN (VALUES
+  ('abs', 'abs(%s)', '^(num|int|float)'), ('floor', 'floor(%s)', 'numeric|float8'), ('ceil', 'ceil(%s)', 'numeric|float8'),
+  ('trunc -2', 'trunc(%s, -2)', 'numeric'), ('trunc 2', 'trunc(%s, 2)', 'numeric'),
+  ('constrain 2', '%s::numeric(7, 2)', 'numeric'), ('constrain -1', '%s::numeric(7, -1)', 'numeric'),
+  ('convert text', '%s::text', '^(num|int)'), ('convert numeric', '%s::numeric', 'float'),
+  ('convert float4', '%s::float4', 'numeric|int8|float8'), ('convert float8', '%s::float8', 'numeric'), ('convert int2', '%s::int2', 'float'),
+  ('epoch', 'extract(epoch FROM %s)', 'date|time'), ('dow', 'extract(dow FROM %s)', 'date|time'),
+  ('doy', 'extract(doy FROM %s)', 'date|time'), ('week', 'extract(week FROM %s)', 'date|time')
+) AS functions(name, template, type_pattern) ON type_name ~ type_pattern;
+
+INSERT INTO operands
+SELECT 'interval', format('%L::interval', literal), pg_temp.format_value(literal::interval)
+FROM unnest('{1 mon,-13 mons 1 day -0.5 s,1 day,-2147483648 days,178000000 years,infinity,-infinity}'::text[]) AS literal;
+
+SELECT concat_ws('|', name, l.type_name, l.encoded, r.type_name || ':' || r.encoded, pg_temp.evaluate('%s %s %s', l.operand, operator, r.operand))
+FROM (VALUES ('add_days', 'date', '+', 'int4'), ('subtract', 'date', '-', 'date'), ('subtract', 'timestamp', '-', 'timestamp'),
+  ('add_interval', 'timestamp', '+', 'interval'), ('subtract_interval', 'timestamp', '-', 'interval')
+) AS functions(name, left_type, operator, right_type)
+JOIN operands l ON l.type_name = left_type JOIN operands r ON r.type_name = right_type;
+
+SELECT concat_ws('|', 'epoch', type_name, encoded, pg_temp.evaluate('extract(epoch FROM %s)', operand))
+FROM operands WHERE type_name = 'interval';
+
+SELECT concat_ws('|', 'add_interval ' || zone, 'timestamptz', pg_temp.format_value(time - span), 'interval:' || pg_temp.format_value(span),
+                 pg_temp.format_value(date_add(time - span, span, zone)))
+FROM times, unnest('{1 day,-1 mon}'::interval[]) AS span;
+
+SELECT concat_ws('|', name, 'text', 'aaaé語', encoded, pg_temp.evaluate('%I(%L, %s)', name, 'aaaé語', arguments))
+FROM unnest('{-2147483648,-2,-1,0,1,4,2147483647}'::int[]) AS n, LATERAL (VALUES
+  ('left', 'int4:' || n, n::text), ('right', 'int4:' || n, n::text), ('substr', 'int4:' || n, n::text),
+  ('substr', 'int4:2|int4:' || n, '2, ' || n), ('substr', 'int4:' || n || '|int4:3', n || ', 3'),
+  ('split_part', 'text:aa|int4:' || n, $$'aa', $$ || n), ('split_part', 'text:|int4:' || n, $$'', $$ || n)
+) AS calls(name, encoded, arguments);

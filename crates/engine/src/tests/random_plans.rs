@@ -102,6 +102,7 @@ pub fn format_rows(plan: &Plan, rows: Vec<Row>) -> Vec<String> {
         } => index.checked_sub(keys.len()).is_none_or(|index| {
             aggregates[index].is_distinct || aggregates[index].function != AggregateFunction::Sum
         }),
+        Plan::TopN { .. } => true,
         _ => false,
     };
     let format_value = |(index, datum): (usize, Datum)| match datum {

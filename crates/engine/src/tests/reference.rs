@@ -6,10 +6,10 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use lakeshared_columnar::{Bitmap, Value};
+use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, Expression,
-    JoinKind, Plan,
+    JoinKind, Plan, ScalarFunction, SortKey,
 };
 use lakeshared_types::Datum;
 
@@ -19,9 +19,11 @@ use crate::Result;
 use crate::batch::Batch;
 use crate::error::{create_division_by_zero_error, create_integer_overflow_error};
 use crate::expression::{ExpressionCompiler, apply_to_floats};
+use crate::function::Call;
 use crate::numeric::Numeric;
 use crate::value::{
-    decode_float, encode_float, get_payload, get_type_bounds, is_float, is_integer,
+    decode_float, encode_float, get_payload, get_storage_class, get_type_bounds, is_float,
+    is_integer,
 };
 
 type Typed = (DataType, Datum);
@@ -72,8 +74,31 @@ pub fn interpret_plan(plan: &Plan, tables: &[Vec<Row>]) -> Result<Vec<Row>> {
             keys,
             aggregates,
         } => return interpret_aggregation(input, keys, aggregates, tables),
+        Plan::TopN {
+            input,
+            keys,
+            row_count,
+        } => {
+            let types = list_output_types(input);
+            output = interpret_plan(input, tables)?;
+            for key in keys.iter().rev() {
+                output.sort_by(|left, right| compare_by_key(key, &types, left, right));
+            }
+            output.truncate(*row_count);
+        }
     }
     Ok(output)
+}
+
+fn compare_by_key(key: &SortKey, types: &[DataType], left: &Row, right: &Row) -> Ordering {
+    let [left, right] =
+        [left, right].map(|row| (types[key.column_index], row[key.column_index].clone()));
+    let get_rank = |value: &Typed| (value.1 == Datum::Null) != key.has_nulls_first;
+    match (&left.1, &right.1) {
+        (Datum::Null, _) | (_, Datum::Null) => get_rank(&left).cmp(&get_rank(&right)),
+        _ if key.is_descending => compare_typed(&right, &left),
+        _ => compare_typed(&left, &right),
+    }
 }
 
 /// Returns a datum that is identical for equal values.
@@ -194,6 +219,18 @@ fn compute_aggregate(aggregate: &Aggregate, types: &[DataType], rows: &[Row]) ->
         AggregateFunction::Count => return Ok(Datum::Word(values.len() as i64)),
         AggregateFunction::Min => values.into_iter().min_by(compare_typed),
         AggregateFunction::Max => values.into_iter().max_by(compare_typed),
+        AggregateFunction::Percentile {
+            fraction_bits,
+            is_descending,
+            ..
+        } => {
+            values.sort_by(compare_typed);
+            if is_descending {
+                values.reverse();
+            }
+            let position = (f64::from_bits(fraction_bits) * values.len() as f64).ceil() as usize;
+            values.into_iter().nth(position.saturating_sub(1))
+        }
         AggregateFunction::Sum => {
             let widen = |value: Typed| match value.0 {
                 DataType::Int2 | DataType::Int4 => (DataType::Int8, value.1),
@@ -359,6 +396,10 @@ impl<'a> Scope<'a> {
                     apply_to_constant(expression, value)
                 })
             }
+            Expression::Call {
+                function,
+                arguments,
+            } => call_function(function, &self.evaluate_all(arguments)?),
             Expression::DateTrunc { operand, .. } => {
                 apply_strictly(operand, None, &|value| apply_to_constant(expression, value))
             }
@@ -389,6 +430,22 @@ fn apply_to_constant(function: &Expression, (data_type, value): Typed) -> Result
         .compile_scalar(&function)?
         .evaluate(&batch, &batch.selection)?;
     Ok(vector.get_value(0).to_datum())
+}
+
+/// Runs the engine's own function on one row, where no result is reused.
+fn call_function(function: &ScalarFunction, arguments: &[Typed]) -> Result<Typed> {
+    let call = Call::new(
+        function,
+        arguments.iter().map(|argument| argument.0).collect(),
+    )?;
+    let values: Vec<Value> = arguments.iter().map(|(_, datum)| datum.into()).collect();
+    let is_strict = !matches!(function, ScalarFunction::Greatest | ScalarFunction::Least);
+    if is_strict && values.contains(&Value::Null) {
+        return Ok((call.result_type, Datum::Null));
+    }
+    let mut output = ColumnBuilder::new(get_storage_class(call.result_type));
+    call.apply(&values, &mut output)?;
+    Ok((call.result_type, output.finish().get_value(0).to_datum()))
 }
 
 fn encode_bool(value: bool) -> Datum {

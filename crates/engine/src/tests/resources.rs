@@ -297,10 +297,7 @@ fn invalid_plans_and_morsels_are_errors() {
         )),
         project(Expression::Coalesce(vec![Column(0), text.clone()])),
         add_filter(scan_pairs(0), vec![Column(0)]),
-        add_filter(
-            add_aggregation(scan_pairs(0), Vec::new(), Vec::new()),
-            Vec::new(),
-        ),
+        Plan::Append(vec![add_aggregation(scan_pairs(0), Vec::new(), Vec::new())]),
         add_aggregation(
             scan_pairs(0),
             Vec::new(),

@@ -61,6 +61,16 @@ impl Explainer {
                 .partition(|node| node.get_tag() == NodeTag::T_Aggref);
             self.add_expressions(c"Pushed Group Key", keys, ", ");
             self.add_expressions(c"Pushed Aggregates", aggregates, ", ");
+            self.add_expressions(c"Pushed Group Filter", &fragment.group_conditions, " AND ");
+        }
+        if let Some(top_n) = &fragment.top_n {
+            let keys = top_n.clauses.iter().map(|clause| &clause.key);
+            self.add_expressions(c"Pushed Sort Key", keys, ", ");
+            self.add_expressions(
+                c"Pushed Limit",
+                [&top_n.limit].into_iter().chain(&top_n.offset),
+                " + ",
+            );
         }
         self.add_text(c"Not Pushed Down", &fragment.notes.join("; "));
     }
@@ -106,7 +116,11 @@ impl Explainer {
         let mut description = format!(
             "({} {} JOIN {} ON {}",
             self.describe_source(&join.probe),
-            format!("{:?}", join.kind).to_uppercase(),
+            if join.is_full {
+                "FULL".to_owned()
+            } else {
+                format!("{:?}", join.kind).to_uppercase()
+            },
             self.describe_source(&join.build),
             self.deparse(keys.chain(&join.conditions), " AND "),
         );

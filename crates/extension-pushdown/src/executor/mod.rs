@@ -1,5 +1,7 @@
 //! The executor callbacks of ColumnarScan.
 
+mod activity;
+mod constants;
 mod explain;
 mod rows;
 mod scan;
@@ -136,8 +138,10 @@ unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut TupleT
     unsafe {
         let scan = get_scan(node);
         if !scan.is_started() {
-            scan.evaluate_runtime_constants();
-            run_guarded(|| scan.start_scan());
+            match scan.evaluate_runtime_constants() {
+                Ok(()) => run_guarded(|| scan.start_scan()),
+                Err(reason) => run_guarded(|| scan.use_row_path(reason)),
+            }
         }
         match scan.get_row_path_reason() {
             Some(_) => scan.fetch_from_row_path(),

@@ -2,9 +2,6 @@
 
 use lakeshared_plan::{DatumColumn, ResultBatch};
 use pgrx::pg_sys::{self, Datum};
-use pgrx::{FromDatum, IntoDatum, direct_function_call_as_datum};
-
-use crate::translate::{AverageInput, Output};
 
 /// The batch does not have the columns of the plan.
 pub struct MalformedBatch;
@@ -16,15 +13,6 @@ pub struct OutputLayout {
     pub length: i16,
 }
 
-const WORD_LAYOUT: OutputLayout = OutputLayout {
-    is_by_value: true,
-    length: 8,
-};
-const VARLENA_LAYOUT: OutputLayout = OutputLayout {
-    is_by_value: false,
-    length: -1,
-};
-
 /// One row of a batch.
 pub struct Row<'a> {
     pub batch: &'a ResultBatch,
@@ -33,32 +21,7 @@ pub struct Row<'a> {
 
 impl Row<'_> {
     /// Returns `None` for NULL. A pass-by-reference result is in the batch or the current memory context.
-    pub fn read_output(
-        &self,
-        output: Output,
-        layout: OutputLayout,
-    ) -> Result<Option<Datum>, MalformedBatch> {
-        match output {
-            Output::Column(index) => self.read_column(index, layout),
-            Output::Average {
-                input,
-                sum_index,
-                count_index,
-            } => {
-                let sum_layout = match input {
-                    AverageInput::Numeric => VARLENA_LAYOUT,
-                    AverageInput::Int8 | AverageInput::Float8 => WORD_LAYOUT,
-                };
-                let sum = self.read_column(sum_index, sum_layout)?;
-                let count = self
-                    .read_column(count_index, WORD_LAYOUT)?
-                    .ok_or(MalformedBatch)?;
-                Ok(sum.and_then(|sum| compute_average(input, sum, count)))
-            }
-        }
-    }
-
-    fn read_column(
+    pub fn read_column(
         &self,
         index: usize,
         layout: OutputLayout,
@@ -119,23 +82,5 @@ fn align_datum(bytes: &[u8], type_length: i16) -> Datum {
         let copy = pg_sys::palloc(bytes.len()).cast::<u8>();
         copy.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
         copy.into()
-    }
-}
-
-/// Divides as the final functions of `avg` do.
-fn compute_average(input: AverageInput, sum: Datum, count: Datum) -> Option<Datum> {
-    // SAFETY: `count` is an `int8`, and `input` is the type of `sum`.
-    unsafe {
-        let to_numeric = |word| direct_function_call_as_datum(pg_sys::int8_numeric, &[Some(word)]);
-        let sum = match input {
-            AverageInput::Int8 => to_numeric(sum),
-            AverageInput::Numeric => Some(sum),
-            AverageInput::Float8 => {
-                // `avg` starts from positive zero, whereas `sum` starts from the first value.
-                let sum = 0.0 + f64::from_datum(sum, false)?;
-                return (sum / count.value() as f64).into_datum();
-            }
-        };
-        direct_function_call_as_datum(pg_sys::numeric_div, &[sum, to_numeric(count)])
     }
 }

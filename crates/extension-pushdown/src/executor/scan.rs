@@ -5,10 +5,12 @@ use std::ptr;
 
 use lakeshared_plan::{Query, ResultBatch, ScanError, ScanStatistics};
 use lakeshared_types::Lsn;
-use pgrx::pg_sys::{CustomScanState, ExprState, PlanState, TupleTableSlot};
+use pgrx::pg_sys::{CustomScanState, PlanState, TupleTableSlot};
 use pgrx::prelude::*;
 use pgrx::{PgMemoryContexts, PgTupleDesc};
 
+use super::activity::count_table_reads;
+use super::constants::RuntimeConstant;
 use super::rows::{MalformedBatch, OutputLayout, Row};
 use super::snapshot::get_scan_lsn;
 use super::{raise_required_error, raise_scan_error};
@@ -16,7 +18,7 @@ use crate::client::{RemoteScan, ScanEvent};
 use crate::fragment::{Fragment, Source};
 use crate::nodes::{Pointer, read_list};
 use crate::settings::{ColumnarMode, MODE, record_freshness_wait};
-use crate::translate::{Output, translate_fragment};
+use crate::translate::translate_fragment;
 use crate::unguarded::{self, run_guarded};
 
 thread_local! {
@@ -27,7 +29,6 @@ thread_local! {
 
 struct RowStream {
     remote_scan: RemoteScan,
-    outputs: Vec<Output>,
     batch: ResultBatch,
     next_row_index: usize,
 }
@@ -46,8 +47,8 @@ pub struct ColumnarScan {
     node: Pointer<CustomScanState>,
     pub fragment: Fragment,
     row_plan: Pointer<PlanState>,
-    /// Each expression with its value for the current scan, or `None` for NULL.
-    runtime_constants: Vec<(Pointer<ExprState>, Option<pg_sys::Datum>)>,
+    runtime_constants: Vec<RuntimeConstant>,
+    /// One for each output of the fragment.
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
     lsn: Result<Lsn, String>,
@@ -72,7 +73,7 @@ impl ColumnarScan {
             let constants = pg_sys::ExecInitExprList(plan.custom_exprs, node.as_ptr().cast());
             let columns =
                 PgTupleDesc::from_pg_unchecked((*node.ss.ss_ScanTupleSlot).tts_tupleDescriptor);
-            let output_layouts = (columns.iter())
+            let output_layouts = (columns.iter().take(fragment.outputs.len()))
                 .map(|column| OutputLayout {
                     is_by_value: column.attbyval,
                     length: column.attlen,
@@ -82,14 +83,14 @@ impl ColumnarScan {
                 Some(snapshot) => get_scan_lsn(&fragment.source, snapshot),
                 None => Err("the query has no snapshot".to_owned()),
             };
+            let runtime_constants = (fragment.runtime_constants.iter().zip(read_list(constants)))
+                .map(|(&expression, state)| RuntimeConstant::new(expression, state))
+                .collect();
             ColumnarScan {
                 node,
                 fragment,
                 row_plan: Pointer::new(row_plan),
-                runtime_constants: read_list(constants)
-                    .into_iter()
-                    .map(|state| (state, None))
-                    .collect(),
+                runtime_constants,
                 output_layouts,
                 lsn,
                 phase: Phase::NotStarted,
@@ -117,24 +118,14 @@ impl ColumnarScan {
 
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
-    pub unsafe fn evaluate_runtime_constants(&mut self) {
+    pub unsafe fn evaluate_runtime_constants(&mut self) -> Result<(), String> {
         if self.lsn.is_err() {
-            return;
+            return Ok(());
         }
         let context = self.node.ss.ps.ps_ExprContext;
-        // SAFETY: This is `ExecEvalExprSwitchContext` on the node's own expressions.
-        unsafe {
-            let row_memory = (*context).ecxt_per_tuple_memory;
-            let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
-            for (constant, value) in &mut self.runtime_constants {
-                let mut is_null = false;
-                let evaluate = constant.evalfunc;
-                let datum =
-                    evaluate.map(|evaluate| evaluate(constant.as_ptr(), context, &mut is_null));
-                *value = datum.filter(|_| !is_null);
-            }
-            pg_sys::CurrentMemoryContext = outer_memory;
-        }
+        // SAFETY: The constants are the node's own expressions.
+        (self.runtime_constants.iter_mut())
+            .try_for_each(|constant| unsafe { constant.evaluate(context) })
     }
 
     /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
@@ -170,7 +161,7 @@ impl ColumnarScan {
             return self.use_row_path("the scan nodes are unavailable".to_owned());
         }
         match self.send_query() {
-            Ok(()) => {}
+            Ok(()) => count_table_reads(&self.fragment.source, 1, 0),
             Err(ScanError::Refused(reason)) => self.use_row_path(reason),
             // Scan nodes may evaluate an expression for rows that PostgreSQL never reaches, so the
             // row path decides whether the query fails.
@@ -192,29 +183,24 @@ impl ColumnarScan {
         let values = self
             .runtime_constants
             .iter()
-            .map(|&(_, value)| value)
+            .map(|constant| constant.value)
             .collect();
         // SAFETY: These are the values of the fragment's constants, and the context is the node's.
-        let translation = unsafe {
+        let plan = unsafe {
             let mut row_memory =
                 PgMemoryContexts::For((*self.node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory);
             row_memory.switch_to(|_| translate_fragment(&self.fragment, values))
         };
-        let translation = translation.map_err(|reason| ScanError::Refused(reason.to_string()))?;
-        let (mut remote_scan, mut event) = RemoteScan::start(Query {
-            lsn,
-            plan: translation.plan,
-        })?;
+        let plan = plan.map_err(|reason| ScanError::Refused(reason.to_string()))?;
+        let (mut remote_scan, mut event) = RemoteScan::start(Query { lsn, plan })?;
         loop {
             match event {
                 ScanEvent::Batch(batch) if batch.row_count == 0 => {
                     event = remote_scan.receive_event()?
                 }
                 ScanEvent::Batch(batch) => {
-                    let outputs = translation.outputs;
                     self.phase = Phase::Streaming(RowStream {
                         remote_scan,
-                        outputs,
                         batch,
                         next_row_index: 0,
                     });
@@ -230,6 +216,8 @@ impl ColumnarScan {
 
     fn finish_scan(&mut self, statistics: ScanStatistics) {
         record_freshness_wait(statistics.freshness_wait_micros);
+        let row_count = statistics.image_row_count + statistics.tail_row_count;
+        count_table_reads(&self.fragment.source, 0, row_count);
         let totals = self.statistics.get_or_insert_default();
         totals.freshness_wait_micros += statistics.freshness_wait_micros;
         totals.image_row_count += statistics.image_row_count;
@@ -240,10 +228,12 @@ impl ColumnarScan {
     /// In `require` mode, any other row path reads tables through indexes or further ColumnarScans.
     fn is_row_path_sequential(&self) -> bool {
         let is_single_table = |source: &Source| matches!(source, Source::Table(table) if table.leaf_oids == [table.relation_oid]);
-        !self.fragment.is_grouped && is_single_table(&self.fragment.source)
+        !self.fragment.is_grouped
+            && self.fragment.top_n.is_none()
+            && is_single_table(&self.fragment.source)
     }
 
-    fn use_row_path(&mut self, reason: String) {
+    pub fn use_row_path(&mut self, reason: String) {
         if MODE.get() == ColumnarMode::Require && self.is_row_path_sequential() {
             raise_required_error(self.fragment.source.list_tables()[0].relation_oid, &reason);
         }
@@ -335,21 +325,21 @@ fn store_row(
         index: stream.next_row_index,
     };
     stream.next_row_index += 1;
-    // SAFETY: The slot is virtual, and has a column for each layout. An error restores the memory
-    // context during abort.
+    // SAFETY: The slot is virtual, and has a column for each layout and the `tableoid` marker. An
+    // error restores the memory context during abort.
     unsafe {
         let slot = node.ss.ss_ScanTupleSlot;
         let row_memory = (*node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory;
         let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
         for (index, &layout) in layouts.iter().enumerate() {
-            let output = stream.outputs.get(index);
-            let value = output.map_or(Ok(None), |&output| row.read_output(output, layout))?;
+            let value = row.read_column(index, layout)?;
             *(*slot).tts_values.add(index) = value.unwrap_or(pg_sys::Datum::null());
             *(*slot).tts_isnull.add(index) = value.is_none();
         }
+        *(*slot).tts_isnull.add(layouts.len()) = true;
         pg_sys::CurrentMemoryContext = outer_memory;
         (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
-        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber;
+        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber + 1;
     }
     Ok(())
 }

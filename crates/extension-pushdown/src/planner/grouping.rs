@@ -58,13 +58,25 @@ fn add_grouped_path(
     let keys = list_group_keys(root, group_clauses)?;
     let outputs = list_outputs(keys, &local_expressions, &candidate.source)?;
     let remote_cost = candidate.cost + estimate_vectorized_cost(input_rel.rows, outputs.len());
-    let fragment = check_fragment(Fragment {
+    let fragment = Fragment {
         is_grouped: true,
         ..Fragment::new(candidate.source.clone(), outputs)
-    })?;
+    };
+    let filtered_fragment = Fragment {
+        group_conditions: having.clone(),
+        ..fragment.clone()
+    };
+    let (fragment, residual_conditions) = match check_fragment(filtered_fragment) {
+        Ok(fragment) => (fragment, Vec::new()),
+        Err(reason) => {
+            let fragment = check_fragment(fragment)?;
+            add_note(rel, "HAVING", &reason);
+            (fragment, having)
+        }
+    };
     let specification = ScanSpecification {
         fragment,
-        residual_conditions: having,
+        residual_conditions,
         remote_cost,
         transferred_row_count: row_path.rows,
     };

@@ -2,13 +2,12 @@
 
 use std::mem::take;
 use std::ptr;
-use std::rc::Rc;
 
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, JoinType, List, RelOptInfo, RestrictInfo};
 use pgrx::prelude::error;
 
-use super::candidate::{Candidate, add_note, get_candidate, is_large, update_state};
+use super::candidate::{add_note, get_candidate, is_large, update_state};
 use super::path::{
     ScanSpecification, add_columnar_path, estimate_transfer_cost, estimate_vectorized_cost,
     get_cheapest_path, list_scan_columns,
@@ -16,8 +15,8 @@ use super::path::{
 use super::table::{analyze_table, get_clause, is_user_table, sort_conditions};
 use super::{Rel, Root};
 use crate::fragment::{Fragment, JoinKey, JoinSource, Source};
-use crate::nodes::{Pointer, read_expressions, read_list};
-use crate::translate::{Unsupported, check_fragment};
+use crate::nodes::{Pointer, build_list, read_expressions, read_list};
+use crate::translate::{Unsupported, check_fragment, check_predicate};
 
 /// The cost of a hash table lookup, in vectorized operations.
 const PROBE_OPERATION_COUNT: usize = 4;
@@ -107,11 +106,8 @@ fn add_join_path(root: Root, rel: Rel) {
             return;
         }
     };
-    let candidate = Rc::new(Candidate {
-        source: specification.fragment.source.clone(),
-        cost: specification.remote_cost,
-    });
-    update_state(rel, |state| state.candidate = Some(Ok(candidate)));
+    let candidate = specification.to_candidate();
+    update_state(rel, |state| state.candidate = Some(candidate));
     if let Some(row_path) = get_cheapest_path(rel).filter(|_| is_large(rel)) {
         add_columnar_path(rel, row_path, specification);
     }
@@ -123,14 +119,12 @@ fn choose_join(
     rel: Rel,
     join_inputs: &[JoinInputs],
 ) -> Result<ScanSpecification, Unsupported> {
-    // SAFETY: Every relation has a target, which lists expressions.
-    let outputs = list_scan_columns(&unsafe { read_expressions((*rel.reltarget).exprs) }, true)?;
     let mut reason = Unsupported::new("this kind of join");
     let mut candidates = Vec::new();
     for inputs in join_inputs {
         let kind = match inputs.join_type {
             JoinType::JOIN_INNER => JoinKind::Inner,
-            JoinType::JOIN_LEFT => JoinKind::Left,
+            JoinType::JOIN_LEFT | JoinType::JOIN_FULL => JoinKind::Left,
             JoinType::JOIN_SEMI => JoinKind::Semi,
             JoinType::JOIN_ANTI => JoinKind::Anti,
             _ => continue,
@@ -140,15 +134,13 @@ fn choose_join(
             Err(error) => reason = error,
         }
     }
-    candidates.sort_by(|left, right| left.cost.total_cmp(&right.cost));
+    candidates.sort_by(|left, right| left.remote_cost.total_cmp(&right.remote_cost));
     for candidate in candidates {
-        match check_fragment(Fragment::new(candidate.source, outputs.clone())) {
+        match check_fragment(candidate.fragment) {
             Ok(fragment) => {
                 return Ok(ScanSpecification {
                     fragment,
-                    residual_conditions: Vec::new(),
-                    remote_cost: candidate.cost,
-                    transferred_row_count: rel.rows,
+                    ..candidate
                 });
             }
             Err(error) => reason = error,
@@ -162,7 +154,7 @@ fn describe_join(
     rel: Rel,
     inputs: &JoinInputs,
     kind: JoinKind,
-) -> Result<Candidate, Unsupported> {
+) -> Result<ScanSpecification, Unsupported> {
     let probe = get_candidate(inputs.outer_rel).expect("recorded inputs have candidates")?;
     let build = get_candidate(inputs.inner_rel).expect("recorded inputs have candidates")?;
     if probe.source.list_tables().len() + build.source.list_tables().len() > MAX_TABLE_COUNT {
@@ -170,8 +162,14 @@ fn describe_join(
             "joins of more than {MAX_TABLE_COUNT} tables"
         )));
     }
+    // A full join has each input twice in its plan, so nesting would make the size exponential.
+    let is_full = inputs.join_type == JoinType::JOIN_FULL;
+    if is_full && (probe.source.contains_full_join() || build.source.contains_full_join()) {
+        return Err(Unsupported::new("nested full joins"));
+    }
     let mut join = JoinSource {
         kind,
+        is_full,
         probe: probe.source.clone(),
         build: build.source.clone(),
         keys: Vec::new(),
@@ -181,10 +179,15 @@ fn describe_join(
     // SAFETY: The list holds `RestrictInfo` nodes.
     let mut conditions = unsafe { read_list::<RestrictInfo>(inputs.restrict_list) };
     sort_conditions(root, &mut conditions);
+    let mut residual_conditions = Vec::new();
     for condition in &conditions {
         let is_where_condition =
             condition.is_pushed_down || !is_subset(condition.required_relids, rel.relids);
-        if matches!(kind, JoinKind::Left | JoinKind::Anti) && is_where_condition {
+        if kind == JoinKind::Inner
+            && let Err(reason) = check_predicate(get_clause(condition))
+        {
+            residual_conditions.push((*condition, reason));
+        } else if matches!(kind, JoinKind::Left | JoinKind::Anti) && is_where_condition {
             join.predicates.push(get_clause(condition));
         } else if let Some(key) = get_join_key(condition, inputs) {
             join.keys.push(key);
@@ -193,19 +196,68 @@ fn describe_join(
         }
     }
     if join.keys.is_empty() {
-        return Err(Unsupported::new("a join without an equality condition"));
+        let reason = residual_conditions.pop().map(|(_, reason)| reason);
+        return Err(reason.unwrap_or(Unsupported::new("a join without an equality condition")));
+    }
+    // A condition that PostgreSQL evaluates may hide a row from a later one that raises an error.
+    if let Some((_, reason)) = residual_conditions.first()
+        && join
+            .conditions
+            .iter()
+            .any(|&condition| check_predicate(condition).is_ok_and(|can_fail| can_fail))
+    {
+        return Err(reason.clone());
     }
     // The build side is sent to the coordinating node, and from there to the other nodes. Its
     // columns stay encoded, so they cost little.
-    let cost = probe.cost
-        + build.cost
-        + 2.0 * estimate_transfer_cost(inputs.inner_rel.rows, 0)
-        + estimate_vectorized_cost(inputs.outer_rel.rows, PROBE_OPERATION_COUNT)
-        + estimate_vectorized_cost(rel.rows, conditions.len());
-    Ok(Candidate {
-        source: Source::Join(Box::new(join)),
-        cost,
+    let estimate_cost = |probe_rel: Rel, build_rel: Rel| {
+        probe.cost
+            + build.cost
+            + 2.0 * estimate_transfer_cost(build_rel.rows, 0)
+            + estimate_vectorized_cost(probe_rel.rows, PROBE_OPERATION_COUNT)
+            + estimate_vectorized_cost(rel.rows, conditions.len())
+    };
+    let mut cost = estimate_cost(inputs.outer_rel, inputs.inner_rel);
+    if is_full {
+        cost += estimate_cost(inputs.inner_rel, inputs.outer_rel);
+    }
+    let (residual_conditions, reasons): (Vec<_>, Vec<_>) = residual_conditions.into_iter().unzip();
+    let transferred_row_count =
+        rel.rows / estimate_join_selectivity(root, inputs, &residual_conditions);
+    let residual_conditions: Vec<_> = residual_conditions.iter().map(get_clause).collect();
+    // SAFETY: Every relation has a target, which lists expressions.
+    let mut local_expressions = unsafe { read_expressions((*rel.reltarget).exprs) };
+    local_expressions.extend(&residual_conditions);
+    let outputs = list_scan_columns(&local_expressions, true)?;
+    let notes = reasons
+        .iter()
+        .map(|reason| format!("join filter: {reason}"))
+        .collect();
+    Ok(ScanSpecification {
+        fragment: Fragment {
+            notes,
+            ..Fragment::new(Source::Join(Box::new(join)), outputs)
+        },
+        residual_conditions,
+        remote_cost: cost,
+        transferred_row_count,
     })
+}
+
+/// Returns a positive fraction.
+fn estimate_join_selectivity(
+    root: Root,
+    inputs: &JoinInputs,
+    conditions: &[Pointer<RestrictInfo>],
+) -> f64 {
+    let clauses = build_list(conditions.iter().map(|condition| condition.as_ptr()));
+    let mut join = pg_sys::SpecialJoinInfo::default();
+    // SAFETY: The arguments are planner structures, and the list holds clauses of this inner join.
+    let selectivity = unsafe {
+        pg_sys::init_dummy_sjinfo(&mut join, inputs.outer_rel.relids, inputs.inner_rel.relids);
+        pg_sys::clauselist_selectivity(root.as_ptr(), clauses, 0, JoinType::JOIN_INNER, &mut join)
+    };
+    selectivity.max(f64::EPSILON)
 }
 
 fn is_subset(left: pg_sys::Relids, right: pg_sys::Relids) -> bool {

@@ -1,4 +1,4 @@
-//! The planner hooks, which offer a ColumnarScan for each table, join and aggregation.
+//! The planner hooks, which offer a ColumnarScan for each table, join, aggregation and top-N.
 //!
 //! The hooks follow the rules of [`crate::unguarded`].
 
@@ -8,6 +8,7 @@ mod join;
 mod path;
 mod path_tree;
 mod table;
+mod top_n;
 
 use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
@@ -63,6 +64,10 @@ fn get_previous_hooks() -> &'static PreviousHooks {
 
 fn is_columnar_required() -> bool {
     MODE.get() == ColumnarMode::Require
+}
+
+fn is_columnar_preferred() -> bool {
+    matches!(MODE.get(), ColumnarMode::Prefer | ColumnarMode::Require)
 }
 
 fn is_cursor_query(root: Root) -> bool {
@@ -165,6 +170,9 @@ unsafe extern "C-unwind" fn add_upper_paths(
             }
             (UpperRelationKind::UPPERREL_DISTINCT, Some(input_rel)) => {
                 grouping::add_distinct_path(root, input_rel, rel);
+            }
+            (UpperRelationKind::UPPERREL_ORDERED, Some(input_rel)) => {
+                top_n::add_top_n_path(root, input_rel, rel);
             }
             _ => {}
         });

@@ -6,9 +6,9 @@ use std::rc::Rc;
 use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInfo};
 use pgrx::prelude::*;
 
-use super::candidate::{read_state, update_state};
+use super::candidate::{Candidate, read_state, update_state};
 use super::path_tree::{contains_custom_path, copy_path};
-use super::{Rel, is_columnar_required};
+use super::{Rel, is_columnar_preferred};
 use crate::executor::{SCAN_METHODS, SCAN_NAME};
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, Pointer, SyncWrapper, build_list, read_list};
@@ -34,6 +34,19 @@ pub struct ScanSpecification {
     /// The cost on the scan nodes, without start-up and transfer.
     pub remote_cost: Cost,
     pub transferred_row_count: f64,
+}
+
+impl ScanSpecification {
+    /// Returns the scan of a table or a join as an input of a larger fragment.
+    pub fn to_candidate(&self) -> Result<Rc<Candidate>, Unsupported> {
+        if !self.residual_conditions.is_empty() {
+            return Err(Unsupported::new("an input that PostgreSQL filters"));
+        }
+        Ok(Rc::new(Candidate {
+            source: self.fragment.source.clone(),
+            cost: self.remote_cost,
+        }))
+    }
 }
 
 /// Returns the cost of `operation_count` vectorized operations on each of `row_count` rows.
@@ -92,32 +105,51 @@ pub fn build_custom_path(
 }
 
 /// Offers a ColumnarScan for `rel` that falls back to `row_path`.
-pub fn add_columnar_path(mut rel: Rel, row_path: Pointer<Path>, specification: ScanSpecification) {
-    let Some((row_path, _)) = copy_path(row_path) else {
-        return;
-    };
+pub fn add_columnar_path(rel: Rel, row_path: Pointer<Path>, specification: ScanSpecification) {
+    if let Some(path) = build_columnar_path(rel, row_path, row_path.rows, specification) {
+        offer_path(rel, path, row_path);
+    }
+}
+
+/// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows.
+pub fn build_columnar_path(
+    rel: Rel,
+    row_path: Pointer<Path>,
+    row_count: f64,
+    specification: ScanSpecification,
+) -> Option<Pointer<Path>> {
+    let (row_path, _) = copy_path(row_path)?;
     let mut custom_path = build_custom_path(&row_path, &PATH_METHODS.0);
     custom_path.custom_paths = build_list([row_path.as_ptr()]);
     let path = &mut custom_path.path;
-    (path.startup_cost, path.total_cost) = estimate_costs(&specification, &row_path);
-
-    let has_columnar_input = contains_custom_path(row_path);
-    if is_columnar_required() && (has_columnar_input || row_path.pathtype == NodeTag::T_SeqScan) {
+    (path.parent, path.rows) = (rel.as_ptr(), row_count);
+    (path.startup_cost, path.total_cost) = estimate_costs(&specification, path);
+    if is_columnar_preferred()
+        && (contains_custom_path(row_path) || row_path.pathtype == NodeTag::T_SeqScan)
+    {
         // The planner then uses it wherever it would have used the row path.
         path.total_cost = path.total_cost.min(row_path.total_cost);
         path.startup_cost = path.startup_cost.min(row_path.startup_cost);
     }
+    let specification = Some(Rc::new(specification));
+    update_state(rel, |state| state.specification = specification);
+    // SAFETY: A custom path starts with a path.
+    Some(unsafe { Pointer::new(custom_path.as_ptr().cast()) })
+}
+
+/// Adds `path` to `rel`, whose cheapest path so far is `cheapest_path`.
+pub fn offer_path(mut rel: Rel, path: Pointer<Path>, cheapest_path: Pointer<Path>) {
     // When few rows are expected, the start-up cost hides the difference between a smaller and a
     // larger fragment. The larger one suffers less from an underestimate, so it wins ties.
-    if has_columnar_input && path.total_cost <= row_path.total_cost * COST_FUZZ_FACTOR {
+    if contains_custom_path(cheapest_path)
+        && path.total_cost <= cheapest_path.total_cost * COST_FUZZ_FACTOR
+    {
         let is_kept =
             |path: &Pointer<Path>| !path.param_info.is_null() || !contains_custom_path(*path);
         rel.pathlist = filter_paths(rel.pathlist, is_kept);
     }
-    let specification = Some(Rc::new(specification));
-    update_state(rel, |state| state.specification = specification);
-    // SAFETY: A custom path starts with a path, and it belongs to `rel`.
-    unsafe { pg_sys::add_path(rel.as_ptr(), custom_path.as_ptr().cast()) };
+    // SAFETY: The path belongs to `rel`.
+    unsafe { pg_sys::add_path(rel.as_ptr(), path.as_ptr()) };
 }
 
 /// Returns the start-up cost and the total cost.
@@ -136,7 +168,7 @@ fn estimate_costs(specification: &ScanSpecification, row_path: &Path) -> (Cost, 
         + estimate_transfer_cost(row_count, specification.fragment.outputs.len())
         + residual_cost.per_tuple * row_count
         + target_cost.per_tuple * row_path.rows;
-    if specification.fragment.is_grouped {
+    if specification.fragment.is_grouped || specification.fragment.top_n.is_some() {
         startup_cost += specification.remote_cost;
     }
     (startup_cost, total_cost)

@@ -1,17 +1,16 @@
 //! Columnar paths for tables.
 
 use std::ptr;
-use std::rc::Rc;
 
 use pgrx::pg_sys::{List, NodeTag, Path, PlannerInfo, RangeTblEntry, RelOptInfo, RestrictInfo};
 use pgrx::prelude::*;
 
-use super::candidate::{Candidate, add_note, read_state, update_state};
+use super::candidate::{add_note, read_state, update_state};
 use super::path::{
     ScanSpecification, add_columnar_path, build_custom_path, estimate_vectorized_cost,
     filter_paths, get_cheapest_path, list_scan_columns,
 };
-use super::{Rel, Root, is_columnar_required, is_cursor_query};
+use super::{Rel, Root, is_columnar_preferred, is_columnar_required, is_cursor_query};
 use crate::executor::raise_required_error;
 use crate::fragment::{Fragment, Source, TableSource};
 use crate::nodes::{Expr, Pointer, SyncWrapper, build_list, read_expressions, read_list};
@@ -47,41 +46,54 @@ pub fn is_user_table(root: Root, rel: Rel) -> bool {
         && !unsafe { pg_sys::is_dummy_rel(rel.as_ptr()) }
 }
 
-pub fn add_table_path(root: Root, mut rel: Rel) {
+pub fn add_table_path(root: Root, rel: Rel) {
     if MODE.get() == ColumnarMode::Off || !is_user_table(root, rel) {
         return;
     }
-    let mut row_path = get_cheapest_path(rel);
-    let replaces_sequential_scan = is_columnar_required() && !get_range_entry(root, rel).inh;
-    if replaces_sequential_scan {
-        rel.pathlist = filter_paths(rel.pathlist, |path| path.pathtype != NodeTag::T_SeqScan);
-        rel.partial_pathlist = filter_paths(rel.partial_pathlist, |path| {
-            path.pathtype != NodeTag::T_SeqScan
-        });
-        // SAFETY: The arguments are planner structures.
-        row_path = Some(unsafe {
-            let outer_relids = rel.lateral_relids;
-            Pointer::new(pg_sys::create_seqscan_path(
-                root.as_ptr(),
-                rel.as_ptr(),
-                outer_relids,
-                0,
-            ))
-        });
-    }
-    let Some(row_path) = row_path else {
+    // With lateral references, every path is parameterized.
+    let build_lateral_path = || {
+        (is_columnar_required() && !get_range_entry(root, rel).inh)
+            .then(|| build_sequential_path(root, rel))
+    };
+    let Some(cheapest_path) = get_cheapest_path(rel).or_else(build_lateral_path) else {
         return;
     };
-    if !is_columnar_required() && !is_worth_columnar_scan(root, rel, &row_path) {
+    if !is_columnar_required() && !is_worth_columnar_scan(root, rel, &cheapest_path) {
         return;
     }
     update_state(rel, |state| state.is_large = true);
+    let replaces_sequential_scan = is_columnar_preferred() && !get_range_entry(root, rel).inh;
     match analyze_table(root, rel) {
         Ok(_) if !is_columnar_required() && is_updatable_cursor(root) => {}
-        Ok(specification) => add_columnar_path(rel, row_path, specification),
-        Err(_) if replaces_sequential_scan => add_rejected_path(root, rel, &row_path),
+        Ok(specification) if replaces_sequential_scan => {
+            remove_sequential_paths(rel);
+            add_columnar_path(rel, build_sequential_path(root, rel), specification);
+        }
+        Ok(specification) => add_columnar_path(rel, cheapest_path, specification),
+        Err(_) if replaces_sequential_scan && is_columnar_required() => {
+            remove_sequential_paths(rel);
+            add_rejected_path(root, rel, &build_sequential_path(root, rel));
+        }
         Err(_) => {}
     }
+}
+
+fn build_sequential_path(root: Root, rel: Rel) -> Pointer<Path> {
+    // SAFETY: The arguments are planner structures.
+    unsafe {
+        Pointer::new(pg_sys::create_seqscan_path(
+            root.as_ptr(),
+            rel.as_ptr(),
+            rel.lateral_relids,
+            0,
+        ))
+    }
+}
+
+fn remove_sequential_paths(mut rel: Rel) {
+    let is_kept = |path: &Pointer<Path>| path.pathtype != NodeTag::T_SeqScan;
+    rel.pathlist = filter_paths(rel.pathlist, is_kept);
+    rel.partial_pathlist = filter_paths(rel.partial_pathlist, is_kept);
 }
 
 /// The cost test comes first, because it is all that a point query pays for.
@@ -92,10 +104,11 @@ fn is_worth_columnar_scan(root: Root, rel: Rel, row_path: &Path) -> bool {
             .map(|leaf| u64::from(leaf.pages))
             .sum::<u64>()
     };
-    row_path.total_cost >= STARTUP_COST.get()
-        // SAFETY: Only this thread sets the variable.
-        && unsafe { pg_sys::enable_seqscan }
-        && count_blocks() >= MIN_TABLE_BLOCK_COUNT.get() as u64
+    let is_worthwhile = is_columnar_preferred()
+        || (row_path.total_cost >= STARTUP_COST.get()
+            && count_blocks() >= MIN_TABLE_BLOCK_COUNT.get() as u64);
+    // SAFETY: Only this thread sets the variable.
+    is_worthwhile && unsafe { pg_sys::enable_seqscan }
 }
 
 /// Returns whether a later statement may name the query's cursor in WHERE CURRENT OF.
@@ -228,16 +241,10 @@ fn split_conditions(root: Root, rel: Rel) -> SplitConditions {
 /// Describes a scan of the user table `rel`, and records whether larger fragments can include it.
 pub fn analyze_table(root: Root, rel: Rel) -> Result<ScanSpecification, Unsupported> {
     let result = describe_scan(root, rel);
-    let candidate = match &result {
-        Ok(specification) if specification.residual_conditions.is_empty() => {
-            Ok(Rc::new(Candidate {
-                source: specification.fragment.source.clone(),
-                cost: specification.remote_cost,
-            }))
-        }
-        Ok(_) => Err(Unsupported::new("an input that PostgreSQL filters")),
-        Err(reason) => Err(reason.clone()),
-    };
+    let candidate = result
+        .as_ref()
+        .map_err(Clone::clone)
+        .and_then(ScanSpecification::to_candidate);
     update_state(rel, |state| state.candidate = Some(candidate));
     result
 }

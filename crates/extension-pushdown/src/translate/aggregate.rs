@@ -1,25 +1,22 @@
 //! Grouping and aggregate functions.
 
-use lakeshared_plan::{Aggregate, AggregateFunction, ComparisonOperator, DataType, Plan};
+use lakeshared_plan::{
+    Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, Expression,
+    NumberFunction, Plan, ScalarFunction,
+};
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{
     AggregateKind, check_collation, get_aggregate_kind, get_comparison_operator, is_opaque,
 };
+use super::call::build_call;
 use super::comparison::{Operand, build_operator_error};
 use super::expression::{build_type_error, get_expression_type};
 use super::function::build_function_error;
 use super::padded_text::get_padded_length;
-use super::{Output, Translation, Translator, Unsupported};
-use crate::nodes::{Expr, Pointer, insert_unique, read_list};
-
-/// The type of the sum from which the executor computes an average.
-#[derive(Clone, Copy)]
-pub enum AverageInput {
-    Int8,
-    Numeric,
-    Float8,
-}
+use super::top_n::check_sort_operator;
+use super::{Translator, Unsupported};
+use crate::nodes::{Expr, Pointer, insert_unique, read_expressions, read_list};
 
 /// Checks that scan nodes compare values of `operand` as `operator_oid` does in `collation`.
 pub fn check_equality_operator(
@@ -49,32 +46,94 @@ fn check_comparable(
     check_collation(data_type, operator, collation)
 }
 
+/// Checks that scan nodes order values of `operand` as its default operator class does.
+pub(super) fn check_ordering(operand: Expr, collation: Oid) -> Result<(), Unsupported> {
+    let type_oid = operand.get_base_type();
+    // SAFETY: The function looks the type up in the system cache.
+    if type_oid == pg_sys::BPCHAROID || unsafe { pg_sys::type_is_enum(type_oid) } {
+        return Err(build_type_error("ordering values of", type_oid));
+    }
+    check_comparable(operand, ComparisonOperator::Less, collation)
+}
+
+/// Adds a function of an argument to the aggregation, and returns its result column.
+type AggregateSink<'a> = dyn FnMut(AggregateFunction, Option<Expression>) -> Expression + 'a;
+
+fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Expression {
+    let call_function =
+        |function, arguments| build_call(ScalarFunction::Number(function), arguments);
+    let data_type = argument.data_type;
+    let argument = match data_type {
+        DataType::Float4 => argument.cast_to(DataType::Float8),
+        DataType::Float8 => {
+            call_function(NumberFunction::CheckAverageInput, vec![argument.expression])
+        }
+        _ => argument.expression,
+    };
+    let sum = add_call(AggregateFunction::Sum, Some(argument.clone()));
+    let count = add_call(AggregateFunction::Count, Some(argument));
+    if matches!(data_type, DataType::Float4 | DataType::Float8) {
+        return call_function(NumberFunction::FloatAverage, vec![sum, count]);
+    }
+    let [left, right] = [sum, count].map(|operand| {
+        Box::new(Expression::Cast {
+            operand: Box::new(operand),
+            target_type: DataType::Numeric,
+        })
+    });
+    Expression::Arithmetic {
+        operator: ArithmeticOperator::Divide,
+        result_type: DataType::Numeric,
+        left,
+        right,
+    }
+}
+
+fn build_variance(
+    function: NumberFunction,
+    argument: Operand,
+    add_call: &mut AggregateSink<'_>,
+) -> Expression {
+    let argument = argument.cast_to(DataType::Numeric);
+    let square = Expression::Arithmetic {
+        operator: ArithmeticOperator::Multiply,
+        result_type: DataType::Numeric,
+        left: Box::new(argument.clone()),
+        right: Box::new(argument.clone()),
+    };
+    let totals = vec![
+        add_call(AggregateFunction::Count, Some(argument.clone())),
+        add_call(AggregateFunction::Sum, Some(argument)),
+        add_call(AggregateFunction::Sum, Some(square)),
+    ];
+    build_call(ScalarFunction::Number(function), totals)
+}
+
 impl Translator {
-    /// `nodes` are the group keys, followed by `Aggref` nodes.
+    /// `nodes` are the group keys, followed by `Aggref` nodes. They become `group_outputs`.
     pub(super) fn translate_aggregation(
         &mut self,
-        input: Box<Plan>,
+        input: Plan,
         nodes: &[Expr],
-    ) -> Result<Translation, Unsupported> {
+    ) -> Result<Plan, Unsupported> {
         let (mut keys, mut aggregates, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
         for &node in nodes {
             if let Some(call) = node.downcast() {
                 let add_aggregate =
                     |aggregate| keys.len() + insert_unique(&mut aggregates, aggregate);
-                outputs.push(self.translate_aggregate(call, add_aggregate)?);
+                outputs.push((node, self.translate_aggregate(call, add_aggregate)?));
             } else {
                 check_comparable(node, ComparisonOperator::Equal, node.get_collation())?;
-                outputs.push(Output::Column(keys.len()));
+                outputs.push((node, Expression::Column(keys.len())));
                 keys.push(self.translate_expression(node)?);
             }
         }
-        Ok(Translation {
-            plan: Plan::Aggregate {
-                input,
-                keys,
-                aggregates,
-            },
-            outputs,
+        self.input_columns.clear();
+        self.group_outputs = outputs;
+        Ok(Plan::Aggregate {
+            input: Box::new(input),
+            keys,
+            aggregates,
         })
     }
 
@@ -83,7 +142,7 @@ impl Translator {
         &mut self,
         call: Pointer<pg_sys::Aggref>,
         mut add_aggregate: impl FnMut(Aggregate) -> usize,
-    ) -> Result<Output, Unsupported> {
+    ) -> Result<Expression, Unsupported> {
         let kind = get_aggregate_kind(call.aggfnoid);
         let kind = kind.ok_or_else(|| build_function_error(call.aggfnoid))?;
         let argument = self.translate_aggregate_argument(call, kind)?;
@@ -92,35 +151,67 @@ impl Translator {
         let filter = filter
             .map(|node| self.translate_expression(node))
             .transpose()?;
+        let is_distinct = !call.aggdistinct.is_null();
         let mut add_call = |function, argument| {
-            let (is_distinct, filter) = (!call.aggdistinct.is_null(), filter.clone());
-            add_aggregate(Aggregate {
+            let filter = filter.clone();
+            Expression::Column(add_aggregate(Aggregate {
                 function,
                 argument,
                 is_distinct,
                 filter,
-            })
+            }))
         };
-        Ok(match (kind, argument) {
-            (AggregateKind::Direct(function), argument) => Output::Column(add_call(
-                function,
-                argument.map(|operand| operand.expression),
-            )),
-            (AggregateKind::Average, argument) => {
-                let argument = argument.expect("avg has an argument");
-                let (input, argument) = match argument.data_type {
-                    DataType::Int2 | DataType::Int4 => (AverageInput::Int8, argument.expression),
-                    DataType::Float4 | DataType::Float8 => {
-                        (AverageInput::Float8, argument.cast_to(DataType::Float8))
-                    }
-                    _ => (AverageInput::Numeric, argument.expression),
-                };
-                Output::Average {
-                    input,
-                    sum_index: add_call(AggregateFunction::Sum, Some(argument.clone())),
-                    count_index: add_call(AggregateFunction::Count, Some(argument)),
-                }
+        let Some(argument) = argument else {
+            return Ok(add_call(AggregateFunction::Count, None));
+        };
+        Ok(match kind {
+            AggregateKind::Direct(function) => add_call(function, Some(argument.expression)),
+            AggregateKind::Average => build_average(argument, &mut add_call),
+            AggregateKind::Variance { .. } if is_distinct => {
+                return Err(Unsupported::new("a variance of DISTINCT values"));
             }
+            AggregateKind::Variance {
+                is_sample,
+                takes_root,
+            } => build_variance(
+                NumberFunction::Variance {
+                    is_sample,
+                    takes_root,
+                },
+                argument,
+                &mut add_call,
+            ),
+            AggregateKind::Percentile { is_continuous } => add_call(
+                self.translate_percentile(call, is_continuous)?,
+                Some(argument.expression),
+            ),
+        })
+    }
+
+    fn translate_percentile(
+        &mut self,
+        call: Pointer<pg_sys::Aggref>,
+        is_continuous: bool,
+    ) -> Result<AggregateFunction, Unsupported> {
+        // SAFETY: A percentile has one direct argument, and one sort clause for its other argument.
+        let (fraction, clause, key) = unsafe {
+            let clause = read_list::<pg_sys::SortGroupClause>(call.aggorder)[0];
+            let key = Expr::new(pg_sys::get_sortgroupclause_expr(clause.as_ptr(), call.args));
+            (read_expressions(call.aggdirectargs)[0], clause, key)
+        };
+        let fraction_bits = match self
+            .get_constant_value(fraction)?
+            .map(|bits| bits.value() as u64)
+        {
+            Some(bits) if (0.0..=1.0).contains(&f64::from_bits(bits)) => bits,
+            None if self.is_planning() => 0,
+            _ => return Err(Unsupported::new("a percentile that is not from 0 to 1")),
+        };
+        let is_descending = check_sort_operator(clause.sortop, key)?;
+        Ok(AggregateFunction::Percentile {
+            fraction_bits,
+            is_continuous,
+            is_descending,
         })
     }
 
@@ -129,7 +220,7 @@ impl Translator {
         call: Pointer<pg_sys::Aggref>,
         kind: AggregateKind,
     ) -> Result<Option<Operand>, Unsupported> {
-        if !call.aggorder.is_null() {
+        if !call.aggorder.is_null() && !matches!(kind, AggregateKind::Percentile { .. }) {
             return Err(Unsupported::new("ORDER BY in an aggregate"));
         }
         // SAFETY: The arguments of an aggregate are target entries, which hold expressions.
@@ -145,7 +236,7 @@ impl Translator {
             check_equality_operator(clause.eqop, argument, argument.get_collation())?;
         }
         if let AggregateKind::Direct(AggregateFunction::Min | AggregateFunction::Max) = kind {
-            check_comparable(argument, ComparisonOperator::Less, call.inputcollid)?;
+            check_ordering(argument, call.inputcollid)?;
         }
         self.translate_operand(argument).map(Some)
     }

@@ -4,10 +4,11 @@ use lakeshared_plan::{AggregateFunction, ArithmeticOperator, ComparisonOperator,
 use pgrx::pg_sys::{self, Oid};
 
 use super::Unsupported;
+use super::call::LetterCase;
 
-/// The B-tree families for `bool`, dates and timestamps, floats, integers, `numeric`, `text`, `time`
-/// and `uuid`.
-const ORDERED_FAMILY_OIDS: [u32; 8] = [424, 434, 1970, 1976, 1988, 1994, 1996, 2968];
+/// The B-tree families for `bool`, dates and timestamps, floats, integers, `interval`, `numeric`,
+/// `text`, `time` and `uuid`.
+const ORDERED_FAMILY_OIDS: [u32; 9] = [424, 434, 1970, 1976, 1982, 1988, 1994, 1996, 2968];
 /// `bpchar_ops` and `enum_ops`, of which only equality follows from the stored bytes.
 const EQUALITY_FAMILY_OIDS: [u32; 2] = [426, 3522];
 
@@ -104,6 +105,16 @@ pub fn check_collation(
     Ok(())
 }
 
+pub fn check_utf8_encoding() -> Result<(), Unsupported> {
+    // SAFETY: The function reads a global variable.
+    if unsafe { pg_sys::GetDatabaseEncoding() } != pg_sys::pg_enc::PG_UTF8 as i32 {
+        return Err(Unsupported::new(
+            "text functions in a database encoding other than UTF8",
+        ));
+    }
+    Ok(())
+}
+
 #[derive(Clone, Copy)]
 pub enum Function {
     Arithmetic(ArithmeticOperator),
@@ -112,9 +123,16 @@ pub enum Function {
     /// A cast to or from `timestamptz`, or `AT TIME ZONE`.
     ConvertTimeZone,
     Round,
-    Like,
-    NotLike,
+    Truncate,
+    /// The cast to `numeric(precision, scale)`.
+    Constrain,
+    ConvertCase(LetterCase),
+    Like {
+        is_negated: bool,
+        ignores_case: bool,
+    },
     DateTrunc,
+    /// `extract`, or `date_part`, which returns `float8`.
     Extract,
 }
 
@@ -149,7 +167,7 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
         F_INT2_INT4 | F_INT2_INT8 | F_INT2_NUMERIC | F_INT4_INT2 | F_INT4_INT8 | F_INT4_NUMERIC
         | F_INT8_INT2 | F_INT8_INT4 | F_INT8_NUMERIC | F_NUMERIC_INT2 | F_NUMERIC_INT4
         | F_NUMERIC_INT8 | F_FLOAT8_INT2 | F_FLOAT8_INT4 | F_FLOAT8_INT8 | F_FLOAT8_FLOAT4
-        | F_DATE_TIMESTAMP | F_TIMESTAMP_DATE => Function::Cast,
+        | F_INT4_BOOL | F_DATE_TIMESTAMP | F_TIMESTAMP_DATE => Function::Cast,
         F_TIMESTAMP_TIMESTAMPTZ
         | F_DATE_TIMESTAMPTZ
         | F_TIMESTAMPTZ_TIMESTAMP
@@ -157,12 +175,21 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
         | F_TIMEZONE_TEXT_TIMESTAMP
         | F_TIMEZONE_TEXT_TIMESTAMPTZ => Function::ConvertTimeZone,
         F_ROUND_NUMERIC | F_ROUND_NUMERIC_INT4 => Function::Round,
-        F_TEXTLIKE => Function::Like,
-        F_TEXTNLIKE => Function::NotLike,
+        F_TRUNC_NUMERIC | F_TRUNC_NUMERIC_INT4 => Function::Truncate,
+        F_NUMERIC_NUMERIC_INT4 => Function::Constrain,
+        F_LOWER_TEXT => Function::ConvertCase(LetterCase::Lower),
+        F_UPPER_TEXT => Function::ConvertCase(LetterCase::Upper),
+        oid @ (F_TEXTLIKE | F_TEXTNLIKE | F_TEXTICLIKE | F_TEXTICNLIKE) => Function::Like {
+            is_negated: matches!(oid, F_TEXTNLIKE | F_TEXTICNLIKE),
+            ignores_case: matches!(oid, F_TEXTICLIKE | F_TEXTICNLIKE),
+        },
         F_DATE_TRUNC_TEXT_TIMESTAMP | F_DATE_TRUNC_TEXT_TIMESTAMPTZ => Function::DateTrunc,
-        F_EXTRACT_TEXT_DATE | F_EXTRACT_TEXT_TIMESTAMP | F_EXTRACT_TEXT_TIMESTAMPTZ => {
-            Function::Extract
-        }
+        F_EXTRACT_TEXT_DATE
+        | F_EXTRACT_TEXT_TIMESTAMP
+        | F_EXTRACT_TEXT_TIMESTAMPTZ
+        | F_EXTRACT_TEXT_INTERVAL
+        | F_DATE_PART_TEXT_TIMESTAMP
+        | F_DATE_PART_TEXT_TIMESTAMPTZ => Function::Extract,
         _ => return None,
     })
 }
@@ -171,12 +198,18 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
 pub enum AggregateKind {
     Direct(AggregateFunction),
     Average,
+    Variance { is_sample: bool, takes_root: bool },
+    Percentile { is_continuous: bool },
 }
 
 pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
     use AggregateFunction::{Count, Max, Min, Sum};
     use pg_sys::*;
 
+    let variance = |is_sample, takes_root| AggregateKind::Variance {
+        is_sample,
+        takes_root,
+    };
     Some(match function_oid.to_u32() {
         F_COUNT_ | F_COUNT_ANY => AggregateKind::Direct(Count),
         F_SUM_INT2 | F_SUM_INT4 | F_SUM_INT8 | F_SUM_FLOAT4 | F_SUM_FLOAT8 | F_SUM_NUMERIC => {
@@ -191,6 +224,30 @@ pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
         F_AVG_INT2 | F_AVG_INT4 | F_AVG_INT8 | F_AVG_FLOAT4 | F_AVG_FLOAT8 | F_AVG_NUMERIC => {
             AggregateKind::Average
         }
+        F_VARIANCE_INT2 | F_VARIANCE_INT4 | F_VARIANCE_INT8 | F_VARIANCE_NUMERIC
+        | F_VAR_SAMP_INT2 | F_VAR_SAMP_INT4 | F_VAR_SAMP_INT8 | F_VAR_SAMP_NUMERIC => {
+            variance(true, false)
+        }
+        F_VAR_POP_INT2 | F_VAR_POP_INT4 | F_VAR_POP_INT8 | F_VAR_POP_NUMERIC => {
+            variance(false, false)
+        }
+        F_STDDEV_INT2
+        | F_STDDEV_INT4
+        | F_STDDEV_INT8
+        | F_STDDEV_NUMERIC
+        | F_STDDEV_SAMP_INT2
+        | F_STDDEV_SAMP_INT4
+        | F_STDDEV_SAMP_INT8
+        | F_STDDEV_SAMP_NUMERIC => variance(true, true),
+        F_STDDEV_POP_INT2 | F_STDDEV_POP_INT4 | F_STDDEV_POP_INT8 | F_STDDEV_POP_NUMERIC => {
+            variance(false, true)
+        }
+        F_PERCENTILE_CONT_FLOAT8_FLOAT8 => AggregateKind::Percentile {
+            is_continuous: true,
+        },
+        F_PERCENTILE_DISC_FLOAT8_ANYELEMENT => AggregateKind::Percentile {
+            is_continuous: false,
+        },
         _ => return None,
     })
 }

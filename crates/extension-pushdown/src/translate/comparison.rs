@@ -2,13 +2,14 @@
 
 use std::ptr;
 
-use lakeshared_plan::{ComparisonOperator, DataType, Expression};
+use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScalarFunction, TimeFunction};
 use lakeshared_types::Datum;
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{
     check_collation, get_comparison_operator, get_data_type, is_integer, is_opaque,
 };
+use super::call::build_call;
 use super::expression::{
     build_boolean, build_null, build_type_error, build_word, get_expression_type, negate_if,
 };
@@ -67,6 +68,18 @@ pub(super) fn unify_operand_types(
         _ => return Err(Unsupported::new("a comparison with type name")),
     };
     Ok((left.cast_to(common_type), right.cast_to(common_type)))
+}
+
+/// Intervals are compared by their length, with 30 days to a month.
+fn to_sort_key(node: Expr, operand: Operand) -> Operand {
+    if node.get_base_type() != pg_sys::INTERVALOID {
+        return operand;
+    }
+    let function = ScalarFunction::Time(TimeFunction::IntervalSortKey, None);
+    Operand {
+        expression: build_call(function, vec![operand.expression]),
+        data_type: DataType::Numeric,
+    }
 }
 
 /// Converts a date for comparison with a timestamp. Unlike a cast, this raises no error: a date
@@ -163,6 +176,10 @@ impl Translator {
         let left = self.translate_operand(operands[0])?;
         let right = self.translate_operand(operands[1])?;
         check_collation(left.data_type, operator, operation.inputcollid)?;
+        let (left, right) = (
+            to_sort_key(operands[0], left),
+            to_sort_key(operands[1], right),
+        );
         let (mut left, mut right) = unify_operand_types(left, right)?;
         pad_operands(&operands, [&mut left, &mut right])?;
         Ok(Expression::Compare {
@@ -188,6 +205,31 @@ impl Translator {
             branches,
             otherwise,
         })
+    }
+
+    pub(super) fn translate_distinct_test(
+        &mut self,
+        node: Expr,
+    ) -> Result<Expression, Unsupported> {
+        // SAFETY: `DistinctExpr` is an alias of `OpExpr`, whose arguments are expressions.
+        let (operation, operands) = unsafe {
+            let operation = Pointer::<pg_sys::OpExpr>::new(node.as_ptr());
+            (operation, read_expressions(operation.args))
+        };
+        if get_comparison_operator(operation.opno).is_none() {
+            return Err(build_operator_error(operation.opno));
+        }
+        let mut test_for_null = |operand| {
+            let operand = Box::new(self.translate_repeated_operand(operand)?);
+            Ok(Box::new(Expression::IsNull(operand)))
+        };
+        let has_one_null = Expression::Compare {
+            operator: ComparisonOperator::NotEqual,
+            left: test_for_null(operands[0])?,
+            right: test_for_null(operands[1])?,
+        };
+        let is_unequal = negate_if(true, self.translate_operator(operation, node)?);
+        Ok(Expression::Coalesce(vec![is_unequal, has_one_null]))
     }
 
     /// Translates `= ANY` and `<> ALL`, which `IN` and `NOT IN` lists become.

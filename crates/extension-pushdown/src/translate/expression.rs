@@ -66,6 +66,9 @@ impl Translator {
         if self.depth == MAX_EXPRESSION_DEPTH {
             return Err(Unsupported::new("an expression that is nested this deeply"));
         }
+        if let Some((_, output)) = self.group_outputs.iter().find(|(other, _)| *other == node) {
+            return Ok(output.clone());
+        }
         self.depth += 1;
         let result = if !node.is_runtime_constant() {
             self.translate_node(node)
@@ -122,10 +125,15 @@ impl Translator {
             self.translate_coalesce(coalesce)
         } else if let Some(relabel) = node.downcast() {
             self.translate_relabel(relabel, node)
+        } else if let Some(extremum) = node.downcast() {
+            self.translate_extremum(extremum, node)
+        } else if let Some(cast) = node.downcast() {
+            self.translate_text_cast(cast, node)
         } else {
             match (node.get_tag(), &self.case_operand) {
                 (NodeTag::T_CaseTestExpr, Some(operand)) => Ok(operand.clone()),
                 (NodeTag::T_NullIfExpr, _) => self.translate_null_if(node),
+                (NodeTag::T_DistinctExpr, _) => self.translate_distinct_test(node),
                 (NodeTag::T_SubPlan | NodeTag::T_AlternativeSubPlan, _) => {
                     Err(Unsupported::new("a subquery that is not a join"))
                 }
@@ -251,11 +259,13 @@ impl Translator {
         let repeats_operand = |node: Expr| {
             matches!(
                 node.get_tag(),
-                NodeTag::T_CaseTestExpr | NodeTag::T_NullIfExpr
+                NodeTag::T_CaseTestExpr | NodeTag::T_NullIfExpr | NodeTag::T_DistinctExpr
             )
         };
         if node.contains(repeats_operand) {
-            return Err(Unsupported::new("nested NULLIF or simple CASE operands"));
+            return Err(Unsupported::new(
+                "nested NULLIF, IS DISTINCT FROM or simple CASE operands",
+            ));
         }
         self.translate_expression(node)
     }

@@ -1,10 +1,16 @@
 //! Functions, casts and arithmetic operators.
 
-use lakeshared_plan::{ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression};
+use lakeshared_plan::{
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, NumberFunction,
+    ScalarFunction, TimeFunction,
+};
 use pgrx::FromDatum;
 use pgrx::pg_sys::{self, Oid};
 
-use super::allowlist::{Function, check_collation, get_function};
+use super::allowlist::{Function, check_collation, check_utf8_encoding, get_function, is_opaque};
+use super::call::{
+    LetterCase, build_call, build_case_conversion, get_scalar_function, list_case_changes,
+};
 use super::comparison::{Operand, build_operator_error, unify_operand_types};
 use super::expression::{build_null, get_expression_type, negate_if};
 use super::time_zone::{get_named_time_zone, get_session_time_zone};
@@ -13,6 +19,7 @@ use crate::nodes::{Expr, read_c_string};
 
 /// The largest absolute scale that scan nodes round to, which is that of a `numeric` type modifier.
 const MAX_ROUND_SCALE: u32 = 1000;
+const TYPE_MODIFIER_OFFSET: i32 = pg_sys::VARHDRSZ as i32;
 
 pub(super) fn build_function_error(function_oid: Oid) -> Unsupported {
     // SAFETY: The function returns a C string.
@@ -51,6 +58,18 @@ fn parse_date_unit(name: &[u8]) -> Result<DateUnit, Unsupported> {
     })
 }
 
+/// Returns the function for a field of `extract` that has no `DateUnit`.
+fn parse_derived_field(name: &[u8]) -> Option<TimeFunction> {
+    Some(match name.to_ascii_lowercase().as_slice() {
+        b"epoch" => TimeFunction::Epoch,
+        b"dow" => TimeFunction::DayOfWeek,
+        b"isodow" => TimeFunction::IsoDayOfWeek,
+        b"doy" => TimeFunction::DayOfYear,
+        b"week" => TimeFunction::IsoWeek,
+        _ => return None,
+    })
+}
+
 impl Translator {
     /// Translates `call`, an operator or function expression that calls `function_oid`.
     pub(super) fn translate_function(
@@ -60,14 +79,18 @@ impl Translator {
         collation: Oid,
         call: Expr,
     ) -> Result<Expression, Unsupported> {
+        let result_type = get_expression_type(call);
+        if let Some(function) = get_scalar_function(function_oid, result_type) {
+            return self.translate_call(function, arguments, collation);
+        }
         let Some(function) = get_function(function_oid) else {
             return Err(match call.downcast::<pg_sys::OpExpr>() {
                 Some(operation) => build_operator_error(operation.opno),
                 None => build_function_error(function_oid),
             });
         };
-        let result_type = get_expression_type(call);
-        self.can_raise_error |= !matches!(function, Function::Like | Function::NotLike);
+        self.can_raise_error |=
+            !matches!(function, Function::Like { .. } | Function::ConvertCase(_));
         match function {
             Function::Arithmetic(operator) => {
                 self.translate_arithmetic(operator, arguments, result_type)
@@ -79,9 +102,30 @@ impl Translator {
             Function::ConvertTimeZone => {
                 self.translate_time_zone_conversion(arguments, result_type)
             }
-            Function::Round => self.translate_round(arguments),
-            Function::Like => self.translate_like(arguments, collation),
-            Function::NotLike => Ok(negate_if(true, self.translate_like(arguments, collation)?)),
+            Function::Round | Function::Truncate | Function::Constrain => {
+                self.translate_rounding(function, arguments)
+            }
+            Function::ConvertCase(case) => Ok(build_case_conversion(
+                list_case_changes(case, collation)?,
+                self.translate_expression(arguments[0])?,
+            )),
+            Function::Like {
+                is_negated,
+                ignores_case,
+            } => Ok(negate_if(
+                is_negated,
+                self.translate_like(arguments, ignores_case, collation)?,
+            )),
+            Function::Extract if result_type == DataType::Float8 => {
+                let field = self.translate_date_function(function, arguments, result_type)?;
+                Ok(match field {
+                    Expression::Constant { .. } => field,
+                    _ => build_call(
+                        ScalarFunction::Number(NumberFunction::Convert(result_type)),
+                        vec![field],
+                    ),
+                })
+            }
             Function::DateTrunc | Function::Extract => {
                 self.translate_date_function(function, arguments, result_type)
             }
@@ -134,21 +178,42 @@ impl Translator {
         .cast_to(result_type))
     }
 
-    fn translate_round(&mut self, arguments: &[Expr]) -> Result<Expression, Unsupported> {
-        let operand = Box::new(self.translate_expression(arguments[0])?);
-        let scale = match arguments.get(1) {
+    /// Translates `round`, `trunc` and the cast to a `numeric` type modifier.
+    fn translate_rounding(
+        &mut self,
+        function: Function,
+        arguments: &[Expr],
+    ) -> Result<Expression, Unsupported> {
+        let operand = self.translate_expression(arguments[0])?;
+        let modifier = match arguments.get(1) {
             Some(&node) => self
                 .get_constant_value(node)?
-                .map(|scale| scale.value() as i32),
+                .map(|value| value.value() as i32),
             None => Some(0),
         };
-        match scale {
-            None => Ok(build_null(DataType::Numeric)),
-            Some(scale) if scale.unsigned_abs() <= MAX_ROUND_SCALE => {
-                Ok(Expression::Round { operand, scale })
+        let function = match (function, modifier) {
+            (_, None) => return Ok(build_null(DataType::Numeric)),
+            (Function::Constrain, Some(modifier @ TYPE_MODIFIER_OFFSET..)) => {
+                let bits = modifier - TYPE_MODIFIER_OFFSET;
+                // The scale is the low 11 bits, with a sign.
+                NumberFunction::Constrain {
+                    precision: (bits >> 16) as u16,
+                    scale: (bits as i16) << 5 >> 5,
+                }
             }
-            Some(scale) => Err(Unsupported::new(format!("rounding to scale {scale}"))),
-        }
+            (Function::Constrain, _) => return Ok(operand),
+            (_, Some(scale)) if scale.unsigned_abs() > MAX_ROUND_SCALE => {
+                return Err(Unsupported::new(format!("rounding to scale {scale}")));
+            }
+            (Function::Truncate, Some(scale)) => NumberFunction::Truncate { scale },
+            (_, Some(scale)) => {
+                return Ok(Expression::Round {
+                    operand: Box::new(operand),
+                    scale,
+                });
+            }
+        };
+        Ok(build_call(ScalarFunction::Number(function), vec![operand]))
     }
 
     fn get_constant_text(&mut self, node: Expr) -> Result<Option<Vec<u8>>, Unsupported> {
@@ -160,19 +225,29 @@ impl Translator {
     fn translate_like(
         &mut self,
         operands: &[Expr],
+        ignores_case: bool,
         collation: Oid,
     ) -> Result<Expression, Unsupported> {
-        // SAFETY: The function reads a global variable.
-        if unsafe { pg_sys::GetDatabaseEncoding() } != pg_sys::pg_enc::PG_UTF8 as i32 {
-            return Err(Unsupported::new(
-                "LIKE in a database encoding other than UTF8",
-            ));
-        }
+        check_utf8_encoding()?;
         check_collation(DataType::Text, ComparisonOperator::Equal, collation)?;
-        let operand = Box::new(self.translate_expression(operands[0])?);
-        let Some(pattern) = self.get_constant_text(operands[1])? else {
+        let case_changes = ignores_case.then(|| list_case_changes(LetterCase::Lower, collation));
+        let case_changes = case_changes.transpose()?;
+        let mut operand = self.translate_expression(operands[0])?;
+        let Some(mut pattern) = self.get_constant_text(operands[1])? else {
             return Ok(build_null(DataType::Bool));
         };
+        if let Some(changes) = case_changes {
+            let lower = |old| {
+                changes
+                    .iter()
+                    .find(|pair| pair.0 == old)
+                    .map_or(old, |pair| pair.1)
+            };
+            pattern =
+                String::from_iter(String::from_utf8_lossy(&pattern).chars().map(lower)).into();
+            operand = build_case_conversion(changes, operand);
+        }
+        let operand = Box::new(operand);
         // Whether such a pattern raises an error depends on how far matching gets in each row.
         if pattern
             .iter()
@@ -196,8 +271,25 @@ impl Translator {
         result_type: DataType,
     ) -> Result<Expression, Unsupported> {
         let operand_type = get_expression_type(arguments[1]);
+        let unit_name = self.get_constant_text(arguments[0])?;
+        if let (Function::Extract, Some(field)) =
+            (function, unit_name.as_deref().and_then(parse_derived_field))
+        {
+            // The `float8` epoch of `date_part` is rounded differently from the `numeric` one.
+            let is_supported = match field {
+                TimeFunction::Epoch => result_type == DataType::Numeric,
+                _ => !is_opaque(operand_type),
+            };
+            if is_supported {
+                return self.translate_call(
+                    ScalarFunction::Time(field, None),
+                    &arguments[1..],
+                    Oid::INVALID,
+                );
+            }
+        }
         let operand = Box::new(self.translate_expression(arguments[1])?);
-        let Some(unit_name) = self.get_constant_text(arguments[0])? else {
+        let Some(unit_name) = unit_name else {
             return Ok(build_null(result_type));
         };
         let unit = parse_date_unit(&unit_name)?;
@@ -210,6 +302,7 @@ impl Translator {
                 time_zone,
             }),
             (_, DateUnit::Second | DateUnit::Week, _)
+            | (_, _, DataType::OpaqueBytes)
             | (_, DateUnit::Minute | DateUnit::Hour, DataType::Date) => {
                 Err(Unsupported::new(format!("extracting the unit {unit:?}")))
             }

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod allowlist;
+mod call;
 mod comparison;
 mod expression;
 mod function;
@@ -12,14 +13,17 @@ mod padded_text;
 mod source;
 mod table;
 mod time_zone;
+mod top_n;
 
 use std::fmt;
 
 use lakeshared_plan::{Expression, Plan};
 use pgrx::pg_sys::{self, AttrNumber};
 
-pub use self::aggregate::{AverageInput, check_equality_operator};
+pub use self::aggregate::check_equality_operator;
+use self::source::build_filter;
 pub use self::table::open_locked_relation;
+pub use self::top_n::MAX_TOP_ROW_COUNT;
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, insert_unique};
 
@@ -39,22 +43,6 @@ impl fmt::Display for Unsupported {
     }
 }
 
-/// How to compute one column of the scan tuple from the columns that scan nodes return.
-#[derive(Clone, Copy)]
-pub enum Output {
-    Column(usize),
-    Average {
-        input: AverageInput,
-        sum_index: usize,
-        count_index: usize,
-    },
-}
-
-pub struct Translation {
-    pub plan: Plan,
-    pub outputs: Vec<Output>,
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct ColumnId {
     range_index: i32,
@@ -68,6 +56,8 @@ struct Translator {
     runtime_values: Option<Vec<Option<pg_sys::Datum>>>,
     /// The input columns of the operator whose expressions are being translated.
     input_columns: Vec<ColumnId>,
+    /// Above an aggregation, its keys and aggregates, each with its value in the aggregation's rows.
+    group_outputs: Vec<(Expr, Expression)>,
     /// The build-side tables of anti joins. Above the join, their columns are NULL.
     null_range_indexes: Vec<i32>,
     /// The operand of the innermost `CASE operand WHEN`.
@@ -96,7 +86,7 @@ impl Translator {
             ));
         }
         // Evaluating a subquery in advance could raise an error that the row path never raises.
-        if self.is_conditional && node.contains(is_executor_parameter) {
+        if self.is_conditional && node.contains(Expr::is_executor_parameter) {
             return Err(Unsupported::new(
                 "a subquery or outer reference in a conditional branch",
             ));
@@ -109,23 +99,39 @@ impl Translator {
         }
     }
 
-    fn translate_fragment(&mut self, fragment: &Fragment) -> Result<Translation, Unsupported> {
+    /// The plan outputs the fragment's outputs, and possibly further sort keys.
+    fn translate_fragment(&mut self, fragment: &Fragment) -> Result<Plan, Unsupported> {
         let required_columns = list_columns(&fragment.outputs);
-        let input = Box::new(self.translate_source(&fragment.source, &required_columns)?);
+        let mut plan = self.translate_source(&fragment.source, &required_columns)?;
         if fragment.is_grouped {
-            return self.translate_aggregation(input, &fragment.outputs);
+            plan = self.translate_aggregation(plan, &fragment.outputs)?;
+            plan = build_filter(
+                plan,
+                self.translate_expressions(&fragment.group_conditions)?,
+            );
         }
-        let expressions = self.translate_expressions(&fragment.outputs)?;
-        Ok(Translation {
-            outputs: (0..expressions.len()).map(Output::Column).collect(),
-            plan: Plan::Project { input, expressions },
+        let mut expressions = self.translate_expressions(&fragment.outputs)?;
+        let top_n = match &fragment.top_n {
+            Some(top_n) => self.translate_top_n(top_n, &mut expressions)?,
+            None => None,
+        };
+        let is_identity = matches!(&plan, Plan::Aggregate { keys, aggregates, .. }
+            if (0..keys.len() + aggregates.len()).map(Expression::Column).eq(expressions.iter().cloned()));
+        if !is_identity {
+            plan = Plan::Project {
+                input: Box::new(plan),
+                expressions,
+            };
+        }
+        Ok(match top_n {
+            Some((keys, row_count)) => Plan::TopN {
+                input: Box::new(plan),
+                keys,
+                row_count,
+            },
+            None => plan,
         })
     }
-}
-
-fn is_executor_parameter(node: Expr) -> bool {
-    let parameter = node.downcast::<pg_sys::Param>();
-    parameter.is_some_and(|parameter| parameter.paramkind != pg_sys::ParamKind::PARAM_EXTERN)
 }
 
 /// Returns the user columns that `expressions` read.
@@ -172,7 +178,7 @@ pub fn check_fragment(mut fragment: Fragment) -> Result<Fragment, Unsupported> {
 pub unsafe fn translate_fragment(
     fragment: &Fragment,
     runtime_values: Vec<Option<pg_sys::Datum>>,
-) -> Result<Translation, Unsupported> {
+) -> Result<Plan, Unsupported> {
     let mut translator = Translator {
         runtime_constants: fragment.runtime_constants.clone(),
         runtime_values: Some(runtime_values),

@@ -1,11 +1,13 @@
 //! Scans, filters and joins.
 
-use std::mem::take;
+use std::mem::{swap, take};
 
 use lakeshared_plan::{Expression, JoinKind, Plan};
 use pgrx::pg_sys;
 
+use super::allowlist::get_data_type;
 use super::comparison::{Operand, unify_operand_types};
+use super::expression::build_null;
 use super::padded_text::{build_length_error, get_padded_length};
 use super::table::describe_table_scan;
 use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
@@ -66,12 +68,76 @@ impl Translator {
         let clauses = key_clauses.chain(&join.conditions).chain(&join.predicates);
         let required_columns = add_columns(required_columns, clauses);
 
-        let probe = self.translate_source(&join.probe, &required_columns)?;
+        let mut plan = self.translate_hash_join(join, &required_columns)?;
+        if join.is_full {
+            plan = Plan::Append(vec![
+                plan,
+                self.translate_unmatched_rows(join, &required_columns)?,
+            ]);
+        }
+        if join.kind == JoinKind::Anti {
+            let build_tables = join.build.list_tables();
+            self.null_range_indexes
+                .extend(build_tables.iter().map(|table| table.range_index));
+        }
+        Ok(build_filter(
+            plan,
+            self.translate_expressions(&join.predicates)?,
+        ))
+    }
+
+    /// Returns the build rows of a full join that have no match, with NULL probe columns. No node
+    /// sees all probe rows, so this is an anti join in which the sides change roles.
+    fn translate_unmatched_rows(
+        &mut self,
+        join: &JoinSource,
+        required_columns: &[ColumnId],
+    ) -> Result<Plan, Unsupported> {
+        let output_columns = take(&mut self.input_columns);
+        let mut anti_join = JoinSource {
+            kind: JoinKind::Anti,
+            ..join.clone()
+        };
+        swap(&mut anti_join.probe, &mut anti_join.build);
+        anti_join
+            .keys
+            .iter_mut()
+            .for_each(|key| key.is_probe_on_left ^= true);
+        let input = Box::new(self.translate_hash_join(&anti_join, required_columns)?);
+        let probe_tables = join.probe.list_tables();
+        let translate_column = |column: &ColumnId| {
+            let Some(table) = probe_tables
+                .iter()
+                .find(|table| table.range_index == column.range_index)
+            else {
+                let index = self.input_columns.iter().position(|other| other == column);
+                return Expression::Column(index.expect("the build side has its required columns"));
+            };
+            // SAFETY: The functions read the system cache.
+            let type_oid = unsafe {
+                pg_sys::getBaseType(pg_sys::get_atttype(
+                    table.relation_oid,
+                    column.attribute_number,
+                ))
+            };
+            build_null(get_data_type(type_oid))
+        };
+        let expressions = output_columns.iter().map(translate_column).collect();
+        self.input_columns = output_columns;
+        Ok(Plan::Project { input, expressions })
+    }
+
+    fn translate_hash_join(
+        &mut self,
+        join: &JoinSource,
+        required_columns: &[ColumnId],
+    ) -> Result<Plan, Unsupported> {
+        let probe = self.translate_source(&join.probe, required_columns)?;
         let probe_keys = self.translate_key_operands(&join.keys, true)?;
         let probe_columns = take(&mut self.input_columns);
 
-        let build = self.translate_source(&join.build, &required_columns)?;
-        let build = self.retain_columns(build, &required_columns);
+        let build = self.translate_source(&join.build, required_columns)?;
+        let build = self.retain_columns(build, required_columns);
         let build_keys = self.translate_key_operands(&join.keys, false)?;
         let keys = (probe_keys.into_iter().zip(build_keys))
             .map(|(probe_key, build_key)| unify_operand_types(probe_key, build_key))
@@ -83,22 +149,13 @@ impl Translator {
         if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
             self.input_columns = probe_columns;
         }
-        if join.kind == JoinKind::Anti {
-            let build_tables = join.build.list_tables();
-            self.null_range_indexes
-                .extend(build_tables.iter().map(|table| table.range_index));
-        }
-        let plan = Plan::HashJoin {
+        Ok(Plan::HashJoin {
             kind: join.kind,
             probe: Box::new(probe),
             build: Box::new(build),
             keys,
             conditions,
-        };
-        Ok(build_filter(
-            plan,
-            self.translate_expressions(&join.predicates)?,
-        ))
+        })
     }
 
     fn translate_key_operands(
@@ -150,7 +207,7 @@ fn add_columns<'a>(
     columns
 }
 
-fn build_filter(input: Plan, predicates: Vec<Expression>) -> Plan {
+pub(super) fn build_filter(input: Plan, predicates: Vec<Expression>) -> Plan {
     if predicates.is_empty() {
         return input;
     }

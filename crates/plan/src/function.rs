@@ -1,0 +1,108 @@
+//! Scalar functions that scan nodes evaluate row by row.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DataType, TimeZone};
+
+/// Each function returns NULL if an argument is NULL, except `Greatest` and `Least`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ScalarFunction {
+    /// Of one or more values of one comparable type.
+    Greatest,
+    Least,
+    Number(NumberFunction),
+    Text(TextFunction),
+    /// The zone is that of the `TimestampTz` arguments.
+    Time(TimeFunction, Option<TimeZone>),
+    Jsonb(JsonbFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NumberFunction {
+    Abs,
+    /// Of a `Numeric` or a `Float8`.
+    Floor,
+    /// Of a `Numeric` or a `Float8`.
+    Ceil,
+    /// Of a `Numeric`, or of a `Float8` with scale 0.
+    Truncate {
+        scale: i32,
+    },
+    /// `round(float8)`.
+    RoundToEven,
+    /// Of a `Float8`.
+    SquareRoot,
+    /// The cast to `numeric(precision, scale)`.
+    Constrain {
+        precision: u16,
+        scale: i16,
+    },
+    /// The casts between a float type and a number type that `Expression::Cast` lacks, and those
+    /// between `Text` and an integer type or `Numeric`. Text other than a plain decimal number that
+    /// fits the type refuses the query.
+    Convert(DataType),
+    /// Returns its `Float8` argument, but refuses one that could make `avg` overflow.
+    CheckAverageInput,
+    /// The final function of `avg`, from the `Float8` sum and the `Int8` count.
+    FloatAverage,
+    /// The final function of a variance or a standard deviation, from the `Int8` count, the
+    /// `Numeric` sum and the `Numeric` sum of squares.
+    Variance {
+        is_sample: bool,
+        takes_root: bool,
+    },
+}
+
+/// The arguments are those of PostgreSQL's function. Text is UTF-8, and is searched as bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TextFunction {
+    Length,
+    Concatenate,
+    Substring,
+    Left,
+    Right,
+    Position,
+    StartsWith,
+    Replace,
+    SplitPart,
+    Trim {
+        trims_start: bool,
+        trims_end: bool,
+    },
+    /// `lower` or `upper`, with the ascending pairs of a character and its replacement from
+    /// PostgreSQL's own Unicode data.
+    MapCharacters(Vec<(char, char)>),
+}
+
+/// An interval is 16 `OpaqueBytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeFunction {
+    AddDays,
+    SubtractDays,
+    /// Of two dates, or of two timestamps of one type.
+    Subtract,
+    AddInterval,
+    SubtractInterval,
+    /// The `Numeric` by which intervals are compared.
+    IntervalSortKey,
+    /// `extract` from a date, a timestamp or an interval.
+    Epoch,
+    /// This and the following are `extract` from a date or a timestamp.
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    IsoWeek,
+}
+
+/// A `jsonb` value is `OpaqueBytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JsonbFunction {
+    /// `->` with a `Text` key or an `Int4` index.
+    Get,
+    /// `->>` with a `Text` key or an `Int4` index.
+    GetText,
+    /// `?`.
+    HasKey,
+    /// `@>`.
+    Contains,
+}

@@ -1,0 +1,162 @@
+"""Access control and cancellation under pushdown."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.differential.compare import get_outcome, list_columnar_scans
+
+SETUP_SQL = """
+    CREATE ROLE clerk; CREATE ROLE auditor BYPASSRLS;
+    CREATE TABLE accounts AS
+    SELECT n AS id, CASE WHEN n % 2 = 0 THEN 'clerk' ELSE 'other' END AS owner, n * 10 AS balance,
+           CASE WHEN n % 2 = 0 THEN n::text ELSE 'secret' || n END AS note, n AS pin
+    FROM generate_series(1, 100) n;
+    GRANT SELECT (id, owner, balance, note) ON accounts TO clerk, auditor;
+    ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY own_rows ON accounts USING (owner = current_user::text);
+    CREATE POLICY small_rows ON accounts AS RESTRICTIVE USING (id <= 90);
+
+    CREATE TABLE private AS SELECT * FROM accounts;
+    CREATE VIEW shared WITH (security_barrier) AS SELECT * FROM private WHERE id % 2 = 0;
+    CREATE VIEW invoked WITH (security_invoker) AS SELECT * FROM private;
+    CREATE TABLE parts (LIKE accounts) PARTITION BY RANGE (id);
+    CREATE TABLE part PARTITION OF parts DEFAULT;
+    INSERT INTO parts SELECT * FROM accounts;
+    ALTER TABLE parts ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY listed_rows ON parts USING (id IN (SELECT id FROM shared));
+    GRANT SELECT ON shared, invoked, parts TO clerk;
+
+    CREATE FUNCTION leak(text) RETURNS bool LANGUAGE plpgsql COST 0.0001
+    AS $$BEGIN RAISE NOTICE '%', $1; RETURN true; END$$;
+    CREATE TABLE numbers AS SELECT n AS id, 0 AS zero FROM generate_series(1, 100000) n;
+    ANALYZE
+"""
+# 10^15 pairs, which no machine finishes.
+ENDLESS_SQL = """
+    SELECT count(*) FROM numbers a JOIN numbers b USING (zero) JOIN numbers c USING (zero)
+    WHERE a.id + b.id <> c.id
+"""
+
+
+@pytest.fixture(scope="module", autouse=True)
+def create_tables(cluster):
+    with cluster.connect(columnar="off") as connection:
+        connection.execute(SETUP_SQL)
+
+
+@pytest.fixture
+def clerk(cluster):
+    with cluster.connect(columnar="require") as connection:
+        connection.execute("SET ROLE clerk")
+        yield connection
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM private",
+        "SELECT count(*) FROM invoked",
+        "SELECT count(*) FROM part",
+        "SELECT sum(pin) FROM accounts",
+        "SELECT count(*) FROM accounts WHERE pin = 2",
+        "SELECT count(*) FROM accounts GROUP BY pin",
+        "SELECT id FROM accounts ORDER BY pin LIMIT 1",
+        "SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.pin",
+        "SELECT count(*) FROM accounts JOIN private USING (id)",
+        "SET row_security = off; SELECT count(*) FROM accounts",
+    ],
+)
+def test_missing_privileges_are_errors(clerk, sql):
+    with pytest.raises(errors.InsufficientPrivilege):
+        clerk.execute(sql)
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_value"),
+    [
+        ("SELECT sum(balance) FROM accounts", 20700),
+        ("SELECT id FROM accounts ORDER BY balance DESC LIMIT 1", 90),
+        ("SELECT count(*) FROM accounts a FULL JOIN accounts b ON a.id = b.id + 1", 90),
+        ("SELECT id FROM shared ORDER BY id LIMIT 1", 2),
+        ("SELECT count(*) FROM parts", 50),
+        # The hidden rows would raise errors that show their values.
+        *(
+            (f"SELECT count(*) FROM {name} WHERE note::int = 4 AND 1 / (id % 2 - 1) < 0", 1)
+            for name in ("accounts", "shared", "parts")
+        ),
+    ],
+)
+def test_only_permitted_rows_are_read(clerk, sql, expected_value):
+    assert clerk.execute(sql).fetchall() == [(expected_value,)]
+    scans = list_columnar_scans(clerk, sql)
+    assert scans
+    assert not any("Row Path Reason" in scan for scan in scans)
+
+
+@pytest.mark.parametrize("name", ["accounts", "shared", "parts"])
+def test_a_function_never_receives_hidden_rows(clerk, name):
+    notices = []
+    clerk.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    clerk.execute(f"SELECT count(*) FROM {name} WHERE leak(note)")
+    assert len(notices) >= 45
+    assert all(notice.isdigit() for notice in notices)
+
+
+def test_a_cached_plan_follows_the_role_and_its_grants(cluster, clerk):
+    clerk.execute("PREPARE total AS SELECT count(balance) FROM accounts")
+    for role, expected_count in [("clerk", 45), ("auditor", 100), ("clerk", 45), ("auditor", 100)]:
+        clerk.execute(f"SET ROLE {role}")
+        assert clerk.execute("EXECUTE total").fetchall() == [(expected_count,)]
+    with cluster.connect() as owner:
+        owner.execute("REVOKE SELECT (balance) ON accounts FROM auditor")
+    assert get_outcome(clerk, "EXECUTE total", set()).sqlstate == "42501"
+
+
+def read_cpu_seconds(pids):
+    """Returns the total user and system time of the processes."""
+    fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids]
+    return sum(int(stat[11]) + int(stat[12]) for stat in fields) / os.sysconf("SC_CLK_TCK")
+
+
+def count_running_threads(pids):
+    """Unlike CPU time, this does not depend on the share of the machine that the threads get."""
+    paths = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    running_count = 0
+    for path in paths:
+        try:
+            running_count += path.read_text().rpartition(")")[2].split()[0] == "R"
+        except OSError:
+            continue  # The thread has ended.
+    return running_count
+
+
+@pytest.mark.parametrize("method", ["cancel", "statement_timeout", "terminate"])
+def test_ending_a_query_stops_its_work_on_the_scan_nodes(cluster, method):
+    pids = [node.pid for node in cluster.list_nodes("scan")]
+    with cluster.connect(columnar="require") as connection, ThreadPoolExecutor(1) as executor:
+        plan = connection.execute(f"EXPLAIN {ENDLESS_SQL}").fetchall()
+        assert "ColumnarScan" in plan[0][0]
+        # This loads the table, so that later CPU time is that of the join.
+        connection.execute("SELECT sum(id + zero) FROM numbers")
+        if method == "statement_timeout":
+            connection.execute("SET statement_timeout = '5s'")
+        start_seconds = read_cpu_seconds(pids)
+        future = executor.submit(connection.execute, ENDLESS_SQL)
+        wait_until(lambda: read_cpu_seconds(pids) > start_seconds + 0.2, "the scan nodes work")
+        if method != "statement_timeout":
+            assert count_running_threads(pids) > 0
+            cluster.query(f"SELECT pg_{method}_backend({connection.info.backend_pid})")
+        with pytest.raises(errors.AdminShutdown if method == "terminate" else errors.QueryCanceled):
+            future.result()
+        idle_samples = []
+
+        def is_idle():
+            idle_samples.append(count_running_threads(pids) == 0)
+            return idle_samples[-3:] == [True] * 3
+
+        wait_until(is_idle, "no thread of a scan node runs", timeout=60)
