@@ -46,8 +46,13 @@ pub unsafe extern "C-unwind" fn prepare_heap_write(
     relation: pg_sys::Relation,
     locator: *const RelFileLocator,
 ) {
-    // SAFETY: the heap passes an open, locked relation and a valid locator.
-    unsafe { log_descriptor_if_changed(relation, to_relation_id(*locator)) };
+    // SAFETY: the heap passes an open, locked relation and a valid locator, in a transaction.
+    unsafe {
+        // A shard logs a transaction's outcome only if one of its records had the transaction's
+        // XID. `SET TABLESPACE` in a new subtransaction would copy uncommitted rows without one.
+        pg_sys::GetCurrentTransactionId();
+        log_descriptor_if_changed(relation, to_relation_id(*locator));
+    }
 }
 
 unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: RelationId) {
