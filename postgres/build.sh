@@ -33,7 +33,8 @@ unset MAKEFLAGS MAKELEVEL MFLAGS
 if [ ! -f config.status ]; then
   # The prefix is nominal. Programs find their files, and libpq, relative to their own location.
   run_logged ./configure --prefix=/opt/postgresql --enable-depend --disable-rpath \
-    --with-icu --with-lz4 --with-zstd --with-ssl=openssl \
+    --with-icu --with-lz4 --with-zstd --with-ssl=openssl --with-uuid=e2fs --with-libxml \
+    --with-libxslt \
     LDFLAGS="-Wl,-rpath,'\$\$ORIGIN/../lib'"
 fi
 run_logged make -j"$(nproc)" world-bin

@@ -4,7 +4,8 @@
 set -euo pipefail
 packages=(
   bison build-essential bzip2 ca-certificates curl flex libclang-dev libicu-dev liblz4-dev
-  libreadline-dev libssl-dev libzstd-dev patch perl pkg-config python3-venv rsync zlib1g-dev
+  libreadline-dev libssl-dev libxml2-dev libxslt1-dev libzstd-dev patch perl pkg-config
+  python3-venv rsync uuid-dev zlib1g-dev
 )
 if [ "${1:-}" = --test ]; then
   packages+=(e2fsprogs iproute2 mount util-linux libpostgresql-jdbc-java)
