@@ -12,7 +12,7 @@ from bench.duckdb_peer import time_duckdb
 from bench.load import Load, Measurements, run_load
 from bench.measurement import format_latencies, pin_process
 from harness.cluster import Cluster, get_program, reserve_port_range, run_temporary_cluster
-from harness.ledger import QUERIES, compare_scan_paths, load_ledger, run_write_mix
+from harness.ledger import QUERIES, compare_scan_paths, load_ledger, run_write_mix, warm_buffers
 
 # The page path's scans must finish while pgbench is still running.
 COMPARISON_TIMEOUT_SECONDS = 3600
@@ -79,6 +79,7 @@ def prepare_ledger(cluster: Cluster, arguments: argparse.Namespace) -> None:
         load_ledger(cluster.dsn, arguments.loans, arguments.payments, arguments.seed)
         cluster.flush(image_all_stripes=True)
         print(f"  loaded and written as Parquet in {time.monotonic() - start_time:.0f} s")
+    warm_buffers(cluster.dsn)
     [(arguments.loans,)] = cluster.query("SELECT max(loan_id) FROM loans")
     cluster.kill_nodes(*(node.name for node in cluster.list_nodes("scan")), empty_disks=True)
     start_time = time.monotonic()

@@ -66,7 +66,9 @@ def main() -> None:
             cluster = Cluster(arguments.data_dir)
             cluster.start()
         else:
-            cluster = stack.enter_context(run_temporary_cluster("--set=shared_buffers=128MB"))
+            cluster = stack.enter_context(
+                run_temporary_cluster("--readers=0", "--set=shared_buffers=128MB")
+            )
         cluster.query("CREATE EXTENSION IF NOT EXISTS pg_prewarm")
         if cluster.query("SELECT to_regclass('loans')") == [(None,)]:
             load_ledger(cluster.dsn, arguments.loans, arguments.loans)

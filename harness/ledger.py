@@ -21,6 +21,14 @@ def load_ledger(dsn: str, loan_count: int, payment_count: int, seed: int = 1) ->
     run_program("psql", "-X", "-q", *options, "-f", LEDGER_DIRECTORY / "schema.sql", dsn)
 
 
+def warm_buffers(dsn: str) -> None:
+    """Reads the ledger into shared_buffers. An index build leaves none of its pages there."""
+    sql = """CREATE EXTENSION IF NOT EXISTS pg_prewarm;
+             SELECT pg_prewarm(oid) FROM pg_class
+             WHERE relnamespace = 'public'::regnamespace AND relkind IN ('r', 'i')"""
+    run_program("psql", "-X", "-c", sql, dsn)
+
+
 @dataclass(frozen=True)
 class WriteResult:
     commit_count: int

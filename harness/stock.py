@@ -29,8 +29,8 @@ SETTINGS = ["fsync=off", "wal_level=logical", "timezone=UTC", "unix_socket_direc
 
 
 @contextmanager
-def run_stock_server() -> Iterator[str]:
-    """Yields the server's connection string."""
+def run_stock_server(*extra_settings: str) -> Iterator[str]:
+    """Yields the server's connection string. Each of `extra_settings` is NAME=VALUE."""
     account = pwd.getpwnam("nobody") if os.geteuid() == 0 else None
     with create_public_directory() as directory, reserve_port_range() as port:
         root, data_directory = directory / "installation", directory / "data"
@@ -48,7 +48,7 @@ def run_stock_server() -> Iterator[str]:
                 check=True,
             )
 
-        settings = [*SETTINGS, "listen_addresses=127.0.0.1", f"port={port}"]
+        settings = [*SETTINGS, *extra_settings, "listen_addresses=127.0.0.1", f"port={port}"]
         run_server_program("initdb", *INITDB_OPTIONS, *(f"--set={item}" for item in settings))
         run_server_program("pg_ctl", "start", f"--log={data_directory / 'server.log'}")
         try:
