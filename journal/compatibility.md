@@ -67,3 +67,13 @@ In queries 16 and 22, one filter that stays in PostgreSQL keeps the join there t
 then returns up to 1.5 million rows to one backend, and the plan cannot use parallel workers. Query 17
 returns all of `lineitem` because its join has a subquery among its conditions. In query 9 PostgreSQL
 estimates 96 rows for the pushed join, and so looks up `orders` by index for each actual row.
+
+The small cache flattered `auto`. This run came after `substring` was pushed down, with 3 GB of
+prewarmed shared buffers and a load average near 190 (medians of 3):
+
+| Query | `off` | `auto` |
+|---|---|---|
+| 9 | 3,513 | **6,959** |
+| 16 | 567 | **1,007** |
+| 17 | 2,784 | **3,167** |
+| 22 | 780 | 531 |
