@@ -17,7 +17,7 @@ None of these was timed. They were chosen by what they put in the WAL.
 | New heap record types with a command ID | Rejected. Logical decoding and every WAL tool would need a second copy of each heap routine |
 | An optional record header item | Chosen. It takes 10 bytes, none for a transaction's first command, and one more branch in the WAL reader |
 
-## Cases that the plan did not list
+## Cases that the first design missed
 
 - **The B-tree vacuum cycle ID.** Redo of a split zeroes it. If the page is evicted during the `VACUUM`, that vacuum does not
   go back for tuples that moved to a lower block. With the fix disabled, the test's index-only scan counted 4,387 rows instead of

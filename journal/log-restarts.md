@@ -38,7 +38,7 @@ because it is exactly the first row of the table.
 
 ## Membership
 
-The plan was a generation check on every request. Binding the membership to the term was smaller: one compare-and-swap
+The first design was a generation check on every request. Binding the membership to the term was smaller: one compare-and-swap
 stores both, so a ballot implies its generation and the term check fences both. A change is two elections in place, joint
 and then final. Acknowledgements carry the newest generation only to prompt them. Replacing two of three members without
 the joint step loses a commit in the model (`SkipJointMembership`).

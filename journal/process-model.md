@@ -1,7 +1,8 @@
 # Threads, shards and the query engine
 
-These choices were made before any code ran, from the peer baselines and by counting. The rejected
-options were not built, so they have no measurements of their own.
+These choices were made before any code ran, from estimates and from earlier measurements of other
+systems on the ledger, which this repository does not repeat. The rejected options were not built, so
+they have no measurements of their own.
 
 ## Blocking threads, not an async runtime
 
@@ -33,8 +34,8 @@ version leaves it out. Joins of two large tables will need a partitioned exchang
 
 ## Process identity in a local cluster
 
-A PID file can name a recycled process, and `local down` would then kill a stranger. `flock` does not
-tell who holds the lock. A POSIX record lock does both: `F_GETLK` returns the holder, and the lock
+A PID file can name a recycled process, and `local down` would then kill an unrelated one. `flock`
+does not tell who holds the lock. A POSIX record lock does both: `F_GETLK` returns the holder, and the lock
 ends with the process and is not inherited by PostgreSQL. One surprise: a killed node keeps the lock
 until the kernel has released its memory, so `local start` first waits for a holder with a pending
 SIGKILL.

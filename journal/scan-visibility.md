@@ -5,7 +5,8 @@
 A scan at LSN L must see a row exactly when its insert committed at or below L and its delete did
 not, while 40,000 commits a second arrive. The per-scan cost must not depend on how far uploads lag.
 ClickHouse `FINAL` over 1.2 million unmerged updates is 4.6 times slower than without them on the
-delinquency query (2,127 against 464 ms, from the peer baselines), so merging at scan time was out.
+delinquency query (2,127 against 464 ms, in an earlier measurement that this repository does not
+repeat), so merging at scan time was out.
 
 ## Options for commit state
 
