@@ -21,6 +21,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection that is silent for this long is replaced, because TCP's own retransmission can take
 /// minutes to notice that a partition has healed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request also gets the time to be written at this rate. Otherwise, one that holds a very large
+/// record would be sent again while the node is still writing it.
+const MIN_WRITE_BYTES_PER_SECOND: f64 = 20e6;
 
 pub(crate) fn build_settings(settings: &LogSettings) -> ProposerSettings {
     ProposerSettings {
@@ -35,10 +38,29 @@ pub(crate) fn build_settings(settings: &LogSettings) -> ProposerSettings {
     }
 }
 
-struct Link {
-    connection: Connection,
+#[derive(Default)]
+struct ReplyTimer {
     /// When the node last made progress, if a request was sent after its last reply.
     wait_start: Option<Duration>,
+    /// Until this time, the node may be silent because it is writing a request.
+    write_deadline: Duration,
+}
+
+impl ReplyTimer {
+    fn record_request(&mut self, byte_count: usize, now: Duration) {
+        self.wait_start.get_or_insert(now);
+        let write_time = Duration::from_secs_f64(byte_count as f64 / MIN_WRITE_BYTES_PER_SECOND);
+        self.write_deadline = self.write_deadline.max(now + write_time);
+    }
+
+    fn is_expired(&self, now: Duration) -> bool {
+        (self.wait_start).is_some_and(|start| now > self.write_deadline.max(start + REPLY_TIMEOUT))
+    }
+}
+
+struct Link {
+    connection: Connection,
+    timer: ReplyTimer,
 }
 
 impl Link {
@@ -57,14 +79,14 @@ impl Link {
         if unsent_byte_count > 0 {
             sender.try_flush()?;
             if sender.get_unsent_byte_count() < unsent_byte_count {
-                self.wait_start = Some(now);
+                self.timer.wait_start = Some(now);
             }
         }
         if sender.get_unsent_byte_count() == 0
             && let Some(request) = proposer.take_request(node, now)
         {
-            self.wait_start.get_or_insert(now);
             sender.enqueue(&request)?;
+            (self.timer).record_request(sender.get_unsent_byte_count(), now);
             sender.try_flush()?;
         }
         Ok(())
@@ -79,7 +101,7 @@ impl Link {
         // One read. If more bytes are left, the next poll returns at once.
         let mut next_reply = self.connection.receiver.try_receive()?;
         while let Some(reply) = next_reply {
-            self.wait_start = None;
+            self.timer.wait_start = None;
             proposer.handle_reply(node, reply, now);
             next_reply = self.connection.receiver.take_buffered()?;
         }
@@ -132,12 +154,7 @@ impl EventLoop {
         let has_completions = is_readable.next() == Some(true);
         self.retain_links(|link, proposer, node| match is_readable.next() {
             Some(true) => link.receive_replies(proposer, node, now),
-            _ if link
-                .wait_start
-                .is_some_and(|start| now > start + REPLY_TIMEOUT) =>
-            {
-                Err(NetError::Timeout)
-            }
+            _ if link.timer.is_expired(now) => Err(NetError::Timeout),
             _ => Ok(()),
         });
         if has_completions {
@@ -208,7 +225,7 @@ impl EventLoop {
                 Completion::Connect(node, Some(connection)) => {
                     let link = Link {
                         connection,
-                        wait_start: None,
+                        timer: ReplyTimer::default(),
                     };
                     self.links.insert(node, Some(link));
                     self.proposer.handle_reconnection(node);
@@ -230,5 +247,22 @@ impl EventLoop {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_request_extends_the_reply_timeout() {
+        for (byte_count, timeout_seconds) in [(100, 2), (500_000_000, 25)] {
+            let mut timer = ReplyTimer::default();
+            timer.record_request(byte_count, Duration::ZERO);
+            let timeout = Duration::from_secs(timeout_seconds);
+            timer.record_request(100, timeout);
+            assert!(!timer.is_expired(timeout));
+            assert!(timer.is_expired(timeout + RETRY_INTERVAL));
+        }
     }
 }

@@ -59,6 +59,11 @@ pub enum Delivery {
     Trimmed {
         log_start_lsn: Lsn,
     },
+    /// Part of a large batch, which ends with the next `Batch` that is not empty.
+    Fragment {
+        start_lsn: Lsn,
+        bytes: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -56,6 +56,8 @@ pub struct Subscription {
     config: ClusterConfig,
     options: SubscriptionOptions,
     next_lsn: Lsn,
+    /// The bytes from `next_lsn` on, of an unfinished batch. Any node can continue them.
+    fragments: Vec<u8>,
     oldest_snapshot_lsn: Lsn,
     nodes: Vec<LogNode>,
     node_index: usize,
@@ -88,6 +90,7 @@ impl Subscription {
             config: config.clone(),
             options,
             next_lsn: start_lsn,
+            fragments: Vec::new(),
             oldest_snapshot_lsn: Lsn::INVALID,
             nodes: LogNode::list_configured(config),
             node_index: usize::from(rand::random::<u16>()),
@@ -147,10 +150,14 @@ impl Subscription {
         Ok(Outcome::Pending)
     }
 
+    fn get_received_lsn(&self) -> Lsn {
+        self.next_lsn + self.fragments.len() as u64
+    }
+
     fn connect(&mut self) -> Result<Connection, NetError> {
         self.silent_time = Duration::ZERO;
         let purpose = Purpose::Subscribe {
-            start_lsn: self.next_lsn,
+            start_lsn: self.get_received_lsn(),
             min_interval: self.options.min_interval,
         };
         let node = &self.nodes[self.node_index % self.nodes.len()];
@@ -163,15 +170,28 @@ impl Subscription {
                 self.add_nodes(members);
                 Outcome::Pending
             }
+            Delivery::Fragment { start_lsn, bytes } if start_lsn == self.get_received_lsn() => {
+                self.record_progress();
+                self.fragments.extend_from_slice(&bytes);
+                Outcome::Pending
+            }
             Delivery::Batch {
                 start_lsn,
-                bytes,
+                mut bytes,
                 oldest_snapshot_lsn,
-            } if start_lsn == self.next_lsn => {
+            } if start_lsn == self.get_received_lsn() => {
                 self.record_progress();
-                if bytes.is_empty() && oldest_snapshot_lsn <= self.oldest_snapshot_lsn {
+                let has_fragments = !self.fragments.is_empty();
+                if bytes.is_empty()
+                    && (has_fragments || oldest_snapshot_lsn <= self.oldest_snapshot_lsn)
+                {
                     return Outcome::Pending;
                 }
+                if has_fragments {
+                    self.fragments.extend_from_slice(&bytes);
+                    bytes = std::mem::take(&mut self.fragments).into();
+                }
+                let start_lsn = self.next_lsn;
                 self.next_lsn = start_lsn + bytes.len() as u64;
                 self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
                 Outcome::Batch(WalBatch {
@@ -190,7 +210,7 @@ impl Subscription {
                 self.round.has_answer = true;
                 Outcome::NodeFailed
             }
-            Delivery::Lagging | Delivery::Batch { .. } => {
+            Delivery::Lagging | Delivery::Batch { .. } | Delivery::Fragment { .. } => {
                 self.round.has_answer = true;
                 Outcome::NodeFailed
             }

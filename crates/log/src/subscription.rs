@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,6 +15,10 @@ use crate::node::Node;
 
 /// A node that misses this many heartbeats sends its subscribers to other nodes.
 const MAX_MISSED_HEARTBEATS: u32 = 3;
+/// An ordinary batch fits, since a read returns about 1 MiB.
+const MAX_MESSAGE_BYTES: usize = 2 << 20;
+/// After this long, the disk counts as hung, and silence sends the subscriber to another node.
+const MAX_FILE_READ_TIME: Duration = Duration::from_secs(30);
 
 /// What a subscriber has been sent, or could be sent.
 #[derive(Clone, Copy)]
@@ -43,11 +48,14 @@ pub(crate) fn serve_subscription(
             last_current_time = send_time;
         }
         if let Some(available) = available {
-            let delivery = read_delivery(&mut reader, &mut sent, available)?;
-            sender.send(&delivery)?;
-            if matches!(delivery, Delivery::Trimmed { .. }) {
-                return Ok(());
-            }
+            let range = sent.end_lsn..available.end_lsn;
+            let parts = match read_parts_with_keepalives(node, &mut sender, &mut reader, range) {
+                Err(ReadError::Trimmed { log_start_lsn }) => {
+                    return sender.send(&Delivery::Trimmed { log_start_lsn });
+                }
+                result => result.map_err(io::Error::other)?,
+            };
+            send_batch(&mut sender, &parts, &mut sent, available)?;
             if sent.end_lsn < available.end_lsn {
                 continue;
             }
@@ -65,25 +73,55 @@ pub(crate) fn serve_subscription(
     }
 }
 
-/// Returns the next batch, and advances `sent` past it.
-fn read_delivery(
-    reader: &mut LogReader<'_>,
+/// Sends `parts`, which start at `sent.end_lsn`, as one batch, and advances `sent` past them.
+///
+/// A large batch goes out in fragments. Copying it whole would take longer than the subscriber
+/// waits, and each of its retries would start another copy.
+fn send_batch(
+    sender: &mut Sender,
+    parts: &[Bytes],
     sent: &mut Progress,
     available: Progress,
-) -> io::Result<Delivery> {
-    let start_lsn = sent.end_lsn;
-    let bytes = match read_bytes(reader, start_lsn..available.end_lsn) {
-        Err(ReadError::Trimmed { log_start_lsn }) => {
-            return Ok(Delivery::Trimmed { log_start_lsn });
+) -> Result<(), NetError> {
+    let mut bytes = Vec::new();
+    for chunk in parts.iter().flat_map(|part| part.chunks(MAX_MESSAGE_BYTES)) {
+        if bytes.len() + chunk.len() > MAX_MESSAGE_BYTES {
+            let (start_lsn, bytes) = (sent.end_lsn, Bytes::from(std::mem::take(&mut bytes)));
+            sent.end_lsn = start_lsn + bytes.len() as u64;
+            sender.send(&Delivery::Fragment { start_lsn, bytes })?;
         }
-        result => result.map_err(io::Error::other)?,
-    };
+        bytes.extend_from_slice(chunk);
+    }
+    let start_lsn = sent.end_lsn;
     sent.end_lsn = start_lsn + bytes.len() as u64;
     sent.oldest_snapshot_lsn = available.oldest_snapshot_lsn.min(sent.end_lsn);
-    Ok(Delivery::Batch {
+    sender.send(&Delivery::Batch {
         start_lsn,
-        bytes,
+        bytes: bytes.into(),
         oldest_snapshot_lsn: sent.oldest_snapshot_lsn,
+    })
+}
+
+/// Like [`read_parts`], but keeps the subscriber waiting while a large entry is read from its file.
+fn read_parts_with_keepalives(
+    node: &Node,
+    sender: &mut Sender,
+    reader: &mut LogReader<'_>,
+    range: Range<Lsn>,
+) -> Result<Vec<Bytes>, ReadError> {
+    if range.start >= node.view.state.lock().tail.get_start_lsn() {
+        return read_parts(reader, range);
+    }
+    std::thread::scope(|scope| {
+        let (_completion_sender, completion) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let deadline = Instant::now() + MAX_FILE_READ_TIME;
+            while completion.recv_timeout(KEEPALIVE_INTERVAL) == Err(RecvTimeoutError::Timeout)
+                && Instant::now() < deadline
+                && sender.send(&Delivery::Keepalive).is_ok()
+            {}
+        });
+        read_parts(reader, range)
     })
 }
 
@@ -116,15 +154,15 @@ fn is_lagging(node: &Node) -> bool {
         || contact_time.is_none_or(|time| time.elapsed() > contact_timeout)
 }
 
-/// Returns a prefix of `range` that ends at `range.end` or on an entry boundary.
-fn read_bytes(reader: &mut LogReader<'_>, range: Range<Lsn>) -> Result<Bytes, ReadError> {
+/// Returns a prefix of `range` that ends at `range.end` or on an entry boundary, in parts.
+fn read_parts(reader: &mut LogReader<'_>, range: Range<Lsn>) -> Result<Vec<Bytes>, ReadError> {
     if range.is_empty() {
-        return Ok(Bytes::new());
+        return Ok(Vec::new());
     }
     let entries = reader.read_entries(range.clone())?.entries;
     let parts = entries.iter().map(|(lsn, entry)| {
         let end_offset = entry.len().min(range.end.bytes_since(*lsn) as usize);
-        &entry[range.start.bytes_since(*lsn) as usize..end_offset]
+        entry.slice(range.start.bytes_since(*lsn) as usize..end_offset)
     });
-    Ok(parts.collect::<Vec<_>>().concat().into())
+    Ok(parts.collect())
 }

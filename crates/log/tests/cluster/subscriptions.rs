@@ -90,3 +90,22 @@ fn covered_wal_is_trimmed_and_an_empty_node_starts_after_it() {
     cluster.kill_node(2);
     writer.assert_content(&cluster.config, covered_lsn..end_lsn, 1);
 }
+
+#[test]
+fn large_entry_arrives_as_one_batch_from_memory_and_from_files() {
+    let cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.append_entry(9_000_000);
+    // The second commit pushes the entry out of the nodes' memory.
+    for later_bytes in [1, 2 * cluster.config.log.tail_bytes] {
+        writer.commit(later_bytes);
+        let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
+        writer.run_until("the entry arrives", |_| {
+            let batch = subscription.receive_batch(Duration::ZERO).unwrap();
+            let batch = batch.filter(|batch| !batch.bytes.is_empty());
+            assert!(batch.is_none() || subscription.get_next_lsn() >= end_lsn);
+            batch.is_some()
+        });
+        writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
+    }
+}

@@ -38,10 +38,16 @@ impl Writer {
     pub fn append(&mut self, byte_count: u64) -> Lsn {
         let target_lsn = self.proposer.get_end_lsn() + byte_count;
         while self.proposer.get_end_lsn() < target_lsn {
-            let start_lsn = self.proposer.get_end_lsn();
-            let entry = generate_bytes(start_lsn..start_lsn + 1 + start_lsn.0 % 7919, self.tag);
-            self.proposer.append(entry.into());
+            self.append_entry(1 + self.proposer.get_end_lsn().0 % 7919);
         }
+        self.proposer.get_end_lsn()
+    }
+
+    /// Queues one entry, and returns the log end.
+    pub fn append_entry(&mut self, byte_count: u64) -> Lsn {
+        let start_lsn = self.proposer.get_end_lsn();
+        let entry = generate_bytes(start_lsn..start_lsn + byte_count, self.tag);
+        self.proposer.append(entry.into());
         self.proposer.get_end_lsn()
     }
 
