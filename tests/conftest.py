@@ -8,6 +8,7 @@ from harness.cluster import run_temporary_cluster
 
 # Small stripes spread even small tables over all shards, and frequent flushes exercise the files.
 TEST_OPTIONS = [
+    "--readers=0",
     "--config=shard_map.blocks_per_stripe=256",
     "--config=storage.flush_interval=3s",
     "--set=shared_buffers=256MB",

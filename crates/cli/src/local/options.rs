@@ -25,7 +25,7 @@ pub struct UpOptions {
     /// [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=256))]
     scan_nodes: Option<u16>,
-    /// Read-only PostgreSQL nodes. They can be added to a running cluster. [default: 0]
+    /// Read-only PostgreSQL nodes. They can be added to a running cluster. [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=64))]
     readers: Option<u16>,
     /// Writers that take over when the active one fails. [default: 0]
@@ -130,7 +130,7 @@ impl UpOptions {
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),
             // Readers are last, so that their number does not affect the ports of other nodes.
-            (Role::Reader, self.readers, 0),
+            (Role::Reader, self.readers, 1),
         ] {
             let previous_nodes = config.list_nodes(role);
             let unchanged_count = if config.nodes.is_empty() {
@@ -219,6 +219,15 @@ mod tests {
     }
 
     #[test]
+    fn one_reader_is_the_default_and_more_keep_the_other_ports() {
+        let first = build_config("--scan-nodes 2", None).unwrap();
+        assert_eq!(first.list_nodes(Role::Reader).len(), 1);
+        let second = build_config("--readers 3", Some(&first)).unwrap();
+        assert_eq!(second.list_nodes(Role::Reader).len(), 3);
+        assert!(second.nodes.starts_with(&first.nodes));
+    }
+
+    #[test]
     fn invalid_options_name_the_cause() {
         let previous = build_config("--log-nodes 3", None).unwrap();
         for (line, expected_text) in [
@@ -231,6 +240,7 @@ mod tests {
                 "--config shard_map.shard_count=2",
                 "shard_map cannot change",
             ),
+            ("--readers 65", "not in 0..=64"),
             ("--set work_mem", "equals sign"),
         ] {
             let message = format!("{:#}", build_config(line, Some(&previous)).unwrap_err());
