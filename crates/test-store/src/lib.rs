@@ -21,6 +21,8 @@ use crate::files::ObjectFiles;
 use crate::service::StoreService;
 
 const WORKER_THREAD_COUNT: usize = 8;
+/// The allocator keeps memory for each thread, so their number bounds the size of the process.
+const FILE_THREAD_COUNT: usize = 8;
 
 /// Runs the node until the process is terminated.
 pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
@@ -93,6 +95,7 @@ fn start_server(
     ));
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(WORKER_THREAD_COUNT)
+        .max_blocking_threads(FILE_THREAD_COUNT)
         .enable_all()
         .build()?;
     listener.set_nonblocking(true)?;
