@@ -14,7 +14,7 @@ Only the last one was built. The others were rejected from reading PostgreSQL's 
 replay for every session, and there is no way to read the past.
 
 **Redo catalogs into shared buffers, and read user relations at the snapshot's LSN into private
-buffers.** This was the plan. Listing what it needs showed two mechanisms for one job:
+buffers.** This was the first design. Listing what it needs showed two mechanisms for one job:
 
 - The catalog half keeps every problem of a standby: a redo filter, conflicts between catalog vacuum
   and catalog scans, replayed locks that must cancel instead of wait (but not vacuum's truncation
