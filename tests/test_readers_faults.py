@@ -84,7 +84,7 @@ def test_readers_are_added_under_load_amid_open_transactions(cluster):
     cluster.run_local_command("stop", "reader2")
 
 
-@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("fault", ["kill", "pause", "pause until the read"])
 def test_session_survives_writer_failover(cluster, reader, fault):
     old_writer = find_active_writer(cluster)
     with cluster.connect() as connection:
@@ -93,14 +93,14 @@ def test_session_survives_writer_failover(cluster, reader, fault):
     unfinished.execute("BEGIN; INSERT INTO events VALUES ('unfinished')")
     cluster.query("INSERT INTO events VALUES ('before')")
     assert list_events(reader) == ["before"]
-    with pause_processes(list_node_pids(cluster, old_writer) if fault == "pause" else []):
+    with pause_processes(list_node_pids(cluster, old_writer) if fault != "kill" else []):
         if fault == "kill":
             cluster.kill_nodes(old_writer)
         query_when_available(cluster, "SELECT 1")
         cluster.query("INSERT INTO events VALUES ('after')")
-        if fault == "kill":
+        if fault != "pause until the read":
             assert list_events(reader) == ["after", "before"]
-    # The reader's connection to a paused writer is still open when that writer resumes.
+    # Without an earlier read, the reader first asks the deposed writer, which has resumed.
     assert list_events(reader) == ["after", "before"]
     cluster.query("COMMIT PREPARED 'p'")
     assert list_events(reader) == ["after", "before", "prepared"]
