@@ -14,8 +14,8 @@ as a `LIKE` pattern, an array or a `date_trunc` unit decide whether a query is s
 them with NULL for each run-time constant, only to check them. The executor translates them again with
 the values, and takes the row path if a value is unsupported.
 
-`avg` is sent as a sum and a count and divided with `numeric_div`, so its scale is PostgreSQL's by
-construction. Time zones are sent as transitions read from PostgreSQL's zone data, so scan nodes need
+`avg` was first sent as a sum and a count and divided with `numeric_div`, so that its scale was
+PostgreSQL's by construction. It later moved to the scan nodes (`pushdown-coverage.md`). Time zones are sent as transitions read from PostgreSQL's zone data, so scan nodes need
 no zone database that could disagree with it.
 
 ## What testing found

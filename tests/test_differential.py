@@ -1,6 +1,7 @@
 """Columnar scans give the values, scales, types and errors of the page path.
 
-DIFFERENTIAL_ROUND_COUNT and DIFFERENTIAL_FIRST_SEED select a longer or a different run.
+DIFFERENTIAL_ROUND_COUNT, DIFFERENTIAL_QUERIES_PER_STEP and DIFFERENTIAL_FIRST_SEED select a longer
+or a different run.
 """
 
 import os
@@ -33,7 +34,7 @@ def test_random_queries_match_the_page_path(start_cluster):
             Round(cluster, seed, report).run()
         return report
 
-    clusters = [start_cluster() for _ in range(CLUSTER_COUNT)]
+    clusters = [start_cluster("--config=log.lease=20s") for _ in range(CLUSTER_COUNT)]
     total = Report()
     with ThreadPoolExecutor(CLUSTER_COUNT) as executor:
         for report in executor.map(run_rounds, clusters, range(CLUSTER_COUNT)):

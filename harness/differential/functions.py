@@ -47,9 +47,10 @@ CALL_TEMPLATES: dict[str, list[tuple[str, ...]]] = {
     ],
     "text": [
         *((f"{name}({{text}})",) for name in ("lower", "upper", "btrim")),
-        ('(upper({text} COLLATE ucs_basic) COLLATE "default")',),
         ("({text} || {text})",),
         ("({char})::text",),
+        ("to_char({timestamp}, 'YYYYMM/Q')",),
+        ("to_char({timestamptz}, 'DD.MM.YYYY HH24:MI:SS')",),
         ("substr({text}, {small})",),
         ("substring({text} FROM {small} FOR {small})", NEGATIVE_LENGTH),
         ("left({text}, {small})",),

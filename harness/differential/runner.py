@@ -1,5 +1,6 @@
 """One round of the differential test: a new schema, then writes and queries in turn."""
 
+import os
 import random
 import re
 from collections import Counter
@@ -21,7 +22,7 @@ from harness.differential.queries import TIME_ZONES, Query, QueryGenerator
 from harness.differential.schema import CREATE_TYPES_SQL, Table
 
 STEP_COUNT = 12
-QUERIES_PER_STEP = 12
+QUERIES_PER_STEP = int(os.environ.get("DIFFERENTIAL_QUERIES_PER_STEP", 12))
 
 
 def has_limit_node(connection: Connection, sql: str) -> bool:
@@ -29,9 +30,9 @@ def has_limit_node(connection: Connection, sql: str) -> bool:
     connection.execute("SET lakeshared.columnar = off")
     with suppress(psycopg.DataError, psycopg.NotSupportedError), connection.transaction():
         lines = [line for (line,) in connection.execute(f"EXPLAIN {sql}".encode())]
-        # A Limit directly above a Sort still reads every row.
+        # A Limit directly above a full Sort still reads every row.
         return any(
-            "Limit" in line and "Sort" not in following for line, following in pairwise(lines)
+            "Limit" in line and "->  Sort" not in following for line, following in pairwise(lines)
         )
     return False
 

@@ -85,6 +85,9 @@ pub enum TimeFunction {
     SubtractInterval,
     /// The `Numeric` by which intervals are compared.
     IntervalSortKey,
+    /// `to_char` of a timestamp. The `Text` format has only `YYYY`, `MM`, `DD`, `HH24`, `MI`, `SS`,
+    /// `Q` and punctuation.
+    Format,
     /// `extract` from a date, a timestamp or an interval.
     Epoch,
     /// This and the following are `extract` from a date or a timestamp.

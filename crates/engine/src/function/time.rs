@@ -1,19 +1,22 @@
 //! Arithmetic and fields of dates, timestamps and intervals.
 
+use std::io::Write;
+
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_plan::DataType::{self, Date, Int4, OpaqueBytes, Timestamp, TimestampTz};
 use lakeshared_plan::TimeFunction::{self, *};
 use lakeshared_plan::{ArithmeticOperator, DateUnit, ScanError};
 
-use super::get_word;
+use super::{get_word, push_varlena};
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_data_error};
 use crate::expression::ZoneRules;
-use crate::expression::calendar::{SECONDS_PER_DAY, add_months, truncate_day};
+use crate::expression::calendar::{CivilDate, SECONDS_PER_DAY, add_months, truncate_day};
 use crate::expression::datetime::{
     MICROS_PER_DAY, MICROS_PER_SECOND, MIN_DAY, create_timestamp, get_second, is_finite,
 };
 use crate::numeric::Numeric;
+use crate::value::get_payload;
 
 /// 5874898-01-01, the first day that is not a valid date.
 const END_DAY: i64 = 2_145_031_949;
@@ -91,6 +94,7 @@ pub fn get_result_type(function: TimeFunction, types: &[DataType]) -> Option<Dat
         (Subtract, [Date, Date]) => Some(Int4),
         (Subtract, [Timestamp, Timestamp] | [TimestampTz, TimestampTz]) => Some(OpaqueBytes),
         (AddInterval | SubtractInterval, [Timestamp | TimestampTz, OpaqueBytes]) => Some(types[0]),
+        (Format, [Timestamp | TimestampTz, DataType::Text]) => Some(DataType::Text),
         (IntervalSortKey | Epoch, [OpaqueBytes])
         | (
             Epoch | DayOfWeek | IsoDayOfWeek | DayOfYear | IsoWeek,
@@ -112,6 +116,10 @@ pub fn apply(
         return measure_interval(function, Interval::from_value(values[0])?).append_to(output);
     }
     let time = get_word(values[0])?;
+    let get_local_second = || {
+        let second = get_second(data_type, time);
+        second + time_zone.find_offset(second).0
+    };
     match function {
         AddDays => output.push_word(add_days(time, get_word(values[1])?)?),
         SubtractDays => output.push_word(add_days(time, -get_word(values[1])?)?),
@@ -130,9 +138,12 @@ pub fn apply(
         }
         Epoch => return compute_epoch(data_type, time)?.append_to(output),
         _ if !is_finite(data_type, time) => output.push_null(),
+        Format => push_varlena(
+            &format_time(get_local_second(), &get_payload(values[1])?),
+            output,
+        ),
         _ => {
-            let second = get_second(data_type, time);
-            let day = (second + time_zone.find_offset(second).0).div_euclid(SECONDS_PER_DAY);
+            let day = get_local_second().div_euclid(SECONDS_PER_DAY);
             output.push_scaled_numeric(extract_day_field(function, day), 0);
         }
     }
@@ -257,4 +268,34 @@ fn extract_day_field(function: TimeFunction, day: i64) -> i64 {
         // A week belongs to the year of its Thursday.
         _ => count_earlier_days_of_year(monday + 3) / 7 + 1,
     }
+}
+
+fn format_time(local_second: i64, mut format: &[u8]) -> Vec<u8> {
+    let CivilDate { year, month, day } =
+        CivilDate::from_day(local_second.div_euclid(SECONDS_PER_DAY));
+    let second_of_day = local_second.rem_euclid(SECONDS_PER_DAY);
+    // Each field has a name, a value and a minimum width. Year 0 is 1 BC.
+    let fields: [(&[u8], i64, usize); _] = [
+        (b"YYYY", year.max(1 - year), 4),
+        (b"MM", month, 2),
+        (b"DD", day, 2),
+        (b"HH24", second_of_day / 3600, 2),
+        (b"MI", second_of_day / 60 % 60, 2),
+        (b"SS", second_of_day % 60, 2),
+        (b"Q", (month + 2) / 3, 1),
+    ];
+    let mut text = Vec::with_capacity(format.len());
+    while let Some((&byte, rest)) = format.split_first() {
+        format = match fields.iter().find(|(name, ..)| format.starts_with(name)) {
+            Some((name, value, width)) => {
+                write!(text, "{value:0width$}").expect("a vector accepts bytes");
+                &format[name.len()..]
+            }
+            None => {
+                text.push(byte);
+                rest
+            }
+        };
+    }
+    text
 }

@@ -5,6 +5,7 @@ mod builders;
 mod cluster;
 mod generator;
 mod harness;
+mod jsonb;
 mod postgres_results;
 mod random_plans;
 mod reference;

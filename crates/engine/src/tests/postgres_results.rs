@@ -159,6 +159,7 @@ fn parse_function(text: &str, zones: &HashMap<&str, TimeZone>) -> ScalarFunction
         "add_interval" => time(TimeFunction::AddInterval),
         "subtract_interval" => time(TimeFunction::SubtractInterval),
         "epoch" => time(TimeFunction::Epoch),
+        "to_char" => time(TimeFunction::Format),
         "dow" => time(TimeFunction::DayOfWeek),
         "doy" => time(TimeFunction::DayOfYear),
         "week" => time(TimeFunction::IsoWeek),

@@ -136,3 +136,6 @@ FROM unnest('{-2147483648,-2,-1,0,1,4,2147483647}'::int[]) AS n, LATERAL (VALUES
   ('substr', 'int4:2|int4:' || n, '2, ' || n), ('substr', 'int4:' || n || '|int4:3', n || ', 3'),
   ('split_part', 'text:aa|int4:' || n, $$'aa', $$ || n), ('split_part', 'text:|int4:' || n, $$'', $$ || n)
 ) AS calls(name, encoded, arguments);
+
+SELECT concat_ws('|', 'to_char', type_name, encoded, 'text:' || pattern, pg_temp.evaluate('to_char(%s, %L)', operand, pattern))
+FROM operands, unnest('{YYYYMMDD,YYYY-Q HH24:MI:SS}'::text[]) AS pattern WHERE type_name = 'timestamp';

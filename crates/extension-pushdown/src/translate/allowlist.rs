@@ -131,6 +131,7 @@ pub enum Function {
         is_negated: bool,
         ignores_case: bool,
     },
+    FormatTime,
     DateTrunc,
     /// `extract`, or `date_part`, which returns `float8`.
     Extract,
@@ -183,6 +184,7 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
             is_negated: matches!(oid, F_TEXTNLIKE | F_TEXTICNLIKE),
             ignores_case: matches!(oid, F_TEXTICLIKE | F_TEXTICNLIKE),
         },
+        F_TO_CHAR_TIMESTAMP_TEXT | F_TO_CHAR_TIMESTAMPTZ_TEXT => Function::FormatTime,
         F_DATE_TRUNC_TEXT_TIMESTAMP | F_DATE_TRUNC_TEXT_TIMESTAMPTZ => Function::DateTrunc,
         F_EXTRACT_TEXT_DATE
         | F_EXTRACT_TEXT_TIMESTAMP

@@ -105,6 +105,7 @@ impl Translator {
             Function::Round | Function::Truncate | Function::Constrain => {
                 self.translate_rounding(function, arguments)
             }
+            Function::FormatTime => self.translate_time_format(arguments),
             Function::ConvertCase(case) => Ok(build_case_conversion(
                 list_case_changes(case, collation)?,
                 self.translate_expression(arguments[0])?,
@@ -214,6 +215,25 @@ impl Translator {
             }
         };
         Ok(build_call(ScalarFunction::Number(function), vec![operand]))
+    }
+
+    fn translate_time_format(&mut self, arguments: &[Expr]) -> Result<Expression, Unsupported> {
+        // PostgreSQL could read other adjacent fields as a different one, such as `DDD`.
+        const WORDS: [&str; 10] = [
+            "", "YYYY", "MM", "DD", "HH24", "MI", "SS", "Q", "YYYYMM", "YYYYMMDD",
+        ];
+        if let Some(format) = self.get_constant_text(arguments[1])? {
+            let format = String::from_utf8_lossy(&format);
+            let mut words = format.split(['-', '/', ':', '.', ' ']);
+            if format.is_empty() || !words.all(|word| WORDS.contains(&word)) {
+                return Err(Unsupported::new("this format of to_char"));
+            }
+        }
+        self.translate_call(
+            ScalarFunction::Time(TimeFunction::Format, None),
+            arguments,
+            Oid::INVALID,
+        )
     }
 
     fn get_constant_text(&mut self, node: Expr) -> Result<Option<Vec<u8>>, Unsupported> {

@@ -1,0 +1,94 @@
+"""PostgreSQL's core regression suite, with columnar scans wherever they are possible.
+
+Plans and the order of result rows may differ from the expected output. Any other difference must be
+in a statement that regression_exceptions/columnar.toml lists with its cause.
+"""
+
+import difflib
+import re
+import tomllib
+
+from harness.suites import EXCEPTIONS_DIRECTORY, REGRESSION_DRIVER, copy_suite, run_suite
+
+EXCEPTIONS = tomllib.loads((EXCEPTIONS_DIRECTORY / "columnar.toml").read_text())["exception"]
+# A result in psql's aligned format: the header, a separator, the rows and their count.
+TABLE_PATTERN = re.compile(r"^(.*)\n-[-+]*\n((?:(?!-[-+]*$).*\n)*?)(\(\d+ rows?\))$", flags=re.M)
+MIN_COLUMNAR_PLAN_COUNT = 200
+
+
+def normalize_table(table_match):
+    """Sorts the rows, and removes the padding, which depends on the other rows."""
+    header, body, footer = table_match.groups()
+    if header.strip() == "QUERY PLAN" or re.fullmatch(r" *explain_\w+ *", header):
+        return "(plan)"
+    header, *rows = (re.sub(" +", " ", line).strip() for line in [header, *body.splitlines()])
+    return "\n".join(f"\t{line}" for line in [header, *sorted(rows), footer])
+
+
+def list_differences(expected, actual):
+    """Returns each changed part of the output, with the statement text that precedes it."""
+    old, new = (TABLE_PATTERN.sub(normalize_table, text).split("\n") for text in (expected, actual))
+    differences = []
+    for group in difflib.SequenceMatcher(None, old, new).get_grouped_opcodes(0):
+        start, end = group[0][1], group[-1][2]
+        statement_end = start
+        while statement_end > 0 and not re.search(r";\s*(--.*)?$", old[statement_end - 1]):
+            statement_end -= 1
+        statement_start = statement_end - 1
+        while statement_start > 0 and not re.search(r";$|^\t\(|^$", old[statement_start - 1]):
+            statement_start -= 1
+        changes = [f"-{line}" for line in old[start:end]]
+        changes += [f"+{line}" for line in new[group[0][3] : group[-1][4]]]
+        differences.append(
+            (" ".join(" ".join(old[statement_start:statement_end]).split()), changes)
+        )
+    return differences
+
+
+def list_unexpected_differences(directory, name):
+    """Compares with the closest of the test's alternative expected outputs."""
+    actual = (directory / "results" / f"{name}.out").read_text(errors="replace")
+    patterns = [entry["tests"][name] for entry in EXCEPTIONS if name in entry["tests"]]
+    paths = [*directory.glob(f"expected/{name}.out"), *directory.glob(f"expected/{name}_[0-9].out")]
+    alternatives = (list_differences(path.read_text(errors="replace"), actual) for path in paths)
+    return [
+        f"{name}: {statement}\n" + "\n".join(changes[:12])
+        for statement, changes in min(alternatives, key=lambda found: len(str(found)))
+        if not any(re.search(pattern, statement) for pattern in patterns)
+    ]
+
+
+def test_regression_suite_with_columnar_scans(start_cluster):
+    cluster = start_cluster(
+        "--set=max_prepared_transactions=10",
+        "--set=lakeshared.columnar=prefer",
+        "--config=log.lease=20s",
+        # With one node and one stripe for each table, the order of rows is reproducible. Windows,
+        # array_agg and LIMIT depend on it.
+        "--scan-nodes=1",
+        "--config=shard_map.blocks_per_stripe=4096",
+    )
+    with copy_suite(REGRESSION_DRIVER.parent) as directory:
+        lines = re.findall(r"^test: (.*)", (directory / "parallel_schedule").read_text(), re.M)
+        arguments = ["--schedule=parallel_schedule", f"--dlpath={directory}"]
+        names = run_suite(cluster, REGRESSION_DRIVER, directory, arguments, " ".join(lines).split())
+        differences = [
+            text for name in names for text in list_unexpected_differences(directory, name)
+        ]
+        output = (directory / "regression.diffs").read_text(errors="replace")
+    assert not differences, "\n\n".join(differences)
+    assert output.count("ColumnarScan") >= MIN_COLUMNAR_PLAN_COUNT
+
+
+def test_only_plans_and_row_order_are_ignored():
+    def format_output(header, *rows):
+        return "\n".join(["SELECT a", "FROM t;", header, "---", *rows, f"({len(rows)} rows)", ""])
+
+    expected = format_output(" a ", " 1", " 2")
+    assert list_differences(expected, format_output(" a ", " 2", " 1")) == []
+    changed = list_differences(expected, format_output(" a ", " 1", " 3"))
+    assert changed == [("SELECT a FROM t;", ["-\t2", "+\t3"])]
+    assert list_differences(expected, format_output(" a ", " 1", " 2", " 2"))
+    assert list_differences(expected, "SELECT a\nFROM t;\nERROR:  failed\n")
+    plans = [format_output(" QUERY PLAN ", node) for node in ("Seq Scan", "Custom Scan")]
+    assert list_differences(*plans) == []
