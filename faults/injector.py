@@ -44,8 +44,6 @@ class Injector:
         self.recorder = recorder
         self.random = random.Random(f"{seed} injector")
         self.scenario = ""
-        # Nodes that may exit because their disk is full or corrupt.
-        self.nodes_with_disk_errors: set[str] = set()
 
     def inject_fault(self, kind: str, *nodes: Node) -> AbstractContextManager[None]:
         """Only `kill`, `power_loss` and `empty_disk` take more than one node."""
@@ -102,8 +100,7 @@ class Injector:
     def check_exit_code(self, node: Node) -> None:
         if (exit_code := node.get_exit_code()) is not None:
             print_event(description := f"{node.name} exited with {exit_code}")
-            if node.name not in self.nodes_with_disk_errors:
-                self.recorder.append(Incident(time.monotonic(), description))
+            self.recorder.append(Incident(time.monotonic(), description))
 
     @contextmanager
     def crash_nodes(self, kind: str, *nodes: Node) -> Iterator[None]:
@@ -183,7 +180,6 @@ class Injector:
             while not stop_event.wait(0.02):
                 node.disk.allocate_free_space()
 
-        self.nodes_with_disk_errors.add(node.name)
         node.disk.allocate_free_space()
         thread = threading.Thread(target=keep_disk_full, daemon=True)
         thread.start()
@@ -196,7 +192,6 @@ class Injector:
     @contextmanager
     def corrupt_files(self, node: Node) -> Iterator[None]:
         """Flips bits in about half of the files, and restarts the node at the end."""
-        self.nodes_with_disk_errors.add(node.name)
         # The files of a running PostgreSQL server have no checksums.
         is_stopped = node.role in ("writer", "reader")
         if is_stopped:

@@ -23,6 +23,8 @@ SCENARIO_COUNTS = {
     "lose_log_majority": 2,
     "leave_stale_log_majority": 1,
     "replace_shard_owner": 1,
+    "resume_former_shard_owner": 1,
+    "stall_scan_nodes": 1,
     "lose_all_caches": 1,
     "lose_power_everywhere": 1,
 }
@@ -60,7 +62,6 @@ class Nemesis:
             self.injector.scenario = name
             getattr(self, name)()
             self.wait_for_recovery()
-            self.injector.nodes_with_disk_errors.clear()
         self.wait_for_redundancy()
         self.wait_for_garbage_collection()
 
@@ -112,7 +113,9 @@ class Nemesis:
         directories = self.cluster.local.bucket_directory.glob("shards/*/log")
         shard_files = [list(directory.iterdir()) for directory in directories]
         self.wait_until(
-            lambda: not any(all(map(Path.exists, paths)) for paths in shard_files),
+            lambda: (
+                bool(shard_files) and not any(all(map(Path.exists, paths)) for paths in shard_files)
+            ),
             "every shard has deleted a log file",
         )
 
@@ -206,6 +209,23 @@ class Nemesis:
             with self.inject_fault(self.random.choice(ISOLATING_KINDS), former_owner):
                 self.sleep_between(10, 14)
                 stack.enter_context(self.inject_fault("empty_disk", *emptied_nodes))
+            self.sleep_between(2, 4)
+
+    def resume_former_shard_owner(self) -> None:
+        """A storage node returns while its successor publishes, and uploads fail for both."""
+        former_owner, _ = self.shuffle_nodes("storage")
+        with ExitStack() as stack:
+            with self.inject_fault(self.random.choice(ISOLATING_KINDS), former_owner):
+                self.sleep_between(6, 9)
+                store = self.cluster.nodes["store"]
+                stack.enter_context(self.inject_fault("failing_uploads", store))
+            self.sleep_between(1, 3)
+
+    def stall_scan_nodes(self) -> None:
+        """Scan nodes still get queries, but none of the WAL that their snapshots need."""
+        with ExitStack() as stack:
+            for node in self.cluster.list_nodes("scan"):
+                stack.enter_context(self.inject_fault("partition_from_log", node))
             self.sleep_between(2, 4)
 
     def lose_all_caches(self) -> None:

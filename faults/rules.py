@@ -33,6 +33,7 @@ from faults.schema import ACCOUNT_COUNT, LSN_PATH, READ_PATHS
 RECOVERY_TIMEOUT = 120
 REFUSAL_TIMEOUT = 30
 
+LEASE_SECONDS = 2  # The default of `log.lease`.
 EXPIRED_SNAPSHOT_ERROR = "is older than the table's columnar data"
 # The kinds of operations that must succeed again after faults.
 RECOVERING_KINDS = ("write", *READ_PATHS, "reader", "as_of")
@@ -251,10 +252,12 @@ def check_single_writer(evidence: Evidence) -> Messages:
             yield f"one instance committed {first} and {last}, and another {other_first}"
 
 
-def check_majority(evidence: Evidence) -> Messages:
-    """Between a COMMIT and its acknowledgement, its writer could reach a majority of log nodes.
+def find_writes_without_majority(
+    evidence: Evidence, get_interval: Callable[[Write], tuple[float, float]]
+) -> Messages:
+    """Reports acknowledged writes for which most log nodes were unreachable for a whole interval.
 
-    It need not reach them at the same time.
+    The writer need not reach the nodes of its majority at the same time.
     """
     outages = {
         (writer, node): find_outages(evidence.history.faults, partial(is_unreachable, writer, node))
@@ -262,16 +265,31 @@ def check_majority(evidence: Evidence) -> Messages:
         for node in LOG_NODES
     }
     for write in evidence.acknowledged_writes:
+        start, end = get_interval(write)
         reachable_nodes = [
             node
             for node in LOG_NODES
             if not any(
-                outage.started_at <= write.commit_sent_at and write.completed_at <= outage.ended_at
+                outage.started_at <= start and end <= outage.ended_at
                 for outage in outages[write.writer, node]
             )
         ]
         if not is_majority(len(reachable_nodes)):
-            yield f"{write} was acknowledged, but could only reach {reachable_nodes}"
+            yield f"only {reachable_nodes} were reachable from {start} to {end} for {write}"
+
+
+def check_majority(evidence: Evidence) -> Messages:
+    """Between a COMMIT and its acknowledgement, its writer could reach a majority of log nodes."""
+    return find_writes_without_majority(
+        evidence, lambda write: (write.commit_sent_at, write.completed_at)
+    )
+
+
+def check_lease(evidence: Evidence) -> Messages:
+    """An acknowledged transaction's statements did not all run a lease after the last majority."""
+    return find_writes_without_majority(
+        evidence, lambda write: (write.invoked_at - LEASE_SECONDS, write.commit_sent_at)
+    )
 
 
 def check_refusal(evidence: Evidence) -> Messages:
@@ -354,6 +372,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "path_agreement": check_path_agreement,
     "single_writer": check_single_writer,
     "majority": check_majority,
+    "lease": check_lease,
     "refusal": check_refusal,
     "snapshot_retention": check_snapshot_retention,
     "final_states": check_final_states,

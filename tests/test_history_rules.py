@@ -217,8 +217,13 @@ def acknowledge_without_majority(history):
 
 
 def acknowledge_during_successive_faults_of_the_same_nodes(history):
-    history.faults.append(Fault("kill", [], 5, 15, stopped_nodes=["log1", "log2"]))
+    history.faults.append(Fault("kill", [], 9.5, 15, stopped_nodes=["log1", "log2"]))
     history.faults.append(Fault("pause", [], 14, 25, stopped_nodes=["log1", "log2"]))
+
+
+def run_transaction_after_the_lease_expired(history):
+    history.faults.append(Fault("kill", [], 5, 16, stopped_nodes=["log2", "log3"]))
+    history.faults.append(Fault("kill", [], 14, 25, stopped_nodes=["log1", "log2"]))
 
 
 def time_out_without_refusal(history):
@@ -280,6 +285,7 @@ VIOLATIONS = {
     acknowledge_on_deposed_writer: {"single_writer"},
     acknowledge_without_majority: {"majority"},
     acknowledge_during_successive_faults_of_the_same_nodes: {"majority"},
+    run_transaction_after_the_lease_expired: {"lease"},
     time_out_without_refusal: {"refusal"},
     refuse_old_snapshot: {"snapshot_retention"},
     omit_row_from_parquet: {"final_states"},
@@ -323,7 +329,7 @@ def test_snapshot_of_a_deposed_writer_may_be_refused(history):
 
 
 def test_majority_may_be_reached_one_node_at_a_time(history):
-    history.faults.append(Fault("kill", [], 5, 16, stopped_nodes=["log2", "log3"]))
+    history.faults.append(Fault("kill", [], 9.5, 16, stopped_nodes=["log2", "log3"]))
     history.faults.append(Fault("kill", [], 14, 25, stopped_nodes=["log1", "log2"]))
     assert check_history(history) == {}
 

@@ -20,7 +20,7 @@ SEEDED_BUGS = {
     "gc_ignores_pins": ("replace_shard_owner", 5, "snapshot_retention"),
     "no_lease_check": ("replace_writer", 7, "lsn_freshness"),
     "early_acknowledgement": ("lose_log_majority", 2, "majority"),
-    "no_freshness_wait": ("combine_faults", 2, "freshness"),
+    "no_freshness_wait": ("stall_scan_nodes", 2, "freshness"),
     "unordered_visibility": ("combine_faults", 2, "snapshot_order"),
 }
 

@@ -1,0 +1,55 @@
+# Checking the guarantees from client histories
+
+## Problem
+
+Component tests share their author's assumptions. The guarantees needed a check that knows only what
+clients send and receive. The first version was written from the documents, before reading the source.
+
+## Options
+
+**Identifying a snapshot's commits.** Returning every ID makes the history quadratic. A new session ID
+after each unknown outcome makes each read grow with the number of faults. Neither was built. Instead
+each client retries the same (lane, sequence) key, so a snapshot is 12 numbers, and the final table
+says which attempt won. Every total that a read returns is then predicted exactly.
+
+**Partitions.** TCP proxies need a configuration for each node and acknowledge bytes that they drop;
+not built. Network namespaces with `blackhole` routing rules drop real packets. This kernel has no `netem`.
+
+**Power loss.** SIGKILL keeps the page cache. An ext4 shutdown without a journal flush drops it.
+
+## Runs
+
+| Seeds | Faults | Result |
+|---|---|---|
+| 1 to 4, short | 84 | No violation |
+| 100 to 103 | 372 | No violation |
+| 110 to 112 | 281 | GC stalled: a restarted scan node could never renew its pin |
+| 11 separate machines | 41 | No violation in 60,499 commits: 27 power losses (6 of all log nodes, 3 of all servers) and 14 partitions. Same pin bug in the logs; GC was not checked, and there was no reader |
+| 110 to 112, after that fix, with more kinds of faults | 272 | No violation |
+| 120 to 122 | 273 | 7 reports from a wrong rule, see below |
+| 130 to 133, with a reader | 372 | No violation |
+| 140, 141 and 1 | 281 | A reader's startup process died of SIGBUS (seed 140). No wrong answer |
+
+The runs also showed that a writer exited when its disk was full. It now retries, and any exit is a violation.
+
+## What was wrong in the checker
+
+- `majority` required a simultaneous majority. In seed 121, one log node stored commits before its
+  partition and another after its restart, which is correct. The rule now asks whether each node was
+  reachable at any time between `COMMIT` and the reply. Review found that this alone accepts
+  transactions that start after the lease expired, so `lease` checks those.
+- The GC check looked at files from the start of a run, and noticed the stuck pin in one of three
+  affected runs. It now requires every shard to delete a file after the last fault.
+- A power loss brought back the file that had filled a disk, because its removal was not synced.
+- Seed 1 never drew `failing_uploads`, which the test's coverage assertion reported. A scenario now injects it.
+
+## Seeded bugs
+
+| Bug | Reports in two runs | What the checker needed first |
+|---|---|---|
+| Early acknowledgement | 653, 75 | |
+| Unordered visibility | 12, 8 | |
+| GC ignores pins | 11, 10 | A rule about refusals. The bug gives no wrong answer |
+| No lease check | 379, 319 | Missed at first; with 2 MB of buffers a cut-off writer presumably blocks on pages. Added reads that need no page, and a partition from the log alone |
+| No manifest fencing | Stuck in both | Missed at first: the check against a decreasing covered LSN is a second fence. The bug now removes both, and the successor is down when the former owner returns |
+| No freshness wait | 20, 0 by `freshness` | Three other rules reported it in both runs, but scan nodes rarely lag. A scenario now cuts them off from the log |
