@@ -60,9 +60,12 @@ def test_queries_equal_the_page_path_under_load(ledger):
         assert count_payments(ledger) > initial_count
 
 
+@pytest.mark.parametrize("columnar", ["require", "auto"])
 @pytest.mark.parametrize("name", QUERIES)
-def test_query_is_aggregated_on_scan_nodes(ledger, name):
-    with ledger.connect(columnar="require") as connection:
+def test_query_is_aggregated_on_scan_nodes(ledger, name, columnar):
+    with ledger.connect(columnar=columnar) as connection:
+        # Cheap parallel plans make the row path as attractive as it is on a large table.
+        connection.execute("SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0.01")
         [([result],)] = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {QUERIES[name]}")
     executed_nodes = [node for node in list_plan_nodes(result["Plan"]) if node["Actual Loops"]]
     scans = [node for node in executed_nodes if node.get("Custom Plan Provider") == "ColumnarScan"]

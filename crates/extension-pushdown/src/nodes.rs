@@ -1,9 +1,10 @@
 //! Access to PostgreSQL's planner and executor structures.
 
-use std::ffi::{CStr, CString, c_char, c_void};
+use std::ffi::{CStr, CString, c_void};
 use std::ops::{Deref, DerefMut};
 use std::ptr::{self, NonNull};
 
+pub use lakeshared_extension_pages::text::read_c_string;
 use pgrx::pg_sys::{List, NodeTag, Oid};
 use pgrx::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -91,23 +92,6 @@ pub fn build_list<T>(elements: impl IntoIterator<Item = *mut T>) -> *mut List {
         // SAFETY: `lappend` stores the pointer without reading through it.
         unsafe { pg_sys::lappend(list, element.cast()) }
     })
-}
-
-/// Returns text for a message, which PostgreSQL takes to be in the database encoding. Text that is
-/// not UTF-8 is escaped, because a replacement character can be invalid in that encoding.
-///
-/// # Safety
-/// `text` must be null or a C string.
-pub unsafe fn read_c_string(text: *const c_char) -> String {
-    if text.is_null() {
-        return String::new();
-    }
-    // SAFETY: The caller guarantees the terminator.
-    let text = unsafe { CStr::from_ptr(text) };
-    text.to_str().map_or_else(
-        |_| text.to_bytes().escape_ascii().to_string(),
-        str::to_owned,
-    )
 }
 
 pub fn get_relation_name(relation_oid: Oid) -> String {

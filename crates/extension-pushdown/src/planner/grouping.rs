@@ -1,14 +1,16 @@
 //! Columnar paths for aggregation and DISTINCT.
 
+use std::ptr::null_mut;
+
 use pgrx::pg_sys::{self, GroupPathExtraData, List, NodeTag};
 
 use super::candidate::{add_note, get_candidate, is_large};
 use super::path::{
-    ScanSpecification, add_columnar_path, estimate_vectorized_cost, get_cheapest_path,
+    ScanSpecification, build_columnar_path, estimate_vectorized_cost, get_cheapest_path, offer_path,
 };
 use super::{Rel, Root};
 use crate::fragment::{Fragment, Source};
-use crate::nodes::{Expr, Pointer, insert_unique, read_expressions, read_list};
+use crate::nodes::{Expr, Pointer, build_list, insert_unique, read_expressions, read_list};
 use crate::translate::{Unsupported, check_equality_operator, check_fragment};
 
 pub fn add_aggregation_path(
@@ -56,6 +58,7 @@ fn add_grouped_path(
     let mut local_expressions = unsafe { read_expressions((*row_path.pathtarget).exprs) };
     local_expressions.extend(&having);
     let keys = list_group_keys(root, group_clauses)?;
+    let group_count = estimate_group_count(root, &keys, input_rel.rows).min(row_path.rows);
     let outputs = list_outputs(keys, &local_expressions, &candidate.source)?;
     let remote_cost = candidate.cost + estimate_vectorized_cost(input_rel.rows, outputs.len());
     let fragment = Fragment {
@@ -78,10 +81,40 @@ fn add_grouped_path(
         fragment,
         residual_conditions,
         remote_cost,
-        transferred_row_count: row_path.rows,
+        transferred_row_count: group_count,
     };
-    add_columnar_path(rel, row_path, specification);
+    if let Some(path) = build_columnar_path(rel, row_path, group_count, specification) {
+        offer_path(rel, path, row_path);
+    }
     Ok(())
+}
+
+/// PostgreSQL assumes that a function has as many distinct values as its argument. For a function
+/// of a timestamp, such as `date_trunc`, that is one group per row, and sorting those groups would
+/// look more expensive than a parallel row plan. Such a key gets the default for unknown values instead.
+fn estimate_group_count(root: Root, keys: &[Expr], input_row_count: f64) -> f64 {
+    let is_timestamp_column = |node: Expr| {
+        node.get_tag() == NodeTag::T_Var
+            && [pg_sys::TIMESTAMPOID, pg_sys::TIMESTAMPTZOID].contains(&node.get_base_type())
+    };
+    let (period_keys, other_keys): (Vec<Expr>, Vec<Expr>) = keys
+        .iter()
+        .partition(|key| key.get_tag() == NodeTag::T_FuncExpr && key.contains(is_timestamp_column));
+    if period_keys.is_empty() {
+        return f64::INFINITY;
+    }
+    let other_keys = build_list(other_keys.into_iter().map(Expr::as_ptr::<pg_sys::Node>));
+    // SAFETY: The list holds expressions of this query, and both output arguments are optional.
+    let other_count = unsafe {
+        pg_sys::estimate_num_groups(
+            root.as_ptr(),
+            other_keys,
+            input_row_count,
+            null_mut(),
+            null_mut(),
+        )
+    };
+    other_count * f64::from(pg_sys::DEFAULT_NUM_DISTINCT).powi(period_keys.len() as i32)
 }
 
 /// Omits constant keys, which do not change the groups and which PostgreSQL evaluates itself.
