@@ -50,6 +50,13 @@ superuser-only shuts out the analysts it is for. Checking only the tables of eac
 superuser, schemas and functions. The reader instead compares all access lists at both LSNs and refuses if
 any has narrowed. That is coarse, but errs only toward refusing.
 
+**Cursors that outlive a view.** A stable function in an old cursor read the files that the newer
+catalogs named, at the cursor's LSN. With a rewrite in progress there it counted 0 of 2,000 rows, and a
+later `NOT NULL`, rename or new child table gave wrong counts with no rewrite at all. Moving the view back
+for each `FETCH` would be exact, but a function can fetch while another scan is executing. Failing on any
+invalidation would let autovacuum abort cursors. So an invalidation only triggers a comparison of the
+relation's catalog rows at both LSNs, and a difference is a serialization failure.
+
 ## What it costs
 
 - A function cannot see commits that happen while its statement runs.

@@ -18,6 +18,7 @@ mod shared_state;
 mod smgr;
 mod source;
 pub mod storage;
+pub mod text;
 mod wal;
 mod write_out;
 pub mod written_lsn;

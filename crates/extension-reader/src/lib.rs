@@ -5,6 +5,7 @@
 //! all relations from storage as of one LSN, its *view*, which moves only between statements.
 
 mod commit_times;
+mod cursors;
 mod end_lsns;
 mod ffi;
 mod follower;
@@ -20,6 +21,7 @@ mod shared;
 mod smgr;
 mod statement;
 mod time_lookup;
+mod unguarded;
 mod versions;
 mod view;
 mod writer_endpoint;
@@ -50,6 +52,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     settings::define_settings();
     smgr::install_hooks(node);
     statement::install_executor_hook();
+    cursors::install_hooks();
     // SAFETY: the postmaster has one thread, and has not forked yet.
     unsafe { ffi::reader_hooks = &READER_HOOKS };
 }

@@ -4,9 +4,10 @@
 //! refused if access to any object that still exists has narrowed since.
 
 use std::cell::Cell;
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, CString, c_int};
 
 use foldhash::HashSet;
+use lakeshared_extension_pages::text::read_c_string;
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
@@ -63,12 +64,14 @@ fn check_access(user: Oid, lsn: Lsn, fresh_lsn: Lsn) {
         return;
     }
     let current_facts = list_access_facts();
-    let current_objects: HashSet<&String> = current_facts.iter().map(|fact| &fact.0).collect();
+    let current_objects: HashSet<&CString> = current_facts.iter().map(|fact| &fact.0).collect();
     view::move_view(lsn);
     let earlier_facts = list_access_facts();
     let mut lost_facts = earlier_facts.difference(&current_facts);
     if let Some((object, _)) = lost_facts.find(|fact| current_objects.contains(&fact.0)) {
         view::move_view(fresh_lsn);
+        // SAFETY: `object` is a C string.
+        let object = unsafe { read_c_string(object.as_ptr()) };
         ereport!(
             ERROR,
             PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE,
@@ -79,29 +82,10 @@ fn check_access(user: Oid, lsn: Lsn, fresh_lsn: Lsn) {
 }
 
 fn check_database_exists(lsn: Lsn) {
-    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
-    // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
-    let exists = unsafe {
-        let mut key = pg_sys::ScanKeyData::default();
-        pg_sys::ScanKeyInit(
-            &mut key,
-            pg_sys::Anum_pg_database_oid as pg_sys::AttrNumber,
-            pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber,
-            pg_sys::F_OIDEQ.into(),
-            pg_sys::MyDatabaseId.into(),
-        );
-        let catalog = pg_sys::table_open(pg_sys::DatabaseRelationId, lock_mode);
-        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(pg_sys::DatabaseRelationId));
-        let snapshot = pg_sys::GetActiveSnapshot();
-        (*snapshot).lsn = lsn.0;
-        let scan = pg_sys::systable_beginscan(catalog, Oid::INVALID, false, snapshot, 1, &mut key);
-        let exists = !pg_sys::systable_getnext(scan).is_null();
-        pg_sys::systable_endscan(scan);
-        pg_sys::PopActiveSnapshot();
-        pg_sys::table_close(catalog, lock_mode);
-        exists
-    };
-    if !exists {
+    let column = pg_sys::Anum_pg_database_oid as pg_sys::AttrNumber;
+    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+    let database = unsafe { pg_sys::MyDatabaseId };
+    if view::list_row_xmins(pg_sys::DatabaseRelationId, column, database, lsn).is_empty() {
         let message = format!("the current database did not exist at LSN {lsn}");
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_INVALID_CATALOG_NAME, message);
     }
@@ -109,7 +93,7 @@ fn check_database_exists(lsn: Lsn) {
 
 /// Returns pairs of an object and a fact, as of the view. The query runs as the bootstrap
 /// superuser with a safe search path, and does not count as the transaction's first query.
-fn list_access_facts() -> HashSet<(String, String)> {
+fn list_access_facts() -> HashSet<(CString, CString)> {
     let (mut user, mut context) = (Oid::INVALID, 0);
     IS_CHECK_RUNNING.set(true);
     // SAFETY: the caller is in a transaction, whose abort undoes each of these steps.
@@ -143,7 +127,7 @@ fn list_access_facts() -> HashSet<(String, String)> {
 
 /// # Safety
 /// A snapshot must be active.
-unsafe fn fetch_access_facts() -> HashSet<(String, String)> {
+unsafe fn fetch_access_facts() -> HashSet<(CString, CString)> {
     // SAFETY: the query returns two columns of text that are never null, which are copied before
     // `SPI_finish` frees them.
     unsafe {
@@ -163,8 +147,7 @@ unsafe fn fetch_access_facts() -> HashSet<(String, String)> {
         let table = &*pg_sys::SPI_tuptable;
         let get_text = |index: u64, column| {
             let row = *table.vals.add(index as usize);
-            let text = CStr::from_ptr(pg_sys::SPI_getvalue(row, table.tupdesc, column));
-            text.to_string_lossy().into_owned()
+            CStr::from_ptr(pg_sys::SPI_getvalue(row, table.tupdesc, column)).to_owned()
         };
         let rows = (0..table.numvals).map(|index| (get_text(index, 1), get_text(index, 2)));
         let facts = rows.collect();

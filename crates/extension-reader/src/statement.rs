@@ -10,7 +10,8 @@ use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
 use crate::shared::get_shared;
-use crate::{ffi, freshness, privileges, settings, view};
+use crate::unguarded::{self, run_guarded};
+use crate::{cursors, freshness, privileges, settings, view};
 
 static PREVIOUS_EXECUTOR_HOOK: OnceLock<pg_sys::ExecutorStart_hook_type> = OnceLock::new();
 
@@ -181,16 +182,16 @@ pub(crate) fn install_executor_hook() {
 }
 
 /// Catches a function that changes `lakeshared.as_of` and then runs a query.
-#[pg_guard]
 unsafe extern "C-unwind" fn start_executor(query: *mut pg_sys::QueryDesc, flags: c_int) {
     // SAFETY: the arguments are passed on unchanged.
     unsafe {
-        if pg_sys::ParallelWorkerNumber < 0 && !privileges::is_check_running() {
-            check_as_of_is_unchanged();
-        }
-        match PREVIOUS_EXECUTOR_HOOK.get().copied().flatten() {
-            Some(hook) => ffi::pg_guard_ffi_boundary(|| hook(query, flags)),
-            None => pg_sys::standard_ExecutorStart(query, flags),
-        }
+        run_guarded(|| {
+            if pg_sys::ParallelWorkerNumber < 0 && !privileges::is_check_running() {
+                check_as_of_is_unchanged();
+            }
+            cursors::check_query_start(query);
+        });
+        let hook = PREVIOUS_EXECUTOR_HOOK.get().copied().flatten();
+        hook.unwrap_or(unguarded::standard_ExecutorStart)(query, flags);
     }
 }

@@ -1,14 +1,14 @@
 //! The LSN at which this backend reads the catalogs and takes snapshots.
 
 use std::cell::Cell;
-use std::ffi::CStr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
+use lakeshared_extension_pages::text::read_c_string;
 use lakeshared_extension_pages::to_relation_id;
 use lakeshared_types::{Fork, Lsn, RelationId};
 use pgrx::PgList;
-use pgrx::pg_sys::SharedInvalidationMessage;
+use pgrx::pg_sys::{Oid, SharedInvalidationMessage};
 use pgrx::prelude::*;
 
 use crate::invalidations::Message;
@@ -115,6 +115,43 @@ pub(crate) fn list_invalidations(
     }
 }
 
+/// Returns the sorted `xmin` of each row of `catalog` at `lsn` whose `column` equals `value`.
+/// The history at `lsn` must be held. It uses no index, which can have been rebuilt since.
+pub(crate) fn list_row_xmins(
+    catalog: Oid,
+    column: pg_sys::AttrNumber,
+    value: Oid,
+    lsn: Lsn,
+) -> Vec<u32> {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let mut xmins = Vec::new();
+    // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
+    unsafe {
+        let mut key = pg_sys::ScanKeyData::default();
+        let strategy = pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber;
+        pg_sys::ScanKeyInit(
+            &mut key,
+            column,
+            strategy,
+            pg_sys::F_OIDEQ.into(),
+            value.into(),
+        );
+        let table = pg_sys::table_open(catalog, lock_mode);
+        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(catalog));
+        let snapshot = pg_sys::GetActiveSnapshot();
+        (*snapshot).lsn = lsn.0;
+        let scan = pg_sys::systable_beginscan(table, Oid::INVALID, false, snapshot, 1, &mut key);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_ref() {
+            xmins.push((*row.t_data).t_choice.t_heap.t_xmin.into());
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::PopActiveSnapshot();
+        pg_sys::table_close(table, lock_mode);
+    }
+    xmins.sort_unstable();
+    xmins
+}
+
 /// A catalog's own file can have changed. Only a full reset reloads catalogs in a safe order.
 fn requires_reset(message: &SharedInvalidationMessage) -> bool {
     // SAFETY: the union consists of integers.
@@ -178,15 +215,21 @@ impl OpenRelation {
     }
 
     fn report_conflict(&self, level: PgLogLevel) {
-        // SAFETY: an open relation has a `pg_class` row, whose name is a C string.
-        let name = unsafe { CStr::from_ptr((*(*self.entry).rd_rel).relname.data.as_ptr()) };
-        let name = name.to_string_lossy();
-        ereport!(
-            level,
-            PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
-            format!("\"{name}\" was dropped or rewritten while an open cursor uses it")
-        );
+        let reason = "was dropped or rewritten while an open cursor uses it";
+        // SAFETY: the relation is open.
+        unsafe { report_conflict(level, self.entry, reason) };
     }
+}
+
+/// Raises a serialization failure whose message is the quoted name of `relation`, then `reason`.
+///
+/// # Safety
+/// `relation` must be open.
+pub(crate) unsafe fn report_conflict(level: PgLogLevel, relation: pg_sys::Relation, reason: &str) {
+    // SAFETY: an open relation has a `pg_class` row, whose name is a C string.
+    let name = unsafe { read_c_string((*(*relation).rd_rel).relname.data.as_ptr()) };
+    let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+    ereport!(level, code, format!("\"{name}\" {reason}"));
 }
 
 fn list_open_relations() -> Vec<OpenRelation> {
