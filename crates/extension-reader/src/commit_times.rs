@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use lakeshared_types::Lsn;
 
-use crate::memory::{SparseArray, share_value};
+use crate::memory::share_value;
+use crate::sparse_array::SparseArray;
 
 /// Holds the commits whose timestamp exceeds all earlier ones, so both fields ascend. One thread
 /// appends, and one trims.
@@ -29,11 +30,11 @@ impl CommitTimes {
     }
 
     fn get_timestamp(&self, index: u64) -> i64 {
-        self.timestamps.get_word(index).load(Acquire).cast_signed()
+        self.timestamps.load_word(index).cast_signed()
     }
 
     fn get_start_lsn(&self, index: u64) -> Lsn {
-        Lsn(self.start_lsns.get_word(index).load(Acquire))
+        Lsn(self.start_lsns.load_word(index))
     }
 
     pub(crate) fn get_newest_timestamp(&self) -> Option<i64> {
@@ -42,13 +43,15 @@ impl CommitTimes {
     }
 
     /// `start_lsn` is where the commit record starts.
-    pub(crate) fn add_commit(&self, timestamp: i64, start_lsn: Lsn) {
+    pub(crate) fn add_commit(&self, timestamp: i64, start_lsn: Lsn) -> io::Result<()> {
         if self.get_newest_timestamp() < Some(timestamp) {
             let index = self.end_index.load(Acquire);
-            (self.timestamps.get_word(index)).store(timestamp.cast_unsigned(), Release);
-            self.start_lsns.get_word(index).store(start_lsn.0, Release);
+            self.timestamps
+                .store_word(index, timestamp.cast_unsigned())?;
+            self.start_lsns.store_word(index, start_lsn.0)?;
             self.end_index.store(index + 1, Release);
         }
+        Ok(())
     }
 
     /// Returns the first index for which `is_past` holds.
@@ -96,7 +99,7 @@ mod tests {
     fn search_stops_before_the_first_later_commit_in_log_order() {
         let times = CommitTimes::create(&std::env::temp_dir()).unwrap();
         for (timestamp, lsn) in [(10, 100), (30, 200), (20, 300), (40, 400), (50, 500)] {
-            times.add_commit(timestamp, Lsn(lsn));
+            times.add_commit(timestamp, Lsn(lsn)).unwrap();
         }
         let search = |timestamp| times.find_commit_after(timestamp).map(|lsn| lsn.0);
         let expected = [Some(100), Some(200), Some(200), Some(400), Some(500), None];

@@ -6,11 +6,12 @@
 use std::io;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, SeqCst};
 
 use lakeshared_types::{FullXid, Lsn, Xid};
 
-use crate::memory::{SparseArray, share_value};
+use crate::memory::share_value;
+use crate::sparse_array::SparseArray;
 
 /// The history spans at most this many XIDs, whatever the retention period.
 const MAX_HISTORY_XID_COUNT: u64 = 1 << 30;
@@ -36,19 +37,17 @@ impl EndLsnTable {
         self.first_xid.fetch_min(xid.0, SeqCst);
     }
 
-    pub(crate) fn set_running(&self, xid: Xid) {
-        self.set_end_lsn(xid, Lsn::MAX);
+    pub(crate) fn set_running(&self, xid: Xid) -> io::Result<()> {
+        self.set_end_lsn(xid, Lsn::MAX)
     }
 
-    pub(crate) fn set_end_lsn(&self, xid: Xid, lsn: Lsn) {
-        self.entries.get_word(xid.0.into()).store(lsn.0, Release);
+    pub(crate) fn set_end_lsn(&self, xid: Xid, lsn: Lsn) -> io::Result<()> {
+        self.entries.store_word(xid.0.into(), lsn.0)
     }
 
     pub(crate) fn is_running_at(&self, xid: Xid, lsn: Lsn) -> bool {
         let first_xid = FullXid(self.first_xid.load(Acquire)).to_xid();
-        xid.is_normal()
-            && !xid.precedes(first_xid)
-            && self.entries.get_word(xid.0.into()).load(Acquire) > lsn.0
+        xid.is_normal() && !xid.precedes(first_xid) && self.entries.load_word(xid.0.into()) > lsn.0
     }
 
     pub(crate) fn can_compare_xid(&self, xid: FullXid) -> bool {
@@ -60,7 +59,7 @@ impl EndLsnTable {
     pub(crate) fn compute_min_floor(&self, next_xid: FullXid) -> Lsn {
         let old_xids =
             self.first_xid.load(SeqCst)..next_xid.0.saturating_sub(MAX_HISTORY_XID_COUNT);
-        let end_lsns = old_xids.map(|xid| Lsn(self.entries.get_word(xid).load(Acquire)));
+        let end_lsns = old_xids.map(|xid| Lsn(self.entries.load_word(xid)));
         (end_lsns.take_while(|&lsn| lsn != Lsn::MAX)).fold(Lsn::INVALID, Lsn::max)
     }
 
@@ -68,7 +67,7 @@ impl EndLsnTable {
     /// must have its entry.
     pub(crate) fn trim_entries(&self, floor: Lsn, next_xid: FullXid) {
         let old_first_xid = self.first_xid.load(SeqCst);
-        let is_needed = |&xid: &u64| self.entries.get_word(xid).load(Acquire) > floor.0;
+        let is_needed = |&xid: &u64| self.entries.load_word(xid) > floor.0;
         let first_xid = ((old_first_xid..next_xid.0).find(is_needed)).unwrap_or(next_xid.0);
         self.first_xid.store(first_xid, SeqCst);
         self.entries.discard_words(old_first_xid..first_xid);
@@ -90,7 +89,9 @@ mod tests {
         };
         table.lower_first_xid(FullXid(xids.start));
         for xid in xids.clone() {
-            table.set_end_lsn(FullXid(xid).to_xid(), get_end_lsn(xid));
+            table
+                .set_end_lsn(FullXid(xid).to_xid(), get_end_lsn(xid))
+                .unwrap();
         }
         for floor in [0, 150_000, 200_001, 300_000, 900_000] {
             table.trim_entries(Lsn(floor), FullXid(xids.end));
@@ -108,7 +109,7 @@ mod tests {
         let table = EndLsnTable::create(&std::env::temp_dir()).unwrap();
         table.lower_first_xid(FullXid(10));
         for (xid, lsn) in (10..).zip([Lsn(300), Lsn(200), Lsn(400), Lsn::MAX, Lsn(500)]) {
-            table.set_end_lsn(Xid(xid), lsn);
+            table.set_end_lsn(Xid(xid), lsn).unwrap();
         }
         let get_floor = |xid| {
             table

@@ -65,7 +65,7 @@ impl Follower {
         shared.end_lsns.lower_first_xid(next_xid);
         for &xid in &running_xids {
             shared.end_lsns.lower_first_xid(xid.widen(next_xid));
-            shared.end_lsns.set_running(xid);
+            shared.end_lsns.set_running(xid)?;
         }
         shared.positions.start_lsn.set_lsn(lsn);
         shared.positions.history_floor.set_lsn(lsn);
@@ -126,12 +126,12 @@ impl Follower {
         let next_xid = self.state.get_counters().next_xid;
         let new_xids = (self.next_xid.0..next_xid.0).map(|xid| FullXid(xid).to_xid());
         for xid in new_xids.filter(|xid| xid.is_normal()) {
-            self.shared.end_lsns.set_running(xid);
+            self.shared.end_lsns.set_running(xid)?;
             self.running_xids.insert(xid);
         }
         self.next_xid = next_xid;
         for effect in effects {
-            self.apply_effect(effect, record);
+            self.apply_effect(effect, record)?;
         }
         for change in record.list_block_changes() {
             (self.shared.written_lsns).advance(LsnKey::Page(change?.page), record.end_lsn);
@@ -162,22 +162,24 @@ impl Follower {
         Ok(())
     }
 
-    fn apply_effect(&mut self, effect: Effect, record: &Record) {
+    fn apply_effect(&mut self, effect: Effect, record: &Record) -> anyhow::Result<()> {
         let lsn = record.end_lsn;
         match effect {
             Effect::Committed(end) => {
-                (self.shared.later_commits).add_commit(end.timestamp, record.start_lsn);
-                self.end_transaction(&end, lsn, pg_sys::TransactionIdCommitTree);
+                (self.shared.later_commits).add_commit(end.timestamp, record.start_lsn)?;
+                self.end_transaction(&end, lsn, pg_sys::TransactionIdCommitTree)?;
                 if record.info & transaction::HAS_INFO != 0 {
                     self.add_commit_invalidations(record);
                 }
             }
-            Effect::Aborted(end) => self.end_transaction(&end, lsn, pg_sys::TransactionIdAbortTree),
+            Effect::Aborted(end) => {
+                self.end_transaction(&end, lsn, pg_sys::TransactionIdAbortTree)?
+            }
             // As after a crash, these XIDs keep their status in CLOG.
             Effect::UnpreparedAborted => {
                 let prepared_xids: HashSet<Xid> = self.state.list_prepared_xids().collect();
                 for xid in (self.running_xids).extract_if(|xid| !prepared_xids.contains(xid)) {
-                    self.shared.end_lsns.set_end_lsn(xid, lsn);
+                    self.shared.end_lsns.set_end_lsn(xid, lsn)?;
                 }
             }
             Effect::ForkExtended { fork, .. } => {
@@ -189,6 +191,7 @@ impl Follower {
             Effect::RelationDropped { relation, .. } => self.record_drop(relation, lsn),
             Effect::DescriptorChanged { .. } => {}
         }
+        Ok(())
     }
 
     fn record_fork_change(&self, fork: ForkId, lsn: Lsn) {
@@ -210,7 +213,7 @@ impl Follower {
         end: &TransactionEnd,
         lsn: Lsn,
         set_status: unsafe fn(pg_sys::TransactionId, i32, *mut pg_sys::TransactionId),
-    ) {
+    ) -> anyhow::Result<()> {
         let mut children: Vec<_> = end.subtransactions.iter().map(|xid| xid.0.into()).collect();
         // SAFETY: `children` outlives the call.
         unsafe {
@@ -222,8 +225,9 @@ impl Follower {
         };
         for xid in end.list_xids() {
             self.running_xids.remove(&xid);
-            self.shared.end_lsns.set_end_lsn(xid, lsn);
+            self.shared.end_lsns.set_end_lsn(xid, lsn)?;
         }
+        Ok(())
     }
 
     fn add_commit_invalidations(&self, record: &Record) {

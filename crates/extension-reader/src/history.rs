@@ -120,9 +120,9 @@ impl HistoryLoader<'_> {
             // Aborts need no entry, because their rows are invisible at every LSN.
             Some(Event::Commit(end)) => {
                 let next_xid = FullXid(shared.positions.next_xid.load(SeqCst));
-                (shared.earlier_commits).add_commit(end.timestamp, record.start_lsn);
+                (shared.earlier_commits).add_commit(end.timestamp, record.start_lsn)?;
                 for xid in end.list_xids() {
-                    shared.end_lsns.set_end_lsn(xid, record.end_lsn);
+                    shared.end_lsns.set_end_lsn(xid, record.end_lsn)?;
                     shared.end_lsns.lower_first_xid(xid.widen(next_xid));
                 }
             }

@@ -19,6 +19,7 @@ mod retention;
 mod settings;
 mod shared;
 mod smgr;
+mod sparse_array;
 mod statement;
 mod time_lookup;
 mod unguarded;

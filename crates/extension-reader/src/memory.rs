@@ -2,17 +2,12 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use nix::sys::time::TimeSpec;
-
-/// A multiple of every page size, as a number of words. It divides the length of a sparse array.
-const DISCARD_UNIT: u64 = 1 << 16;
 
 /// Returns zeroed memory that is never unmapped. It is anonymous unless `file` backs it.
 fn map_bytes(byte_count: usize, file: Option<&File>) -> io::Result<*mut libc::c_void> {
@@ -51,35 +46,6 @@ pub(crate) fn map_words(
     let pointer = map_bytes(word_count * size_of::<u64>(), file)?;
     // SAFETY: the mapping is large enough, aligned, permanent and zeroed.
     Ok(unsafe { std::slice::from_raw_parts(pointer.cast(), word_count) })
-}
-
-/// 2^32 words in an unnamed sparse file, so that the kernel can evict those of old transactions.
-/// Indexes wrap around.
-pub(crate) struct SparseArray(&'static [AtomicU64]);
-
-impl SparseArray {
-    const LENGTH: u64 = 1 << 32;
-
-    pub(crate) fn create(directory: &Path) -> io::Result<SparseArray> {
-        let file = tempfile::tempfile_in(directory)?;
-        file.set_len(SparseArray::LENGTH * size_of::<u64>() as u64)?;
-        map_words(SparseArray::LENGTH as usize, Some(&file)).map(SparseArray)
-    }
-
-    pub(crate) fn get_word(&self, index: u64) -> &AtomicU64 {
-        &self.0[(index % SparseArray::LENGTH) as usize]
-    }
-
-    /// Frees disk space. Any word below `indexes.end` can become zero. A file system that cannot
-    /// punch holes keeps the words.
-    pub(crate) fn discard_words(&self, indexes: Range<u64>) {
-        for unit in indexes.start / DISCARD_UNIT..indexes.end / DISCARD_UNIT {
-            let address = self.get_word(unit * DISCARD_UNIT).as_ptr().cast();
-            let byte_count = DISCARD_UNIT as usize * size_of::<u64>();
-            // SAFETY: the range lies within the mapping, and zero is a valid value of an atomic.
-            unsafe { libc::madvise(address, byte_count, libc::MADV_REMOVE) };
-        }
-    }
 }
 
 /// Wakes the processes that wait for a change of other shared variables.
