@@ -141,3 +141,31 @@ def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):
         pytest.raises(psycopg.Error, match="parquet"),
     ):
         connection.execute("SELECT count(balance) FROM loans")
+
+
+def test_corrupt_image_is_reported_by_name_on_both_paths(start_cluster):
+    cluster = start_cluster("--config=storage.request_timeout=10s")
+    cluster.query("CREATE TABLE entries AS SELECT generate_series(1, 10000) AS id")
+    cluster.query("VACUUM (FREEZE, ANALYZE) entries")
+    cluster.flush(image_all_stripes=True)
+    contents = {path: path.read_bytes() for path in cluster.list_parquet_files("entries")}
+    for path, content in contents.items():
+        index = len(content) // 2
+        path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+    cluster.restart_from_empty_disks()
+
+    def read_total(columnar):
+        with cluster.connect(columnar=columnar) as connection:
+            try:
+                return connection.execute("SELECT sum(id) FROM entries").fetchone()[0]
+            except psycopg.Error as error:
+                return str(error)
+
+    for columnar in ["off", "require"]:
+        message = read_total(columnar)
+        assert any(path.name in message for path in contents), message
+
+    for path, content in contents.items():
+        path.write_bytes(content)
+    for columnar in ["off", "require"]:
+        wait_until(lambda mode=columnar: read_total(mode) == 50_005_000, "the image is fetched")
