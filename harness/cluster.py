@@ -23,8 +23,8 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 DIST_DIRECTORY = Path(os.environ.get("LAKESHARED_DIST", REPOSITORY_ROOT / "dist"))
 
 # Port ranges lie below the kernel's ephemeral ports, so outgoing connections cannot take them.
-FIRST_PORT = 24000
-LAST_PORT = 32000
+FIRST_PORT = 10000
+LAST_PORT = 15400
 PORTS_PER_CLUSTER = 100
 
 Row = tuple[Any, ...]
