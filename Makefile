@@ -15,7 +15,7 @@ build: postgres
 
 demo:
 	bench/run --data-dir demo-data --loans 500000 --payments 1000000 --seconds 10 --rate 2000 \
-		--write-clients 16 --scan-clients 2 --skip-duckdb \
+		--write-clients 16 --scan-clients 2 --readers 1 --skip-duckdb \
 		--queries $(basename $(notdir $(wildcard bench/ledger/queries/*.sql)))
 
 test: lint build test-tools seeded-bugs
