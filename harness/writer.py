@@ -8,42 +8,27 @@ from pathlib import Path
 
 import psycopg
 
-from harness.cluster import Cluster, Connection, Row, wait_until
-
-
-def read_process_state(pid: int) -> tuple[str, int] | None:
-    """Returns the state letter and parent of a process, or None if it does not exist."""
-    try:
-        state, parent_pid, *_ = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    except OSError:
-        return None
-    return state, int(parent_pid)
-
-
-def is_running(pid: int) -> bool:
-    state = read_process_state(pid)
-    return state is not None and state[0] != "Z"
-
-
-def list_descendants(parent_pid: int) -> list[int]:
-    """Returns the descendants of a process, parents first."""
-    pids = [int(name) for name in os.listdir("/proc") if name.isdigit()]
-    parents = {pid: state[1] for pid in pids if (state := read_process_state(pid))}
-    family = [parent_pid]
-    for member in family:
-        family.extend(pid for pid, parent in parents.items() if parent == member)
-    return family[1:]
+from harness.cluster import Cluster, Connection, Row, list_process_tree, wait_until
 
 
 def list_postgres_pids(cluster: Cluster, name: str) -> list[int]:
     """Returns the postmaster of a running writer node, followed by its children."""
     node_pid = cluster.get_node(name).pid
     assert node_pid is not None
-    return list_descendants(node_pid)
+    return list_process_tree(node_pid)[1:]
+
+
+def are_threads_stopped(pid: int) -> bool:
+    states = []
+    for path in Path(f"/proc/{pid}").glob("task/*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            states.append(path.read_text().rpartition(") ")[2][0])
+    return set(states) <= {"T", "Z", "X"}
 
 
 @contextmanager
 def pause_processes(pids: Iterable[int]) -> Iterator[None]:
+    """SIGSTOP reaches one thread, and the others keep running until that one is scheduled."""
     pids = list(pids)
 
     def send_signal(signal_number: int) -> None:
@@ -53,6 +38,7 @@ def pause_processes(pids: Iterable[int]) -> Iterator[None]:
 
     send_signal(signal.SIGSTOP)
     try:
+        wait_until(lambda: all(map(are_threads_stopped, pids)), f"processes {pids} have stopped")
         yield
     finally:
         send_signal(signal.SIGCONT)

@@ -53,3 +53,12 @@ The runs also showed that a writer exited when its disk was full. It now retries
 | No lease check | 379, 319 | Missed at first; with 2 MB of buffers a cut-off writer presumably blocks on pages. Added reads that need no page, and a partition from the log alone |
 | No manifest fencing | Stuck in both | Missed at first: the check against a decreasing covered LSN is a second fence. The bug now removes both, and the successor is down when the former owner returns |
 | No freshness wait | 20, 0 by `freshness` | Three other rules reported it in both runs, but scan nodes rarely lag. A scenario now cuts them off from the log |
+
+## A pause that had not begun
+
+In one full test run, a commit became visible although two of three log nodes had been sent SIGSTOP.
+The test was wrong. The signal goes to one thread, and the others keep running until that thread is
+scheduled, so under load a log node still stored and acknowledged the commit. An independent check
+confirmed it by starving the nodes' main threads: the old helper failed three times out of three, and
+in the run that was inspected all three nodes' segments held the record. `pause_processes` now waits
+until every thread is stopped, and passes under the same conditions. The assertions are unchanged.

@@ -1,15 +1,13 @@
 """A page that leaves shared buffers comes back from storage with everything PostgreSQL needs."""
 
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import psycopg
 import pytest
 
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
+from harness.writer import pause_processes
 
 EXTENSIONS = ["amcheck", "bloom", "pageinspect", "pg_buffercache", "pg_prewarm", "pg_visibility"]
 ALL_VISIBLE_PAGE_FLAG = 4
@@ -82,16 +80,8 @@ def wait_for_event(connection, pid, event):
     wait_until(lambda: connection.execute(sql, [pid, event]).fetchall(), f"{pid} waits on {event}")
 
 
-@contextmanager
 def pause_storage_nodes(cluster):
-    pids = [node.pid for node in cluster.list_nodes("storage")]
-    try:
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+    return pause_processes(node.pid for node in cluster.list_nodes("storage"))
 
 
 def test_command_ids_survive_eviction(cluster, connection):

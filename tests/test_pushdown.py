@@ -3,7 +3,6 @@
 import itertools
 import os
 import re
-import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from decimal import Decimal
@@ -16,6 +15,7 @@ from psycopg import errors
 from harness.cluster import wait_until
 from harness.differential.compare import get_outcome, list_columnar_scans
 from harness.ledger import QUERIES, load_ledger
+from harness.writer import pause_processes
 
 schema_numbers = itertools.count()
 
@@ -697,16 +697,8 @@ def test_errors_and_early_ends_leak_no_connections(columnar, pages):
     assert count_sockets(columnar) == socket_count
 
 
-@contextmanager
 def pause_scan_nodes(cluster):
-    pids = [node.pid for node in cluster.list_nodes("scan")]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+    return pause_processes(node.pid for node in cluster.list_nodes("scan"))
 
 
 def test_unresponsive_scan_nodes_can_be_cancelled_or_bypassed(cluster, columnar):

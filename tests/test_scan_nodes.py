@@ -11,6 +11,7 @@ import pytest
 from bench.measurement import read_cpu_seconds
 from harness.cluster import wait_until
 from harness.ledger import FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
+from harness.writer import pause_processes
 
 TOTALS = {"totals": "SELECT count(*), sum(id), sum(amount), max(id) FROM entries"}
 
@@ -113,10 +114,8 @@ def test_scans_survive_a_killed_or_paused_scan_node(start_cluster):
             check_scans()
             cluster.start_node(name)
             check_scans()
-            pid = cluster.get_node(name).pid
-            os.kill(pid, signal.SIGSTOP)
-            check_scans()
-            os.kill(pid, signal.SIGCONT)
+            with pause_processes([cluster.get_node(name).pid]):
+                check_scans()
             check_scans()
 
 

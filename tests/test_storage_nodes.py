@@ -2,15 +2,14 @@
 
 import os
 import random
-import signal
 import time
-from contextlib import contextmanager
 
 import psycopg
 import pytest
 
 from harness.cluster import parse_lsn, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
+from harness.writer import pause_processes
 
 LOAN_COUNT = 30_000
 STORAGE_NODES = ["storage1", "storage2"]
@@ -38,14 +37,8 @@ def wait_for_owner(cluster, name):
     wait_until(owns_all_shards, f"{name} owns every shard")
 
 
-@contextmanager
 def pause_node(cluster, name):
-    pid = cluster.get_node(name).pid
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
+    return pause_processes([cluster.get_node(name).pid])
 
 
 def read_ledger(cluster, columnar):

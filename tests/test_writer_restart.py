@@ -9,8 +9,14 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import DIST_DIRECTORY, Cluster, reserve_port_range, wait_until
-from harness.writer import is_running, list_postgres_pids, query_when_available
+from harness.cluster import (
+    DIST_DIRECTORY,
+    Cluster,
+    is_process_running,
+    reserve_port_range,
+    wait_until,
+)
+from harness.writer import list_postgres_pids, query_when_available
 
 
 def restart_writer(cluster):
@@ -96,7 +102,7 @@ def test_crash_restarts_postgres_within_the_same_node(cluster, process):
         postgres_pids = list_postgres_pids(cluster, "writer1")
         pid = connection.info.backend_pid if process == "backend" else postgres_pids[0]
         os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_running, postgres_pids)), "PostgreSQL has exited")
+    wait_until(lambda: not any(map(is_process_running, postgres_pids)), "PostgreSQL has exited")
     assert query_when_available(cluster, f"SELECT id FROM {process}") == [(1,)]
     assert cluster.get_node("writer1").pid == node_pid
 
@@ -114,7 +120,9 @@ def test_postgres_and_its_shared_memory_end_with_the_node(cluster, signal_number
 
     assert has_segment()
     os.kill(node.pid, signal_number)
-    wait_until(lambda: not any(map(is_running, [node.pid, *postgres_pids])), "all have exited")
+    wait_until(
+        lambda: not any(map(is_process_running, [node.pid, *postgres_pids])), "all have exited"
+    )
     assert not has_segment()
     cluster.start()
 
