@@ -1,0 +1,46 @@
+# The first working version
+
+Commit **b7cfa4f** is the first that runs the whole main job, passes `make test`, and has the benchmark
+and its figures. Later versions are measured against it with `bench/run`. Its product code equals that
+of 7a07209, on which the figures in `docs/benchmarks.md` were taken.
+
+## What the benchmark taught
+
+**The first figures were low.** Three runs of 108f63c on an otherwise idle
+virtual machine, with 8 GB of shared buffers and 20 s phases, gave:
+
+| Run | Peak commits/s | Scan p50, ms | DuckDB p50, ms |
+|---|---|---|---|
+| 1 | 15,837 | 41.8 | 77.3 |
+| 2 | 15,233 | 31.8 | 72.6 |
+| 3 | 20,312 | 39.9 | 72.2 |
+
+The first guess was the commit path. It was not changed before the later runs. What was found:
+
+- An index build bypasses shared buffers, so those runs began with every index cold. The benchmark
+  now prewarms. Its gain was not measured by itself.
+- One 25 s pgbench run on a warm cluster with all 32 cores rose from 20,800 to 55,100 commits/s in
+  5 s steps. Each new backend faults in its own mapping of shared buffers, which have no huge pages
+  here; `next_uptodate_folio` was the third symbol in an earlier profile. Compiler processes were also
+  ending during that run, so the cause is likely but not proven. Each phase starts new backends.
+- The host dominates everything else. The same cluster peaked at 68,000 commits/s and, minutes later,
+  at 7,800. That run had a reader, which was the suspect. Alternating the reader on and off gave 24,500,
+  24,900, 16,800 and 25,900 commits/s, and the slow one of these had three cores of steal time.
+
+A comparison on such a machine has to alternate within seconds. `bench.peak_commits` does that against
+stock PostgreSQL, and has not been run at full size yet.
+
+**Small tests hid a planning failure.** At 20 million rows, `monthly_collections.sql` took a parallel
+row plan under `auto`: 8.4 s against 7 ms. PostgreSQL estimates `date_trunc('month', paid_at)` at one
+group per row, so sorting the scan's output looked more expensive than sorting in parallel workers.
+The test only checked `require`. Raising the cost of row plans would have changed unrelated queries,
+and shrinking the estimate for every expression key would be wrong for `lower(email)`. A function of a
+timestamp column now counts as 200 values, PostgreSQL's default for an unknown expression.
+
+## Where the time goes next
+
+- A scan costs 0.09 to 0.19 core-seconds for 20 million rows, ingest included, against about 0.06 for
+  one fused loop.
+- `pg_prewarm` of 5.7 GB right after a restart took 99 s on a busy machine. Storage nodes discard their
+  hydrated images at start, and a sequential reader waits for each stripe in turn.
+- At peak, about 60% of the sampled backends were waiting for the log, and a third of the CPU was idle.
