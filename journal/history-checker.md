@@ -29,6 +29,7 @@ not built. Network namespaces with `blackhole` routing rules drop real packets. 
 | 120 to 122 | 273 | 7 reports from a wrong rule, see below |
 | 130 to 133, with a reader | 372 | No violation |
 | 140, 141 and 1 | 281 | A reader's startup process died of SIGBUS (seed 140). No wrong answer |
+| 300 to 305, after the reader began to allocate its files before writing to them | 522 | No violation |
 
 The runs also showed that a writer exited when its disk was full. It now retries, and any exit is a violation.
 
