@@ -21,6 +21,7 @@ pub enum ColumnarMode {
 pub static MODE: GucSetting<ColumnarMode> = GucSetting::<ColumnarMode>::new(ColumnarMode::Auto);
 pub static STARTUP_COST: GucSetting<f64> = GucSetting::<f64>::new(1000.0);
 pub static MIN_TABLE_BLOCK_COUNT: GucSetting<i32> = GucSetting::<i32>::new(1024);
+pub static AGGREGATE_CACHE: GucSetting<bool> = GucSetting::<bool>::new(true);
 static LAST_FRESHNESS_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
 
 thread_local! {
@@ -44,6 +45,14 @@ pub fn define_settings() {
             None,
         );
     }
+    GucRegistry::define_bool_guc(
+        c"lakeshared.aggregate_cache",
+        c"Lets scan nodes reuse partial aggregates of unchanged rows.",
+        c"Results are equally fresh and exact with either value.",
+        &AGGREGATE_CACHE,
+        GucContext::Userset,
+        GucFlags::EXPLAIN,
+    );
     GucRegistry::define_float_guc(
         c"lakeshared.columnar_startup_cost",
         c"Sets the planner's estimate of the cost of starting a columnar scan.",
