@@ -118,6 +118,7 @@ class Node:
     pid: int | None
     address: str
     data_directory: Path
+    metrics_address: str | None
 
 
 class Cluster:
@@ -150,7 +151,7 @@ class Cluster:
     def list_nodes(self, *roles: str) -> list[Node]:
         """Returns the nodes with one of `roles`, or all nodes."""
         return [
-            Node(node["name"], node["role"], node["pid"], node["address"], Path(node["data_dir"]))
+            Node(data_directory=Path(node.pop("data_dir")), **node)
             for node in self.get_status()["nodes"]
             if not roles or node["role"] in roles
         ]

@@ -68,6 +68,20 @@ pub struct NodeConfig {
     pub role: Role,
     /// The `host:port` on which the node listens and at which other nodes reach it.
     pub address: String,
+    /// The `host:port` of the node's HTTP metrics and health check. Without it, none are served.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_address: Option<String>,
+}
+
+impl NodeConfig {
+    pub fn new(name: String, role: Role, address: String) -> NodeConfig {
+        NodeConfig {
+            name,
+            role,
+            address,
+            metrics_address: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

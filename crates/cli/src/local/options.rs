@@ -13,7 +13,8 @@ const DEFAULT_BASE_PORT: u16 = 15432;
 /// An option that is not given keeps the value from the previous `up`.
 #[derive(clap::Args)]
 pub struct UpOptions {
-    /// The writer's port. The other nodes use the ports that follow it. [default: 15432]
+    /// The writer's port. Each node takes two consecutive ports; the second serves metrics.
+    /// [default: 15432]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Fixed when the cluster is created. [default: 3]
@@ -122,6 +123,10 @@ impl UpOptions {
             .unwrap_or(DEFAULT_BASE_PORT);
         let mut is_changed = Some(base_port) != previous_port;
         let mut ports = base_port..=u16::MAX;
+        let mut allocate_address = || {
+            let address = ports.next().map(|port| format!("127.0.0.1:{port}"));
+            address.context("--base-port leaves too few ports below 65536")
+        };
         let mut nodes = Vec::new();
         for (role, requested_count, default_count) in [
             (Role::Writer, self.standby_writers.map(|count| count + 1), 1),
@@ -141,9 +146,6 @@ impl UpOptions {
             let count = requested_count.map_or(unchanged_count, usize::from);
             is_changed |= count != unchanged_count;
             for index in 0..count {
-                let port = ports
-                    .next()
-                    .context("--base-port leaves too few ports below 65536")?;
                 let name = match (previous_nodes.get(index), role) {
                     (Some(node), _) => node.name.clone(),
                     (None, Role::Store) => role.to_string(),
@@ -152,7 +154,8 @@ impl UpOptions {
                 nodes.push(NodeConfig {
                     name,
                     role,
-                    address: format!("127.0.0.1:{port}"),
+                    address: allocate_address()?,
+                    metrics_address: Some(allocate_address()?),
                 });
             }
         }

@@ -23,6 +23,7 @@ struct NodeStatus {
     role: Role,
     pid: Option<i32>,
     address: String,
+    metrics_address: Option<String>,
     data_dir: PathBuf,
 }
 
@@ -35,6 +36,7 @@ pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Resu
             role: node.role,
             pid: find_process(directory, node)?.map(|pid| pid.as_raw()),
             address: node.address.clone(),
+            metrics_address: node.metrics_address.clone(),
             data_dir: directory.get_data_directory(node),
         });
     }
