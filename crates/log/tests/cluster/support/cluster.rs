@@ -77,6 +77,7 @@ impl Cluster {
         self.reserved_ports.push(socket);
         let index = self.config.list_nodes(role).len();
         self.config.nodes.push(NodeConfig {
+            metrics_address: None,
             name: format!("{role}{index}"),
             role,
             address,
