@@ -126,6 +126,9 @@ impl<'p> CompiledPlan<'p> {
                 let aggregation = compile_root(plan)?.1.expect("the plan is an aggregation");
                 return Ok(aggregation.final_grouping.list_output_types());
             }
+            Plan::Values { .. } | Plan::Intermediate { .. } => {
+                return Err(lakeshared_plan::ScanError::Refused("constant rows".into()));
+            }
             Plan::TopN { .. } => return Err(create_invalid_plan_error("TopN is not the root")),
         };
         let operator = Arc::new(operator);
@@ -187,6 +190,11 @@ impl<'p> CompiledPlan<'p> {
         let output_types = match kind {
             JoinKind::Inner | JoinKind::Left => pair_types,
             JoinKind::Semi | JoinKind::Anti => probe_types,
+            _ => {
+                return Err(lakeshared_plan::ScanError::Refused(format!(
+                    "{kind:?} join"
+                )));
+            }
         };
         Ok((Operator::Join(probe), output_types))
     }

@@ -1,6 +1,9 @@
 //! Relational operators. Their output rows are unordered.
+//!
+//! Operators nest freely. Equal `Aggregate`, `TopN` and build subplans of one query are evaluated
+//! once.
 
-use lakeshared_types::{ColumnDescriptor, RelationId};
+use lakeshared_types::{ColumnDescriptor, Datum, RelationId};
 use serde::{Deserialize, Serialize};
 
 use crate::{DataType, Expression};
@@ -31,6 +34,19 @@ pub enum JoinKind {
     Semi,
     /// Outputs only probe columns.
     Anti,
+    /// Keeps build rows without a match, with NULL probe columns.
+    Right,
+    /// Keeps the rows without a match of both inputs.
+    Full,
+    /// Outputs only the build rows that have a match.
+    RightSemi,
+    /// Outputs only the build rows that have no match.
+    RightAnti,
+    /// Outputs each probe row and a `Bool` that tells whether it has a match, like `EXISTS`.
+    Mark,
+    /// Outputs each probe row and the three-valued result of `probe key IN (build keys)`. It has
+    /// exactly one pair of keys and no conditions.
+    NullAwareMark,
 }
 
 /// A projection above the aggregation computes `avg` and variances from sums and counts.
@@ -73,6 +89,16 @@ pub struct SortKey {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Plan {
     Scan(TableScan),
+    /// Constant rows.
+    Values {
+        types: Vec<DataType>,
+        rows: Vec<Vec<Datum>>,
+    },
+    /// Rows that an earlier step of the query produced. Only the engine creates this operator.
+    Intermediate {
+        index: usize,
+        types: Vec<DataType>,
+    },
     /// The rows of all inputs, which have the same column types.
     Append(Vec<Plan>),
     /// A predicate raises no error for a row that an earlier predicate rejected.
@@ -84,26 +110,26 @@ pub enum Plan {
         input: Box<Plan>,
         expressions: Vec<Expression>,
     },
-    /// An equijoin that outputs the probe columns and then the build columns. The whole build input
-    /// is sent to every node, so it should be the smaller one.
+    /// Outputs the probe columns and then the build columns, unless `kind` says otherwise. The build
+    /// input is materialized and indexed, so it should be the smaller one.
     HashJoin {
         kind: JoinKind,
         probe: Box<Plan>,
         build: Box<Plan>,
         /// Pairs of a probe expression and a build expression, typed like a comparison's operands.
+        /// Without keys, all pairs of rows are tested against `conditions`.
         keys: Vec<(Expression, Expression)>,
         /// Further conditions for a match, over the probe columns and then the build columns.
         conditions: Vec<Expression>,
     },
     /// Outputs the keys and then the final aggregates. Without keys, it outputs exactly one row.
-    /// Only `Filter`, `Project` and `TopN` can be above it.
     Aggregate {
         input: Box<Plan>,
         keys: Vec<Expression>,
         aggregates: Vec<Aggregate>,
     },
     /// The first `row_count` rows in the order of `keys`, with an arbitrary choice among ties. The
-    /// output is still unordered. It can only be the root of a plan.
+    /// output is still unordered.
     TopN {
         input: Box<Plan>,
         keys: Vec<SortKey>,

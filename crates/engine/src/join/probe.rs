@@ -58,7 +58,7 @@ impl JoinProbe {
         batch.selection = match self.kind {
             JoinKind::Inner => return Ok(()),
             JoinKind::Semi => matched_rows,
-            JoinKind::Left | JoinKind::Anti => subtract_rows(&batch.selection, &matched_rows),
+            _ => subtract_rows(&batch.selection, &matched_rows),
         };
         if self.kind == JoinKind::Left {
             let null_rows = vec![table.null_row; batch.selection.len()];

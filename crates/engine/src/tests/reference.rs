@@ -45,6 +45,8 @@ pub fn interpret_plan(plan: &Plan, tables: &[Vec<Row>]) -> Result<Vec<Row>> {
                 );
             }
         }
+        Plan::Values { rows, .. } => output.clone_from(rows),
+        Plan::Intermediate { .. } => panic!("only the engine creates Intermediate"),
         Plan::Append(inputs) => {
             for input in inputs {
                 output.extend(interpret_plan(input, tables)?);
@@ -142,32 +144,53 @@ fn interpret_join(
     conditions: &[Expression],
     tables: &[Vec<Row>],
 ) -> Result<Vec<Row>> {
+    use JoinKind::*;
     let (probe_types, build_types) = (list_output_types(probe), list_output_types(build));
     let pair_types = [probe_types.as_slice(), &build_types].concat();
     let (probe_keys, build_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
-    let mut build_rows = BTreeMap::<String, Vec<Row>>::new();
-    for row in interpret_plan(build, tables)? {
-        let key = Scope::new(&build_types, &row).evaluate_all(&build_keys)?;
-        if key.iter().all(|(_, datum)| *datum != Datum::Null) {
-            build_rows.entry(format_key(&key)).or_default().push(row);
+    let build_rows = interpret_plan(build, tables)?;
+    let has_null = |key: &[Typed]| key.iter().any(|(_, datum)| *datum == Datum::Null);
+    let mut indexes_by_key = BTreeMap::<String, Vec<usize>>::new();
+    let mut has_null_build_key = false;
+    for (index, row) in build_rows.iter().enumerate() {
+        let key = Scope::new(&build_types, row).evaluate_all(&build_keys)?;
+        has_null_build_key |= has_null(&key);
+        if !has_null(&key) {
+            (indexes_by_key.entry(format_key(&key)).or_default()).push(index);
         }
     }
+    let mut is_build_row_matched = vec![false; build_rows.len()];
     let mut output = Vec::new();
     for row in interpret_plan(probe, tables)? {
-        let key = format_key(&Scope::new(&probe_types, &row).evaluate_all(&probe_keys)?);
+        let key = Scope::new(&probe_types, &row).evaluate_all(&probe_keys)?;
         let mut pairs = Vec::new();
-        for build_row in build_rows.get(&key).into_iter().flatten() {
-            let pair = [row.as_slice(), build_row].concat();
+        for &index in indexes_by_key.get(&format_key(&key)).into_iter().flatten() {
+            let pair = [row.as_slice(), &build_rows[index]].concat();
             if Scope::new(&pair_types, &pair).satisfies_all(conditions)? {
+                is_build_row_matched[index] = true;
                 pairs.push(pair);
             }
         }
-        match (kind, pairs.is_empty()) {
-            (JoinKind::Left, true) => {
+        let is_unknown = has_null_build_key || (has_null(&key) && !build_rows.is_empty());
+        match (kind, !pairs.is_empty()) {
+            (Left | Full, false) => {
                 output.push([row, vec![Datum::Null; build_types.len()]].concat())
             }
-            (JoinKind::Inner | JoinKind::Left, _) => output.extend(pairs),
-            (JoinKind::Semi, false) | (JoinKind::Anti, true) => output.push(row),
+            (Inner | Left | Right | Full, _) => output.extend(pairs),
+            (Semi, true) | (Anti, false) => output.push(row),
+            (NullAwareMark, false) if is_unknown => output.push([row, vec![Datum::Null]].concat()),
+            (Mark | NullAwareMark, is_matched) => {
+                output.push([row, vec![Datum::Word(is_matched.into())]].concat())
+            }
+            _ => {}
+        }
+    }
+    for (row, is_matched) in build_rows.into_iter().zip(is_build_row_matched) {
+        match (kind, is_matched) {
+            (Right | Full, false) => {
+                output.push([vec![Datum::Null; probe_types.len()], row].concat())
+            }
+            (RightSemi, true) | (RightAnti, false) => output.push(row),
             _ => {}
         }
     }
