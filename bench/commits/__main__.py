@@ -1,0 +1,103 @@
+"""Loads the ledger, and measures commits in each of the named scenarios."""
+
+import argparse
+import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import replace
+
+from bench.commits.comparisons import STOCK_SETTINGS, compare_orders, compare_runs
+from bench.commits.failures import measure_node_failures, measure_writer_failure
+from bench.commits.fixed_rate import compare_scan_phases, measure_sustained_rate
+from bench.load import Load
+from harness.cluster import Cluster, run_temporary_cluster
+from harness.ledger import load_ledger, warm_buffers
+from harness.stock import run_stock_server
+
+SCENARIOS = {
+    "peak": "Peak commits, alternated with PostgreSQL on its local disk",
+    "latency": "One client, alternated with PostgreSQL on its local disk",
+    "sustained": "A fixed rate for --minutes",
+    "scans": "A fixed rate in phases of --minutes, without and with scan clients on a reader",
+    "node-failures": "A log or storage node is paused or killed at peak traffic",
+    "failover": "The writer is killed at peak traffic",
+    "orders": "The order book, alternated with PostgreSQL and a synchronous quorum",
+}
+SCENARIOS_WITH_STOCK = {"peak", "latency", "orders"}
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    scenario_lines = "".join(f"  {name:14} {title}\n" for name, title in SCENARIOS.items())
+    parser = argparse.ArgumentParser(
+        prog="python -m bench.commits",
+        description=__doc__,
+        epilog=f"scenarios:\n{scenario_lines}\nOther options go to `lakeshared local up`.",
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        allow_abbrev=False,
+    )
+    add_option = parser.add_argument
+    add_option("scenarios", nargs="+", choices=list(SCENARIOS), metavar="SCENARIO")
+    add_option("--loans", type=int, default=20_000_000, help="rows in loans and in payments")
+    add_option("--clients", type=int, default=128, help="pgbench connections")
+    add_option("--seconds", type=int, default=15, help="duration of a closed-loop run")
+    add_option("--rounds", type=int, default=3, help="repetitions of a comparison or failover")
+    add_option("--rate", type=int, default=40_000, help="offered commits per second")
+    add_option("--minutes", type=float, default=2, help="duration of a fixed-rate run")
+    add_option("--scan-clients", type=int, default=300)
+    add_option("--scan-cores", type=int, default=max(len(os.sched_getaffinity(0)) // 4, 1))
+    add_option("--shared-buffers", default="24GB")
+    return parser.parse_known_args()
+
+
+def run_scenario(
+    name: str, cluster: Cluster, stock_dsn: str, arguments: argparse.Namespace
+) -> None:
+    peak = Load(arguments.loans, arguments.seconds, arguments.clients, write_rate=None)
+    fixed_rate = replace(peak, seconds=round(arguments.minutes * 60), write_rate=arguments.rate)
+    match name:
+        case "peak":
+            compare_runs(cluster, stock_dsn, peak, arguments.rounds)
+        case "latency":
+            compare_runs(cluster, stock_dsn, replace(peak, write_client_count=1), arguments.rounds)
+        case "sustained":
+            measure_sustained_rate(cluster, fixed_rate)
+        case "scans":
+            compare_scan_phases(
+                cluster, fixed_rate, arguments.rounds, arguments.scan_clients, arguments.scan_cores
+            )
+        case "node-failures":
+            measure_node_failures(cluster, peak)
+        case "failover":
+            for _ in range(arguments.rounds):
+                measure_writer_failure(cluster, peak)
+        case "orders":
+            compare_orders(cluster, stock_dsn, peak, arguments.rounds)
+
+
+def main() -> None:
+    arguments, extra_options = parse_arguments()
+    buffers = f"shared_buffers={arguments.shared_buffers}"
+    options = [
+        "--retention=30s",
+        f"--set={buffers}",
+        f"--readers={int('scans' in arguments.scenarios)}",
+        f"--standby-writers={int('failover' in arguments.scenarios)}",
+        f"--config=scan.worker_threads={arguments.scan_cores}",
+    ]
+    with ExitStack() as stack:
+        cluster = stack.enter_context(run_temporary_cluster(*options, *extra_options))
+        dsns = [cluster.dsn]
+        if SCENARIOS_WITH_STOCK.intersection(arguments.scenarios):
+            dsns.append(stack.enter_context(run_stock_server(*STOCK_SETTINGS, buffers)))
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda dsn: load_ledger(dsn, arguments.loans, arguments.loans), dsns))
+            list(executor.map(warm_buffers, dsns))
+        cluster.flush(image_all_stripes=True)
+        os.sync()
+        for name in arguments.scenarios:
+            print(SCENARIOS[name])
+            run_scenario(name, cluster, dsns[-1], arguments)
+
+
+if __name__ == "__main__":
+    main()
