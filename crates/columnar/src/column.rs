@@ -106,6 +106,29 @@ impl Column {
         }
     }
 
+    /// Creates a column from encoded parts. The largest code equals the span of `bounds`.
+    pub fn from_parts(
+        class: StorageClass,
+        row_count: usize,
+        bounds: Bounds,
+        codes: Codes,
+        validity: Option<Bitmap>,
+        interpretation: Interpretation,
+        has_external_datums: bool,
+    ) -> Column {
+        let column = Column {
+            class,
+            row_count,
+            bounds,
+            codes,
+            validity,
+            interpretation,
+            has_external_datums,
+        };
+        debug_assert!(column.is_well_formed());
+        column
+    }
+
     pub fn get_class(&self) -> StorageClass {
         self.class
     }

@@ -1,5 +1,6 @@
-//! Resources of one query on one node.
+//! Resources of one node, and of one query on it.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -8,36 +9,101 @@ use rayon::ThreadPool;
 
 use crate::Result;
 
+/// The limits that all queries on a node share.
+#[derive(Clone, Debug)]
+pub struct NodeLimits {
+    /// For the hash tables and intermediate results of all running queries together.
+    pub memory_limit_bytes: usize,
+    /// An existing directory for unnamed temporary files. Without one, nothing spills.
+    pub spill_directory: Option<PathBuf>,
+    /// For the spill files of all running queries together.
+    pub spill_limit_bytes: usize,
+    pub aggregate_cache_bytes: usize,
+}
+
+impl Default for NodeLimits {
+    fn default() -> NodeLimits {
+        NodeLimits {
+            memory_limit_bytes: usize::MAX,
+            spill_directory: None,
+            spill_limit_bytes: usize::MAX,
+            aggregate_cache_bytes: 0,
+        }
+    }
+}
+
+/// The state that all queries on a node share.
+#[derive(Debug)]
+pub struct NodeResources {
+    memory: Arc<Budget>,
+    spill_directory: Option<PathBuf>,
+    spill_space: Arc<Budget>,
+}
+
+impl NodeResources {
+    pub fn new(limits: NodeLimits) -> NodeResources {
+        NodeResources {
+            memory: Budget::new("memory of all queries", limits.memory_limit_bytes, None),
+            spill_directory: limits.spill_directory,
+            spill_space: Budget::new("spill space of all queries", limits.spill_limit_bytes, None),
+        }
+    }
+
+    /// Returns the memory that running queries have reserved.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.memory.get_reserved_bytes()
+    }
+
+    /// Returns the size of the spill files of running queries.
+    pub fn get_spilled_bytes(&self) -> usize {
+        self.spill_space.get_reserved_bytes()
+    }
+}
+
 /// The thread pool, cancel flag and memory budget of one query. Clones share all three.
 #[derive(Clone, Debug)]
 pub struct ExecutionContext {
     pool: Arc<ThreadPool>,
+    node: Arc<NodeResources>,
     is_cancelled: Arc<AtomicBool>,
-    budget: Arc<MemoryBudget>,
-}
-
-#[derive(Debug)]
-struct MemoryBudget {
-    limit_bytes: usize,
-    reserved_bytes: AtomicUsize,
+    memory: Arc<Budget>,
+    uses_aggregate_cache: bool,
 }
 
 impl ExecutionContext {
-    /// The query fails with `Cancelled` soon after `is_cancelled` is set, and with `Refused` if its
-    /// hash tables and intermediate results need more than `memory_limit_bytes`.
+    /// The query fails with `Cancelled` soon after `is_cancelled` is set, and with `Refused` if the
+    /// hash tables and intermediate results that it cannot spill exceed `memory_limit_bytes`.
     pub fn new(
         pool: Arc<ThreadPool>,
         is_cancelled: Arc<AtomicBool>,
         memory_limit_bytes: usize,
     ) -> ExecutionContext {
-        let budget = MemoryBudget {
-            limit_bytes: memory_limit_bytes,
-            reserved_bytes: AtomicUsize::new(0),
-        };
         ExecutionContext {
             pool,
+            node: Arc::new(NodeResources::new(NodeLimits::default())),
             is_cancelled,
-            budget: Arc::new(budget),
+            memory: Budget::new("memory of the query", memory_limit_bytes, None),
+            uses_aggregate_cache: false,
+        }
+    }
+
+    /// Makes the query share `node` with the other queries of its pool.
+    pub fn with_node_resources(self, node: Arc<NodeResources>) -> ExecutionContext {
+        let Budget {
+            name, limit_bytes, ..
+        } = *self.memory;
+        ExecutionContext {
+            memory: Budget::new(name, limit_bytes, Some(node.memory.clone())),
+            node,
+            ..self
+        }
+    }
+
+    /// Sets whether `execute_fragment` reads and updates the node's aggregate cache.
+    pub fn with_aggregate_cache(self, uses_aggregate_cache: bool) -> ExecutionContext {
+        ExecutionContext {
+            uses_aggregate_cache,
+            ..self
         }
     }
 
@@ -52,33 +118,97 @@ impl ExecutionContext {
         Ok(())
     }
 
+    /// Returns an empty part of the query's memory.
     pub(crate) fn create_reservation(&self) -> Reservation {
-        Reservation {
-            budget: self.budget.clone(),
-            byte_count: 0,
+        Reservation::new(&self.memory)
+    }
+
+    /// Returns the memory that the query can still reserve, within its own and the node's limit.
+    pub(crate) fn get_available_bytes(&self) -> usize {
+        (self.memory.get_available_bytes()).min(self.node.memory.get_available_bytes())
+    }
+
+    /// Returns the directory for spill files, and an empty part of the node's spill space.
+    pub(crate) fn get_spill_space(&self) -> Option<(&Path, Reservation)> {
+        let directory = self.node.spill_directory.as_deref()?;
+        Some((directory, Reservation::new(&self.node.spill_space)))
+    }
+}
+
+#[derive(Debug)]
+struct Budget {
+    name: &'static str,
+    limit_bytes: usize,
+    reserved_bytes: AtomicUsize,
+    /// Every reservation also counts against this budget.
+    parent: Option<Arc<Budget>>,
+}
+
+impl Budget {
+    fn new(name: &'static str, limit_bytes: usize, parent: Option<Arc<Budget>>) -> Arc<Budget> {
+        Arc::new(Budget {
+            name,
+            limit_bytes,
+            reserved_bytes: AtomicUsize::new(0),
+            parent,
+        })
+    }
+
+    fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes.load(Ordering::Relaxed)
+    }
+
+    fn get_available_bytes(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.get_reserved_bytes())
+    }
+
+    fn reserve(&self, byte_count: usize) -> Result<()> {
+        let add_bytes = |reserved_bytes: usize| {
+            (reserved_bytes.checked_add(byte_count)).filter(|&total| total <= self.limit_bytes)
+        };
+        self.reserved_bytes
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes)
+            .map_err(|_| {
+                ScanError::Refused(format!(
+                    "the {} on a scan node would exceed its limit of {} bytes",
+                    self.name, self.limit_bytes
+                ))
+            })?;
+        let Some(parent) = &self.parent else {
+            return Ok(());
+        };
+        parent.reserve(byte_count).inspect_err(|_| {
+            self.reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        })
+    }
+
+    fn release(&self, byte_count: usize) {
+        self.reserved_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+        if let Some(parent) = &self.parent {
+            parent.release(byte_count);
         }
     }
 }
 
-/// A part of the memory budget. Dropping it returns the part.
+/// A part of a budget. Dropping it returns the part. A failed call leaves it unchanged, so the
+/// caller can spill instead of passing on the refusal.
 #[derive(Debug)]
 pub(crate) struct Reservation {
-    budget: Arc<MemoryBudget>,
+    budget: Arc<Budget>,
     byte_count: usize,
 }
 
 impl Reservation {
-    pub fn grow(&mut self, added_bytes: usize) -> Result<()> {
-        self.byte_count += added_bytes;
-        let MemoryBudget {
-            limit_bytes,
-            reserved_bytes,
-        } = &*self.budget;
-        if reserved_bytes.fetch_add(added_bytes, Ordering::Relaxed) + added_bytes > *limit_bytes {
-            return Err(ScanError::Refused(format!(
-                "the query needs more than its memory limit of {limit_bytes} bytes on a scan node"
-            )));
+    fn new(budget: &Arc<Budget>) -> Reservation {
+        Reservation {
+            budget: budget.clone(),
+            byte_count: 0,
         }
+    }
+
+    pub fn grow(&mut self, added_bytes: usize) -> Result<()> {
+        self.budget.reserve(added_bytes)?;
+        self.byte_count += added_bytes;
         Ok(())
     }
 
@@ -93,8 +223,6 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget
-            .reserved_bytes
-            .fetch_sub(self.byte_count, Ordering::Relaxed);
+        self.budget.release(self.byte_count);
     }
 }

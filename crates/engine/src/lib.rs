@@ -1,4 +1,4 @@
-//! Vectorized execution of pushdown plans with PostgreSQL's semantics. It does no I/O.
+//! Vectorized execution of pushdown plans with PostgreSQL's semantics. Its only I/O is spilling.
 //!
 //! The coordinating node calls [`execute_query`], which splits the plan into [`Fragment`]s and runs
 //! them one after another through a [`FragmentRunner`]. Each node that holds shards calls
@@ -25,12 +25,13 @@ mod result_batch;
 mod row_output;
 mod scheduler;
 mod source;
+mod spill;
 mod top_n;
 mod value;
 mod vector;
 mod worker;
 
-pub use context::ExecutionContext;
+pub use context::{ExecutionContext, NodeLimits, NodeResources};
 pub use coordinator::{FragmentRunner, execute_query};
 pub use fragment::{Fragment, FragmentOutput};
 pub use source::{Morsel, TableSource};

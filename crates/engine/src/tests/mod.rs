@@ -4,7 +4,7 @@ mod access_paths;
 mod builders;
 mod cluster;
 mod generator;
-mod harness;
+pub mod harness;
 mod jsonb;
 mod postgres_results;
 mod random_plans;
