@@ -3,7 +3,7 @@
 import re
 import subprocess
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
@@ -13,6 +13,7 @@ LEDGER_DIRECTORY = REPOSITORY_ROOT / "bench" / "ledger"
 QUERIES = {
     path.stem: path.read_text() for path in sorted((LEDGER_DIRECTORY / "queries").glob("*.sql"))
 }
+WRITE_SCRIPTS = (f"{LEDGER_DIRECTORY}/payment.sql@80", f"{LEDGER_DIRECTORY}/state_change.sql@20")
 
 
 def load_ledger(dsn: str, loan_count: int, payment_count: int, seed: int = 1) -> None:
@@ -36,16 +37,15 @@ class WriteResult:
 
 
 class WriteMix:
-    """A pgbench process that runs 80% payments and 20% state changes."""
+    """A pgbench process that runs `scripts`, each of which is PATH@WEIGHT."""
 
-    def __init__(self, dsn: str, loan_count: int, *options: object) -> None:
+    def __init__(self, dsn: str, loan_count: int, *options: object, scripts: Sequence[str]) -> None:
         command = [
             get_program("pgbench"),
             "--no-vacuum",
             "--protocol=prepared",
             f"--define=loans={loan_count}",
-            f"--file={LEDGER_DIRECTORY / 'payment.sql'}@80",
-            f"--file={LEDGER_DIRECTORY / 'state_change.sql'}@20",
+            *(f"--file={script}" for script in scripts),
             *map(str, options),
             dsn,
         ]
@@ -67,9 +67,11 @@ class WriteMix:
 
 
 @contextmanager
-def run_write_mix(dsn: str, loan_count: int, *options: object) -> Iterator[WriteMix]:
+def run_write_mix(
+    dsn: str, loan_count: int, *options: object, scripts: Sequence[str] = WRITE_SCRIPTS
+) -> Iterator[WriteMix]:
     """Starts pgbench with `options`, such as --time=10, and kills it if it outlives the block."""
-    write_mix = WriteMix(dsn, loan_count, *options)
+    write_mix = WriteMix(dsn, loan_count, *options, scripts=scripts)
     try:
         yield write_mix
     finally:

@@ -15,6 +15,8 @@ pub const SCAN_PROTOCOL_VERSION: u32 = 1;
 pub struct Query {
     pub lsn: Lsn,
     pub plan: Plan,
+    /// `lakeshared.aggregate_cache`.
+    pub uses_aggregate_cache: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub enum ScanRequest {
         holder: String,
         oldest_lsn: Lsn,
     },
+    /// The response is one [`crate::ScanNodeStatus`], not a [`ScanResponse`].
+    GetStatus,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

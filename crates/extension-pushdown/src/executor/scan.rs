@@ -192,7 +192,11 @@ impl ColumnarScan {
             row_memory.switch_to(|_| translate_fragment(&self.fragment, values))
         };
         let plan = plan.map_err(|reason| ScanError::Refused(reason.to_string()))?;
-        let (mut remote_scan, mut event) = RemoteScan::start(Query { lsn, plan })?;
+        let (mut remote_scan, mut event) = RemoteScan::start(Query {
+            lsn,
+            plan,
+            uses_aggregate_cache: crate::settings::AGGREGATE_CACHE.get(),
+        })?;
         loop {
             match event {
                 ScanEvent::Batch(batch) if batch.row_count == 0 => {

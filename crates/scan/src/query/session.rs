@@ -102,6 +102,9 @@ impl Session<'_> {
             ScanRequest::HoldSnapshots { holder, oldest_lsn } => {
                 self.server.holds.renew_hold(holder, oldest_lsn)
             }
+            ScanRequest::GetStatus => {
+                drop(self.send_response(&lakeshared_plan::ScanNodeStatus::default()))
+            }
             ScanRequest::Execute(query) => {
                 self.respond(RequestKind::Query, || self.run_query(&query, control))
             }

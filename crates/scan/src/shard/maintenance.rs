@@ -1,15 +1,13 @@
 //! The thread that drops dead versions, merges small segments and enforces the memory limit.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::Shard;
 use super::catalog::{LoadState, Relation};
 
-const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
-
 pub fn run_maintenance(shard: &Shard) -> ! {
     loop {
-        std::thread::sleep(MAINTENANCE_INTERVAL);
+        std::thread::sleep(shard.resources.config.scan.compaction_interval);
         rewrite_segments(shard);
         enforce_memory_limit(shard);
     }
