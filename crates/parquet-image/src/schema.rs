@@ -12,6 +12,8 @@ use crate::error::Result;
 use crate::plain::FIXED_LENGTH;
 
 const HIDDEN_PREFIX: &str = "_ls_";
+/// An attribute's field ID is its `attnum`, which is at most 1600.
+const FIRST_HIDDEN_FIELD_ID: i32 = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hidden {
@@ -58,6 +60,7 @@ const HIDDEN_COLUMNS: [(&str, Codec); 14] = [
 
 pub struct FileColumn {
     pub name: String,
+    pub field_id: i32,
     pub codec: Codec,
     pub is_nullable: bool,
 }
@@ -75,12 +78,15 @@ pub fn list_file_columns(descriptor: &TableDescriptor) -> Vec<FileColumn> {
         };
         FileColumn {
             name,
+            field_id: number,
             codec: Codec::select(column),
             is_nullable: true,
         }
     });
-    let hidden_columns = HIDDEN_COLUMNS.map(|(name, codec)| FileColumn {
+    let hidden_columns = HIDDEN_COLUMNS.into_iter().zip(FIRST_HIDDEN_FIELD_ID..);
+    let hidden_columns = hidden_columns.map(|((name, codec), field_id)| FileColumn {
         name: format!("{HIDDEN_PREFIX}{name}"),
+        field_id,
         codec,
         is_nullable: codec == Codec::Raw,
     });
@@ -95,7 +101,8 @@ pub fn build_schema(columns: &[FileColumn], has_logical_types: bool) -> Result<S
             .codec
             .get_logical_type()
             .filter(|_| has_logical_types);
-        let mut builder = Type::primitive_type_builder(&column.name, physical_type);
+        let mut builder = Type::primitive_type_builder(&column.name, physical_type)
+            .with_id(Some(column.field_id));
         if !column.is_nullable {
             builder = builder.with_repetition(Repetition::REQUIRED);
         }
