@@ -8,15 +8,13 @@ use std::time::Duration;
 use lakeshared_types::{ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 
+use crate::placement_cell::PlacementCell;
 use crate::{
     LogSettings, ObjectStoreConfig, ScanSettings, StorageSettings, TestStoreSettings,
     WriterSettings,
 };
 
 const CONFIG_FORMAT_VERSION: u32 = 1;
-
-/// The number of storage nodes, and of scan nodes, that follow each shard.
-const FOLLOWERS_PER_SHARD: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -69,8 +67,13 @@ pub struct NodeConfig {
     /// The `host:port` on which the node listens and at which other nodes reach it.
     pub address: String,
     /// The `host:port` of the node's HTTP metrics and health check. Without it, none are served.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_address: Option<String>,
+}
+
+/// Returns the host, without the brackets of an IPv6 address, and the port of `host:port`.
+pub fn split_address(address: &str) -> Option<(&str, u16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
 }
 
 impl NodeConfig {
@@ -105,7 +108,10 @@ pub struct ClusterConfig {
     pub scan: ScanSettings,
     #[serde(default)]
     pub writer: WriterSettings,
+    /// The storage and scan nodes among them form the first placement, and can be added later.
     pub nodes: Vec<NodeConfig>,
+    #[serde(skip)]
+    pub(crate) placement: PlacementCell,
 }
 
 impl ClusterConfig {
@@ -126,6 +132,7 @@ impl ClusterConfig {
             scan: ScanSettings::default(),
             writer: WriterSettings::default(),
             nodes: Vec::new(),
+            placement: PlacementCell::default(),
         }
     }
 
@@ -193,13 +200,10 @@ impl ClusterConfig {
 
     /// Returns the nodes of `role` that follow `shard`, the preferred one first.
     pub fn list_shard_followers(&self, role: Role, shard: ShardId) -> Vec<&NodeConfig> {
-        let nodes = self.list_nodes(role);
-        let follower_count = nodes.len().min(FOLLOWERS_PER_SHARD);
-        nodes
-            .into_iter()
-            .cycle()
-            .skip(usize::from(shard.0))
-            .take(follower_count)
+        let placement = self.get_placement();
+        let followers = placement.list_shard_followers(role, shard).into_iter();
+        followers
+            .filter_map(|node| self.get_node(&node.name).ok())
             .collect()
     }
 

@@ -23,6 +23,8 @@ pub struct NodeContext {
 impl NodeContext {
     /// The file in which a reader's launcher passes the system state to PostgreSQL.
     pub const BASE_BACKUP_NAME: &str = "lakeshared.state";
+    /// The file in which a launcher keeps the placement current for PostgreSQL.
+    pub const PLACEMENT_NAME: &str = "lakeshared.placement";
 
     pub fn new(
         config: ClusterConfig,
@@ -51,15 +53,18 @@ impl NodeContext {
 
     pub fn load_from_environment() -> Result<NodeContext, ConfigError> {
         let get_variable = |name| std::env::var_os(name).ok_or(ConfigError::MissingVariable(name));
-        NodeContext::new(
+        let context = NodeContext::new(
             ClusterConfig::load(Path::new(&get_variable(CONFIG_VARIABLE)?))?,
             &get_variable(NODE_VARIABLE)?.to_string_lossy(),
             get_variable(DATA_DIRECTORY_VARIABLE)?.into(),
-        )
+        )?;
+        let placement_path = context.data_directory.join(NodeContext::PLACEMENT_NAME);
+        context.config.follow_placement_file(&placement_path);
+        Ok(context)
     }
 
-    /// Returns the shards that this storage or scan node follows.
+    /// Returns the shards that this storage or scan node must follow now.
     pub fn list_followed_shards(&self) -> Vec<ShardId> {
-        self.config.list_followed_shards(self.role, &self.name)
+        self.config.get_placement().list_followed_shards(&self.name)
     }
 }

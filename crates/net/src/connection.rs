@@ -11,7 +11,14 @@ use serde::de::DeserializeOwned;
 
 use crate::NetError;
 use crate::frame::{FrameDecoder, MAX_MESSAGE_BYTES, RETAINED_BUFFER_BYTES, encode_frame};
-use crate::handshake::{MAX_HANDSHAKE_BYTES, Service, run_client_handshake, run_server_handshake};
+use crate::handshake::{
+    MAX_HANDSHAKE_BYTES, Service, negotiate_client_tls, negotiate_server_tls, run_client_handshake,
+    run_server_handshake,
+};
+use crate::tls::{TlsReader, TlsSession, is_retryable};
+
+/// Encrypting in pieces keeps the ciphertext in the CPU cache, and bounds the time of the lock.
+const ENCRYPTION_CHUNK_BYTES: usize = 128 << 10;
 
 /// The two halves are public so that they can move to different threads.
 pub struct Connection {
@@ -44,8 +51,10 @@ impl Connection {
             stream = stream.or_else(|_| TcpStream::connect_timeout(&socket_address, timeout));
         }
         let mut stream = stream?;
+        stream.set_nodelay(true)?;
         stream.write_all(preamble)?;
-        Connection::establish(stream, |connection| {
+        let tls = negotiate_client_tls(&stream, secret, timeout)?;
+        Connection::establish(stream, tls, |connection| {
             run_client_handshake(connection, service, secret, timeout)
         })
     }
@@ -56,26 +65,33 @@ impl Connection {
         service: Service,
         secret: &str,
     ) -> Result<Connection, NetError> {
-        Connection::establish(stream, |connection| {
+        stream.set_nodelay(true)?;
+        let tls = negotiate_server_tls(&stream, secret)?;
+        Connection::establish(stream, tls, |connection| {
             run_server_handshake(connection, service, secret)
         })
     }
 
     fn establish(
         stream: TcpStream,
+        tls: Option<TlsSession>,
         run_handshake: impl FnOnce(&mut Connection) -> Result<(), NetError>,
     ) -> Result<Connection, NetError> {
-        stream.set_nodelay(true)?;
         let stream = Arc::new(stream);
-        let decoder = FrameDecoder::new(MAX_HANDSHAKE_BYTES);
+        let mut decoder = FrameDecoder::new(MAX_HANDSHAKE_BYTES);
+        let tls_reader = tls
+            .clone()
+            .map(|session| TlsReader::new(session, &mut decoder));
         let mut connection = Connection {
             sender: Sender {
                 stream: stream.clone(),
-                buffer: Vec::new(),
-                sent_bytes: 0,
+                tls,
+                plaintext: SendQueue::default(),
+                ciphertext: SendQueue::default(),
             },
             receiver: Receiver {
                 stream,
+                tls: tls_reader.transpose()?,
                 decoder,
                 read_timeout: None,
             },
@@ -98,10 +114,56 @@ impl AsFd for Connection {
     }
 }
 
-pub struct Sender {
-    stream: Arc<TcpStream>,
+/// Bytes that wait to be sent.
+#[derive(Default)]
+struct SendQueue {
     buffer: Vec<u8>,
     sent_bytes: usize,
+}
+
+impl SendQueue {
+    fn get_pending(&self) -> &[u8] {
+        &self.buffer[self.sent_bytes..]
+    }
+
+    fn consume(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count;
+        if self.sent_bytes == self.buffer.len() {
+            self.buffer.clear();
+            self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+            self.sent_bytes = 0;
+        }
+    }
+
+    /// Keeps a queue that never empties from growing.
+    fn compact(&mut self) {
+        if self.sent_bytes > self.buffer.len() / 2 {
+            self.buffer.drain(..std::mem::take(&mut self.sent_bytes));
+        }
+    }
+
+    /// Returns whether the queue is empty afterwards.
+    fn write_to(&mut self, mut stream: &TcpStream) -> io::Result<bool> {
+        while !self.get_pending().is_empty() {
+            match stream.write(self.get_pending()) {
+                Ok(byte_count) => self.consume(byte_count),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.compact();
+                    return Ok(false);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(true)
+    }
+}
+
+pub struct Sender {
+    stream: Arc<TcpStream>,
+    tls: Option<TlsSession>,
+    plaintext: SendQueue,
+    ciphertext: SendQueue,
 }
 
 impl Sender {
@@ -112,11 +174,11 @@ impl Sender {
 
     /// Buffers `message` until the next flush.
     pub fn enqueue<T: Serialize>(&mut self, message: &T) -> Result<(), NetError> {
-        encode_frame(message, &mut self.buffer)
+        encode_frame(message, &mut self.plaintext.buffer)
     }
 
     pub fn get_unsent_byte_count(&self) -> usize {
-        self.buffer.len() - self.sent_bytes
+        self.plaintext.get_pending().len() + self.ciphertext.get_pending().len()
     }
 
     /// Makes [`Sender::flush`] fail when the peer accepts no data for `timeout`.
@@ -130,23 +192,20 @@ impl Sender {
 
     /// Writes until the socket would block or times out, and returns whether all data was written.
     pub fn try_flush(&mut self) -> Result<bool, NetError> {
-        while self.sent_bytes < self.buffer.len() {
-            match (&*self.stream).write(&self.buffer[self.sent_bytes..]) {
-                Ok(byte_count) => self.sent_bytes += byte_count,
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                    if self.sent_bytes > self.buffer.len() / 2 {
-                        self.buffer.drain(..std::mem::take(&mut self.sent_bytes));
-                    }
-                    return Ok(false);
-                }
-                Err(error) => return Err(error.into()),
+        let Some(tls) = &self.tls else {
+            return Ok(self.plaintext.write_to(&self.stream)?);
+        };
+        while self.ciphertext.write_to(&self.stream)? {
+            let pending = self.plaintext.get_pending();
+            if pending.is_empty() {
+                return Ok(true);
             }
+            let byte_count = pending.len().min(ENCRYPTION_CHUNK_BYTES);
+            tls.encrypt(&pending[..byte_count], &mut self.ciphertext.buffer)?;
+            self.plaintext.consume(byte_count);
         }
-        self.buffer.clear();
-        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
-        self.sent_bytes = 0;
-        Ok(true)
+        self.plaintext.compact();
+        Ok(false)
     }
 
     /// Closes both directions, which also wakes a thread that is blocked on the receiver.
@@ -158,6 +217,7 @@ impl Sender {
 
 pub struct Receiver {
     stream: Arc<TcpStream>,
+    tls: Option<TlsReader>,
     decoder: FrameDecoder,
     read_timeout: Option<Duration>,
 }
@@ -204,15 +264,15 @@ impl Receiver {
             if let Some(message) = self.take_buffered()? {
                 return Ok(Some(message));
             }
-            match self.decoder.read_from(&*self.stream) {
+            let result = match &mut self.tls {
+                Some(tls) => tls.read_into(&self.stream, &mut self.decoder),
+                None => self.decoder.read_from(&*self.stream),
+            };
+            match result {
                 Ok(0) => return Err(NetError::Closed),
                 Ok(_) => {}
-                Err(error) => {
-                    return match error.kind() {
-                        ErrorKind::WouldBlock | ErrorKind::Interrupted => Ok(None),
-                        _ => Err(error.into()),
-                    };
-                }
+                Err(error) if is_retryable(&error) => return Ok(None),
+                Err(error) => return Err(error.into()),
             }
         }
     }

@@ -1,14 +1,20 @@
-//! Mutual challenge-response authentication with the cluster secret.
+//! The start of a connection: TLS where it is required, then mutual challenge-response
+//! authentication with the cluster secret, which is all that protects a loopback connection.
 
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsSession, requires_tls};
 use crate::{Connection, NetError};
 
 /// The message size limit before the peer is authenticated.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 1024;
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The first byte from a client that does not use TLS.
+const PLAINTEXT_MARKER: u8 = b'L';
 
 /// A protocol that a server speaks. Both ends must agree on its name and version.
 #[derive(Clone, Copy, Debug)]
@@ -41,8 +47,50 @@ fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blak
     blake3::keyed_hash(&key, &[side.as_bytes(), &server, &client].concat())
 }
 
-fn build_secret_error() -> NetError {
+pub(crate) fn build_secret_error() -> NetError {
     NetError::Handshake("the peer has a different cluster_secret".to_owned())
+}
+
+pub(crate) fn negotiate_client_tls(
+    mut stream: &TcpStream,
+    secret: &str,
+    timeout: Duration,
+) -> Result<Option<TlsSession>, NetError> {
+    if requires_tls(stream.peer_addr()?.ip()) {
+        return TlsSession::connect(stream, secret, timeout).map(Some);
+    }
+    stream.write_all(&[PLAINTEXT_MARKER])?;
+    Ok(None)
+}
+
+pub(crate) fn negotiate_server_tls(
+    mut stream: &TcpStream,
+    secret: &str,
+) -> Result<Option<TlsSession>, NetError> {
+    let mut first_byte = [0];
+    stream.set_read_timeout(Some(SERVER_TIMEOUT))?;
+    loop {
+        match stream.peek(&mut first_byte) {
+            Ok(0) => return Err(NetError::Closed),
+            Ok(_) => break,
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    stream.set_read_timeout(None)?;
+    let address = stream.local_addr()?;
+    let message = match first_byte[0] {
+        HANDSHAKE_RECORD_TYPE => {
+            return TlsSession::accept(stream, secret, SERVER_TIMEOUT).map(Some);
+        }
+        PLAINTEXT_MARKER if !requires_tls(address.ip()) => {
+            stream.read_exact(&mut first_byte)?;
+            return Ok(None);
+        }
+        PLAINTEXT_MARKER => format!("connections to {address} require TLS"),
+        _ => "the peer is not a Lakeshared node".to_owned(),
+    };
+    Err(NetError::Handshake(message))
 }
 
 pub(crate) fn run_client_handshake(

@@ -2,17 +2,21 @@
 //!
 //! A frame is a little-endian `u32` payload length, a `u32` CRC-32C of the payload, and the
 //! payload: one postcard-encoded message. Sockets are blocking unless a caller opts out, and a
-//! server runs one thread per connection.
+//! server runs one thread per connection. Off loopback, the frames travel in TLS 1.3.
 
+mod certificate;
 mod connection;
 mod frame;
 mod handshake;
 mod server;
+mod tls;
 
+pub use certificate::{CertificateAuthority, Identity};
 pub use connection::{Connection, Receiver, Sender};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::Service;
 pub use server::{bind_listener, serve_connections};
+pub use tls::{build_crypto_provider, requires_tls};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {
@@ -30,4 +34,8 @@ pub enum NetError {
     Encoding(#[from] postcard::Error),
     #[error("handshake failed: {0}")]
     Handshake(String),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot issue a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
 }

@@ -75,6 +75,7 @@ fn create_client(addresses: &[String]) -> StorageClient {
             name: format!("storage-{index}"),
             role: Role::Storage,
             address: address.clone(),
+            metrics_address: None,
         });
     }
     StorageClient::new(&config)

@@ -1,0 +1,59 @@
+//! The connection strings of the writer and the readers.
+
+use lakeshared_config::{ClusterConfig, NodeConfig, Role, split_address};
+
+/// Returns a libpq connection string that lists every writer candidate.
+pub fn build_writer_dsn(config: &ClusterConfig) -> String {
+    build_dsn(config, &config.list_nodes(Role::Writer)) + " target_session_attrs=read-write"
+}
+
+/// Returns a connection string that picks one of the readers, or the writer if there is none.
+pub fn build_reader_dsn(config: &ClusterConfig) -> String {
+    let readers = config.list_nodes(Role::Reader);
+    match readers.len() {
+        0 => build_writer_dsn(config),
+        1 => build_dsn(config, &readers),
+        _ => build_dsn(config, &readers) + " load_balance_hosts=random",
+    }
+}
+
+pub fn build_node_dsn(config: &ClusterConfig, node: &NodeConfig) -> String {
+    build_dsn(config, &[node])
+}
+
+/// Returns whether a PostgreSQL server that listens on `host` offers TLS.
+pub fn uses_tls(host: &str) -> bool {
+    host != "localhost" && host.parse().map_or(true, lakeshared_net::requires_tls)
+}
+
+fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
+    let (hosts, ports): (Vec<&str>, Vec<String>) = nodes
+        .iter()
+        .filter_map(|node| split_address(&node.address))
+        .map(|(host, port)| (host, port.to_string()))
+        .unzip();
+    let mut dsn = format!(
+        "host={} port={} user=postgres",
+        hosts.join(","),
+        ports.join(",")
+    );
+    if let Some(password) = &config.writer.superuser_password {
+        dsn += &format!(" password={}", quote_dsn_value(&password.0));
+    }
+    if hosts.iter().all(|host| uses_tls(host)) {
+        // Channel binding authenticates the server by the password, without a certificate file.
+        dsn += " sslmode=require channel_binding=require";
+    }
+    if nodes.len() > 1 {
+        // The timeout makes libpq move on from a paused node.
+        dsn += " connect_timeout=3";
+    }
+    dsn + " dbname=postgres"
+}
+
+fn quote_dsn_value(value: &str) -> String {
+    if !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        return value.to_owned();
+    }
+    format!("'{}'", value.replace('\\', "\\\\").replace('\'', "\\'"))
+}

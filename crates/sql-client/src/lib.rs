@@ -1,0 +1,91 @@
+//! SQL connections to a cluster's writer and readers, as the superuser.
+
+mod dsn;
+
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, NodeConfig};
+use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn, uses_tls};
+
+#[derive(Debug, thiserror::Error)]
+pub enum SqlError {
+    #[error(transparent)]
+    Postgres(#[from] postgres::Error),
+    #[error(transparent)]
+    Tls(#[from] NetError),
+    #[error("cannot start the client's runtime: {0}")]
+    Runtime(std::io::Error),
+    #[error("the server did not answer within {0:?}")]
+    Timeout(Duration),
+}
+
+impl SqlError {
+    /// Returns whether nothing listens on the server's port, as is normal for a standby writer.
+    pub fn is_connection_refused(&self) -> bool {
+        let SqlError::Postgres(error) = self else {
+            return false;
+        };
+        let cause = std::error::Error::source(error).and_then(|cause| cause.downcast_ref());
+        cause.map(std::io::Error::kind) == Some(std::io::ErrorKind::ConnectionRefused)
+    }
+}
+
+/// Trusts the cluster's authority, and the system's if the servers have their own certificate.
+pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, NetError> {
+    let mut roots = CertificateAuthority::derive(&config.cluster_secret.0)?.build_root_store()?;
+    if config.writer.postgres.contains_key("ssl_cert_file") {
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    }
+    let tls_config = rustls::ClientConfig::builder_with_provider(build_crypto_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(MakeRustlsConnect::new(tls_config))
+}
+
+/// Connects with `options`, which the caller parses from one of this crate's connection strings.
+pub fn connect_with_options(
+    config: &ClusterConfig,
+    options: &postgres::Config,
+) -> Result<postgres::Client, SqlError> {
+    Ok(options.connect(build_tls_connector(config)?)?)
+}
+
+pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
+    connect_with_options(config, &build_writer_dsn(config).parse()?)
+}
+
+pub fn connect_to_node(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+) -> Result<postgres::Client, SqlError> {
+    connect_with_options(config, &build_node_dsn(config, node).parse()?)
+}
+
+/// Runs `sql`, which returns one row, on a new connection. `timeout` bounds the whole call.
+pub fn query_node(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    sql: &str,
+    timeout: Duration,
+) -> Result<postgres::Row, SqlError> {
+    let run_query = async {
+        let dsn = build_node_dsn(config, node);
+        let (client, connection) =
+            tokio_postgres::connect(&dsn, build_tls_connector(config)?).await?;
+        let connection = tokio::spawn(connection);
+        let row = client.query_one(sql, &[]).await?;
+        // An orderly close keeps the server from logging a lost connection.
+        drop(client);
+        let _ = connection.await;
+        Ok(row)
+    };
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().build().map_err(SqlError::Runtime)?;
+    let result = runtime.block_on(async { tokio::time::timeout(timeout, run_query).await });
+    runtime.shutdown_background();
+    result.map_err(|_| SqlError::Timeout(timeout))?
+}
