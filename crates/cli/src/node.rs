@@ -45,6 +45,7 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     )?;
     create_private_directory(&node.data_directory)?;
     tracing::info!(name = node.name, role = %node.role, address = node.address, "starting");
+    lakeshared_monitor::start_server(&node)?;
     match node.role {
         Role::Store => lakeshared_test_store::run_node(&node),
         Role::Log => lakeshared_log::run_node(&node),

@@ -1,5 +1,7 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
+mod status;
+
 use lakeshared_config::{NodeContext, Role};
 use pgrx::prelude::*;
 
@@ -16,6 +18,7 @@ pub extern "C-unwind" fn _PG_init() {
         Ok(node) => Box::leak(Box::new(node)),
         Err(error) => error!("{error}"),
     };
+    status::CLUSTER.get_or_init(|| &node.config);
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);
     } else {
