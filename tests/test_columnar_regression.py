@@ -63,9 +63,10 @@ def test_regression_suite_with_columnar_scans(start_cluster):
         "--set=max_prepared_transactions=10",
         "--set=lakeshared.columnar=prefer",
         "--config=log.lease=20s",
-        # With one node and one stripe for each table, the order of rows is reproducible. Windows,
-        # array_agg and LIMIT depend on it.
+        # With one node, one stripe for each table and no compaction, the order of rows is
+        # reproducible. Windows, array_agg, LIMIT and notices depend on it.
         "--scan-nodes=1",
+        "--config=scan.compaction_interval=1h",
         "--config=shard_map.blocks_per_stripe=4096",
     )
     with copy_suite(REGRESSION_DRIVER.parent) as directory:
