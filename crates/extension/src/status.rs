@@ -22,7 +22,9 @@ extern "C" fn pg_finfo_lakeshared_fetch_status() -> &'static pg_sys::Pg_finfo_re
 /// own timeouts if the statement is cancelled.
 #[unsafe(no_mangle)]
 #[pg_guard]
-unsafe extern "C-unwind" fn lakeshared_fetch_status(_: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+unsafe extern "C-unwind" fn lakeshared_fetch_status(
+    _call: pg_sys::FunctionCallInfo,
+) -> pg_sys::Datum {
     let Some(&config) = CLUSTER.get() else {
         error!("this server is not a node of a Lakeshared cluster");
     };
