@@ -33,6 +33,11 @@ impl DatumList {
         &self.bytes[start..self.end_offsets[index]]
     }
 
+    /// Returns the bytes of all entries, and the offset in them at which each entry ends.
+    pub fn get_buffers(&self) -> (&[u8], &[usize]) {
+        (&self.bytes, &self.end_offsets)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
         (0..self.len()).map(|index| self.get(index))
     }

@@ -1,6 +1,7 @@
 //! Arbitrary-precision `numeric` arithmetic, for values that do not fit scaled integers. Mantissas
 //! of up to 128 bits need no allocation.
 
+mod division;
 mod functions;
 
 use std::cmp::Ordering;
@@ -14,6 +15,8 @@ use lakeshared_pgformat::numeric::{
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
+pub use self::division::try_append_quotient;
+use self::division::{LeadingDigit, choose_quotient_scale, find_leading_digit};
 pub use self::functions::Direction;
 use crate::Result;
 use crate::error::{
@@ -22,10 +25,6 @@ use crate::error::{
 };
 use crate::value::{get_payload, get_type_bounds};
 
-/// `NUMERIC_MIN_SIG_DIGITS`: the precision that a quotient has at least.
-const MIN_QUOTIENT_DIGITS: i32 = 16;
-/// `NUMERIC_MAX_DISPLAY_SCALE`.
-const MAX_QUOTIENT_SCALE: i32 = 1000;
 /// Rounding to this scale turns every value into zero.
 const MIN_ROUNDING_SCALE: i32 = -(i16::MAX as i32 + 1) * 4 - 1;
 
@@ -271,15 +270,10 @@ impl Decimal {
         }
     }
 
-    /// Chooses the quotient's scale like `select_div_scale`. `other` is not zero.
+    /// `other` is not zero.
     fn divide(&self, other: &Decimal) -> Decimal {
-        let (left_weight, left_digit) = self.find_leading_digit();
-        let (right_weight, right_digit) = other.find_leading_digit();
-        let weight = left_weight - right_weight - i32::from(left_digit <= right_digit);
-        let scale = (MIN_QUOTIENT_DIGITS - weight * 4)
-            .max(self.scale)
-            .max(other.scale)
-            .min(MAX_QUOTIENT_SCALE);
+        let (left_digit, right_digit) = (self.find_leading_digit(), other.find_leading_digit());
+        let scale = choose_quotient_scale(left_digit, right_digit, self.scale.max(other.scale));
         let exponent = scale - self.scale + other.scale;
         let dividend = &self.mantissa * compute_power_of_ten(exponent.max(0));
         let divisor = &other.mantissa * compute_power_of_ten((-exponent).max(0));
@@ -289,18 +283,12 @@ impl Decimal {
         }
     }
 
-    /// Returns the weight and the value of the first base-10000 digit. Both are 0 for zero.
-    fn find_leading_digit(&self) -> (i32, u16) {
-        let Ok(magnitude @ 1..) = u64::try_from((&self.mantissa).unsigned_abs()) else {
-            let (weight, digits) = self.split_digits();
-            return (weight, digits.first().copied().unwrap_or(0));
-        };
-        let weight = (magnitude.ilog10() as i32 - self.scale).div_euclid(4);
-        let digit = match self.scale + 4 * weight {
-            exponent @ 0.. => magnitude / 10u64.pow(exponent as u32),
-            exponent => magnitude * 10u64.pow(exponent.unsigned_abs()),
-        };
-        (weight, digit as u16)
+    fn find_leading_digit(&self) -> LeadingDigit {
+        if let Ok(magnitude) = u64::try_from((&self.mantissa).unsigned_abs()) {
+            return find_leading_digit(magnitude, self.scale);
+        }
+        let (weight, digits) = self.split_digits();
+        (weight, digits[0])
     }
 
     /// Returns the weight and the base-10000 digits, without leading zeros. Zero has weight 0.

@@ -9,12 +9,13 @@ use lakeshared_plan::{DataType, ScanError};
 
 use crate::Result;
 use crate::error::create_invalid_data_error;
+use crate::function::compare_order_keys;
 use crate::numeric::Numeric;
 
 pub fn get_storage_class(data_type: DataType) -> StorageClass {
     match data_type {
         DataType::Numeric => StorageClass::Numeric,
-        DataType::Text => StorageClass::Varlena,
+        DataType::Text | DataType::OrderKey => StorageClass::Varlena,
         DataType::Uuid | DataType::OpaqueBytes => StorageClass::FixedBytes,
         _ => StorageClass::Word,
     }
@@ -29,7 +30,10 @@ pub fn is_float(data_type: DataType) -> bool {
 }
 
 pub fn is_varlena(data_type: DataType) -> bool {
-    matches!(data_type, DataType::Text | DataType::Numeric)
+    matches!(
+        data_type,
+        DataType::Text | DataType::Numeric | DataType::OrderKey
+    )
 }
 
 pub fn is_comparable(data_type: DataType) -> bool {
@@ -113,6 +117,9 @@ pub fn get_content(data_type: DataType, value: Value<'_>) -> Result<Cow<'_, [u8]
 pub fn compare_values(data_type: DataType, left: Value<'_>, right: Value<'_>) -> Result<Ordering> {
     if let (Value::Word(left), Value::Word(right)) = (left, right) {
         return Ok(get_sort_key(data_type, left).cmp(&get_sort_key(data_type, right)));
+    }
+    if data_type == DataType::OrderKey {
+        return compare_order_keys(&get_payload(left)?, &get_payload(right)?);
     }
     if data_type != DataType::Numeric {
         return Ok(get_content(data_type, left)?.cmp(&get_content(data_type, right)?));

@@ -18,7 +18,7 @@ pub enum DataType {
     Timestamp,
     TimestampTz,
     /// `text` or `varchar`, compared as bytes. The planner pushes equality and grouping only under
-    /// a deterministic collation, and ordering only under the C collation.
+    /// a deterministic collation, and orders an `OrderKey` unless the collation is C.
     Text,
     /// 16 bytes without a header, compared as bytes.
     Uuid,
@@ -26,13 +26,19 @@ pub enum DataType {
     OpaqueWord,
     /// Any other pass-by-reference type. It can be returned, counted and tested for NULL.
     OpaqueBytes,
+    /// A varlena from `OrderFunction::Encode`. It can be compared, but is no group or join key.
+    OrderKey,
 }
 
 impl DataType {
     pub fn is_by_value(self) -> bool {
         !matches!(
             self,
-            DataType::Numeric | DataType::Text | DataType::Uuid | DataType::OpaqueBytes
+            DataType::Numeric
+                | DataType::Text
+                | DataType::Uuid
+                | DataType::OpaqueBytes
+                | DataType::OrderKey
         )
     }
 }

@@ -1,5 +1,7 @@
 //! Scalar functions that scan nodes evaluate row by row.
 
+use std::ffi::CString;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DataType, TimeZone};
@@ -15,6 +17,31 @@ pub enum ScalarFunction {
     /// The zone is that of the `TimestampTz` arguments.
     Time(TimeFunction, Option<TimeZone>),
     Jsonb(JsonbFunction),
+    Order(OrderFunction, SortOrder),
+    IntervalTotal(IntervalTotalFunction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OrderFunction {
+    /// Converts a value to an `OrderKey`.
+    Encode,
+    /// Converts an `OrderKey` to its value.
+    Decode,
+    /// Compares two values, and returns -1, 0 or 1 as `Int4`.
+    Compare,
+}
+
+/// The parts of `sum` and `avg` of intervals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IntervalTotalFunction {
+    Months,
+    Days,
+    Microseconds,
+    /// The largest fraction of its range that a field of the interval uses, as `Float8`.
+    Magnitude,
+    /// The final function, from the sums of the four above and, for `avg`, the count. It refuses the
+    /// query if PostgreSQL's sum is infinite or could overflow.
+    Finish,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -70,8 +97,11 @@ pub enum TextFunction {
         trims_end: bool,
     },
     /// `lower` or `upper`, with the ascending pairs of a character and its replacement from
-    /// PostgreSQL's own Unicode data.
+    /// PostgreSQL's own Unicode data or from its libc.
     MapCharacters(Vec<(char, char)>),
+    ConvertIcuCase(LetterCase, Locale),
+    /// Whether a part of the text matches this pattern, in the syntax of the `regex` crate.
+    MatchRegex(String),
 }
 
 /// An interval is 16 `OpaqueBytes`.
@@ -85,8 +115,7 @@ pub enum TimeFunction {
     SubtractInterval,
     /// The `Numeric` by which intervals are compared.
     IntervalSortKey,
-    /// `to_char` of a timestamp. The `Text` format has only `YYYY`, `MM`, `DD`, `HH24`, `MI`, `SS`,
-    /// `Q` and punctuation.
+    /// `to_char` of a timestamp. `split_format_item` accepts each item of the `Text` format.
     Format,
     /// `extract` from a date, a timestamp or an interval.
     Epoch,
@@ -104,8 +133,45 @@ pub enum JsonbFunction {
     Get,
     /// `->>` with a `Text` key or an `Int4` index.
     GetText,
+    /// `#>`, with one `Text` argument for each of the one or more path elements.
+    GetPath,
+    /// `#>>`, with the arguments of `GetPath`.
+    GetPathText,
     /// `?`.
     HasKey,
     /// `@>`.
     Contains,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LetterCase {
+    Lower,
+    Upper,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LocaleProvider {
+    Libc,
+    Icu,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Locale {
+    pub provider: LocaleProvider,
+    pub name: CString,
+    /// The version of the library in PostgreSQL's process.
+    pub version: String,
+}
+
+/// An order that the stored bytes of values do not have.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SortOrder {
+    /// Of `Text` in a deterministic collation. Without a locale, that is the C collation.
+    Text {
+        locale: Option<Locale>,
+        ignores_trailing_spaces: bool,
+    },
+    /// Of `Int4` OIDs, with each label's OID and rank, ascending by OID.
+    Enum(Vec<(u32, u32)>),
+    Interval,
 }

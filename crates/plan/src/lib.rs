@@ -9,11 +9,15 @@ mod function;
 mod operator;
 mod protocol;
 mod status;
+mod time_format;
 
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
 };
-pub use function::{JsonbFunction, NumberFunction, ScalarFunction, TextFunction, TimeFunction};
+pub use function::{
+    IntervalTotalFunction, JsonbFunction, LetterCase, Locale, LocaleProvider, NumberFunction,
+    OrderFunction, ScalarFunction, SortOrder, TextFunction, TimeFunction,
+};
 pub use operator::{Aggregate, AggregateFunction, JoinKind, Plan, ScanColumn, SortKey, TableScan};
 pub use protocol::{
     DatumColumn, Query, ResultBatch, SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanError,
@@ -23,3 +27,4 @@ pub use status::{
     ScanCounters, ScanNodeStatus, ScanQueryState, ScanQueryStatus, ScanShardStatus, ScanTableState,
     ScanTableStatus,
 };
+pub use time_format::{FormatItem, TimeField, split_format_item};

@@ -14,7 +14,7 @@ use crate::error::{
     create_division_by_zero_error, create_integer_overflow_error, create_out_of_range_error,
 };
 use crate::kernels::{intersect_validity, map_values, zip_values};
-use crate::numeric::Numeric;
+use crate::numeric::{Numeric, try_append_quotient};
 use crate::value::{decode_float, encode_float, get_type_bounds, is_float};
 use crate::vector::{Vector, align_scales, combine_validity};
 
@@ -198,8 +198,11 @@ fn apply_to_numerics(
     rows: &Bitmap,
 ) -> Result<Vector> {
     Vector::try_from_rows(DataType::Numeric, rows, |row, builder| {
-        let left = Numeric::from_value(left.get_value(row))?;
-        let right = Numeric::from_value(right.get_value(row))?;
+        let (left, right) = (left.get_value(row), right.get_value(row));
+        if operator == Divide && try_append_quotient(left, right, builder) {
+            return Ok(());
+        }
+        let (left, right) = (Numeric::from_value(left)?, Numeric::from_value(right)?);
         left.apply(operator, &right)?.append_to(builder)
     })
 }

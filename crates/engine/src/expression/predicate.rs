@@ -177,7 +177,7 @@ fn compare_vectors(
     let valid_rows = intersect_validity(active, validity.as_ref());
     let integers = match data_type {
         DataType::Numeric => align_scales(&left, &right, &valid_rows),
-        DataType::Text | DataType::Uuid => None,
+        DataType::Text | DataType::Uuid | DataType::OrderKey => None,
         _ => Some((left.to_sort_keys(data_type), right.to_sort_keys(data_type))),
     };
     let mut true_rows = match integers {

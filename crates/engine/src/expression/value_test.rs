@@ -113,7 +113,11 @@ impl ValueTest {
                 ));
             }
         }
-        try_filter_rows(rows, |row| {
+        let candidates = match self {
+            ValueTest::Like(pattern) => pattern.select_candidates(operand, rows),
+            _ => None,
+        };
+        try_filter_rows(candidates.as_ref().unwrap_or(rows), |row| {
             self.test_value(data_type, operand.get_value(row))
         })
     }

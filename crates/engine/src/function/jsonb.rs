@@ -47,6 +47,15 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
     match (function, types) {
         (Get, [OpaqueBytes, Text | Int4]) => Some(OpaqueBytes),
         (GetText, [OpaqueBytes, Text | Int4]) => Some(Text),
+        (GetPath | GetPathText, [OpaqueBytes, path @ ..])
+            if !path.is_empty() && path.iter().all(|&step| step == Text) =>
+        {
+            Some(if function == GetPath {
+                OpaqueBytes
+            } else {
+                Text
+            })
+        }
         (HasKey, [OpaqueBytes, Text]) | (Contains, [OpaqueBytes, OpaqueBytes]) => Some(Bool),
         _ => None,
     }
@@ -54,7 +63,7 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
 
 /// The recursive functions refuse a value that is nested too deeply.
 pub fn can_refuse(function: JsonbFunction) -> bool {
-    matches!(function, GetText | Contains)
+    matches!(function, GetText | GetPathText | Contains)
 }
 
 pub fn apply(
@@ -65,6 +74,7 @@ pub fn apply(
     let payload = get_payload(values[0])?;
     let root = Container::parse(&payload)?;
     let child = match values[1] {
+        _ if matches!(function, GetPath | GetPathText) => root.follow_path(&values[1..])?,
         Value::Word(index) => root.get_element(index),
         value => {
             let argument = get_payload(value)?;
@@ -76,7 +86,7 @@ pub fn apply(
                 Contains => Some(root.contains(&Container::parse(&argument)?, 0)?),
                 HasKey if root.is_object() => Some(root.keys.contains(&key)),
                 HasKey => Some(root.values.contains(&key)),
-                Get | GetText => None,
+                _ => None,
             };
             if let Some(is_true) = is_true {
                 output.push_word(is_true.into());
@@ -85,12 +95,13 @@ pub fn apply(
             root.get_field(key)
         }
     };
-    match (function, child.map(|child| (child.kind, child))) {
-        (_, None) | (GetText, Some((KIND_NULL, _))) => output.push_null(),
-        (GetText, Some((KIND_STRING, child))) | (Get, Some((KIND_CONTAINER, child))) => {
+    let returns_text = matches!(function, GetText | GetPathText);
+    match (returns_text, child.map(|child| (child.kind, child))) {
+        (_, None) | (true, Some((KIND_NULL, _))) => output.push_null(),
+        (true, Some((KIND_STRING, child))) | (false, Some((KIND_CONTAINER, child))) => {
             push_varlena(child.data, output);
         }
-        (GetText, Some((_, child))) => {
+        (true, Some((_, child))) => {
             let mut text = Vec::new();
             child.append_text(&mut text, 0)?;
             push_varlena(&text, output);
@@ -161,6 +172,37 @@ impl<'a> Container<'a> {
         };
         let element = self.values.get(usize::try_from(index).ok()?);
         element.copied().filter(|_| !self.is_object())
+    }
+
+    fn follow_path(&self, path: &[Value<'_>]) -> Result<Option<Child<'a>>> {
+        let mut child = self.follow_step(&get_payload(path[0])?);
+        for &step in &path[1..] {
+            let Some(Child {
+                kind: KIND_CONTAINER,
+                data,
+            }) = child
+            else {
+                return Ok(None);
+            };
+            child = Container::parse(data)?.follow_step(&get_payload(step)?);
+        }
+        Ok(child)
+    }
+
+    /// In an array, `step` is an index as C's `strtol` reads it.
+    fn follow_step(&self, step: &[u8]) -> Option<Child<'a>> {
+        if self.header & HEADER_SCALAR != 0 {
+            return None;
+        }
+        if self.is_object() {
+            return self.get_field(Child {
+                kind: KIND_STRING,
+                data: step,
+            });
+        }
+        let step = str::from_utf8(step).ok()?;
+        let digits = step.trim_start_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
+        self.get_element(digits.parse().ok()?)
     }
 
     fn contains(&self, other: &Container<'_>, depth: usize) -> Result<bool> {

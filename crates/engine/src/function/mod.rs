@@ -1,16 +1,24 @@
 //! Scalar functions that are evaluated row by row, or once for each dictionary entry.
 
+mod interval_total;
 mod jsonb;
 mod number;
+mod order;
 mod text;
 mod time;
+mod time_format;
 
 use std::cmp::Ordering;
 use std::rc::Rc;
 
+use lakeshared_collation::check_locale;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
-use lakeshared_plan::{DataType, NumberFunction, ScalarFunction, TextFunction};
+use lakeshared_plan::{
+    DataType, IntervalTotalFunction, NumberFunction, ScalarFunction, SortOrder, TextFunction,
+};
 
+pub use self::order::compare_order_keys;
+use self::text::TextState;
 use crate::Result;
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
 use crate::expression::ZoneRules;
@@ -22,6 +30,7 @@ use crate::vector::{Rows, Vector};
 pub struct Call {
     function: ScalarFunction,
     time_zone: ZoneRules,
+    text_state: TextState,
     argument_types: Vec<DataType>,
     pub result_type: DataType,
 }
@@ -29,23 +38,40 @@ pub struct Call {
 impl Call {
     pub fn new(function: &ScalarFunction, argument_types: Vec<DataType>) -> Result<Call> {
         let types = argument_types.as_slice();
-        let mut time_zone = None;
+        let (mut time_zone, mut text_state) = (None, TextState::None);
         let result_type = match function {
             ScalarFunction::Greatest | ScalarFunction::Least => (types.first().copied())
                 .filter(|&first| is_comparable(first) && types.iter().all(|&other| other == first)),
             ScalarFunction::Number(function) => number::get_result_type(*function, types),
-            ScalarFunction::Text(function) => text::get_result_type(function, types),
+            ScalarFunction::Text(function) => {
+                text_state = TextState::new(function)?;
+                text::get_result_type(function, types)
+            }
             ScalarFunction::Time(function, zone) => {
                 time_zone.clone_from(zone);
                 time::get_result_type(*function, types)
             }
             ScalarFunction::Jsonb(function) => jsonb::get_result_type(*function, types),
+            ScalarFunction::Order(function, order) => {
+                if let SortOrder::Text {
+                    locale: Some(locale),
+                    ..
+                } = order
+                {
+                    check_locale(locale)?;
+                }
+                order::get_result_type(*function, order, types)
+            }
+            ScalarFunction::IntervalTotal(function) => {
+                interval_total::get_result_type(*function, types)
+            }
         };
         let create_error = || create_invalid_plan_error(format!("a function of {types:?}"));
         Ok(Call {
             result_type: result_type.ok_or_else(create_error)?,
             function: function.clone(),
             time_zone: ZoneRules::new_or_utc(time_zone),
+            text_state,
             argument_types,
         })
     }
@@ -63,7 +89,8 @@ impl Call {
                 self.argument_types == [DataType::Text]
             }
             ScalarFunction::Jsonb(function) => jsonb::can_refuse(function),
-            ScalarFunction::Text(TextFunction::Replace) => true,
+            ScalarFunction::Text(TextFunction::Replace)
+            | ScalarFunction::IntervalTotal(IntervalTotalFunction::Finish) => true,
             _ => false,
         }
     }
@@ -115,11 +142,19 @@ impl Call {
             ScalarFunction::Greatest => self.push_extreme(Ordering::Greater, values, output),
             ScalarFunction::Least => self.push_extreme(Ordering::Less, values, output),
             ScalarFunction::Number(function) => number::apply(*function, types[0], values, output),
-            ScalarFunction::Text(function) => text::apply(function, values, output),
+            ScalarFunction::Text(function) => {
+                text::apply(function, &self.text_state, values, output)
+            }
             ScalarFunction::Time(function, _) => {
                 time::apply(*function, types[0], &self.time_zone, values, output)
             }
             ScalarFunction::Jsonb(function) => jsonb::apply(*function, values, output),
+            ScalarFunction::Order(function, order) => {
+                order::apply(*function, order, values, output)
+            }
+            ScalarFunction::IntervalTotal(function) => {
+                interval_total::apply(*function, values, output)
+            }
         }
     }
 

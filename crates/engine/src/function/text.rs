@@ -2,10 +2,12 @@
 
 use std::borrow::Cow;
 
+use lakeshared_collation::{check_locale, convert_icu_case};
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_plan::DataType::{self, Bool, Int4, Text};
 use lakeshared_plan::ScanError;
 use lakeshared_plan::TextFunction::{self, *};
+use regex::Regex;
 
 use super::push_varlena;
 use crate::Result;
@@ -15,11 +17,42 @@ use crate::value::get_payload;
 /// Bounds the memory of a batch, which `replace` could otherwise multiply without limit.
 const MAX_REPLACED_BYTES: usize = 1 << 16;
 
+/// What a function computes once for all rows.
+#[derive(Debug)]
+pub enum TextState {
+    None,
+    Regex(Regex),
+    /// The result of `MapCharacters` for each ASCII character, if all results are ASCII.
+    AsciiMap(Vec<u8>),
+}
+
+impl TextState {
+    pub fn new(function: &TextFunction) -> Result<TextState> {
+        match function {
+            MatchRegex(pattern) => Regex::new(pattern).map(TextState::Regex).map_err(|error| {
+                ScanError::Refused(format!("a regular expression does not compile: {error}"))
+            }),
+            MapCharacters(pairs) => {
+                let map: String = ('\0'..='\x7f')
+                    .map(|old| map_character(pairs, old))
+                    .collect();
+                Ok(if map.is_ascii() {
+                    TextState::AsciiMap(map.into())
+                } else {
+                    TextState::None
+                })
+            }
+            ConvertIcuCase(_, locale) => check_locale(locale).map(|()| TextState::None),
+            _ => Ok(TextState::None),
+        }
+    }
+}
+
 pub fn get_result_type(function: &TextFunction, types: &[DataType]) -> Option<DataType> {
     match (function, types) {
         (Length, [Text]) | (Position, [Text, Text]) => Some(Int4),
-        (StartsWith, [Text, Text]) => Some(Bool),
-        (MapCharacters(_) | Trim { .. }, [Text])
+        (StartsWith, [Text, Text]) | (MatchRegex(_), [Text]) => Some(Bool),
+        (MapCharacters(_) | ConvertIcuCase(..) | Trim { .. }, [Text])
         | (Concatenate | Trim { .. }, [Text, Text])
         | (Substring | Left | Right, [Text, Int4])
         | (Substring, [Text, Int4, Int4])
@@ -31,6 +64,7 @@ pub fn get_result_type(function: &TextFunction, types: &[DataType]) -> Option<Da
 
 pub fn apply(
     function: &TextFunction,
+    state: &TextState,
     values: &[Value<'_>],
     output: &mut ColumnBuilder,
 ) -> Result<()> {
@@ -82,13 +116,17 @@ pub fn apply(
                 text.trim_start_matches(|character| trims_start && other.contains(character));
             push_text(rest.trim_end_matches(|character| trims_end && other.contains(character)));
         }
-        MapCharacters(pairs) => {
-            let map_character =
-                |character| match pairs.binary_search_by_key(&character, |pair| pair.0) {
-                    Ok(index) => pairs[index].1,
-                    Err(_) => character,
-                };
-            push_text(&text.chars().map(map_character).collect::<String>());
+        MapCharacters(pairs) => push_varlena(&map_text(pairs, state, &text), output),
+        ConvertIcuCase(case, locale) => {
+            let converted = convert_icu_case(*case, &locale.name, &text);
+            push_text(
+                &converted
+                    .ok_or_else(|| ScanError::Refused("ICU case conversion failed".into()))?,
+            );
+        }
+        MatchRegex(_) => {
+            let is_match = matches!(state, TextState::Regex(regex) if regex.is_match(&text));
+            output.push_word(is_match.into());
         }
         Length => output.push_word(count_characters(&text)),
         Position => {
@@ -98,6 +136,20 @@ pub fn apply(
         StartsWith => output.push_word(text.starts_with(&*other).into()),
     }
     Ok(())
+}
+
+fn map_character(pairs: &[(char, char)], character: char) -> char {
+    let index = pairs.binary_search_by_key(&character, |pair| pair.0);
+    index.map_or(character, |index| pairs[index].1)
+}
+
+fn map_text(pairs: &[(char, char)], state: &TextState, text: &str) -> Vec<u8> {
+    match state {
+        TextState::AsciiMap(map) if text.is_ascii() => {
+            text.bytes().map(|byte| map[usize::from(byte)]).collect()
+        }
+        _ => String::from_iter(text.chars().map(|old| map_character(pairs, old))).into(),
+    }
 }
 
 fn get_text(value: Value<'_>) -> Result<Cow<'_, str>> {

@@ -1,17 +1,16 @@
 //! Arithmetic and fields of dates, timestamps and intervals.
 
-use std::io::Write;
-
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_plan::DataType::{self, Date, Int4, OpaqueBytes, Timestamp, TimestampTz};
 use lakeshared_plan::TimeFunction::{self, *};
 use lakeshared_plan::{ArithmeticOperator, DateUnit, ScanError};
 
+use super::time_format::format_time;
 use super::{get_word, push_varlena};
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_data_error};
 use crate::expression::ZoneRules;
-use crate::expression::calendar::{CivilDate, SECONDS_PER_DAY, add_months, truncate_day};
+use crate::expression::calendar::{SECONDS_PER_DAY, add_months, truncate_day};
 use crate::expression::datetime::{
     MICROS_PER_DAY, MICROS_PER_SECOND, MIN_DAY, create_timestamp, get_second, is_finite,
 };
@@ -24,13 +23,13 @@ const END_DAY: i64 = 2_145_031_949;
 const UNIX_EPOCH_DAY_COUNT: i64 = 10_957;
 /// 365.25 days.
 const SECONDS_PER_YEAR: i64 = 31_557_600;
-const DAYS_PER_MONTH: i64 = 30;
+pub const DAYS_PER_MONTH: i64 = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-struct Interval {
-    micros: i64,
-    days: i32,
-    months: i32,
+pub struct Interval {
+    pub micros: i64,
+    pub days: i32,
+    pub months: i32,
 }
 
 impl Interval {
@@ -45,7 +44,7 @@ impl Interval {
         months: i32::MIN,
     };
 
-    fn from_value(value: Value<'_>) -> Result<Interval> {
+    pub fn from_value(value: Value<'_>) -> Result<Interval> {
         let bytes = match value {
             Value::Bytes(bytes) => bytes.try_into().ok(),
             _ => None,
@@ -59,9 +58,18 @@ impl Interval {
         })
     }
 
-    fn append_to(self, output: &mut ColumnBuilder) {
-        let (days, months) = (self.days.to_le_bytes(), self.months.to_le_bytes());
-        output.push_datum_bytes(&[&self.micros.to_le_bytes()[..], &days, &months].concat());
+    pub fn to_bytes(self) -> [u8; 16] {
+        let (days, months) = (u128::from(self.days as u32), u128::from(self.months as u32));
+        (u128::from(self.micros as u64) | days << 64 | months << 96).to_le_bytes()
+    }
+
+    pub fn append_to(self, output: &mut ColumnBuilder) {
+        output.push_datum_bytes(&self.to_bytes());
+    }
+
+    /// Intervals are compared by their length, with 30 days to a month.
+    pub fn get_sort_key(self) -> i128 {
+        self.count_micros(12 * DAYS_PER_MONTH * SECONDS_PER_DAY)
     }
 
     fn negate(self) -> Result<Interval> {
@@ -139,7 +147,11 @@ pub fn apply(
         Epoch => return compute_epoch(data_type, time)?.append_to(output),
         _ if !is_finite(data_type, time) => output.push_null(),
         Format => push_varlena(
-            &format_time(get_local_second(), &get_payload(values[1])?),
+            &format_time(
+                get_local_second(),
+                time.rem_euclid(MICROS_PER_SECOND),
+                &get_payload(values[1])?,
+            )?,
             output,
         ),
         _ => {
@@ -159,10 +171,7 @@ fn measure_interval(function: TimeFunction, interval: Interval) -> Numeric {
         (Epoch, Interval::INFINITY) => Numeric::PositiveInfinity,
         (Epoch, Interval::NEGATIVE_INFINITY) => Numeric::NegativeInfinity,
         (Epoch, _) => Numeric::from_scaled(interval.count_micros(SECONDS_PER_YEAR), 6),
-        _ => Numeric::from_scaled(
-            interval.count_micros(12 * DAYS_PER_MONTH * SECONDS_PER_DAY),
-            0,
-        ),
+        _ => Numeric::from_scaled(interval.get_sort_key(), 0),
     }
 }
 
@@ -258,7 +267,7 @@ fn compute_epoch(data_type: DataType, time: i64) -> Result<Numeric> {
         .round(6))
 }
 
-fn extract_day_field(function: TimeFunction, day: i64) -> i64 {
+pub fn extract_day_field(function: TimeFunction, day: i64) -> i64 {
     let monday = truncate_day(DateUnit::Week, day).start;
     let count_earlier_days_of_year = |day| day - truncate_day(DateUnit::Year, day).start;
     match function {
@@ -268,34 +277,4 @@ fn extract_day_field(function: TimeFunction, day: i64) -> i64 {
         // A week belongs to the year of its Thursday.
         _ => count_earlier_days_of_year(monday + 3) / 7 + 1,
     }
-}
-
-fn format_time(local_second: i64, mut format: &[u8]) -> Vec<u8> {
-    let CivilDate { year, month, day } =
-        CivilDate::from_day(local_second.div_euclid(SECONDS_PER_DAY));
-    let second_of_day = local_second.rem_euclid(SECONDS_PER_DAY);
-    // Each field has a name, a value and a minimum width. Year 0 is 1 BC.
-    let fields: [(&[u8], i64, usize); _] = [
-        (b"YYYY", year.max(1 - year), 4),
-        (b"MM", month, 2),
-        (b"DD", day, 2),
-        (b"HH24", second_of_day / 3600, 2),
-        (b"MI", second_of_day / 60 % 60, 2),
-        (b"SS", second_of_day % 60, 2),
-        (b"Q", (month + 2) / 3, 1),
-    ];
-    let mut text = Vec::with_capacity(format.len());
-    while let Some((&byte, rest)) = format.split_first() {
-        format = match fields.iter().find(|(name, ..)| format.starts_with(name)) {
-            Some((name, value, width)) => {
-                write!(text, "{value:0width$}").expect("a vector accepts bytes");
-                &format[name.len()..]
-            }
-            None => {
-                text.push(byte);
-                rest
-            }
-        };
-    }
-    text
 }

@@ -165,7 +165,7 @@ impl Generator {
                 .to_datum()
             }
             Uuid => Datum::Bytes(i128::from(number).to_le_bytes().into()),
-            Text | OpaqueBytes => {
+            Text | OpaqueBytes | OrderKey => {
                 let digits = format!("{index:o}");
                 let get_letter = |digit: u8| {
                     ['a', 'b', 'é', '%', '_', '\\', '語', 'c'][usize::from(digit - b'0')]
@@ -203,7 +203,7 @@ impl Generator {
                 "-9223372036854775808",
                 "123456789012345678901234567890123456789012.5",
             ])),
-            Text | OpaqueBytes => {
+            Text | OpaqueBytes | OrderKey => {
                 let encode = self.choose(&[encode_long_text, encode_compressed_text]);
                 encode(self.choose(&["a", "b", "ba", "bébébébébé"]))
             }

@@ -11,7 +11,7 @@ use super::path::{
 use super::{Rel, Root};
 use crate::fragment::{Fragment, Source};
 use crate::nodes::{Expr, Pointer, build_list, insert_unique, read_expressions, read_list};
-use crate::translate::{Unsupported, check_equality_operator, check_fragment};
+use crate::translate::{Unsupported, check_fragment, check_grouping_operator};
 
 pub fn add_aggregation_path(
     root: Root,
@@ -130,7 +130,7 @@ fn list_group_keys(root: Root, group_clauses: *mut List) -> Result<Vec<Expr>, Un
             ))
         };
         if !key.is_runtime_constant() {
-            check_equality_operator(clause.eqop, key, key.get_collation())?;
+            check_grouping_operator(clause.eqop, key, key.get_collation())?;
             insert_unique(&mut keys, key);
         }
     }

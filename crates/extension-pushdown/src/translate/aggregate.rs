@@ -2,18 +2,19 @@
 
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, Expression,
-    NumberFunction, Plan, ScalarFunction,
+    IntervalTotalFunction, NumberFunction, Plan, ScalarFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{
-    AggregateKind, check_collation, get_aggregate_kind, get_comparison_operator, is_opaque,
+    AggregateKind, check_equality_collation, get_aggregate_kind, get_comparison_operator, is_opaque,
 };
 use super::call::build_call;
-use super::comparison::{Operand, build_operator_error};
+use super::comparison::{Operand, build_operator_error, to_sort_key};
 use super::expression::{build_type_error, get_expression_type};
 use super::function::build_function_error;
-use super::padded_text::get_padded_length;
+use super::ordering::ValueOrder;
+use super::padded_text::{get_padded_length, trim_padding};
 use super::top_n::check_sort_operator;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, insert_unique, read_expressions, read_list};
@@ -24,36 +25,50 @@ pub fn check_equality_operator(
     operand: Expr,
     collation: Oid,
 ) -> Result<(), Unsupported> {
+    check_grouping_operator(operator_oid, operand, collation)?;
+    get_padded_length(operand)?;
+    if operand.get_base_type() == pg_sys::INTERVALOID {
+        return Err(build_type_error("this comparison of", pg_sys::INTERVALOID));
+    }
+    Ok(())
+}
+
+/// Like `check_equality_operator`, but also accepts the values that `normalize_key` converts.
+pub fn check_grouping_operator(
+    operator_oid: Oid,
+    operand: Expr,
+    collation: Oid,
+) -> Result<(), Unsupported> {
     if get_comparison_operator(operator_oid) != Some(ComparisonOperator::Equal) {
         return Err(build_operator_error(operator_oid));
     }
-    check_comparable(operand, ComparisonOperator::Equal, collation)
+    check_groupable(operand, collation)
 }
 
-fn check_comparable(
-    operand: Expr,
-    operator: ComparisonOperator,
-    collation: Oid,
-) -> Result<(), Unsupported> {
-    let data_type = get_expression_type(operand);
-    if is_opaque(data_type) {
-        return Err(build_type_error(
-            "comparing values of",
-            operand.get_base_type(),
-        ));
+fn check_groupable(operand: Expr, collation: Oid) -> Result<(), Unsupported> {
+    let (data_type, type_oid) = (get_expression_type(operand), operand.get_base_type());
+    if is_opaque(data_type) && type_oid != pg_sys::INTERVALOID {
+        return Err(build_type_error("comparing values of", type_oid));
     }
-    get_padded_length(operand)?;
-    check_collation(data_type, operator, collation)
+    check_equality_collation(data_type, collation)
 }
 
-/// Checks that scan nodes order values of `operand` as its default operator class does.
-pub(super) fn check_ordering(operand: Expr, collation: Oid) -> Result<(), Unsupported> {
-    let type_oid = operand.get_base_type();
-    // SAFETY: The function looks the type up in the system cache.
-    if type_oid == pg_sys::BPCHAROID || unsafe { pg_sys::type_is_enum(type_oid) } {
-        return Err(build_type_error("ordering values of", type_oid));
+/// Returns a key that is the same for all equal values, if `operand` is not one itself.
+fn normalize_key(node: Expr, operand: &Operand) -> Result<Option<Expression>, Unsupported> {
+    if node.get_base_type() == pg_sys::INTERVALOID {
+        return Ok(Some(to_sort_key(node, operand.clone()).expression));
     }
-    check_comparable(operand, ComparisonOperator::Less, collation)
+    let has_unknown_length = get_padded_length(node).is_err();
+    has_unknown_length
+        .then(|| trim_padding(operand.expression.clone()))
+        .transpose()
+}
+
+fn is_extreme(kind: AggregateKind) -> bool {
+    matches!(
+        kind,
+        AggregateKind::Direct(AggregateFunction::Min | AggregateFunction::Max)
+    )
 }
 
 /// Adds a function of an argument to the aggregation, and returns its result column.
@@ -89,6 +104,23 @@ fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Express
     }
 }
 
+fn build_interval_total(
+    is_average: bool,
+    argument: Expression,
+    add_call: &mut AggregateSink<'_>,
+) -> Expression {
+    use IntervalTotalFunction::{Days, Finish, Magnitude, Microseconds, Months};
+
+    let mut totals = Vec::from([Months, Days, Microseconds, Magnitude].map(|part| {
+        let part = build_call(ScalarFunction::IntervalTotal(part), vec![argument.clone()]);
+        add_call(AggregateFunction::Sum, Some(part))
+    }));
+    if is_average {
+        totals.push(add_call(AggregateFunction::Count, Some(argument)));
+    }
+    build_call(ScalarFunction::IntervalTotal(Finish), totals)
+}
+
 fn build_variance(
     function: NumberFunction,
     argument: Operand,
@@ -117,16 +149,33 @@ impl Translator {
         nodes: &[Expr],
     ) -> Result<Plan, Unsupported> {
         let (mut keys, mut aggregates, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
+        let key_count = nodes
+            .iter()
+            .take_while(|node| node.downcast::<pg_sys::Aggref>().is_none())
+            .count();
+        let mut add_aggregate = |aggregate| key_count + insert_unique(&mut aggregates, aggregate);
         for &node in nodes {
             if let Some(call) = node.downcast() {
-                let add_aggregate =
-                    |aggregate| keys.len() + insert_unique(&mut aggregates, aggregate);
-                outputs.push((node, self.translate_aggregate(call, add_aggregate)?));
-            } else {
-                check_comparable(node, ComparisonOperator::Equal, node.get_collation())?;
-                outputs.push((node, Expression::Column(keys.len())));
-                keys.push(self.translate_expression(node)?);
+                outputs.push((node, self.translate_aggregate(call, &mut add_aggregate)?));
+                continue;
             }
+            check_groupable(node, node.get_collation())?;
+            let operand = self.translate_operand(node)?;
+            let Some(key) = normalize_key(node, &operand)? else {
+                outputs.push((node, Expression::Column(keys.len())));
+                keys.push(operand.expression);
+                continue;
+            };
+            // The key has lost the form of the values, so one of them represents the group.
+            let order = ValueOrder::new(node, pg_sys::C_COLLATION_OID)?;
+            let index = add_aggregate(Aggregate {
+                function: AggregateFunction::Min,
+                argument: Some(order.encode_key(operand.expression)),
+                is_distinct: false,
+                filter: None,
+            });
+            outputs.push((node, order.decode_key(Expression::Column(index))));
+            keys.push(key);
         }
         self.input_columns.clear();
         self.group_outputs = outputs;
@@ -151,7 +200,8 @@ impl Translator {
         let filter = filter
             .map(|node| self.translate_expression(node))
             .transpose()?;
-        let is_distinct = !call.aggdistinct.is_null();
+        // `DISTINCT` does not change an extreme.
+        let is_distinct = !call.aggdistinct.is_null() && !is_extreme(kind);
         let mut add_call = |function, argument| {
             let filter = filter.clone();
             Expression::Column(add_aggregate(Aggregate {
@@ -161,11 +211,16 @@ impl Translator {
                 filter,
             }))
         };
-        let Some(argument) = argument else {
+        let Some((argument, order)) = argument else {
             return Ok(add_call(AggregateFunction::Count, None));
         };
-        Ok(match kind {
-            AggregateKind::Direct(function) => add_call(function, Some(argument.expression)),
+        let result = match kind {
+            AggregateKind::Direct(function) => {
+                add_call(function, Some(order.encode_key(argument.expression)))
+            }
+            AggregateKind::IntervalTotal { is_average } => {
+                build_interval_total(is_average, argument.expression, &mut add_call)
+            }
             AggregateKind::Average => build_average(argument, &mut add_call),
             AggregateKind::Variance { .. } if is_distinct => {
                 return Err(Unsupported::new("a variance of DISTINCT values"));
@@ -183,9 +238,10 @@ impl Translator {
             ),
             AggregateKind::Percentile { is_continuous } => add_call(
                 self.translate_percentile(call, is_continuous)?,
-                Some(argument.expression),
+                Some(order.encode_key(argument.expression)),
             ),
-        })
+        };
+        Ok(order.decode_key(result))
     }
 
     fn translate_percentile(
@@ -194,10 +250,9 @@ impl Translator {
         is_continuous: bool,
     ) -> Result<AggregateFunction, Unsupported> {
         // SAFETY: A percentile has one direct argument, and one sort clause for its other argument.
-        let (fraction, clause, key) = unsafe {
+        let (fraction, clause) = unsafe {
             let clause = read_list::<pg_sys::SortGroupClause>(call.aggorder)[0];
-            let key = Expr::new(pg_sys::get_sortgroupclause_expr(clause.as_ptr(), call.args));
-            (read_expressions(call.aggdirectargs)[0], clause, key)
+            (read_expressions(call.aggdirectargs)[0], clause)
         };
         let fraction_bits = match self
             .get_constant_value(fraction)?
@@ -207,7 +262,7 @@ impl Translator {
             None if self.is_planning() => 0,
             _ => return Err(Unsupported::new("a percentile that is not from 0 to 1")),
         };
-        let is_descending = check_sort_operator(clause.sortop, key)?;
+        let is_descending = check_sort_operator(clause.sortop)?;
         Ok(AggregateFunction::Percentile {
             fraction_bits,
             is_continuous,
@@ -215,11 +270,12 @@ impl Translator {
         })
     }
 
+    /// Returns the argument, and its order if the aggregate depends on that.
     fn translate_aggregate_argument(
         &mut self,
         call: Pointer<pg_sys::Aggref>,
         kind: AggregateKind,
-    ) -> Result<Option<Operand>, Unsupported> {
+    ) -> Result<Option<(Operand, ValueOrder)>, Unsupported> {
         if !call.aggorder.is_null() && !matches!(kind, AggregateKind::Percentile { .. }) {
             return Err(Unsupported::new("ORDER BY in an aggregate"));
         }
@@ -231,13 +287,27 @@ impl Translator {
         let Some(argument) = argument else {
             return Ok(None);
         };
+        let mut operand = self.translate_operand(argument)?;
         // SAFETY: `aggdistinct` lists sort clauses.
         for clause in unsafe { read_list::<pg_sys::SortGroupClause>(call.aggdistinct) } {
-            check_equality_operator(clause.eqop, argument, argument.get_collation())?;
+            check_grouping_operator(clause.eqop, argument, argument.get_collation())?;
+            match (kind, normalize_key(argument, &operand)?) {
+                (AggregateKind::Direct(AggregateFunction::Count), Some(key)) => {
+                    operand.expression = key
+                }
+                (AggregateKind::IntervalTotal { .. }, _) => {
+                    return Err(Unsupported::new("a sum of DISTINCT intervals"));
+                }
+                _ => {}
+            }
         }
-        if let AggregateKind::Direct(AggregateFunction::Min | AggregateFunction::Max) = kind {
-            check_ordering(argument, call.inputcollid)?;
-        }
-        self.translate_operand(argument).map(Some)
+        let order = match kind {
+            AggregateKind::Percentile { .. } => {
+                ValueOrder::new(argument, argument.get_collation())?
+            }
+            _ if is_extreme(kind) => ValueOrder::new(argument, call.inputcollid)?,
+            _ => ValueOrder(None),
+        };
+        Ok(Some((operand, order)))
     }
 }

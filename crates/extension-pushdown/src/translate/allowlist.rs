@@ -1,20 +1,17 @@
 //! The built-in types, operators and functions that scan nodes evaluate.
 
-use lakeshared_plan::{AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType};
+use lakeshared_plan::{
+    AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, JsonbFunction, LetterCase,
+};
 use pgrx::pg_sys::{self, Oid};
 
 use super::Unsupported;
-use super::call::LetterCase;
 
-/// The B-tree families for `bool`, dates and timestamps, floats, integers, `interval`, `numeric`,
-/// `text`, `time` and `uuid`.
-const ORDERED_FAMILY_OIDS: [u32; 9] = [424, 434, 1970, 1976, 1982, 1988, 1994, 1996, 2968];
-/// `bpchar_ops` and `enum_ops`, of which only equality follows from the stored bytes.
-const EQUALITY_FAMILY_OIDS: [u32; 2] = [426, 3522];
-
-unsafe extern "C-unwind" {
-    fn lc_collate_is_c(collation: Oid) -> bool;
-}
+/// The B-tree families for `bool`, `bpchar`, dates and timestamps, floats, integers, `interval`,
+/// `numeric`, `text`, `time`, `uuid` and enums.
+const OPERATOR_FAMILY_OIDS: [u32; 11] = [
+    424, 426, 434, 1970, 1976, 1982, 1988, 1994, 1996, 2968, 3522,
+];
 
 /// Several types can share a representation, because the operator decides what is allowed.
 pub fn get_data_type(base_type: Oid) -> DataType {
@@ -52,11 +49,8 @@ pub fn get_comparison_operator(operator_oid: Oid) -> Option<ComparisonOperator> 
     if operator_oid.to_u32() >= pg_sys::FirstGenbkiObjectId {
         return None;
     }
-    let is_equality = |oid| {
-        let families = ORDERED_FAMILY_OIDS.iter().chain(&EQUALITY_FAMILY_OIDS);
-        get_strategy(oid, families) == Some(pg_sys::BTEqualStrategyNumber)
-    };
-    match get_strategy(operator_oid, &ORDERED_FAMILY_OIDS) {
+    let is_equality = |oid| get_strategy(oid) == Some(pg_sys::BTEqualStrategyNumber);
+    match get_strategy(operator_oid) {
         Some(pg_sys::BTLessStrategyNumber) => Some(ComparisonOperator::Less),
         Some(pg_sys::BTLessEqualStrategyNumber) => Some(ComparisonOperator::LessOrEqual),
         Some(pg_sys::BTGreaterEqualStrategyNumber) => Some(ComparisonOperator::GreaterOrEqual),
@@ -68,41 +62,32 @@ pub fn get_comparison_operator(operator_oid: Oid) -> Option<ComparisonOperator> 
     }
 }
 
-fn get_strategy<'a>(operator_oid: Oid, families: impl IntoIterator<Item = &'a u32>) -> Option<u32> {
-    let mut strategies = families.into_iter().map(|&family| {
+fn get_strategy(operator_oid: Oid) -> Option<u32> {
+    let mut strategies = OPERATOR_FAMILY_OIDS.iter().map(|&family| {
         // SAFETY: The function looks the operator up in the system cache.
         unsafe { pg_sys::get_op_opfamily_strategy(operator_oid, family.into()) as u32 }
     });
     strategies.find(|&strategy| strategy != 0)
 }
 
-/// Checks that comparing the bytes of text values gives the result of `operator` in `collation`.
-pub fn check_collation(
-    data_type: DataType,
-    operator: ComparisonOperator,
-    collation: Oid,
-) -> Result<(), Unsupported> {
-    if data_type != DataType::Text {
-        return Ok(());
-    }
+/// Checks that text values are equal in `collation` exactly if their bytes are.
+pub fn check_deterministic_collation(collation: Oid) -> Result<(), Unsupported> {
     if collation == Oid::INVALID {
         return Err(Unsupported::new("text without a collation"));
     }
-    if matches!(
-        operator,
-        ComparisonOperator::Equal | ComparisonOperator::NotEqual
-    ) {
-        // SAFETY: The function looks the collation up in the system cache.
-        if !unsafe { pg_sys::get_collation_isdeterministic(collation) } {
-            return Err(Unsupported::new("a nondeterministic collation"));
-        }
-    // SAFETY: The closure holds no value with a destructor.
-    } else if !unsafe { pg_sys::ffi::pg_guard_ffi_boundary(|| lc_collate_is_c(collation)) } {
-        return Err(Unsupported::new(
-            "text ordering in a collation other than C",
-        ));
+    // SAFETY: The function looks the collation up in the system cache.
+    if !unsafe { pg_sys::get_collation_isdeterministic(collation) } {
+        return Err(Unsupported::new("a nondeterministic collation"));
     }
     Ok(())
+}
+
+/// Like `check_deterministic_collation`, but accepts any collation for a type other than text.
+pub fn check_equality_collation(data_type: DataType, collation: Oid) -> Result<(), Unsupported> {
+    match data_type {
+        DataType::Text => check_deterministic_collation(collation),
+        _ => Ok(()),
+    }
 }
 
 pub fn check_utf8_encoding() -> Result<(), Unsupported> {
@@ -127,10 +112,12 @@ pub enum Function {
     /// The cast to `numeric(precision, scale)`.
     Constrain,
     ConvertCase(LetterCase),
-    Like {
+    Match {
+        is_regex: bool,
         is_negated: bool,
         ignores_case: bool,
     },
+    JsonbPath(JsonbFunction),
     FormatTime,
     DateTrunc,
     /// `extract`, or `date_part`, which returns `float8`.
@@ -141,6 +128,11 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
     use ArithmeticOperator::{Add, Divide, Modulo, Multiply, Subtract};
     use pg_sys::*;
 
+    let match_pattern = |is_regex, is_negated, ignores_case| Function::Match {
+        is_regex,
+        is_negated,
+        ignores_case,
+    };
     Some(match function_oid.to_u32() {
         F_INT2PL | F_INT24PL | F_INT28PL | F_INT42PL | F_INT4PL | F_INT48PL | F_INT82PL
         | F_INT84PL | F_INT8PL | F_FLOAT4PL | F_FLOAT48PL | F_FLOAT84PL | F_FLOAT8PL
@@ -180,10 +172,16 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
         F_NUMERIC_NUMERIC_INT4 => Function::Constrain,
         F_LOWER_TEXT => Function::ConvertCase(LetterCase::Lower),
         F_UPPER_TEXT => Function::ConvertCase(LetterCase::Upper),
-        oid @ (F_TEXTLIKE | F_TEXTNLIKE | F_TEXTICLIKE | F_TEXTICNLIKE) => Function::Like {
-            is_negated: matches!(oid, F_TEXTNLIKE | F_TEXTICNLIKE),
-            ignores_case: matches!(oid, F_TEXTICLIKE | F_TEXTICNLIKE),
-        },
+        F_TEXTLIKE | F_BPCHARLIKE => match_pattern(false, false, false),
+        F_TEXTNLIKE | F_BPCHARNLIKE => match_pattern(false, true, false),
+        F_TEXTICLIKE | F_BPCHARICLIKE => match_pattern(false, false, true),
+        F_TEXTICNLIKE | F_BPCHARICNLIKE => match_pattern(false, true, true),
+        F_TEXTREGEXEQ | F_REGEXP_LIKE_TEXT_TEXT => match_pattern(true, false, false),
+        F_TEXTREGEXNE => match_pattern(true, true, false),
+        F_TEXTICREGEXEQ => match_pattern(true, false, true),
+        F_TEXTICREGEXNE => match_pattern(true, true, true),
+        F_JSONB_EXTRACT_PATH => Function::JsonbPath(JsonbFunction::GetPath),
+        F_JSONB_EXTRACT_PATH_TEXT => Function::JsonbPath(JsonbFunction::GetPathText),
         F_TO_CHAR_TIMESTAMP_TEXT | F_TO_CHAR_TIMESTAMPTZ_TEXT => Function::FormatTime,
         F_DATE_TRUNC_TEXT_TIMESTAMP | F_DATE_TRUNC_TEXT_TIMESTAMPTZ => Function::DateTrunc,
         F_EXTRACT_TEXT_DATE
@@ -200,6 +198,7 @@ pub fn get_function(function_oid: Oid) -> Option<Function> {
 pub enum AggregateKind {
     Direct(AggregateFunction),
     Average,
+    IntervalTotal { is_average: bool },
     Variance { is_sample: bool, takes_root: bool },
     Percentile { is_continuous: bool },
 }
@@ -219,13 +218,17 @@ pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
         }
         F_MIN_INT2 | F_MIN_INT4 | F_MIN_INT8 | F_MIN_FLOAT4 | F_MIN_FLOAT8 | F_MIN_NUMERIC
         | F_MIN_DATE | F_MIN_TIME | F_MIN_TIMESTAMP | F_MIN_TIMESTAMPTZ | F_MIN_TEXT
-        | F_BOOL_AND | F_EVERY => AggregateKind::Direct(Min),
+        | F_MIN_BPCHAR | F_MIN_ANYENUM | F_MIN_INTERVAL | F_BOOL_AND | F_EVERY => {
+            AggregateKind::Direct(Min)
+        }
         F_MAX_INT2 | F_MAX_INT4 | F_MAX_INT8 | F_MAX_FLOAT4 | F_MAX_FLOAT8 | F_MAX_NUMERIC
         | F_MAX_DATE | F_MAX_TIME | F_MAX_TIMESTAMP | F_MAX_TIMESTAMPTZ | F_MAX_TEXT
-        | F_BOOL_OR => AggregateKind::Direct(Max),
+        | F_MAX_BPCHAR | F_MAX_ANYENUM | F_MAX_INTERVAL | F_BOOL_OR => AggregateKind::Direct(Max),
         F_AVG_INT2 | F_AVG_INT4 | F_AVG_INT8 | F_AVG_FLOAT4 | F_AVG_FLOAT8 | F_AVG_NUMERIC => {
             AggregateKind::Average
         }
+        F_SUM_INTERVAL => AggregateKind::IntervalTotal { is_average: false },
+        F_AVG_INTERVAL => AggregateKind::IntervalTotal { is_average: true },
         F_VARIANCE_INT2 | F_VARIANCE_INT4 | F_VARIANCE_INT8 | F_VARIANCE_NUMERIC
         | F_VAR_SAMP_INT2 | F_VAR_SAMP_INT4 | F_VAR_SAMP_INT8 | F_VAR_SAMP_NUMERIC => {
             variance(true, false)

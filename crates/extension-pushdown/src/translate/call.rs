@@ -1,42 +1,17 @@
 //! The functions that scan nodes evaluate row by row.
 
-use std::sync::LazyLock;
-
 use lakeshared_plan::{
-    ComparisonOperator, DataType, Expression, JsonbFunction, NumberFunction, ScalarFunction,
-    TextFunction, TimeFunction,
+    DataType, Expression, JsonbFunction, NumberFunction, ScalarFunction, TextFunction, TimeFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
-use super::aggregate::check_ordering;
-use super::allowlist::{check_collation, check_utf8_encoding};
+use super::allowlist::{check_deterministic_collation, check_utf8_encoding};
 use super::comparison::Operand;
 use super::expression::{build_type_error, get_expression_type};
+use super::ordering::ValueOrder;
 use super::time_zone::get_session_time_zone;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_expressions};
-
-type CharacterPairs = Vec<(char, char)>;
-
-/// The start of `pg_locale_struct`.
-#[repr(C)]
-struct Locale {
-    provider: u8,
-}
-
-unsafe extern "C-unwind" {
-    static default_locale: Locale;
-    fn lc_ctype_is_c(collation: Oid) -> bool;
-    fn pg_newlocale_from_collation(collation: Oid) -> *const Locale;
-    safe fn unicode_lowercase_simple(code: u32) -> u32;
-    safe fn unicode_uppercase_simple(code: u32) -> u32;
-}
-
-#[derive(Clone, Copy)]
-pub enum LetterCase {
-    Lower,
-    Upper,
-}
 
 pub fn build_call(function: ScalarFunction, arguments: Vec<Expression>) -> Expression {
     Expression::Call {
@@ -104,49 +79,6 @@ pub fn get_scalar_function(function_oid: Oid, result_type: DataType) -> Option<S
     })
 }
 
-/// Returns the characters that `lower` or `upper` changes in `collation`, with their replacements.
-/// The ICU and libc providers have rules that depend on the context or on the operating system.
-pub fn list_case_changes(case: LetterCase, collation: Oid) -> Result<CharacterPairs, Unsupported> {
-    static UNICODE_CHANGES: LazyLock<[CharacterPairs; 2]> = LazyLock::new(|| {
-        [unicode_lowercase_simple, unicode_uppercase_simple].map(|convert| {
-            let convert = |old: char| Some((old, char::from_u32(convert(old.into()))?));
-            let pairs = ('\0'..=char::MAX).filter_map(convert);
-            pairs.filter(|(old, new)| old != new).collect()
-        })
-    });
-    check_utf8_encoding()?;
-    check_collation(DataType::Text, ComparisonOperator::Equal, collation)?;
-    // SAFETY: The collation is valid, and the closure holds no value with a destructor.
-    let (is_ascii_only, provider) = unsafe {
-        pg_sys::ffi::pg_guard_ffi_boundary(|| {
-            if lc_ctype_is_c(collation) {
-                return (true, 0);
-            }
-            let locale = match collation {
-                pg_sys::DEFAULT_COLLATION_OID => &raw const default_locale,
-                _ => pg_newlocale_from_collation(collation),
-            };
-            (false, (*locale).provider)
-        })
-    };
-    if !is_ascii_only && provider != pg_sys::COLLPROVIDER_BUILTIN {
-        return Err(Unsupported::new(
-            "case conversion in an ICU or libc collation",
-        ));
-    }
-    let pairs = UNICODE_CHANGES[case as usize].iter().copied();
-    Ok(pairs
-        .take_while(|(old, _)| !is_ascii_only || old.is_ascii())
-        .collect())
-}
-
-pub fn build_case_conversion(changes: CharacterPairs, operand: Expression) -> Expression {
-    build_call(
-        ScalarFunction::Text(TextFunction::MapCharacters(changes)),
-        vec![operand],
-    )
-}
-
 impl Translator {
     pub(super) fn translate_call(
         &mut self,
@@ -168,7 +100,7 @@ impl Translator {
             ScalarFunction::Text(function) => {
                 check_utf8_encoding()?;
                 if matches!(function, Position | Replace | SplitPart | StartsWith) {
-                    check_collation(DataType::Text, ComparisonOperator::Equal, collation)?;
+                    check_deterministic_collation(collation)?;
                 }
             }
             ScalarFunction::Time(TimeFunction::Subtract | TimeFunction::Epoch, _) => {}
@@ -197,17 +129,15 @@ impl Translator {
         extremum: Pointer<pg_sys::MinMaxExpr>,
         node: Expr,
     ) -> Result<Expression, Unsupported> {
-        check_ordering(node, extremum.inputcollid)?;
+        let order = ValueOrder::new(node, extremum.inputcollid)?;
         let function = match extremum.op {
             pg_sys::MinMaxOp::IS_GREATEST => ScalarFunction::Greatest,
             _ => ScalarFunction::Least,
         };
         // SAFETY: The arguments are expressions.
-        self.translate_call(
-            function,
-            &unsafe { read_expressions(extremum.args) },
-            Oid::INVALID,
-        )
+        let arguments = self.translate_expressions(&unsafe { read_expressions(extremum.args) })?;
+        let keys = arguments.into_iter().map(|value| order.encode_key(value));
+        Ok(order.decode_key(build_call(function, keys.collect())))
     }
 
     /// Translates a cast that prints its operand and parses the text.

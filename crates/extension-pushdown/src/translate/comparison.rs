@@ -2,18 +2,21 @@
 
 use std::ptr;
 
-use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScalarFunction, TimeFunction};
+use lakeshared_plan::{
+    ComparisonOperator, DataType, Expression, OrderFunction, ScalarFunction, TimeFunction,
+};
 use lakeshared_types::Datum;
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{
-    check_collation, get_comparison_operator, get_data_type, is_integer, is_opaque,
+    check_equality_collation, get_comparison_operator, get_data_type, is_integer, is_opaque,
 };
 use super::call::build_call;
 use super::expression::{
     build_boolean, build_null, build_type_error, build_word, get_expression_type, negate_if,
 };
-use super::padded_text::{get_padded_length, pad_operands, pad_value};
+use super::ordering::ValueOrder;
+use super::padded_text::{get_padded_length, pad_operands, pad_value, trim_padding};
 use super::table::copy_constant;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions};
@@ -21,6 +24,7 @@ use crate::nodes::{Expr, Pointer, read_c_string, read_expressions};
 /// 294277-01-01, the first date that has no timestamp, in days since 2000-01-01.
 const END_TIMESTAMP_DATE: i32 = 106_751_983;
 
+#[derive(Clone)]
 pub(super) struct Operand {
     pub expression: Expression,
     pub data_type: DataType,
@@ -71,7 +75,7 @@ pub(super) fn unify_operand_types(
 }
 
 /// Intervals are compared by their length, with 30 days to a month.
-fn to_sort_key(node: Expr, operand: Operand) -> Operand {
+pub(super) fn to_sort_key(node: Expr, operand: Operand) -> Operand {
     if node.get_base_type() != pg_sys::INTERVALOID {
         return operand;
     }
@@ -139,7 +143,7 @@ fn convert_constant(operand: Operand, target_type: DataType) -> Result<Expressio
 
 /// # Safety
 /// `array` must be an array of `element_type`.
-unsafe fn copy_array_elements(array: pg_sys::Datum, element_type: Oid) -> Vec<Datum> {
+pub(super) unsafe fn copy_array_elements(array: pg_sys::Datum, element_type: Oid) -> Vec<Datum> {
     let (mut value, mut is_null) = (pg_sys::Datum::null(), false);
     let mut elements = Vec::new();
     // SAFETY: The caller guarantees the type of the array, and so that of its elements.
@@ -175,13 +179,30 @@ impl Translator {
         };
         let left = self.translate_operand(operands[0])?;
         let right = self.translate_operand(operands[1])?;
-        check_collation(left.data_type, operator, operation.inputcollid)?;
+        check_equality_collation(left.data_type, operation.inputcollid)?;
         let (left, right) = (
             to_sort_key(operands[0], left),
             to_sort_key(operands[1], right),
         );
         let (mut left, mut right) = unify_operand_types(left, right)?;
-        pad_operands(&operands, [&mut left, &mut right])?;
+        let type_oid = operands[0].get_base_type();
+        if matches!(
+            operator,
+            ComparisonOperator::Equal | ComparisonOperator::NotEqual
+        ) {
+            if type_oid == pg_sys::BPCHAROID {
+                pad_operands(&operands, [&mut left, &mut right])?;
+            }
+        } else if type_oid != pg_sys::INTERVALOID
+            && let ValueOrder(Some(order)) = ValueOrder::new(operands[0], operation.inputcollid)?
+        {
+            // Unlike a comparison of two keys, a call is evaluated once for each dictionary entry.
+            left = build_call(
+                ScalarFunction::Order(OrderFunction::Compare, order),
+                vec![left, right],
+            );
+            right = build_word(DataType::Int4, 0);
+        }
         Ok(Expression::Compare {
             operator,
             left: Box::new(left),
@@ -250,11 +271,7 @@ impl Translator {
             (operands, pg_sys::getBaseType(element_type))
         };
         let operand = self.translate_operand(operands[0])?;
-        check_collation(
-            operand.data_type,
-            ComparisonOperator::Equal,
-            operation.inputcollid,
-        )?;
+        check_equality_collation(operand.data_type, operation.inputcollid)?;
         let operand = match (operand.data_type, get_data_type(element_type)) {
             (DataType::Int8, DataType::Int2 | DataType::Int4)
             | (DataType::Int4, DataType::Int2) => operand.expression,
@@ -265,7 +282,10 @@ impl Translator {
             }
             _ => return Err(build_type_error("this IN list of", element_type)),
         };
-        let padded_length = get_padded_length(operands[0])?;
+        let (operand, padded_length) = match get_padded_length(operands[0]) {
+            Ok(length) => (operand, length),
+            Err(_) => (trim_padding(operand)?, Some(0)),
+        };
         let Some(array) = self.get_constant_value(operands[1])? else {
             return Ok(build_null(DataType::Bool));
         };

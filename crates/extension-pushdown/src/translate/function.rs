@@ -1,18 +1,18 @@
 //! Functions, casts and arithmetic operators.
 
 use lakeshared_plan::{
-    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, NumberFunction,
-    ScalarFunction, TimeFunction,
+    ArithmeticOperator, DataType, DateUnit, Expression, JsonbFunction, NumberFunction,
+    ScalarFunction, TimeFunction, split_format_item,
 };
+use lakeshared_types::Datum;
 use pgrx::FromDatum;
 use pgrx::pg_sys::{self, Oid};
 
-use super::allowlist::{Function, check_collation, check_utf8_encoding, get_function, is_opaque};
-use super::call::{
-    LetterCase, build_call, build_case_conversion, get_scalar_function, list_case_changes,
-};
-use super::comparison::{Operand, build_operator_error, unify_operand_types};
+use super::allowlist::{Function, check_utf8_encoding, get_function, is_opaque};
+use super::call::{build_call, get_scalar_function};
+use super::comparison::{Operand, build_operator_error, copy_array_elements, unify_operand_types};
 use super::expression::{build_null, get_expression_type, negate_if};
+use super::locale::get_character_rules;
 use super::time_zone::{get_named_time_zone, get_session_time_zone};
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, read_c_string};
@@ -89,8 +89,10 @@ impl Translator {
                 None => build_function_error(function_oid),
             });
         };
-        self.can_raise_error |=
-            !matches!(function, Function::Like { .. } | Function::ConvertCase(_));
+        self.can_raise_error |= !matches!(
+            function,
+            Function::Match { .. } | Function::ConvertCase(_) | Function::JsonbPath(_)
+        );
         match function {
             Function::Arithmetic(operator) => {
                 self.translate_arithmetic(operator, arguments, result_type)
@@ -106,17 +108,26 @@ impl Translator {
                 self.translate_rounding(function, arguments)
             }
             Function::FormatTime => self.translate_time_format(arguments),
-            Function::ConvertCase(case) => Ok(build_case_conversion(
-                list_case_changes(case, collation)?,
-                self.translate_expression(arguments[0])?,
-            )),
-            Function::Like {
+            Function::ConvertCase(case) => {
+                let function = get_character_rules(collation)?.get_case_conversion(case)?;
+                self.translate_call(ScalarFunction::Text(function), arguments, collation)
+            }
+            Function::Match {
+                is_regex,
                 is_negated,
                 ignores_case,
-            } => Ok(negate_if(
-                is_negated,
-                self.translate_like(arguments, ignores_case, collation)?,
-            )),
+            } => {
+                let translate = if is_regex {
+                    Self::translate_regex_match
+                } else {
+                    Self::translate_like
+                };
+                Ok(negate_if(
+                    is_negated,
+                    translate(self, arguments, ignores_case, collation)?,
+                ))
+            }
+            Function::JsonbPath(function) => self.translate_jsonb_path(function, arguments),
             Function::Extract if result_type == DataType::Float8 => {
                 let field = self.translate_date_function(function, arguments, result_type)?;
                 Ok(match field {
@@ -218,15 +229,18 @@ impl Translator {
     }
 
     fn translate_time_format(&mut self, arguments: &[Expr]) -> Result<Expression, Unsupported> {
-        // PostgreSQL could read other adjacent fields as a different one, such as `DDD`.
-        const WORDS: [&str; 10] = [
-            "", "YYYY", "MM", "DD", "HH24", "MI", "SS", "Q", "YYYYMM", "YYYYMMDD",
-        ];
         if let Some(format) = self.get_constant_text(arguments[1])? {
-            let format = String::from_utf8_lossy(&format);
-            let mut words = format.split(['-', '/', ':', '.', ' ']);
-            if format.is_empty() || !words.all(|word| WORDS.contains(&word)) {
-                return Err(Unsupported::new("this format of to_char"));
+            if !format.is_ascii() {
+                check_utf8_encoding()?;
+            }
+            let mut rest = format.as_slice();
+            // An empty format, for which the result is NULL, has no first item.
+            loop {
+                (_, rest) = split_format_item(rest)
+                    .ok_or_else(|| Unsupported::new("this format of to_char"))?;
+                if rest.is_empty() {
+                    break;
+                }
             }
         }
         self.translate_call(
@@ -236,52 +250,32 @@ impl Translator {
         )
     }
 
-    fn get_constant_text(&mut self, node: Expr) -> Result<Option<Vec<u8>>, Unsupported> {
+    pub(super) fn get_constant_text(&mut self, node: Expr) -> Result<Option<Vec<u8>>, Unsupported> {
         let value = self.get_constant_value(node)?;
         // SAFETY: The callers pass `text` arguments, which have the layout of `bytea`.
         Ok(value.and_then(|value| unsafe { Vec::<u8>::from_datum(value, false) }))
     }
 
-    fn translate_like(
+    fn translate_jsonb_path(
         &mut self,
+        function: JsonbFunction,
         operands: &[Expr],
-        ignores_case: bool,
-        collation: Oid,
     ) -> Result<Expression, Unsupported> {
-        check_utf8_encoding()?;
-        check_collation(DataType::Text, ComparisonOperator::Equal, collation)?;
-        let case_changes = ignores_case.then(|| list_case_changes(LetterCase::Lower, collation));
-        let case_changes = case_changes.transpose()?;
-        let mut operand = self.translate_expression(operands[0])?;
-        let Some(mut pattern) = self.get_constant_text(operands[1])? else {
-            return Ok(build_null(DataType::Bool));
+        let mut arguments = vec![self.translate_expression(operands[0])?];
+        let steps = match self.get_constant_value(operands[1])? {
+            // SAFETY: The path has type `text[]`.
+            Some(path) => unsafe { copy_array_elements(path, pg_sys::TEXTOID) },
+            None => vec![Datum::Null],
         };
-        if let Some(changes) = case_changes {
-            let lower = |old| {
-                changes
-                    .iter()
-                    .find(|pair| pair.0 == old)
-                    .map_or(old, |pair| pair.1)
-            };
-            pattern =
-                String::from_iter(String::from_utf8_lossy(&pattern).chars().map(lower)).into();
-            operand = build_case_conversion(changes, operand);
+        if steps.is_empty() {
+            return Err(Unsupported::new("an empty jsonb path"));
         }
-        let operand = Box::new(operand);
-        // Whether such a pattern raises an error depends on how far matching gets in each row.
-        if pattern
-            .iter()
-            .rev()
-            .take_while(|&&byte| byte == b'\\')
-            .count()
-            % 2
-            == 1
-        {
-            return Err(Unsupported::new(
-                "a LIKE pattern that ends with the escape character",
-            ));
-        }
-        Ok(Expression::Like { operand, pattern })
+        let build_step = |value| Expression::Constant {
+            data_type: DataType::Text,
+            value,
+        };
+        arguments.extend(steps.into_iter().map(build_step));
+        Ok(build_call(ScalarFunction::Jsonb(function), arguments))
     }
 
     fn translate_date_function(

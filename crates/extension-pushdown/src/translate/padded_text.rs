@@ -1,13 +1,15 @@
 //! Equality of `char(n)` values.
 //!
 //! It ignores trailing spaces. But all values with one type modifier have the same number of
-//! characters, so two of them are equal exactly if their bytes are.
+//! characters, so two of them are equal exactly if their bytes are. Others are trimmed first.
 
-use lakeshared_plan::Expression;
+use lakeshared_plan::{Expression, ScalarFunction, TextFunction};
 use lakeshared_types::Datum;
 use pgrx::pg_sys;
 
 use super::Unsupported;
+use super::allowlist::check_utf8_encoding;
+use super::call::build_call;
 use crate::nodes::Expr;
 
 const LONG_HEADER_LENGTH: usize = 4;
@@ -27,17 +29,28 @@ pub fn get_padded_length(node: Expr) -> Result<Option<usize>, Unsupported> {
     length.map(Some).map_err(|_| build_length_error())
 }
 
-/// Makes the translated `operands` of an equality comparable as bytes, by padding a constant.
+pub fn trim_padding(value: Expression) -> Result<Expression, Unsupported> {
+    check_utf8_encoding()?;
+    let function = TextFunction::Trim {
+        trims_start: false,
+        trims_end: true,
+    };
+    Ok(build_call(ScalarFunction::Text(function), vec![value]))
+}
+
+/// Makes the translated `operands` of an equality comparable as bytes.
 pub fn pad_operands(nodes: &[Expr], operands: [&mut Expression; 2]) -> Result<(), Unsupported> {
     let is_constant = |operand: &Expression| matches!(operand, Expression::Constant { .. });
-    let Some(length) = get_padded_length(nodes[usize::from(is_constant(operands[0]))])? else {
-        return Ok(());
-    };
-    for (&node, operand) in nodes.iter().zip(operands) {
+    let mut lengths = (nodes.iter().zip(&operands))
+        .filter(|(_, operand)| !is_constant(operand))
+        .map(|(&node, _)| get_padded_length(node).ok().flatten());
+    let first_length = lengths.next().flatten();
+    let common_length = first_length.filter(|_| lengths.all(|length| length == first_length));
+    for operand in operands {
         match operand {
-            Expression::Constant { value, .. } => pad_value(value, length),
-            _ if get_padded_length(node)? == Some(length) => {}
-            _ => return Err(build_length_error()),
+            Expression::Constant { value, .. } => pad_value(value, common_length.unwrap_or(0)),
+            _ if common_length.is_none() => *operand = trim_padding(operand.clone())?,
+            _ => {}
         }
     }
     Ok(())

@@ -3,21 +3,20 @@
 use lakeshared_plan::{ComparisonOperator, Expression, SortKey};
 use pgrx::pg_sys::Oid;
 
-use super::aggregate::check_ordering;
 use super::allowlist::get_comparison_operator;
 use super::comparison::build_operator_error;
+use super::ordering::ValueOrder;
 use super::{Translator, Unsupported};
 use crate::fragment::TopN;
-use crate::nodes::{Expr, insert_unique};
+use crate::nodes::insert_unique;
 
 /// Each thread of each scan node holds up to twice this many rows.
 pub const MAX_TOP_ROW_COUNT: usize = 100_000;
 /// Scan nodes compare with a threshold row by an expression that is nested twice for each key.
 const MAX_SORT_KEY_COUNT: usize = 32;
 
-/// Returns whether the order is descending, if scan nodes can sort `key` as `operator_oid` does.
-pub fn check_sort_operator(operator_oid: Oid, key: Expr) -> Result<bool, Unsupported> {
-    check_ordering(key, key.get_collation())?;
+/// Returns whether the order is descending, if `operator_oid` is of a default operator class.
+pub fn check_sort_operator(operator_oid: Oid) -> Result<bool, Unsupported> {
     match get_comparison_operator(operator_oid) {
         Some(ComparisonOperator::Less) => Ok(false),
         Some(ComparisonOperator::Greater) => Ok(true),
@@ -44,9 +43,11 @@ impl Translator {
             .iter()
             .filter(|clause| !clause.key.is_runtime_constant())
         {
+            let order = ValueOrder::new(clause.key, clause.key.get_collation())?;
+            let key = order.encode_key(self.translate_expression(clause.key)?);
             keys.push(SortKey {
-                is_descending: check_sort_operator(clause.operator_oid, clause.key)?,
-                column_index: insert_unique(outputs, self.translate_expression(clause.key)?),
+                is_descending: check_sort_operator(clause.operator_oid)?,
+                column_index: insert_unique(outputs, key),
                 has_nulls_first: clause.has_nulls_first,
             });
         }
