@@ -114,9 +114,10 @@ fn assess_health(state: &NodeState) -> (Health, Option<String>) {
 
 /// Asks all nodes at the same time. An unresponsive node delays the result by a few seconds.
 pub fn fetch_cluster_report(config: &ClusterConfig) -> Vec<NodeReport> {
+    let nodes = config.list_current_nodes();
     let states: Vec<NodeState> = std::thread::scope(|scope| {
         let spawn_request = |node| scope.spawn(move || fetch_node_state(config, node));
-        let threads: Vec<_> = config.nodes.iter().map(spawn_request).collect();
+        let threads: Vec<_> = nodes.iter().map(spawn_request).collect();
         threads
             .into_iter()
             .map(|thread| thread.join().expect("a status request panicked"))
@@ -127,7 +128,7 @@ pub fn fetch_cluster_report(config: &ClusterConfig) -> Vec<NodeReport> {
         _ => None,
     };
     let committed_lsn = states.iter().filter_map(get_commit_lsn).max();
-    (config.nodes.iter().zip(states))
+    (nodes.iter().zip(states))
         .map(|(node, state)| NodeReport::new(node, state, committed_lsn))
         .collect()
 }

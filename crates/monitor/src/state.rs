@@ -75,7 +75,7 @@ fn fetch_shard_statuses(
 ) -> anyhow::Result<Vec<ShardStatus>> {
     let mut client = StorageClient::for_node(config, &node.name);
     client.set_timeout(REQUEST_TIMEOUT);
-    let shards = config.list_followed_shards(node.role, &node.name);
+    let shards = config.get_placement().list_followed_shards(&node.name);
     shards
         .into_iter()
         .map(|shard| Ok(client.get_shard_status(shard)?))
