@@ -55,6 +55,9 @@ pub enum ScanError {
     /// A node, the log or the object store did not respond in time. A retry can succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// The node has no capacity left. The row path would move the overload to PostgreSQL.
+    #[error("{0}")]
+    Overloaded(String),
     #[error("the scan was cancelled")]
     Cancelled,
     /// Corrupt data or an invalid plan.

@@ -81,6 +81,7 @@ fn raise_scan_error(error: ScanError) -> ! {
         }
         ScanError::Refused(_) => PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
         ScanError::Unavailable(_) => PgSqlErrorCode::ERRCODE_SYSTEM_ERROR,
+        ScanError::Overloaded(_) => PgSqlErrorCode::ERRCODE_INSUFFICIENT_RESOURCES,
         ScanError::Cancelled => PgSqlErrorCode::ERRCODE_QUERY_CANCELED,
         ScanError::Internal(_) => PgSqlErrorCode::ERRCODE_INTERNAL_ERROR,
     };
