@@ -68,12 +68,12 @@ pub enum NumberFunction {
     /// between `Text` and an integer type or `Numeric`. Text other than a plain decimal number that
     /// fits the type refuses the query.
     Convert(DataType),
-    /// Returns its `Float8` argument, but refuses one that could make `avg` overflow.
+    /// Returns its `Float8` argument, but refuses one that could make `avg` or a variance overflow.
     CheckAverageInput,
     /// The final function of `avg`, from the `Float8` sum and the `Int8` count.
     FloatAverage,
     /// The final function of a variance or a standard deviation, from the `Int8` count, the
-    /// `Numeric` sum and the `Numeric` sum of squares.
+    /// `Numeric` sum and the `Numeric` sum of squares, or from the result of `FloatMoments`.
     Variance {
         is_sample: bool,
         takes_root: bool,

@@ -57,6 +57,9 @@ pub enum AggregateFunction {
     /// Returns `Int8` for `Int2` and `Int4`, `Numeric` for `Int8` and `Numeric`, and the argument's
     /// type for floats.
     Sum,
+    /// The `OpaqueBytes` argument of `NumberFunction::Variance`, from `Float8` values that have
+    /// passed `NumberFunction::CheckAverageInput`.
+    FloatMoments,
     /// On `Bool`, this is `bool_and`.
     Min,
     /// On `Bool`, this is `bool_or`.

@@ -9,6 +9,7 @@ use lakeshared_plan::{ArithmeticOperator, DataType};
 
 use super::extremum::Extremum;
 use super::grouper::GroupIds;
+use super::moments::Moments;
 use super::specification::{Argument, FilterSet, Function, Output};
 use super::sum::{ExactSum, Lanes};
 use crate::Result;
@@ -31,6 +32,7 @@ struct ArgumentState<'a> {
     null_counts: Vec<i64>,
     exact_sum: Option<ExactSum>,
     float_sums: Option<Vec<f64>>,
+    moments: Option<Vec<Moments>>,
     min: Option<Extremum>,
     max: Option<Extremum>,
 }
@@ -51,6 +53,7 @@ impl<'a> Accumulators<'a> {
                 null_counts: Vec::new(),
                 exact_sum: has_exact_sum.then(|| ExactSum::new(sum_count)),
                 float_sums: has(Function::SumFloat).then(Vec::new),
+                moments: has(Function::Moments).then(Vec::new),
                 min: has(Function::Min).then(|| Extremum::new(data_type, Ordering::Less)),
                 max: has(Function::Max).then(|| Extremum::new(data_type, Ordering::Greater)),
             }
@@ -111,6 +114,7 @@ impl ArgumentState<'_> {
     fn get_byte_size(&self) -> usize {
         let extrema = self.min.iter().chain(&self.max);
         (self.null_counts.capacity() + self.float_sums.as_ref().map_or(0, Vec::capacity)) * 8
+            + self.moments.as_ref().map_or(0, Vec::capacity) * size_of::<Moments>()
             + self.exact_sum.as_ref().map_or(0, ExactSum::get_byte_size)
             + extrema.map(Extremum::get_byte_size).sum::<usize>()
     }
@@ -143,6 +147,12 @@ impl ArgumentState<'_> {
                     decode_float(data_type, vector.values[row]),
                 );
                 *sum = apply_to_floats(ArithmeticOperator::Add, data_type, *sum, value)?;
+            }
+        }
+        if let Some(moments) = &mut self.moments {
+            moments.resize(group_count, Moments::default());
+            for row in valid_rows.iter_ones() {
+                moments[groups.get(row)].add_value(vector.get_value(row))?;
             }
         }
         for extremum in self.min.iter_mut().chain(&mut self.max) {
@@ -189,6 +199,10 @@ impl ArgumentState<'_> {
             Function::SumFloat => build_column(data_type, &validity, |row, builder| {
                 let sums = self.float_sums.as_ref().expect(MISSING_STATE);
                 builder.push_word(encode_float(data_type, sums[groups.start + row]));
+                Ok(())
+            }),
+            Function::Moments => build_column(DataType::OpaqueBytes, &validity, |row, builder| {
+                self.moments.as_ref().expect(MISSING_STATE)[groups.start + row].append_to(builder);
                 Ok(())
             }),
             Function::Min | Function::Max => {

@@ -8,10 +8,12 @@ mod accumulators;
 mod aggregator;
 mod extremum;
 mod grouper;
+mod moments;
 mod parallel;
 mod percentile;
 mod specification;
 mod sum;
 
+pub use moments::Moments;
 pub use parallel::{aggregate_partially, merge_partial_results};
 pub use specification::AggregationPlan;

@@ -17,6 +17,8 @@ pub enum Function {
     SumCounts,
     SumNumeric,
     SumFloat,
+    /// Of `Float8` values, or of its own partial results.
+    Moments,
     Min,
     Max,
 }
@@ -281,6 +283,7 @@ impl Function {
         match self {
             Function::Count | Function::SumInteger | Function::SumCounts => DataType::Int8,
             Function::SumNumeric => DataType::Numeric,
+            Function::Moments => DataType::OpaqueBytes,
             Function::SumFloat | Function::Min | Function::Max => argument_type,
         }
     }
@@ -309,6 +312,7 @@ fn resolve_function(
         (AggregateFunction::Sum, Some(DataType::Int8 | DataType::Numeric)) => Function::SumNumeric,
         (AggregateFunction::Sum, Some(data_type)) if is_integer(data_type) => Function::SumInteger,
         (AggregateFunction::Sum, Some(data_type)) if is_float(data_type) => Function::SumFloat,
+        (AggregateFunction::FloatMoments, Some(DataType::Float8)) => Function::Moments,
         (AggregateFunction::Min, Some(data_type)) if is_comparable(data_type) => Function::Min,
         (AggregateFunction::Max, Some(data_type)) if is_comparable(data_type) => Function::Max,
         // The final merge meets at most one result for each group.

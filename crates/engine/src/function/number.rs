@@ -7,6 +7,7 @@ use lakeshared_plan::ScanError;
 
 use super::{get_word, push_varlena};
 use crate::Result;
+use crate::aggregate::Moments;
 use crate::error::{create_integer_overflow_error, create_out_of_range_error, create_sql_error};
 use crate::kernels::build_mask;
 use crate::numeric::{Direction, Numeric};
@@ -31,6 +32,7 @@ pub fn get_result_type(function: NumberFunction, types: &[DataType]) -> Option<D
             Floor | Ceil | Truncate { scale: 0 } | RoundToEven | SquareRoot | CheckAverageInput,
             [Float8],
         )
+        | (Variance { .. }, [DataType::OpaqueBytes])
         | (FloatAverage, [Float8, Int8]) => Some(Float8),
         (Convert(target), &[source]) => [(source, target), (target, source)]
             .iter()
@@ -57,24 +59,7 @@ pub fn apply(
                 takes_root,
             },
             _,
-        ) => {
-            let count = get_word(values[0])?;
-            if count <= is_sample.into() {
-                output.push_null();
-                return Ok(());
-            }
-            let (sum, square_sum) = (
-                Numeric::from_value(values[1])?,
-                Numeric::from_value(values[2])?,
-            );
-            let variance = Numeric::compute_variance(count, is_sample, &sum, &square_sum)?;
-            return if takes_root {
-                variance.compute_root()
-            } else {
-                variance
-            }
-            .append_to(output);
-        }
+        ) => return finish_variance(is_sample, takes_root, values, output),
         (_, DataType::Numeric) => {
             return apply_to_numeric(function, Numeric::from_value(values[0])?)?.append_to(output);
         }
@@ -95,6 +80,49 @@ pub fn apply(
     Ok(())
 }
 
+fn finish_variance(
+    is_sample: bool,
+    takes_root: bool,
+    values: &[Value<'_>],
+    output: &mut ColumnBuilder,
+) -> Result<()> {
+    if let &[state] = values {
+        let moments = Moments::from_value(state)?;
+        let divisor = moments.count - f64::from(is_sample);
+        let variance = moments.squared_deviation_sum / divisor;
+        let word = encode_float(
+            Float8,
+            if takes_root {
+                variance.sqrt()
+            } else {
+                variance
+            },
+        );
+        output.push_value(if divisor > 0.0 {
+            Value::Word(word)
+        } else {
+            Value::Null
+        });
+        return Ok(());
+    }
+    let count = get_word(values[0])?;
+    if count <= is_sample.into() {
+        output.push_null();
+        return Ok(());
+    }
+    let (sum, square_sum) = (
+        Numeric::from_value(values[1])?,
+        Numeric::from_value(values[2])?,
+    );
+    let variance = Numeric::compute_variance(count, is_sample, &sum, &square_sum)?;
+    let result = if takes_root {
+        variance.compute_root()
+    } else {
+        variance
+    };
+    result.append_to(output)
+}
+
 pub fn check_average_inputs(inputs: &Vector, active: &Bitmap) -> Result<()> {
     let mut large_rows = build_mask(&inputs.values, |word| {
         let magnitude = decode_float(Float8, word).abs();
@@ -102,7 +130,8 @@ pub fn check_average_inputs(inputs: &Vector, active: &Bitmap) -> Result<()> {
     });
     large_rows.intersect(&inputs.get_valid_rows(active));
     if large_rows.has_ones() {
-        let reason = format!("avg of a float above {MAX_AVERAGE_INPUT:e} can overflow");
+        let reason =
+            format!("avg or a variance of a float above {MAX_AVERAGE_INPUT:e} can overflow");
         return Err(ScanError::Refused(reason));
     }
     Ok(())

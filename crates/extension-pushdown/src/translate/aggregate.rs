@@ -74,21 +74,26 @@ fn is_extreme(kind: AggregateKind) -> bool {
 /// Adds a function of an argument to the aggregation, and returns its result column.
 type AggregateSink<'a> = dyn FnMut(AggregateFunction, Option<Expression>) -> Expression + 'a;
 
-fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Expression {
-    let call_function =
-        |function, arguments| build_call(ScalarFunction::Number(function), arguments);
-    let data_type = argument.data_type;
-    let argument = match data_type {
+/// Converts a float to `Float8`, and makes scan nodes refuse one whose square could overflow.
+fn guard_float(argument: Operand) -> Expression {
+    let function = ScalarFunction::Number(NumberFunction::CheckAverageInput);
+    match argument.data_type {
         DataType::Float4 => argument.cast_to(DataType::Float8),
-        DataType::Float8 => {
-            call_function(NumberFunction::CheckAverageInput, vec![argument.expression])
-        }
+        DataType::Float8 => build_call(function, vec![argument.expression]),
         _ => argument.expression,
-    };
+    }
+}
+
+fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Expression {
+    let data_type = argument.data_type;
+    let argument = guard_float(argument);
     let sum = add_call(AggregateFunction::Sum, Some(argument.clone()));
     let count = add_call(AggregateFunction::Count, Some(argument));
     if matches!(data_type, DataType::Float4 | DataType::Float8) {
-        return call_function(NumberFunction::FloatAverage, vec![sum, count]);
+        return build_call(
+            ScalarFunction::Number(NumberFunction::FloatAverage),
+            vec![sum, count],
+        );
     }
     let [left, right] = [sum, count].map(|operand| {
         Box::new(Expression::Cast {
@@ -126,6 +131,10 @@ fn build_variance(
     argument: Operand,
     add_call: &mut AggregateSink<'_>,
 ) -> Expression {
+    if matches!(argument.data_type, DataType::Float4 | DataType::Float8) {
+        let state = add_call(AggregateFunction::FloatMoments, Some(guard_float(argument)));
+        return build_call(ScalarFunction::Number(function), vec![state]);
+    }
     let argument = argument.cast_to(DataType::Numeric);
     let square = Expression::Arithmetic {
         operator: ArithmeticOperator::Multiply,

@@ -229,24 +229,27 @@ pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
         }
         F_SUM_INTERVAL => AggregateKind::IntervalTotal { is_average: false },
         F_AVG_INTERVAL => AggregateKind::IntervalTotal { is_average: true },
-        F_VARIANCE_INT2 | F_VARIANCE_INT4 | F_VARIANCE_INT8 | F_VARIANCE_NUMERIC
-        | F_VAR_SAMP_INT2 | F_VAR_SAMP_INT4 | F_VAR_SAMP_INT8 | F_VAR_SAMP_NUMERIC => {
+        F_VARIANCE_INT2 | F_VARIANCE_INT4 | F_VARIANCE_INT8 | F_VARIANCE_FLOAT4
+        | F_VARIANCE_FLOAT8 | F_VARIANCE_NUMERIC | F_VAR_SAMP_INT2 | F_VAR_SAMP_INT4
+        | F_VAR_SAMP_INT8 | F_VAR_SAMP_FLOAT4 | F_VAR_SAMP_FLOAT8 | F_VAR_SAMP_NUMERIC => {
             variance(true, false)
         }
-        F_VAR_POP_INT2 | F_VAR_POP_INT4 | F_VAR_POP_INT8 | F_VAR_POP_NUMERIC => {
-            variance(false, false)
-        }
+        F_VAR_POP_INT2 | F_VAR_POP_INT4 | F_VAR_POP_INT8 | F_VAR_POP_FLOAT4 | F_VAR_POP_FLOAT8
+        | F_VAR_POP_NUMERIC => variance(false, false),
         F_STDDEV_INT2
         | F_STDDEV_INT4
         | F_STDDEV_INT8
+        | F_STDDEV_FLOAT4
+        | F_STDDEV_FLOAT8
         | F_STDDEV_NUMERIC
         | F_STDDEV_SAMP_INT2
         | F_STDDEV_SAMP_INT4
         | F_STDDEV_SAMP_INT8
+        | F_STDDEV_SAMP_FLOAT4
+        | F_STDDEV_SAMP_FLOAT8
         | F_STDDEV_SAMP_NUMERIC => variance(true, true),
-        F_STDDEV_POP_INT2 | F_STDDEV_POP_INT4 | F_STDDEV_POP_INT8 | F_STDDEV_POP_NUMERIC => {
-            variance(false, true)
-        }
+        F_STDDEV_POP_INT2 | F_STDDEV_POP_INT4 | F_STDDEV_POP_INT8 | F_STDDEV_POP_FLOAT4
+        | F_STDDEV_POP_FLOAT8 | F_STDDEV_POP_NUMERIC => variance(false, true),
         F_PERCENTILE_CONT_FLOAT8_FLOAT8 => AggregateKind::Percentile {
             is_continuous: true,
         },
