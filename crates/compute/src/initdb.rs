@@ -1,13 +1,15 @@
 //! The data directory from which a new cluster is imported.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, ensure};
 use lakeshared_config::ClusterConfig;
-use lakeshared_pgstate::read_data_directory;
+use lakeshared_pgstate::add_descriptor_file;
 
 use crate::installation::{Installation, recreate_directory, run_to_completion};
+use crate::source_directory::{check_source, copy_source};
 
 const INITDB_OPTIONS: [&str; 8] = [
     "--username=postgres",
@@ -21,16 +23,22 @@ const INITDB_OPTIONS: [&str; 8] = [
 ];
 
 /// Single-user mode can modify `template0`, and assigns OIDs below those of user objects.
-const SINGLE_USER_OPTIONS: [&str; 5] = [
+const SINGLE_USER_OPTIONS: [&str; 6] = [
     "--single",
     "-F",
     "-j",
     "--exit_on_error=on",
     "--log_min_error_statement=panic",
+    "--",
 ];
 
-/// The cluster's configuration replaces these files of an imported directory.
-const SETTINGS_FILES: [&str; 2] = ["postgresql.conf", "postgresql.auto.conf"];
+const OUTPUT_FILE_NAME: &str = "lakeshared_output";
+/// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
+const LIST_DATABASES: &str = "COPY (
+    SELECT encode(convert_to(datname, 'SQL_ASCII'), 'hex') FROM pg_database WHERE datconnlimit <> -2
+) TO '/proc/self/cwd/lakeshared_output'";
+/// Installs the extension, and writes the descriptors of the database's tables.
+const PREPARE_DATABASE: &str = include_str!("prepare_database.sql");
 
 /// Creates a cleanly shut down PostgreSQL data directory, ready for import, below
 /// `work_directory`, and returns its path.
@@ -46,27 +54,21 @@ pub fn create_initial_data_directory(
 }
 
 /// Like [`create_initial_data_directory`], but starts from a copy of `source`, which it does not
-/// modify.
+/// modify. `report_progress` receives the copied and the total bytes.
 pub fn copy_initial_data_directory(
     config: &ClusterConfig,
     work_directory: &Path,
     source: &Path,
 ) -> anyhow::Result<PathBuf> {
-    // Single-user mode would recover a copy of a running server, and hide that it is inconsistent.
-    read_data_directory(source).with_context(|| format!("cannot import {}", source.display()))?;
+    check_source(source).with_context(|| format!("cannot import {}", source.display()))?;
     prepare_data_directory(config, work_directory, |installation, path| {
-        // Following links copies the tablespaces and the WAL too.
-        let mut copy = Command::new("cp");
-        run_to_completion(copy.args(["-RL", "--"]).arg(source.join(".")).arg(path), "")?;
-        for name in SETTINGS_FILES {
-            std::fs::write(path.join(name), "")?;
-        }
-        recreate_directory(&path.join("pg_replslot"), 0o700)?;
+        copy_source(source, path, &|_, _| {})?;
         Ok(installation.transfer_ownership(path)?)
     })
 }
 
-/// Adds the superuser and the extension to the files that `create_files` puts in a new directory.
+/// Adds the superuser, the extension and the table descriptors to the files that `create_files`
+/// puts in a new directory.
 fn prepare_data_directory(
     config: &ClusterConfig,
     work_directory: &Path,
@@ -84,21 +86,31 @@ fn prepare_data_directory(
         .and_then(|()| recreate_directory(&path, 0o700))
         .with_context(|| format!("cannot create {}", path.display()))?;
     create_files(&installation, &path)?;
-    let run_statement = |database: &str, statement: &str| {
-        let mut server = installation.build_command("postgres", &path);
-        run_to_completion(server.args(SINGLE_USER_OPTIONS).arg(database), statement)
-            .with_context(|| format!("cannot prepare the database {database}"))
-    };
     let literal = password.replace('\'', "''");
-    run_statement(
-        "postgres",
-        &format!(
-            "DO $$BEGIN IF to_regrole('postgres') IS NULL THEN CREATE ROLE postgres; END IF; END$$;
-            ALTER ROLE postgres SUPERUSER LOGIN PASSWORD '{literal}'"
-        ),
-    )?;
-    for database in ["template0", "template1", "postgres"] {
-        run_statement(database, "CREATE EXTENSION IF NOT EXISTS lakeshared")?;
+    let statements = format!(
+        "DO $$BEGIN IF to_regrole('postgres') IS NULL THEN CREATE ROLE postgres; END IF; END$$;
+        ALTER ROLE postgres SUPERUSER LOGIN PASSWORD '{literal}'; {LIST_DATABASES}"
+    );
+    for database in run_statements(&installation, &path, b"postgres", &statements)? {
+        let descriptors = run_statements(&installation, &path, &database, PREPARE_DATABASE)?;
+        for descriptor in descriptors.iter().filter(|data| !data.is_empty()) {
+            add_descriptor_file(&path, descriptor)?;
+        }
     }
     Ok(path)
+}
+
+/// Returns the byte strings that `statements` write to [`OUTPUT_FILE_NAME`] as hexadecimal lines.
+fn run_statements(
+    installation: &Installation,
+    data_directory: &Path,
+    database: &[u8],
+    statements: &str,
+) -> anyhow::Result<Vec<Vec<u8>>> {
+    let database = OsStr::from_bytes(database);
+    let mut server = installation.build_command("postgres", data_directory);
+    run_to_completion(server.args(SINGLE_USER_OPTIONS).arg(database), statements)
+        .with_context(|| format!("cannot prepare the database {}", database.display()))?;
+    let output = std::fs::read_to_string(data_directory.join(OUTPUT_FILE_NAME))?;
+    Ok(output.lines().map(hex::decode).collect::<Result<_, _>>()?)
 }

@@ -5,6 +5,7 @@ mod initdb;
 mod installation;
 mod server;
 mod settings;
+mod source_directory;
 mod supervisor;
 
 pub use initdb::{copy_initial_data_directory, create_initial_data_directory};

@@ -7,6 +7,7 @@
 //! So no `RefCell` in this crate stays borrowed across such a call.
 
 mod descriptor;
+mod descriptor_export;
 mod descriptor_log;
 pub mod ffi;
 mod forks;

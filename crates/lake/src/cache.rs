@@ -163,7 +163,7 @@ impl FileCache {
     }
 
     /// Returns `None`, and forgets the local copy, unless it yields the expected bytes.
-    fn read_local_extent(&self, file: &FileRef, extent: Extent) -> Option<Bytes> {
+    pub fn read_local_extent(&self, file: &FileRef, extent: Extent) -> Option<Bytes> {
         let handle = self.open_local_file(&file.name)?;
         let mut content = vec![0; extent.byte_count as usize];
         match handle.and_then(|handle| handle.read_exact_at(&mut content, extent.offset)) {

@@ -37,6 +37,8 @@ pub enum LakeError {
         lsn: Lsn,
         oldest_lsn: Lsn,
     },
+    #[error("the command's pin was not renewed in time, so files may have been deleted")]
+    PinExpired,
     #[error("{0} cannot be scanned until it has a newer Parquet image")]
     AwaitingImage(StripeId),
     #[error("the manifest has no user table {0}")]

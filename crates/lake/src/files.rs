@@ -136,7 +136,7 @@ impl FileUploader {
     }
 }
 
-pub(crate) fn get_shard_directory(shard: ShardId) -> String {
+pub fn get_shard_directory(shard: ShardId) -> String {
     format!("shards/{:04}", shard.0)
 }
 

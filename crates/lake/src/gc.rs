@@ -19,7 +19,10 @@ const SAMPLES_PER_RETENTION: u32 = 32;
 impl ShardOwner {
     /// Advances `gc.horizon` to what was covered `retention` ago, advances `gc.history_floor` as
     /// far as pins allow, and deletes files that were dropped `retention` ago and that no pin
-    /// needs. Returns the number of deleted files.
+    /// or hold needs. Returns the number of deleted files.
+    ///
+    /// The horizon does not pass `max_horizon`, an LSN that every shard has covered. So the object
+    /// store always has an LSN at which all shards can be restored.
     ///
     /// Ages count from the first call that saw a state, so call this several times per `retention`.
     /// It sends no request when there is nothing to do.
@@ -27,8 +30,12 @@ impl ShardOwner {
         &mut self,
         retention: Duration,
         now: SystemTime,
+        max_horizon: Lsn,
     ) -> Result<usize, LakeError> {
-        self.update_gc_state(|gc, covered_lsn| advance_horizon(gc, covered_lsn, retention, now))?;
+        self.update_gc_state(|gc, covered_lsn| {
+            record_times(gc, covered_lsn, retention, now);
+            advance_horizon(gc, retention, now, max_horizon);
+        })?;
 
         let manifest = self.get_manifest().clone();
         let mut expired_files: Vec<_> = manifest.gc.dropped_files.iter().collect();
@@ -44,6 +51,11 @@ impl ShardOwner {
         let bucket = &self.published.bucket;
         let pinned_lsn = read_min_pinned_lsn(bucket, now)?;
         expired_files.retain(|(_, file)| file.last_covered_lsn < pinned_lsn);
+        if !expired_files.is_empty() {
+            self.holds.refresh_holds(bucket, manifest.shard)?;
+            let held_names = self.holds.list_file_names();
+            expired_files.retain(|(name, _)| !held_names.contains(name));
+        }
         let deleted_names: Vec<&String> = expired_files.iter().map(|(name, _)| *name).collect();
         bucket.delete_objects(&deleted_names)?;
 
@@ -89,7 +101,23 @@ impl ShardOwner {
     }
 }
 
-fn advance_horizon(gc: &mut GcState, covered_lsn: Lsn, retention: Duration, now: SystemTime) {
+impl GcState {
+    /// Returns the horizon that `retention` alone allows at `now`.
+    pub fn compute_due_horizon(&self, retention: Duration, now: SystemTime) -> Lsn {
+        let samples = self.lsn_samples.iter();
+        let expired_samples = samples.take_while(|(time, _)| has_elapsed(retention, *time, now));
+        expired_samples.last().map_or(self.horizon, |&(_, lsn)| lsn)
+    }
+}
+
+fn advance_horizon(gc: &mut GcState, retention: Duration, now: SystemTime, max_horizon: Lsn) {
+    let due_horizon = gc.compute_due_horizon(retention, now);
+    gc.horizon = gc.horizon.max(due_horizon.min(max_horizon));
+    // The sample of a horizon that has to wait stays.
+    (gc.lsn_samples).retain(|&(_, lsn)| due_horizon <= lsn && gc.horizon < lsn);
+}
+
+fn record_times(gc: &mut GcState, covered_lsn: Lsn, retention: Duration, now: SystemTime) {
     let is_sample_due = match gc.lsn_samples.back() {
         Some(&(time, lsn)) => {
             lsn < covered_lsn && has_elapsed(retention / SAMPLES_PER_RETENTION, time, now)
@@ -98,10 +126,6 @@ fn advance_horizon(gc: &mut GcState, covered_lsn: Lsn, retention: Duration, now:
     };
     if is_sample_due {
         gc.lsn_samples.push_back((now, covered_lsn));
-    }
-    let is_expired = |(time, _): &mut (SystemTime, Lsn)| has_elapsed(retention, *time, now);
-    while let Some((_, lsn)) = gc.lsn_samples.pop_front_if(is_expired) {
-        gc.horizon = lsn;
     }
     for file in gc.dropped_files.values_mut() {
         file.drop_time.get_or_insert(now);

@@ -9,6 +9,8 @@ mod error;
 mod files;
 mod gc;
 mod history;
+mod history_pin;
+mod holds;
 mod log_file;
 mod manifest;
 mod owner;
@@ -19,8 +21,10 @@ mod watcher;
 
 pub use cache::FileCache;
 pub use error::LakeError;
-pub use files::{Extent, FileKind, FileRef, FileUploader};
+pub use files::{Extent, FileKind, FileRef, FileUploader, get_shard_directory};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
+pub use history_pin::HistoryPin;
+pub use holds::{HoldCache, release_holds};
 pub use log_file::{
     EncodedLogFile, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange, StripeSummary,
     Truncation, merge_log_files,

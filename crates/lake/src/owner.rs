@@ -8,7 +8,7 @@ use lakeshared_types::ShardId;
 
 use crate::files::get_manifest_name;
 use crate::manifest::DroppedFile;
-use crate::{FileUploader, GcState, LakeError, Manifest, ManifestWatcher};
+use crate::{FileUploader, GcState, HoldCache, LakeError, Manifest, ManifestWatcher};
 
 /// Publishes a shard's first manifest. It fails with a conflict if the shard has one.
 pub fn create_manifest(bucket: &Bucket, manifest: &Manifest) -> Result<(), LakeError> {
@@ -20,6 +20,7 @@ pub fn create_manifest(bucket: &Bucket, manifest: &Manifest) -> Result<(), LakeE
 pub struct ShardOwner {
     /// Always at a manifest of this owner's generation.
     pub(crate) published: ManifestWatcher,
+    pub(crate) holds: HoldCache,
 }
 
 impl ShardOwner {
@@ -44,7 +45,12 @@ impl ShardOwner {
             generation: watcher.manifest.generation.next(),
             ..Manifest::clone(&watcher.manifest)
         };
-        Ok(swap_manifest(watcher, manifest)?.map(|published| ShardOwner { published }))
+        Ok(
+            swap_manifest(watcher, manifest)?.map(|published| ShardOwner {
+                published,
+                holds: HoldCache::default(),
+            }),
+        )
     }
 
     /// Returns the last manifest that is known to be published.

@@ -12,7 +12,7 @@ use crate::watcher::read_manifests;
 
 const PIN_DIRECTORY: &str = "pins";
 /// How long the pin of a stopped node delays garbage collection.
-const PIN_LIFETIME: Duration = Duration::from_secs(600);
+pub(crate) const PIN_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -94,6 +94,11 @@ impl PinHolder {
             self.version = None;
         }
         Ok(())
+    }
+
+    /// Removes a pin whose name is never used again.
+    pub(crate) fn delete_pin(self) -> Result<(), BucketError> {
+        self.bucket.delete_object(&self.name)
     }
 
     /// Writes conditionally, so that a delayed earlier write cannot replace this one.

@@ -21,19 +21,38 @@ const CHECKPOINT_OFFSET: usize = 40;
 const TRACK_COMMIT_TIMESTAMP_OFFSET: usize = 200;
 const CRC_OFFSET: usize = 288;
 
-/// The name, offset and only supported value of some `u32` fields of the control file.
-const REQUIRED_FIELDS: [(&str, usize, u32); 7] = [
-    ("control file version", VERSION_OFFSET, CONTROL_VERSION),
+const USE_REPLICATION: &str = "move the data by logical replication or pg_dump instead";
+
+/// The name, offset and only supported value of some `u32` fields of the control file, and the
+/// remedy for any other value.
+const REQUIRED_FIELDS: [(&str, usize, u32, &str); 7] = [
+    (
+        "control file version",
+        VERSION_OFFSET,
+        CONTROL_VERSION,
+        USE_REPLICATION,
+    ),
     (
         "cluster state (1 is shut down)",
         STATE_OFFSET,
         STATE_SHUT_DOWN,
+        "start its server as a primary, and stop it with `pg_ctl stop -m fast`",
     ),
-    ("timeline", CHECKPOINT_OFFSET + 8, TIMELINE),
-    ("block size", 216, PAGE_SIZE as u32),
-    ("WAL block size", 224, PAGE_SIZE as u32),
-    ("WAL segment size", 228, WAL_SEGMENT_SIZE as u32),
-    ("data checksum version", 252, 0),
+    ("timeline", CHECKPOINT_OFFSET + 8, TIMELINE, USE_REPLICATION),
+    ("block size", 216, PAGE_SIZE as u32, USE_REPLICATION),
+    ("WAL block size", 224, PAGE_SIZE as u32, USE_REPLICATION),
+    (
+        "WAL segment size",
+        228,
+        WAL_SEGMENT_SIZE as u32,
+        "run `pg_resetwal --wal-segsize=16` on it",
+    ),
+    (
+        "data checksum version",
+        252,
+        0,
+        "run `pg_checksums --disable` on it",
+    ),
 ];
 
 /// The fields of a checkpoint that a new writer continues from.
@@ -148,11 +167,11 @@ impl ControlFile {
             let message = "pg_control fails its checksum, or is not from PostgreSQL 17";
             return Err(StateError::Corrupt(message.to_owned()));
         }
-        for (name, offset, expected) in REQUIRED_FIELDS {
+        for (name, offset, expected, remedy) in REQUIRED_FIELDS {
             let actual = read_u32(data, offset)?;
             if actual != expected {
                 return Err(StateError::Unsupported(format!(
-                    "the data directory's {name} is {actual}, expected {expected}"
+                    "the data directory's {name} is {actual}, expected {expected}; {remedy}"
                 )));
             }
         }
@@ -200,7 +219,7 @@ impl ControlFile {
     /// Returns a file that has only the required fields and a checkpoint.
     pub(crate) fn build_minimal(counters: &Counters, start_lsn: Lsn) -> ControlFile {
         let mut contents = [0; CRC_OFFSET];
-        for (_, offset, value) in REQUIRED_FIELDS {
+        for (_, offset, value, _) in REQUIRED_FIELDS {
             contents[offset..][..4].copy_from_slice(&value.to_le_bytes());
         }
         let checkpoint = counters.encode_checkpoint(start_lsn, 0);

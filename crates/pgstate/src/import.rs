@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lakeshared_pgformat::custom::decode_descriptor;
 use lakeshared_pgformat::wal::record_types::xlog;
 use lakeshared_pgformat::wal::{NewRecord, ResourceManager};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Oid, PAGE_SIZE, RelationId};
@@ -20,6 +21,7 @@ use crate::versioned::Versioned;
 use crate::{Counters, ForkState, StateError, SystemState};
 
 const BLOCKS_PER_FILE: u64 = 131_072;
+const DESCRIPTOR_DIRECTORY: &str = "lakeshared_descriptors";
 
 pub struct ImportedDirectory {
     /// Its LSN is the end of the shutdown checkpoint, and is every fork's creation LSN.
@@ -63,7 +65,22 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
         }
     }
     let forks = state.add_forks(&files)?;
+    if path.join(DESCRIPTOR_DIRECTORY).exists() {
+        for (_, file_path) in list_directory(&path.join(DESCRIPTOR_DIRECTORY))? {
+            let descriptor = decode_descriptor(&read_file(&file_path)?)?;
+            state.set_descriptor(descriptor, state.header.lsn, &mut Vec::new());
+        }
+    }
     Ok(ImportedDirectory { state, forks })
+}
+
+/// Stores an encoded table descriptor in the data directory `path`, for [`read_data_directory`].
+pub fn add_descriptor_file(path: &Path, data: &[u8]) -> Result<(), StateError> {
+    let directory = path.join(DESCRIPTOR_DIRECTORY);
+    let name = decode_descriptor(data)?.relation.to_string();
+    std::fs::create_dir_all(&directory)
+        .and_then(|()| std::fs::write(directory.join(name.replace('/', "_")), data))
+        .map_err(build_io_error(&directory))
 }
 
 pub(crate) fn create_empty_state(control_file: ControlFile) -> Result<SystemState, StateError> {

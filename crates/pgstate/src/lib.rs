@@ -5,6 +5,7 @@
 //! [`SystemState::write_start_files`] turns it into a writer's data directory.
 
 mod apply;
+mod changes;
 mod chunks;
 mod control;
 mod error;
@@ -22,10 +23,11 @@ mod transactions;
 mod versioned;
 
 pub use apply::is_status_truncation;
+pub use changes::StateChange;
 pub use chunks::Chunk;
 pub use control::Counters;
 pub use error::StateError;
-pub use import::{ImportedDirectory, read_data_directory};
+pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};
 pub use relations::{ForkState, RelationState};
 pub use state::{Effect, SystemState};
 pub use transactions::TransactionStatus;

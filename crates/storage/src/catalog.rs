@@ -27,6 +27,9 @@ pub(crate) struct StorageState {
     log_summaries: Vec<LogSummary>,
     /// The transactions in progress at the covered LSN whose outcomes the shard must log.
     pub(crate) open_xids: Vec<Xid>,
+    /// The highest commit timestamp up to the covered LSN, or else the time of the cluster's
+    /// creation, in microseconds since 2000-01-01 UTC.
+    pub(crate) last_commit_time: i64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

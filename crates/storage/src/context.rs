@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, StorageSettings};
-use lakeshared_types::ShardMap;
+use lakeshared_types::{ShardId, ShardMap};
 
 use crate::cache::Caches;
 
@@ -15,6 +15,8 @@ pub(crate) const IO_CONCURRENCY: usize = 16;
 pub(crate) struct Context {
     pub(crate) node_name: String,
     pub(crate) shard_map: ShardMap,
+    /// The shards that have an owner, and that garbage collection waits for. A simulation has one.
+    pub(crate) active_shards: Vec<ShardId>,
     pub(crate) settings: StorageSettings,
     pub(crate) retention: Duration,
     pub(crate) caches: Caches,
@@ -32,6 +34,7 @@ impl Context {
         Ok(Context {
             node_name: node_name.to_owned(),
             shard_map: config.shard_map,
+            active_shards: config.shard_map.list_shards().collect(),
             settings: config.storage.clone(),
             retention: config.retention,
             caches: Caches::open(bucket, directory, &config.storage)?,

@@ -11,6 +11,7 @@ use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PageId, ShardId, ShardMap
 
 use crate::layer::Layer;
 use crate::size_history::{SizeChange, SizeHistory};
+use crate::state_history::ChangeArchiver;
 
 /// A page is reported as hot each time that it gains this many changes in one layer.
 const HOT_PAGE_CHANGE_COUNT: u32 = 128;
@@ -46,6 +47,7 @@ pub(crate) struct Head {
     pub(crate) hot_pages: Vec<PageId>,
     /// The transactions in progress that can have written rows in this shard.
     open_xids: HashSet<Xid>,
+    archiver: Option<ChangeArchiver>,
     effects: Vec<Effect>,
     payload: Vec<u8>,
 }
@@ -65,12 +67,16 @@ impl Head {
             size_history: SizeHistory::default(),
             hot_pages: Vec::new(),
             open_xids: open_xids.iter().copied().collect(),
+            archiver: ChangeArchiver::create_for_shard(shard),
             effects: Vec::new(),
             payload: Vec::new(),
         }
     }
 
     pub(crate) fn freeze_layer(&mut self) -> FrozenLayer {
+        if let Some(archiver) = &mut self.archiver {
+            archiver.flush_position(&mut self.open_layer.state_changes);
+        }
         let next_layer = Layer::new(self.state.get_lsn());
         FrozenLayer {
             layer: std::mem::replace(&mut self.open_layer, next_layer),
@@ -82,6 +88,10 @@ impl Head {
     pub(crate) fn apply_record(&mut self, record: &Record<'_>) -> anyhow::Result<()> {
         let mut effects = std::mem::take(&mut self.effects);
         self.state.apply(record, &mut effects)?;
+        if let Some(archiver) = &mut self.archiver {
+            let output = &mut self.open_layer.state_changes;
+            archiver.add_record(&self.state, record, &effects, output);
+        }
         for effect in effects.drain(..) {
             self.apply_effect(effect, record.end_lsn);
         }
@@ -125,7 +135,11 @@ impl Head {
 
     fn apply_effect(&mut self, effect: Effect, lsn: Lsn) {
         match effect {
-            Effect::Committed(end) => self.end_transaction(&end, lsn, Outcome::Commit),
+            Effect::Committed(end) => {
+                let layer = &mut self.open_layer;
+                layer.last_commit_time = layer.last_commit_time.max(end.timestamp);
+                self.end_transaction(&end, lsn, Outcome::Commit);
+            }
             Effect::Aborted(end) => self.end_transaction(&end, lsn, Outcome::Abort),
             Effect::UnpreparedAborted => {
                 let prepared_xids = self.state.list_prepared_xids().collect();

@@ -43,6 +43,9 @@ pub(crate) struct Layer {
     pub(crate) start_lsn: Lsn,
     pub(crate) outcomes: Vec<(Lsn, Outcome)>,
     pub(crate) size_changes: Vec<SizeChange>,
+    /// See [`crate::state_history`].
+    pub(crate) state_changes: Vec<u8>,
+    pub(crate) last_commit_time: i64,
     /// See [`lakeshared_lake::TableEntry::required_image_lsns`].
     pub(crate) required_images: BTreeMap<StripeId, Lsn>,
     stripes: HashMap<StripeId, StripeChanges>,
@@ -61,7 +64,7 @@ impl Layer {
     /// Returns the approximate memory use.
     pub(crate) fn get_byte_count(&self) -> u64 {
         let list_bytes = size_of_val(&*self.outcomes) + size_of_val(&*self.size_changes);
-        (self.change_bytes + list_bytes) as u64
+        (self.change_bytes + list_bytes + self.state_changes.len()) as u64
     }
 
     /// Returns how many changes of `block` the layer now has.

@@ -4,6 +4,7 @@
 mod cache;
 mod catalog;
 mod context;
+mod creation;
 mod head;
 mod images;
 mod import;
@@ -13,14 +14,20 @@ mod maintenance;
 mod node;
 mod read;
 mod rebuild;
+mod restore;
 mod server;
 mod shard;
 #[cfg(test)]
 mod simulation;
 mod size_history;
 mod state_files;
+mod state_history;
 mod threads;
+mod verify;
 mod version;
 
-pub use import::import_data_directory;
+pub use creation::ProgressCallback;
+pub use import::{import_data_directory, upload_data_directory};
 pub use node::run_node;
+pub use restore::{RestoreReport, RestoreTarget, restore_cluster};
+pub use verify::{ObjectReport, verify_objects};

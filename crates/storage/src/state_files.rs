@@ -14,6 +14,7 @@ use lakeshared_types::{BlockNumber, ForkId, Lsn};
 
 use crate::context::Context;
 use crate::size_history::SizeChange;
+use crate::state_history::{Checkpoint, is_current_chunk};
 
 const FORMAT_VERSION: u8 = 1;
 const MAX_COMPRESSION_RATIO: usize = 255;
@@ -28,7 +29,7 @@ fn upload_chunk(uploader: &FileUploader, name: &str, data: &[u8]) -> Result<File
     uploader.upload_file(FileKind::StateChunk { name }, content.into())
 }
 
-fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<Vec<u8>> {
+pub(crate) fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<Vec<u8>> {
     let content = file.download_content(bucket)?;
     decode_chunk(&content).with_context(|| format!("{} is corrupt", file.name))
 }
@@ -50,27 +51,27 @@ fn parse_sizes_key(key: &str) -> Option<Lsn> {
     u64::from_str_radix(digits, 16).ok().map(Lsn)
 }
 
-/// Uploads what `old_chunks` lacks, and returns the state chunks of the next manifest.
+pub(crate) fn build_sizes_key(end_lsn: Lsn) -> String {
+    format!("{SIZES_PREFIX}{:016X}", end_lsn.0)
+}
+
+/// Uploads `uploads` and what `old_chunks` lacks of `state`, and returns
+/// the state chunks of the next manifest.
 pub(crate) fn upload_state(
     uploader: &FileUploader,
     concurrency: usize,
     old_chunks: &BTreeMap<String, FileRef>,
     state: &SystemState,
-    size_changes: &[SizeChange],
+    mut uploads: Vec<(String, Vec<u8>)>,
 ) -> anyhow::Result<BTreeMap<String, FileRef>> {
     let mut chunks = old_chunks.clone();
-    chunks.retain(|key, _| parse_sizes_key(key).is_some());
-    let mut uploads = Vec::new();
+    chunks.retain(|key, _| !is_current_chunk(key));
     for chunk in state.list_chunks() {
         let key = format!("{}@{:X}", chunk.name, chunk.version.0);
         match old_chunks.get(&key) {
             Some(file) => drop(chunks.insert(key, file.clone())),
             None => uploads.push((key, chunk.encode())),
         }
-    }
-    if !size_changes.is_empty() {
-        let key = format!("{SIZES_PREFIX}{:016X}", state.get_lsn().0);
-        uploads.push((key, postcard::to_stdvec(size_changes)?));
     }
     let files = map_concurrently(&uploads, concurrency, |(key, data)| {
         upload_chunk(uploader, key, data)
@@ -84,7 +85,29 @@ pub(crate) fn download_state(
     context: &Context,
     manifest: &Manifest,
 ) -> anyhow::Result<SystemState> {
-    let files: Vec<(&str, &FileRef)> = (manifest.state_chunks.iter())
+    let chunks = manifest.state_chunks.iter();
+    let chunks = chunks.filter(|(key, _)| is_current_chunk(key));
+    let chunks = chunks.map(|(key, file)| (key.as_str(), file));
+    assemble_state(context, chunks, manifest.covered_lsn)
+}
+
+pub(crate) fn download_checkpoint(
+    context: &Context,
+    manifest: &Manifest,
+    checkpoint: Checkpoint,
+) -> anyhow::Result<SystemState> {
+    let (chunks, prefix) = (manifest.state_chunks.iter(), checkpoint.get_key_prefix());
+    let chunks = chunks.filter_map(|(key, file)| Some((key.strip_prefix(&prefix)?, file)));
+    assemble_state(context, chunks, checkpoint.lsn)
+}
+
+/// The keys of `chunks` have the form `NAME@VERSION`.
+fn assemble_state<'a>(
+    context: &Context,
+    chunks: impl Iterator<Item = (&'a str, &'a FileRef)>,
+    expected_lsn: Lsn,
+) -> anyhow::Result<SystemState> {
+    let files: Vec<(&str, &FileRef)> = chunks
         .filter_map(|(key, file)| Some((key.rsplit_once('@')?.0, file)))
         .collect();
     let contents = map_concurrently(&files, context.io_concurrency, |(_, file)| {
@@ -92,10 +115,10 @@ pub(crate) fn download_state(
     })?;
     let names = files.iter().map(|&(name, _)| name);
     let state = SystemState::from_chunks(names.zip(contents.iter().map(Vec::as_slice)))?;
-    let (state_lsn, covered_lsn) = (state.get_lsn(), manifest.covered_lsn);
+    let state_lsn = state.get_lsn();
     ensure!(
-        state_lsn == covered_lsn,
-        "the system state is at {state_lsn}, but its manifest covers {covered_lsn}"
+        state_lsn == expected_lsn,
+        "the system state is at {state_lsn}, but its manifest has {expected_lsn}"
     );
     Ok(state)
 }

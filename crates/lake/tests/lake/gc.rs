@@ -2,8 +2,8 @@
 
 use std::time::{Duration, SystemTime};
 
-use lakeshared_lake::{LakeError, PinHolder, ShardOwner};
-use lakeshared_types::Lsn;
+use lakeshared_lake::{HistoryPin, LakeError, PinHolder, ShardOwner, release_holds};
+use lakeshared_types::{Lsn, ShardMap};
 
 use crate::fixture::*;
 
@@ -16,7 +16,9 @@ fn get_time(seconds: u64) -> SystemTime {
 
 /// Returns the number of deleted files, the horizon and the history floor.
 fn collect_garbage(owner: &mut ShardOwner, seconds: u64) -> (usize, u64, u64) {
-    let deleted_count = owner.collect_garbage(RETENTION, get_time(seconds)).unwrap();
+    let deleted_count = owner
+        .collect_garbage(RETENTION, get_time(seconds), Lsn::MAX)
+        .unwrap();
     let gc = &owner.get_manifest().gc;
     (deleted_count, gc.horizon.0, gc.history_floor.0)
 }
@@ -66,6 +68,39 @@ fn pin_keeps_history_and_files_until_it_moves_or_ends() {
 
     holder.release_pin().unwrap();
     assert_eq!(collect_garbage(&mut owner, 201), (1, 500, 500));
+}
+
+#[test]
+fn horizon_waits_for_the_slowest_shard() {
+    let fixture = Fixture::new();
+    let mut owner = fixture.acquire_shard("first");
+    publish_new_file(&mut owner, 300);
+    for (seconds, max_horizon, expected_lsn) in [(0, 150, 100), (10, 150, 150), (11, 400, 300)] {
+        (owner.collect_garbage(RETENTION, get_time(seconds), Lsn(max_horizon))).unwrap();
+        assert_eq!(owner.get_manifest().gc.history_floor, Lsn(expected_lsn));
+    }
+}
+
+#[test]
+fn hold_keeps_its_files_and_no_history() {
+    let fixture = Fixture::new();
+    let shard_map = ShardMap {
+        shard_count: 1,
+        blocks_per_stripe: 16,
+    };
+    let mut owner = fixture.acquire_shard("first");
+    let pin = HistoryPin::acquire(&fixture.bucket, shard_map, "test").unwrap();
+    let files = [200, 300, 400].map(|lsn| publish_new_file(&mut owner, lsn));
+    collect_garbage(&mut owner, 0);
+    assert_eq!(collect_garbage(&mut owner, 10), (0, 400, 100));
+    let file_names = [(SHARD, [files[0].name.clone()].into())].into();
+    pin.create_holds("snapshot", file_names).unwrap();
+    drop(pin);
+    assert_eq!(collect_garbage(&mut owner, 11), (1, 400, 400));
+    assert!(fixture.contains_object(&files[0]));
+    release_holds(&fixture.bucket, shard_map, "snapshot").unwrap();
+    assert_eq!(collect_garbage(&mut owner, 12), (1, 400, 400));
+    assert!(!fixture.contains_object(&files[0]));
 }
 
 #[test]

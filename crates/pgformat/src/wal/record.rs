@@ -79,6 +79,32 @@ pub(super) struct BlockHeader {
 }
 
 impl<'a> Record<'a> {
+    /// Returns a record that registers no block, for one that is not read from raw WAL.
+    pub fn without_blocks(
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+        previous_lsn: Lsn,
+        xid: Xid,
+        resource_manager: ResourceManager,
+        info: u8,
+        main_data: &'a [u8],
+    ) -> Record<'a> {
+        Record {
+            start_lsn,
+            end_lsn,
+            previous_lsn,
+            xid,
+            resource_manager,
+            info,
+            top_level_xid: None,
+            origin_id: 0,
+            command_ids: CommandIds::default(),
+            main_data,
+            block_headers: &[],
+            block_payload: &[],
+        }
+    }
+
     /// Returns the registered blocks in ascending order of ID. To find the pages that the record
     /// changes, use [`Record::list_block_changes`] instead.
     #[inline]

@@ -12,7 +12,8 @@ use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 use crate::catalog::{Activity, Catalog, LogSummary};
 use crate::context::Context;
 use crate::head::FrozenLayer;
-use crate::state_files::upload_state;
+use crate::state_files::{build_sizes_key, upload_state};
+use crate::state_history::{build_changes_key, build_due_checkpoint};
 use crate::threads::run_at_low_priority;
 
 /// Uploads what `layers` hold above the covered LSN, and advances `catalog` to their end.
@@ -43,10 +44,8 @@ pub(super) fn flush_layers(
             Ok(Some((entry, summary)))
         })
     };
-    let size_changes: Vec<_> = (layers.iter().flat_map(|frozen| &frozen.layer.size_changes))
-        .filter(|change| covered_lsn < change.lsn)
-        .copied()
-        .collect();
+    let history_chunks = encode_history(layers, covered_lsn, last.state.get_lsn())?;
+    let checkpoint_chunks = build_due_checkpoint(catalog);
     let old_chunks = &catalog.manifest.state_chunks;
     let concurrency = context.io_concurrency;
     let upload_chunks = || {
@@ -55,7 +54,7 @@ pub(super) fn flush_layers(
             concurrency,
             old_chunks,
             &last.state,
-            &size_changes,
+            history_chunks,
         )
     };
     let (log_files, state_chunks) = match concurrency {
@@ -67,6 +66,10 @@ pub(super) fn flush_layers(
     };
 
     catalog.manifest.state_chunks = state_chunks?;
+    catalog.manifest.state_chunks.extend(checkpoint_chunks);
+    let commit_times = layers.iter().map(|frozen| frozen.layer.last_commit_time);
+    let last_commit_time = &mut catalog.storage_state.last_commit_time;
+    *last_commit_time = commit_times.fold(*last_commit_time, i64::max);
     catalog.manifest.tables = build_tables(catalog, layers, &last.state);
     for (entry, summary) in log_files?.into_iter().flatten() {
         catalog.add_log_file(entry, summary);
@@ -74,6 +77,30 @@ pub(super) fn flush_layers(
     catalog.storage_state.open_xids = last.open_xids.clone();
     catalog.manifest.covered_lsn = last.state.get_lsn();
     Ok(())
+}
+
+/// Returns the keys and contents of the state chunks from which earlier LSNs are read or restored.
+fn encode_history(
+    layers: &[Arc<FrozenLayer>],
+    covered_lsn: Lsn,
+    end_lsn: Lsn,
+) -> postcard::Result<Vec<(String, Vec<u8>)>> {
+    let mut chunks = Vec::new();
+    let size_changes: Vec<_> = (layers.iter().flat_map(|frozen| &frozen.layer.size_changes))
+        .filter(|change| covered_lsn < change.lsn)
+        .collect();
+    if !size_changes.is_empty() {
+        chunks.push((
+            build_sizes_key(end_lsn),
+            postcard::to_stdvec(&size_changes)?,
+        ));
+    }
+    let parts = layers.iter().map(|frozen| &frozen.layer.state_changes[..]);
+    let state_changes = parts.collect::<Vec<_>>().concat();
+    if !state_changes.is_empty() {
+        chunks.push((build_changes_key(end_lsn), state_changes));
+    }
+    Ok(chunks)
 }
 
 /// Returns `None` if the layer has no change, truncation or outcome above `covered_lsn`.
@@ -110,7 +137,7 @@ fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFil
 }
 
 /// Returns the user tables of `state`. `catalog` does not include `layers` yet.
-fn build_tables(
+pub(crate) fn build_tables(
     catalog: &Catalog,
     layers: &[Arc<FrozenLayer>],
     state: &SystemState,

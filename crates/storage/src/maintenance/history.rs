@@ -6,6 +6,7 @@ use lakeshared_types::{Fork, Lsn, StripeId};
 
 use crate::catalog::Catalog;
 use crate::state_files::remove_expired_size_changes;
+use crate::state_history::remove_expired_states;
 
 pub(super) fn has_pending_rows(image: &ImageEntry) -> bool {
     matches!(&image.kind, ImageKind::Parquet { pending_xids } if !pending_xids.is_empty())
@@ -53,6 +54,7 @@ pub(super) fn compute_outcome_floor(catalog: &Catalog) -> Lsn {
 pub(super) fn remove_expired_history(catalog: &mut Catalog) {
     catalog.manifest.remove_superseded_images();
     remove_expired_size_changes(&mut catalog.manifest);
+    remove_expired_states(&mut catalog.manifest);
     remove_satisfied_requirements(&mut catalog.manifest);
     remove_unneeded_log_files(catalog);
     remove_empty_images(catalog);

@@ -19,6 +19,7 @@ use crate::context::Context;
 use crate::shard::Shard;
 use crate::threads::{Job, run_at_low_priority};
 use crate::version::Version;
+pub(crate) use flush::build_tables;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;
 

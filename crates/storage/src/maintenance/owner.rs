@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender};
-use lakeshared_lake::{Manifest, ShardOwner};
+use lakeshared_lake::{LakeError, Manifest, ShardOwner, read_manifests};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Lsn, StripeId};
 
@@ -49,6 +49,8 @@ pub(super) struct Owner {
     merge_retry_time: SystemTime,
     requested_image_lsn: Lsn,
     installed_manifest: Option<Arc<Manifest>>,
+    /// Every shard has covered this LSN.
+    min_covered_lsn: Lsn,
     gc_timer: Timer,
     sweep_timer: Timer,
 }
@@ -66,6 +68,7 @@ impl Owner {
             merge_retry_time: SystemTime::UNIX_EPOCH,
             requested_image_lsn: Lsn::INVALID,
             installed_manifest: None,
+            min_covered_lsn: Lsn::INVALID,
             gc_timer: Timer::new(gc_interval.clamp(MIN_GC_INTERVAL, MAX_GC_INTERVAL)),
             sweep_timer: Timer::new(SWEEP_INTERVAL),
         })
@@ -137,7 +140,9 @@ impl Owner {
     /// A failure, such as a corrupt pin, delays only garbage collection. Any publication that it
     /// leaves in doubt changes nothing but the manifest's GC state.
     fn collect_garbage(&mut self, shard: &Shard, now: SystemTime) -> anyhow::Result<()> {
-        let mut result = self.ownership.collect_garbage(shard.context.retention, now);
+        let mut result = self.refresh_min_covered_lsn(shard, now).and_then(|()| {
+            (self.ownership).collect_garbage(shard.context.retention, now, self.min_covered_lsn)
+        });
         if result.is_ok() && self.sweep_timer.check_due(now) {
             result = self.ownership.sweep_orphans();
         }
@@ -145,6 +150,17 @@ impl Owner {
             tracing::warn!(shard = %shard.id, %error, "garbage collection failed");
         }
         self.install_manifest(shard)
+    }
+
+    /// Reads the other manifests only when the horizon has to, about once in each retention period.
+    fn refresh_min_covered_lsn(&mut self, shard: &Shard, now: SystemTime) -> Result<(), LakeError> {
+        let (context, gc) = (&shard.context, &self.get_manifest().gc);
+        if self.min_covered_lsn.max(gc.horizon) < gc.compute_due_horizon(context.retention, now) {
+            let manifests = read_manifests(&context.caches.bucket, &context.active_shards)?;
+            let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
+            self.min_covered_lsn = covered_lsns.min().unwrap_or_default();
+        }
+        Ok(())
     }
 
     fn finish_job(

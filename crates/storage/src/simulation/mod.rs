@@ -3,6 +3,7 @@
 
 mod checks;
 mod node;
+mod restore;
 mod store;
 mod tests;
 mod workload;
@@ -15,7 +16,6 @@ use anyhow::{Context as _, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, ObjectStoreConfig, Secret};
 use lakeshared_lake::{FileCache, LakeError, Manifest, PinHolder, read_manifest};
-use lakeshared_pgstate::read_data_directory;
 use lakeshared_storage_client::StorageError;
 use lakeshared_types::{Lsn, ShardId};
 use parking_lot::Mutex;
@@ -23,7 +23,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use crate::import::Importer;
+use crate::import::upload_data_directory;
 use checks::{check_files_exist, check_pages, check_tables, list_object_names, list_stripes};
 use node::SimulatedNode;
 use store::{Fault, FaultPlan, SeededBug, SharedStore};
@@ -110,18 +110,12 @@ impl Simulation {
             let (config, directory) = (build_config(), tempfile::tempdir().unwrap());
             let bucket = Bucket::new(store.objects.clone()).unwrap();
             write_data_directory(directory.path());
-            let imported = read_data_directory(directory.path()).unwrap();
-            let importer = Importer {
-                bucket: &bucket,
-                shard_map: config.shard_map,
-                state: &imported.state,
-                segment_paths: imported.forks.into_iter().collect(),
-            };
-            importer.import_shards().unwrap();
+            let start_lsn =
+                upload_data_directory(&bucket, config.shard_map, directory.path(), &|_, _| {});
             Simulation {
                 workload: Mutex::new(Workload::new(
                     StdRng::from_rng(&mut random),
-                    imported.state.get_lsn(),
+                    start_lsn.unwrap(),
                 )),
                 last_manifest: Mutex::new(read_manifest(&bucket, SHARD).unwrap()),
                 random: Mutex::new(random),
@@ -293,6 +287,7 @@ impl Simulation {
             for stripe in list_stripes(self.config.shard_map) {
                 check_pages(&node.shard, &self.workload.lock(), stripe, lsn)?;
             }
+            self.check_restore(&node, lsn)?;
         }
         Ok(())
     }

@@ -60,6 +60,7 @@ impl SimulatedNode {
         let watcher = ManifestWatcher::open(&bucket, SHARD)?;
         let context = Context {
             io_concurrency: 1,
+            active_shards: vec![SHARD],
             ..Context::new(
                 config,
                 &format!("storage-{index}"),

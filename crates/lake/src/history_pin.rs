@@ -1,0 +1,104 @@
+//! The pin of a command that reads a cluster's files.
+
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, SystemTime};
+
+use lakeshared_bucket::Bucket;
+use lakeshared_types::{Lsn, ShardId, ShardMap};
+use parking_lot::Mutex;
+
+use crate::pins::{PIN_LIFETIME, PinHolder};
+use crate::{LakeError, Manifest, read_manifests};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// Allows for a write in progress, and for clocks that differ.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(120);
+
+/// Stops garbage collection until it is dropped. Each manifest that is read meanwhile keeps its
+/// files, and its history from `gc.horizon` on.
+pub struct HistoryPin {
+    bucket: Bucket,
+    shards: Vec<ShardId>,
+    /// It stops advancing once the pin may have expired.
+    valid_until: Arc<Mutex<SystemTime>>,
+    renewal: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
+}
+
+impl HistoryPin {
+    /// `purpose` becomes part of the pin's name.
+    pub fn acquire(
+        bucket: &Bucket,
+        shard_map: ShardMap,
+        purpose: &str,
+    ) -> Result<HistoryPin, LakeError> {
+        let name = format!("{purpose}-{:016x}", rand::random::<u64>());
+        // Without shards no horizon is checked, so the pin keeps whatever history there is.
+        let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);
+        let valid_until = Arc::new(Mutex::new(write_pin(&mut holder)?));
+        let (stop_sender, stop_receiver) = mpsc::channel();
+        let shared_time = valid_until.clone();
+        let thread = std::thread::spawn(move || {
+            renew_until_stopped(&mut holder, &shared_time, &stop_receiver);
+            if let Err(error) = holder.delete_pin() {
+                tracing::warn!(%error, "cannot delete the pin; it expires by itself");
+            }
+        });
+        Ok(HistoryPin {
+            bucket: bucket.clone(),
+            shards: shard_map.list_shards().collect(),
+            valid_until,
+            renewal: Some((stop_sender, thread)),
+        })
+    }
+
+    pub fn get_bucket(&self) -> &Bucket {
+        &self.bucket
+    }
+
+    /// Returns the current manifests, in shard order.
+    pub fn read_manifests(&self) -> Result<Vec<Arc<Manifest>>, LakeError> {
+        read_manifests(&self.bucket, &self.shards)
+    }
+
+    /// Fails if the pin may have expired at any time.
+    pub fn check_continuity(&self) -> Result<(), LakeError> {
+        let is_valid = SystemTime::now() < *self.valid_until.lock();
+        is_valid.then_some(()).ok_or(LakeError::PinExpired)
+    }
+}
+
+impl Drop for HistoryPin {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.renewal.take() {
+            drop(stop_sender);
+            // A panic of the thread has been reported already.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Returns the time until which the pin is certain to be valid.
+fn write_pin(holder: &mut PinHolder) -> Result<SystemTime, LakeError> {
+    let now = SystemTime::now();
+    holder.renew_pin(Lsn::INVALID, now)?;
+    Ok(now + PIN_LIFETIME - EXPIRY_MARGIN)
+}
+
+fn renew_until_stopped(
+    holder: &mut PinHolder,
+    valid_until: &Mutex<SystemTime>,
+    stop_receiver: &mpsc::Receiver<()>,
+) {
+    while stop_receiver.recv_timeout(RENEWAL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+        match write_pin(holder) {
+            Ok(time) => {
+                let mut valid_until = valid_until.lock();
+                if SystemTime::now() < *valid_until {
+                    *valid_until = time;
+                }
+            }
+            Err(error) => tracing::warn!(%error, "cannot renew the pin"),
+        }
+    }
+}
