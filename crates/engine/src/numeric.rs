@@ -15,8 +15,8 @@ use lakeshared_pgformat::numeric::{
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
-pub use self::division::try_append_quotient;
-use self::division::{LeadingDigit, choose_quotient_scale, find_leading_digit};
+pub use self::division::divide_vectors;
+use self::division::{LeadingDigit, POWERS_OF_TEN, choose_quotient_scale, find_leading_digit};
 pub use self::functions::Direction;
 use crate::Result;
 use crate::error::{
@@ -161,13 +161,7 @@ impl Numeric {
 
     pub fn add(&self, other: &Numeric) -> Numeric {
         match (self, other) {
-            (Numeric::Finite(left), Numeric::Finite(right)) => {
-                let (left, right, scale) = left.align(right);
-                Numeric::Finite(Decimal {
-                    mantissa: left + right,
-                    scale,
-                })
-            }
+            (Numeric::Finite(left), Numeric::Finite(right)) => Numeric::Finite(left.add(right)),
             (special, Numeric::Finite(_)) | (Numeric::Finite(_), special) => special.clone(),
             _ if self == other => self.clone(),
             _ => Numeric::NotANumber,
@@ -256,6 +250,22 @@ impl Decimal {
             other.round(scale).mantissa,
             scale,
         )
+    }
+
+    fn add(&self, other: &Decimal) -> Decimal {
+        let scale = self.scale.max(other.scale);
+        let rescale = |decimal: &Decimal| {
+            let factor = *POWERS_OF_TEN.get((scale - decimal.scale) as usize)? as i128;
+            i128::try_from(&decimal.mantissa).ok()?.checked_mul(factor)
+        };
+        let narrow_sum = rescale(self)
+            .zip(rescale(other))
+            .and_then(|(left, right)| left.checked_add(right));
+        let mantissa = narrow_sum.map_or_else(
+            || self.round(scale).mantissa + other.round(scale).mantissa,
+            IBig::from,
+        );
+        Decimal { mantissa, scale }
     }
 
     fn multiply(&self, other: &Decimal) -> Decimal {

@@ -14,7 +14,7 @@ use crate::error::{
     create_division_by_zero_error, create_integer_overflow_error, create_out_of_range_error,
 };
 use crate::kernels::{intersect_validity, map_values, zip_values};
-use crate::numeric::{Numeric, try_append_quotient};
+use crate::numeric::{Numeric, divide_vectors};
 use crate::value::{decode_float, encode_float, get_type_bounds, is_float};
 use crate::vector::{Vector, align_scales, combine_validity};
 
@@ -168,7 +168,7 @@ fn apply_to_scaled(
     let combine_scales = match operator {
         Add | Subtract | Modulo => i64::max,
         Multiply => i64::wrapping_add,
-        Divide => return None,
+        Divide => return divide_vectors(left, right, rows),
     };
     let (left, right) = (left.to_scaled(rows)?, right.to_scaled(rows)?);
     let scale = combine_scales(left.get_scale()?.into(), right.get_scale()?.into()) as u16;
@@ -198,11 +198,8 @@ fn apply_to_numerics(
     rows: &Bitmap,
 ) -> Result<Vector> {
     Vector::try_from_rows(DataType::Numeric, rows, |row, builder| {
-        let (left, right) = (left.get_value(row), right.get_value(row));
-        if operator == Divide && try_append_quotient(left, right, builder) {
-            return Ok(());
-        }
-        let (left, right) = (Numeric::from_value(left)?, Numeric::from_value(right)?);
+        let left = Numeric::from_value(left.get_value(row))?;
+        let right = Numeric::from_value(right.get_value(row))?;
         left.apply(operator, &right)?.append_to(builder)
     })
 }

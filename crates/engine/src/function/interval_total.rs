@@ -20,11 +20,8 @@ pub fn get_result_type(function: IntervalTotalFunction, types: &[DataType]) -> O
         (Months | Days, [OpaqueBytes]) => Some(Int4),
         (Microseconds, [OpaqueBytes]) => Some(Int8),
         (Magnitude, [OpaqueBytes]) => Some(Float8),
-        (Finish, [Int8, Int8, DataType::Numeric, Float8, divisor @ ..])
-            if matches!(divisor, [] | [Int8]) =>
-        {
-            Some(OpaqueBytes)
-        }
+        (Finish, [Int8, Int8, DataType::Numeric, Float8])
+        | (Finish, [Int8, Int8, DataType::Numeric, Float8, Int8]) => Some(OpaqueBytes),
         _ => None,
     }
 }

@@ -10,9 +10,10 @@ mod time_format;
 
 use std::cmp::Ordering;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use lakeshared_collation::check_locale;
-use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
+use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
 use lakeshared_plan::{
     DataType, IntervalTotalFunction, NumberFunction, ScalarFunction, SortOrder, TextFunction,
 };
@@ -116,6 +117,12 @@ impl Call {
         };
         let Some(argument) = find_repetitive_argument(arguments, &rows).filter(|_| is_strict)
         else {
+            if let ScalarFunction::Text(TextFunction::MapCharacters(pairs)) = &self.function
+                && rows.has_ones()
+            {
+                let datums = text::map_rows(pairs, &self.text_state, &arguments[0], &rows)?;
+                return Ok(Rc::new(create_datum_vector(datums, &rows)));
+            }
             return Vector::try_from_rows(self.result_type, &rows, push_row).map(Rc::new);
         };
         // Result 0 is the NULL of the rows that are not evaluated.
@@ -192,6 +199,19 @@ fn find_repetitive_argument<'a>(arguments: &'a [Rc<Vector>], rows: &Bitmap) -> O
     let argument = varying.next().unwrap_or(&arguments[0]);
     let is_repetitive = argument.bounds.get_span() < rows.count_ones() as u64;
     (is_repetitive && varying.next().is_none()).then_some(argument)
+}
+
+/// `datums` has one entry for each of `rows`, which are not empty. The other rows are NULL. Unlike
+/// `ColumnBuilder`, this does not search for duplicates, which costs more than most functions.
+pub fn create_datum_vector(datums: DatumList, rows: &Bitmap) -> Vector {
+    let mut indexes = vec![0; rows.len()];
+    for (index, row) in rows.iter_ones().enumerate() {
+        indexes[row] = index as i64;
+    }
+    Vector {
+        interpretation: Interpretation::Datums(Arc::new(datums)),
+        ..Vector::from_words(indexes, rows.has_zeros().then(|| rows.clone()))
+    }
 }
 
 fn get_word(value: Value<'_>) -> Result<i64> {

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 
 use lakeshared_collation::{check_locale, convert_icu_case};
-use lakeshared_columnar::{ColumnBuilder, Value};
+use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Value};
+use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Bool, Int4, Text};
 use lakeshared_plan::ScanError;
 use lakeshared_plan::TextFunction::{self, *};
@@ -13,6 +14,7 @@ use super::push_varlena;
 use crate::Result;
 use crate::error::{create_invalid_data_error, create_sql_error};
 use crate::value::get_payload;
+use crate::vector::Vector;
 
 /// Bounds the memory of a batch, which `replace` could otherwise multiply without limit.
 const MAX_REPLACED_BYTES: usize = 1 << 16;
@@ -22,8 +24,8 @@ const MAX_REPLACED_BYTES: usize = 1 << 16;
 pub enum TextState {
     None,
     Regex(Regex),
-    /// The result of `MapCharacters` for each ASCII character, if all results are ASCII.
-    AsciiMap(Vec<u8>),
+    /// What `MapCharacters` does to ASCII text, if that is the ASCII case conversion.
+    AsciiConversion(fn(&mut [u8])),
 }
 
 impl TextState {
@@ -33,14 +35,16 @@ impl TextState {
                 ScanError::Refused(format!("a regular expression does not compile: {error}"))
             }),
             MapCharacters(pairs) => {
-                let map: String = ('\0'..='\x7f')
-                    .map(|old| map_character(pairs, old))
-                    .collect();
-                Ok(if map.is_ascii() {
-                    TextState::AsciiMap(map.into())
-                } else {
-                    TextState::None
-                })
+                let conversions: [fn(&mut [u8]); 2] =
+                    [<[u8]>::make_ascii_lowercase, <[u8]>::make_ascii_uppercase];
+                let conversion = conversions.into_iter().find(|convert| {
+                    let mut bytes = Vec::from_iter(0..=0x7f);
+                    convert(&mut bytes);
+                    ('\0'..)
+                        .zip(bytes)
+                        .all(|(old, new)| map_character(pairs, old) == new.into())
+                });
+                Ok(conversion.map_or(TextState::None, TextState::AsciiConversion))
             }
             ConvertIcuCase(_, locale) => check_locale(locale).map(|()| TextState::None),
             _ => Ok(TextState::None),
@@ -116,7 +120,7 @@ pub fn apply(
                 text.trim_start_matches(|character| trims_start && other.contains(character));
             push_text(rest.trim_end_matches(|character| trims_end && other.contains(character)));
         }
-        MapCharacters(pairs) => push_varlena(&map_text(pairs, state, &text), output),
+        MapCharacters(pairs) => push_text(&map_text(pairs, &text)),
         ConvertIcuCase(case, locale) => {
             let converted = convert_icu_case(*case, &locale.name, &text);
             push_text(
@@ -143,13 +147,34 @@ fn map_character(pairs: &[(char, char)], character: char) -> char {
     index.map_or(character, |index| pairs[index].1)
 }
 
-fn map_text(pairs: &[(char, char)], state: &TextState, text: &str) -> Vec<u8> {
-    match state {
-        TextState::AsciiMap(map) if text.is_ascii() => {
-            text.bytes().map(|byte| map[usize::from(byte)]).collect()
+fn map_text(pairs: &[(char, char)], text: &str) -> String {
+    text.chars().map(|old| map_character(pairs, old)).collect()
+}
+
+/// Applies `MapCharacters` to `rows`, none of which is NULL.
+pub fn map_rows(
+    pairs: &[(char, char)],
+    state: &TextState,
+    argument: &Vector,
+    rows: &Bitmap,
+) -> Result<DatumList> {
+    let mut datums = DatumList::default();
+    for value in rows.iter_ones().map(|row| argument.get_value(row)) {
+        let payload = get_payload(value)?;
+        if let TextState::AsciiConversion(convert) = state
+            && payload.is_ascii()
+        {
+            datums.push_with(|bytes| {
+                append_packed(bytes, &payload);
+                let start = bytes.len() - payload.len();
+                convert(&mut bytes[start..]);
+            });
+        } else {
+            let text = map_text(pairs, &get_text(value)?);
+            datums.push_with(|bytes| append_packed(bytes, text.as_bytes()));
         }
-        _ => String::from_iter(text.chars().map(|old| map_character(pairs, old))).into(),
     }
+    Ok(datums)
 }
 
 fn get_text(value: Value<'_>) -> Result<Cow<'_, str>> {

@@ -1,16 +1,18 @@
 //! The scale of a quotient, and division in 128-bit integers.
 
-use lakeshared_columnar::{ColumnBuilder, Value};
+use lakeshared_columnar::{Bitmap, DatumList, MAX_SCALE, Value};
 use lakeshared_pgformat::numeric::encode_scaled;
+use lakeshared_pgformat::varlena::append_long;
+
+use crate::function::create_datum_vector;
+use crate::vector::Vector;
 
 /// `NUMERIC_MIN_SIG_DIGITS`: the precision that a quotient has at least.
 const MIN_QUOTIENT_DIGITS: i32 = 16;
 /// `NUMERIC_MAX_DISPLAY_SCALE`.
 const MAX_QUOTIENT_SCALE: i32 = 1000;
-/// A one-byte varlena header, the numeric's header, and the 11 digits of the largest `i128`.
-const MAX_DATUM_BYTES: usize = 1 + 4 + 2 * 11;
 
-const POWERS_OF_TEN: [u128; 39] = {
+pub const POWERS_OF_TEN: [u128; 39] = {
     let (mut powers, mut exponent) = ([1; 39], 1);
     while exponent < powers.len() {
         powers[exponent] = powers[exponent - 1] * 10;
@@ -47,19 +49,28 @@ pub fn find_leading_digit(magnitude: u64, scale: i32) -> LeadingDigit {
     (weight, digit as u16)
 }
 
-/// Appends `left / right` to `output`. Returns false, and appends nothing, if the operands or the
-/// scaled dividend are too large or if `right` is zero.
-#[inline]
-pub fn try_append_quotient(left: Value<'_>, right: Value<'_>, output: &mut ColumnBuilder) -> bool {
-    let Some((mantissa, scale)) = divide_scaled(left, right) else {
-        return false;
-    };
-    let payload = encode_scaled(mantissa, scale);
-    let (mut datum, length) = ([0; MAX_DATUM_BYTES], 1 + payload.len());
-    datum[0] = (length as u8) << 1 | 1;
-    datum[1..length].copy_from_slice(&payload);
-    output.push_datum_bytes(&datum[..length]);
-    true
+/// Divides `rows`, in which neither operand is NULL. The other rows become NULL. Returns `None` if
+/// an operand or a scaled dividend is too large, or if a divisor is zero.
+pub fn divide_vectors(left: &Vector, right: &Vector, rows: &Bitmap) -> Option<Vector> {
+    let mut quotients = Vec::with_capacity(rows.count_ones());
+    for row in rows.iter_ones() {
+        quotients.push(divide_scaled(left.get_value(row), right.get_value(row))?);
+    }
+    let &(first_mantissa, common_scale) = quotients.first()?;
+    let is_narrow = |&(mantissa, scale)| scale == common_scale && i64::try_from(mantissa).is_ok();
+    if common_scale <= MAX_SCALE && quotients.iter().all(is_narrow) {
+        let mut mantissas = vec![first_mantissa as i64; rows.len()];
+        for (row, (mantissa, _)) in rows.iter_ones().zip(quotients) {
+            mantissas[row] = mantissa as i64;
+        }
+        let validity = rows.has_zeros().then(|| rows.clone());
+        return Some(Vector::from_words(mantissas, validity).into_scaled(common_scale, None));
+    }
+    let mut datums = DatumList::default();
+    for (mantissa, scale) in quotients {
+        datums.push_with(|bytes| append_long(bytes, &encode_scaled(mantissa, scale)));
+    }
+    Some(create_datum_vector(datums, rows))
 }
 
 #[inline]
