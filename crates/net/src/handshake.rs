@@ -1,20 +1,24 @@
 //! The start of a connection: TLS where it is required, then mutual challenge-response
 //! authentication with the cluster secret, which is all that protects a loopback connection.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
-use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsSession, requires_tls};
+use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsSession, is_retryable, requires_tls};
 use crate::{Connection, NetError};
 
 /// The message size limit before the peer is authenticated.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 1024;
 const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The server's first byte. The client waits for it, because PostgreSQL would otherwise read the
+/// start of the handshake together with a preamble.
+const GREETING: u8 = b'S';
 /// The first byte from a client that does not use TLS.
 const PLAINTEXT_MARKER: u8 = b'L';
+const FOREIGN_PEER_MESSAGE: &str = "the peer does not speak the protocol of Lakeshared nodes";
 
 /// A protocol that a server speaks. Both ends must agree on its name and version.
 #[derive(Clone, Copy, Debug)]
@@ -51,11 +55,31 @@ pub(crate) fn build_secret_error() -> NetError {
     NetError::Handshake("the peer has a different cluster_secret".to_owned())
 }
 
+fn peek_byte(stream: &TcpStream, timeout: Duration) -> Result<u8, NetError> {
+    let (mut byte, start_time) = ([0], Instant::now());
+    stream.set_read_timeout(Some(timeout))?;
+    loop {
+        match stream.peek(&mut byte) {
+            Ok(0) => return Err(NetError::Closed),
+            Ok(_) => break,
+            Err(error) if !is_retryable(&error) => return Err(error.into()),
+            Err(_) if start_time.elapsed() >= timeout => return Err(NetError::Timeout),
+            Err(_) => {}
+        }
+    }
+    stream.set_read_timeout(None)?;
+    Ok(byte[0])
+}
+
 pub(crate) fn negotiate_client_tls(
     mut stream: &TcpStream,
     secret: &str,
     timeout: Duration,
 ) -> Result<Option<TlsSession>, NetError> {
+    if peek_byte(stream, timeout)? != GREETING {
+        return Err(NetError::Handshake(FOREIGN_PEER_MESSAGE.to_owned()));
+    }
+    stream.read_exact(&mut [0])?;
     if requires_tls(stream.peer_addr()?.ip()) {
         return TlsSession::connect(stream, secret, timeout).map(Some);
     }
@@ -67,28 +91,18 @@ pub(crate) fn negotiate_server_tls(
     mut stream: &TcpStream,
     secret: &str,
 ) -> Result<Option<TlsSession>, NetError> {
-    let mut first_byte = [0];
-    stream.set_read_timeout(Some(SERVER_TIMEOUT))?;
-    loop {
-        match stream.peek(&mut first_byte) {
-            Ok(0) => return Err(NetError::Closed),
-            Ok(_) => break,
-            Err(error) if error.kind() == ErrorKind::Interrupted => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    stream.set_read_timeout(None)?;
+    stream.write_all(&[GREETING])?;
     let address = stream.local_addr()?;
-    let message = match first_byte[0] {
+    let message = match peek_byte(stream, SERVER_TIMEOUT)? {
         HANDSHAKE_RECORD_TYPE => {
             return TlsSession::accept(stream, secret, SERVER_TIMEOUT).map(Some);
         }
         PLAINTEXT_MARKER if !requires_tls(address.ip()) => {
-            stream.read_exact(&mut first_byte)?;
+            stream.read_exact(&mut [0])?;
             return Ok(None);
         }
         PLAINTEXT_MARKER => format!("connections to {address} require TLS"),
-        _ => "the peer is not a Lakeshared node".to_owned(),
+        _ => FOREIGN_PEER_MESSAGE.to_owned(),
     };
     Err(NetError::Handshake(message))
 }

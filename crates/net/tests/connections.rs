@@ -141,3 +141,17 @@ fn handshake_with_a_silent_server_times_out() {
         assert!(matches!(result, Err(NetError::Timeout)));
     }
 }
+
+#[test]
+fn server_that_reads_ahead_of_a_preamble_loses_no_handshake_bytes() {
+    for host in [PLAINTEXT_HOST, TLS_HOST] {
+        let (listener, address) = listen_on(host);
+        std::thread::spawn(move || {
+            let mut stream = listener.accept().unwrap().0;
+            std::thread::sleep(Duration::from_millis(100));
+            assert_eq!(stream.read(&mut [0; 4096]).unwrap(), 1);
+            Connection::accept(stream, ECHO, SECRET)
+        });
+        Connection::connect_with_preamble(&address, &[7], ECHO, SECRET, TIMEOUT).unwrap();
+    }
+}
