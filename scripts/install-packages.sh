@@ -8,7 +8,7 @@ packages=(
   python3-venv rsync uuid-dev zlib1g-dev
 )
 if [ "${1:-}" = --test ]; then
-  packages+=(e2fsprogs iproute2 mount util-linux libpostgresql-jdbc-java)
+  packages+=(e2fsprogs iproute2 mount util-linux libpostgresql-jdbc-java locales-all)
   command -v javac > /dev/null || packages+=(default-jdk-headless)
   # Debian's npm conflicts with Node.js from other repositories, which includes its own.
   command -v npm > /dev/null || packages+=(nodejs npm)

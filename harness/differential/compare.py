@@ -1,5 +1,6 @@
 """Runs a query on pages and on scan nodes, and compares the text that PostgreSQL returns."""
 
+import re
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -12,6 +13,8 @@ from harness.cluster import Connection
 from harness.differential.queries import Query
 
 BPCHAR_OID = 1042
+INTERVAL_OID = 1186
+DAYS_PER_UNIT = {"year": 360, "mon": 30, "day": 1}
 REQUIRE_ERROR_PREFIX = 'lakeshared.columnar is "require"'
 
 
@@ -24,11 +27,21 @@ class Outcome:
     message: str = ""
 
 
+def count_interval_seconds(text: str) -> Decimal:
+    """Returns the length by which PostgreSQL compares a finite interval in its default style."""
+    fields = re.findall(r"([-+]?\d+) (year|mon|day)", text)
+    total = Decimal(86400 * sum(int(count) * DAYS_PER_UNIT[unit] for count, unit in fields))
+    for sign, hours, minutes, seconds in re.findall(r"(-?)(\d+):(\d+):([\d.]+)", text):
+        total += int(f"{sign}1") * (int(hours) * 3600 + int(minutes) * 60 + Decimal(seconds))
+    return total
+
+
 def normalize_value(text: bytes | None, type_oid: int) -> bytes | None:
-    """Returns the same text for all equal values of a `char`, float or numeric type."""
+    """Returns the same text for all equal values of a `char`, interval, float or numeric type."""
     if text is None or type_oid == BPCHAR_OID:
         return text and text.rstrip(b" ")
-    number = Decimal(text.decode())
+    is_finite_interval = type_oid == INTERVAL_OID and not text.endswith(b"infinity")
+    number = (count_interval_seconds if is_finite_interval else Decimal)(text.decode())
     return str(number.as_integer_ratio()).encode() if number.is_finite() else text
 
 

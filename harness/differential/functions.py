@@ -51,6 +51,8 @@ CALL_TEMPLATES: dict[str, list[tuple[str, ...]]] = {
         ("({char})::text",),
         ("to_char({timestamp}, 'YYYYMM/Q')",),
         ("to_char({timestamptz}, 'DD.MM.YYYY HH24:MI:SS')",),
+        ("to_char({timestamptz}, {format})",),
+        ("({jsonb} #>> {path})",),
         ("substr({text}, {small})",),
         ("substring({text} FROM {small} FOR {small})", NEGATIVE_LENGTH),
         ("left({text}, {small})",),
@@ -67,6 +69,9 @@ CALL_TEMPLATES: dict[str, list[tuple[str, ...]]] = {
         ("starts_with({text}, {text})",),
         ("({text} ILIKE {pattern})",),
         ("({text} NOT ILIKE {pattern})",),
+        ("({char} LIKE {pattern})",),
+        *((f"({{text}} {operator} {{regex}})",) for operator in ("~", "!~", "~*")),
+        ("({text} SIMILAR TO {pattern})",),
         ("({jsonb} ? 'a')",),
         ("({jsonb} @> {jsonb})",),
         ("({interval} < {interval})",),
@@ -85,11 +90,14 @@ CALL_TEMPLATES: dict[str, list[tuple[str, ...]]] = {
         (f"({{{family}}} - {{{family}}})", DATETIME_OVERFLOW)
         for family in ("timestamp", "timestamptz")
     ],
-    "jsonb": [("({jsonb} -> {key})",)],
+    "jsonb": [("({jsonb} -> {key})",), ("({jsonb} #> {path})",)],
 }
 # The fields that stand for a literal.
 LITERALS = {
     "small": ("(-2)", "(-1)", "0", "1", "1", "2", "3"),
     "key": ("'a'", "'b'", "'é'", "0", "1", "(-1)", "40"),
+    "path": ("'{a}'", "'{b,a}'", "'{b,a,-1,b}'", "'{0}'", "'{0,0}'", "'{b,é}'", "'{a,NULL}'"),
+    "regex": ("'^a'", "'b|X$'", "'^[a-c]{2,3}$'", r"'[^\d,]+c'", "'^(?:ab?)*.$'", "'é'", "''"),
+    "format": ("'FMDay, DD Mon YY'", "'IYYY-\"W\"IW-ID'", "'hh12:mi:ss.ms AM'", "'MONTH DDD'"),
     "pattern": ("'A%'", "'%É%'", "'_'", "'i%'", "'%σß_'", "'tx'"),
 }

@@ -19,10 +19,16 @@ from harness.differential.compare import (
     list_columnar_scans,
 )
 from harness.differential.queries import TIME_ZONES, Query, QueryGenerator
-from harness.differential.schema import CREATE_TYPES_SQL, Table
+from harness.differential.schema import CREATE_TYPES_SQL, DATABASE_LOCALES, Table
 
 STEP_COUNT = 12
 QUERIES_PER_STEP = int(os.environ.get("DIFFERENTIAL_QUERIES_PER_STEP", 12))
+
+
+def create_database(cluster: Cluster, name: str) -> None:
+    """Creates one of DATABASE_LOCALES, unless it exists."""
+    if not cluster.query("SELECT 1 FROM pg_database WHERE datname = %s", [name]):
+        cluster.query(f"CREATE DATABASE {name} TEMPLATE template0 {DATABASE_LOCALES[name]}")
 
 
 def has_limit_node(connection: Connection, sql: str) -> bool:
@@ -60,7 +66,12 @@ class Round:
 
     def run(self) -> None:
         schema = f"round_{self.seed}"
-        with self.cluster.connect(columnar="off") as writer, self.cluster.connect() as reader:
+        database = list(DATABASE_LOCALES)[self.seed % len(DATABASE_LOCALES)]
+        create_database(self.cluster, database)
+        with (
+            self.cluster.connect(database, "off") as writer,
+            self.cluster.connect(database) as reader,
+        ):
             writer.execute(f"DROP SCHEMA IF EXISTS {schema} CASCADE; CREATE SCHEMA {schema}")
             for connection in (writer, reader):
                 # Otherwise psycopg deallocates all prepared statements after a rollback.

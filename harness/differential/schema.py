@@ -33,9 +33,9 @@ INTEGERS = split_words("-7 -1 0 1 2 3 5 10 30 100")
 DECIMALS = split_words("0 1 -1 1.5 2.25 -0.05 10.10 99.99 0.01 3 1234.56")
 FLOATS = split_words("0 1 -1 0.5 8 8.1 1e-3 2.5 100")
 FLOAT_EDGES = split_words("NaN Infinity -Infinity -0 3e38 1e-37")
-TEXTS = ("", "a", "A", "ab", "abc", "b", "a%", "a_c", "é", "a ", "TX")
+TEXTS = ("", "a", "A", "ab", "abc", "b", "a%", "a_c", "é", "a ", "TX", "B", "1-a")
 TEXT_EDGES = ("a\\b", "日本語", "it's", "\U0001f600a", "z" * 20, "İßǅΣẞÉ", " a,b,,c ")
-PADDED_TEXTS = ("", "a", "a ", " a", "abc", "é", "日本")
+PADDED_TEXTS = ("", "a", "a ", " a", "abc", "é", "日本", "B", "a\t")
 DATES = split_words("2024-02-29 2024-03-10 2023-12-31 2000-01-01 1999-12-31 2026-11-01")
 DATE_EDGES = ("infinity", "-infinity", "0001-01-01", "0044-03-15 BC", "4713-01-01 BC", "9999-12-31")
 # These include daylight saving transitions in New York, Berlin and Sao Paulo.
@@ -124,7 +124,7 @@ COLUMN_TYPES = (
     ColumnType("interval", "interval", INTERVALS, INTERVAL_EDGES, False),
     ColumnType("time", "time", ("00:00", "12:30", "23:59:59.999999", "24:00")),
     ColumnType("bytea", "opaque", ("", "\\x00ff")),
-    ColumnType("mood", "enum", ("sad", "happy")),
+    ColumnType("mood", "enum", ("sad", "calm", "happy")),
     ColumnType("name", "opaque", ("a", "n" * 63)),
     ColumnType('"char"', "opaque", ("a", "\\377")),
     ColumnType("oid", "opaque", ("0", "4294967295")),
@@ -133,9 +133,17 @@ TYPES_BY_NAME = {column_type.name: column_type for column_type in COLUMN_TYPES}
 TYPE_WEIGHTS = [
     1 if column_type.family in ("opaque", "char") else 3 for column_type in COLUMN_TYPES
 ]
+# The options of CREATE DATABASE for each database of the tests.
+DATABASE_LOCALES = {
+    "builtin_locale": "LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8'",
+    "libc_locale": "LOCALE_PROVIDER libc LOCALE 'en_US.UTF-8'",
+    "icu_locale": "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'",
+    "turkish_locale": "LOCALE_PROVIDER libc LOCALE 'tr_TR.UTF-8'",
+}
 CREATE_TYPES_SQL = """
     CREATE TYPE mood AS ENUM ('happy');
     ALTER TYPE mood ADD VALUE 'sad' BEFORE 'happy';
+    ALTER TYPE mood ADD VALUE 'calm' AFTER 'sad';
     CREATE DOMAIN small_count AS int4 CHECK (VALUE < 1000)
 """
 
