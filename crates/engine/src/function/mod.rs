@@ -117,11 +117,11 @@ impl Call {
         };
         let Some(argument) = find_repetitive_argument(arguments, &rows).filter(|_| is_strict)
         else {
-            if let ScalarFunction::Text(TextFunction::MapCharacters(pairs)) = &self.function
-                && rows.has_ones()
+            if let ScalarFunction::Text(function) = &self.function
+                && let Some(result) =
+                    text::apply_to_rows(function, &self.text_state, &arguments[0], &rows)?
             {
-                let datums = text::map_rows(pairs, &self.text_state, &arguments[0], &rows)?;
-                return Ok(Rc::new(create_datum_vector(datums, &rows)));
+                return Ok(Rc::new(result));
             }
             return Vector::try_from_rows(self.result_type, &rows, push_row).map(Rc::new);
         };
@@ -185,7 +185,7 @@ impl Call {
     }
 }
 
-/// Returns the only argument that varies, if it has fewer possible values than there are `rows`.
+/// Returns the only argument that varies, if it has at most one possible value for two `rows`.
 fn find_repetitive_argument<'a>(arguments: &'a [Rc<Vector>], rows: &Bitmap) -> Option<&'a Vector> {
     if arguments
         .iter()
@@ -197,7 +197,7 @@ fn find_repetitive_argument<'a>(arguments: &'a [Rc<Vector>], rows: &Bitmap) -> O
         .iter()
         .filter(|argument| argument.bounds.get_span() > 0);
     let argument = varying.next().unwrap_or(&arguments[0]);
-    let is_repetitive = argument.bounds.get_span() < rows.count_ones() as u64;
+    let is_repetitive = argument.bounds.get_span() < rows.count_ones() as u64 / 2;
     (is_repetitive && varying.next().is_none()).then_some(argument)
 }
 

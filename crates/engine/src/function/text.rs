@@ -8,9 +8,9 @@ use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Bool, Int4, Text};
 use lakeshared_plan::ScanError;
 use lakeshared_plan::TextFunction::{self, *};
-use regex::Regex;
+use regex::bytes::Regex;
 
-use super::push_varlena;
+use super::{create_datum_vector, push_varlena};
 use crate::Result;
 use crate::error::{create_invalid_data_error, create_sql_error};
 use crate::value::get_payload;
@@ -129,7 +129,8 @@ pub fn apply(
             );
         }
         MatchRegex(_) => {
-            let is_match = matches!(state, TextState::Regex(regex) if regex.is_match(&text));
+            let is_match =
+                matches!(state, TextState::Regex(regex) if regex.is_match(text.as_bytes()));
             output.push_word(is_match.into());
         }
         Length => output.push_word(count_characters(&text)),
@@ -151,8 +152,32 @@ fn map_text(pairs: &[(char, char)], text: &str) -> String {
     text.chars().map(|old| map_character(pairs, old)).collect()
 }
 
-/// Applies `MapCharacters` to `rows`, none of which is NULL.
-pub fn map_rows(
+/// Evaluates `rows`, none of which is NULL, if the function has a faster way than `apply` for each.
+pub fn apply_to_rows(
+    function: &TextFunction,
+    state: &TextState,
+    argument: &Vector,
+    rows: &Bitmap,
+) -> Result<Option<Vector>> {
+    Ok(match (function, state) {
+        (MapCharacters(pairs), _) if rows.has_ones() => Some(create_datum_vector(
+            map_rows(pairs, state, argument, rows)?,
+            rows,
+        )),
+        (_, TextState::Regex(regex)) => {
+            // A clone has its own scratch space, for which threads would otherwise contend.
+            let regex = regex.clone();
+            Some(argument.try_map_words(rows, |row, _| {
+                Ok(regex
+                    .is_match(&get_payload(argument.get_value(row))?)
+                    .into())
+            })?)
+        }
+        _ => None,
+    })
+}
+
+fn map_rows(
     pairs: &[(char, char)],
     state: &TextState,
     argument: &Vector,
