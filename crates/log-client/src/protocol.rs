@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
 use lakeshared_net::{Connection, NetError, Service};
-use lakeshared_types::{Generation, Lsn, Term};
+use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, ShardId, Term, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::LogNode;
@@ -30,10 +30,12 @@ pub struct Hello {
 pub enum Purpose {
     /// Consensus requests and replies follow.
     Propose,
-    /// The node sends [`Delivery`] messages.
+    /// The node sends [`Delivery`] messages. The client can send an LSN, which makes the node
+    /// deliver the WAL through it without waiting for `min_interval`.
     Subscribe {
         start_lsn: Lsn,
         min_interval: Duration,
+        filter: Option<WalFilter>,
     },
     /// The node answers each LSN with a `LogExcerpt` that starts there or, if that part is trimmed,
     /// at the start of its log.
@@ -44,12 +46,45 @@ pub enum Purpose {
     ReloadRegistry,
 }
 
+/// Selects the records that change pages of `shard`, and all records that register no page. A
+/// subscriber can also receive others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WalFilter {
+    pub shard: ShardId,
+    pub scope: FilterScope,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FilterScope {
+    /// All of the shard's pages, and the sizes of all forks.
+    Pages,
+    /// Only main forks, without the records of the built-in index types.
+    Tables,
+}
+
+/// Consecutive records that a filter removed. Distances are smaller on the wire than LSNs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkippedRun {
+    /// The position in the batch's bytes from which the run was removed.
+    pub offset: u64,
+    pub byte_count: u64,
+    /// From the start of the record before the run to the start of the run.
+    pub previous_record_distance: u64,
+    /// From the start of the run's last record to the end of the run.
+    pub last_record_distance: u64,
+    pub newest_xid: Xid,
+    /// The size to which the last record extends a fork.
+    pub extension: Option<(ForkId, BlockNumber)>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Delivery {
     Members(Vec<LogNode>),
     Batch {
         start_lsn: Lsn,
+        /// The raw WAL from `start_lsn`, without `skipped_runs`.
         bytes: Bytes,
+        skipped_runs: Vec<SkippedRun>,
         oldest_snapshot_lsn: Lsn,
     },
     /// There is nothing new.

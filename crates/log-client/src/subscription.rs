@@ -4,11 +4,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
-use lakeshared_net::{Connection, NetError};
+use lakeshared_net::{NetError, Receiver};
 use lakeshared_types::Lsn;
 
-use crate::LogNode;
-use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, open_session};
+use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, SkippedRun, WalFilter, open_session};
+use crate::{LogNode, LsnRequester, ShardBatch};
 
 /// A node that is silent for this long is abandoned. The timeout doubles after each round in which
 /// no node answered, so that an overloaded cluster still makes progress.
@@ -55,13 +55,16 @@ pub enum SubscriptionError {
 pub struct Subscription {
     config: ClusterConfig,
     options: SubscriptionOptions,
+    filter: Option<WalFilter>,
     next_lsn: Lsn,
     /// The bytes from `next_lsn` on, of an unfinished batch. Any node can continue them.
     fragments: Vec<u8>,
     oldest_snapshot_lsn: Lsn,
     nodes: Vec<LogNode>,
     node_index: usize,
-    connection: Option<Connection>,
+    receiver: Option<Receiver>,
+    /// Holds the other half of the connection.
+    requester: LsnRequester,
     /// The time spent waiting since the node last sent a message.
     silent_time: Duration,
     silence_timeout: Duration,
@@ -78,7 +81,7 @@ struct Round {
 }
 
 enum Outcome {
-    Batch(WalBatch),
+    Batch(WalBatch, Vec<SkippedRun>),
     Pending,
     NodeFailed,
 }
@@ -89,12 +92,14 @@ impl Subscription {
         Subscription {
             config: config.clone(),
             options,
+            filter: None,
             next_lsn: start_lsn,
             fragments: Vec::new(),
             oldest_snapshot_lsn: Lsn::INVALID,
             nodes: LogNode::list_configured(config),
             node_index: usize::from(rand::random::<u16>()),
-            connection: None,
+            receiver: None,
+            requester: LsnRequester::default(),
             silent_time: Duration::ZERO,
             silence_timeout: SILENCE_TIMEOUT,
             round: Round::default(),
@@ -106,17 +111,30 @@ impl Subscription {
         self.next_lsn
     }
 
+    pub fn get_requester(&self) -> LsnRequester {
+        self.requester.clone()
+    }
+
     /// Returns the next batch, or `None` if there is none within `timeout`. Connecting to a node
     /// that does not answer can exceed `timeout`, usually by 0.2 s.
     pub fn receive_batch(
         &mut self,
         timeout: Duration,
     ) -> Result<Option<WalBatch>, SubscriptionError> {
+        Ok(self
+            .receive_filtered_batch(timeout)?
+            .map(|(batch, _)| batch))
+    }
+
+    fn receive_filtered_batch(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<Option<(WalBatch, Vec<SkippedRun>)>, SubscriptionError> {
         let start_time = Instant::now();
         loop {
             let outcome = self.poll_node(timeout.saturating_sub(start_time.elapsed()));
             match outcome {
-                Ok(Outcome::Batch(batch)) => return Ok(Some(batch)),
+                Ok(Outcome::Batch(batch, skipped_runs)) => return Ok(Some((batch, skipped_runs))),
                 Ok(Outcome::Pending) => {}
                 Ok(Outcome::NodeFailed) => self.change_node()?,
                 Err(error) => {
@@ -131,11 +149,11 @@ impl Subscription {
     }
 
     fn poll_node(&mut self, timeout: Duration) -> Result<Outcome, NetError> {
-        let connection = match self.connection.take() {
-            Some(connection) => connection,
+        let receiver = match self.receiver.take() {
+            Some(receiver) => receiver,
             None => self.connect()?,
         };
-        let receiver = &mut self.connection.insert(connection).receiver;
+        let receiver = self.receiver.insert(receiver);
         // Whole milliseconds, because each change of the timeout costs a system call.
         let wait_time = timeout.min(KEEPALIVE_INTERVAL).as_micros().div_ceil(1000);
         let wait_time = Duration::from_millis(wait_time as u64);
@@ -154,14 +172,24 @@ impl Subscription {
         self.next_lsn + self.fragments.len() as u64
     }
 
-    fn connect(&mut self) -> Result<Connection, NetError> {
+    fn connect(&mut self) -> Result<Receiver, NetError> {
         self.silent_time = Duration::ZERO;
         let purpose = Purpose::Subscribe {
             start_lsn: self.get_received_lsn(),
             min_interval: self.options.min_interval,
+            // A node can filter only from a record boundary.
+            filter: self.filter.filter(|_| self.fragments.is_empty()),
         };
         let node = &self.nodes[self.node_index % self.nodes.len()];
-        open_session(&self.config, node, purpose, self.silence_timeout)
+        let connection = open_session(&self.config, node, purpose, self.silence_timeout)?;
+        connection.sender.set_write_timeout(KEEPALIVE_INTERVAL)?;
+        self.requester.set_sender(Some(connection.sender));
+        Ok(connection.receiver)
+    }
+
+    fn disconnect(&mut self) {
+        self.receiver = None;
+        self.requester.set_sender(None);
     }
 
     fn handle_delivery(&mut self, delivery: Delivery) -> Outcome {
@@ -178,11 +206,13 @@ impl Subscription {
             Delivery::Batch {
                 start_lsn,
                 mut bytes,
+                skipped_runs,
                 oldest_snapshot_lsn,
             } if start_lsn == self.get_received_lsn() => {
                 self.record_progress();
                 let has_fragments = !self.fragments.is_empty();
                 if bytes.is_empty()
+                    && skipped_runs.is_empty()
                     && (has_fragments || oldest_snapshot_lsn <= self.oldest_snapshot_lsn)
                 {
                     return Outcome::Pending;
@@ -190,15 +220,21 @@ impl Subscription {
                 if has_fragments {
                     self.fragments.extend_from_slice(&bytes);
                     bytes = std::mem::take(&mut self.fragments).into();
+                    if self.filter.is_some() {
+                        self.disconnect();
+                    }
                 }
                 let start_lsn = self.next_lsn;
-                self.next_lsn = start_lsn + bytes.len() as u64;
+                let skipped_byte_count: u64 = skipped_runs.iter().map(|run| run.byte_count).sum();
+                self.next_lsn = start_lsn + bytes.len() as u64 + skipped_byte_count;
+                self.requester.record_batch(self.next_lsn);
                 self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
-                Outcome::Batch(WalBatch {
+                let batch = WalBatch {
                     start_lsn,
                     bytes,
                     oldest_snapshot_lsn: self.oldest_snapshot_lsn,
-                })
+                };
+                Outcome::Batch(batch, skipped_runs)
             }
             Delivery::Keepalive => {
                 self.record_progress();
@@ -233,7 +269,7 @@ impl Subscription {
     }
 
     fn change_node(&mut self) -> Result<(), SubscriptionError> {
-        self.connection = None;
+        self.disconnect();
         self.node_index += 1;
         self.round.failure_count += 1;
         if self.round.failure_count < self.nodes.len() {
@@ -250,5 +286,52 @@ impl Subscription {
                 log_start_lsn,
             })
         })
+    }
+}
+
+impl Drop for Subscription {
+    /// A requester can outlive the subscription, and must not keep its connection open.
+    fn drop(&mut self) {
+        self.disconnect();
+    }
+}
+
+/// A [`Subscription`] that log nodes filter.
+pub struct ShardSubscription(Subscription);
+
+impl ShardSubscription {
+    /// See [`Subscription::new`] and [`SubscriptionOptions::min_interval`].
+    pub fn new(
+        config: &ClusterConfig,
+        start_lsn: Lsn,
+        filter: WalFilter,
+        min_interval: Duration,
+    ) -> ShardSubscription {
+        let options = SubscriptionOptions { min_interval };
+        let mut subscription = Subscription::new(config, start_lsn, options);
+        subscription.filter = Some(filter);
+        ShardSubscription(subscription)
+    }
+
+    /// Returns the start LSN of the next batch.
+    pub fn get_next_lsn(&self) -> Lsn {
+        self.0.get_next_lsn()
+    }
+
+    pub fn get_requester(&self) -> LsnRequester {
+        self.0.get_requester()
+    }
+
+    /// See [`Subscription::receive_batch`].
+    pub fn receive_batch(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<Option<ShardBatch>, SubscriptionError> {
+        let delivery = self.0.receive_filtered_batch(timeout)?;
+        Ok(delivery.map(|(wal, skipped_runs)| {
+            let mut batch = ShardBatch::new(wal.start_lsn, wal.bytes, skipped_runs);
+            batch.oldest_snapshot_lsn = wal.oldest_snapshot_lsn;
+            batch
+        }))
     }
 }

@@ -14,6 +14,7 @@ use lakeshared_types::Lsn;
 use parking_lot::{Condvar, Mutex};
 
 use crate::disk::{DiskError, DiskLog, LogView};
+use crate::record_index::RecordIndex;
 
 pub(crate) type NodeError = AcceptorError<DiskError>;
 
@@ -28,6 +29,8 @@ pub(crate) struct Node {
     /// Signalled when the acceptor needs to catch up.
     pub(crate) gap_detected: Condvar,
     pub(crate) view: Arc<LogView>,
+    /// Only the threads of subscribers use it.
+    pub(crate) record_index: Mutex<RecordIndex>,
     pub(crate) members: Mutex<Vec<LogNode>>,
     /// Every shard's manifest covers the WAL through this LSN.
     pub(crate) covered_lsn: Mutex<Lsn>,

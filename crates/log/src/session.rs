@@ -38,7 +38,8 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
         Purpose::Subscribe {
             start_lsn,
             min_interval,
-        } => serve_subscription(node, connection.sender, start_lsn, min_interval),
+            filter,
+        } => serve_subscription(node, connection, start_lsn, min_interval, filter),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
         Purpose::ReloadRegistry => {

@@ -2,16 +2,19 @@
 
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_log_client::protocol::{Delivery, KEEPALIVE_INTERVAL};
-use lakeshared_net::{NetError, Sender};
+use lakeshared_log_client::protocol::{Delivery, KEEPALIVE_INTERVAL, SkippedRun, WalFilter};
+use lakeshared_net::{Connection, NetError, Sender};
 use lakeshared_types::Lsn;
+use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::disk::{LogReader, ReadError};
 use crate::node::Node;
+use crate::record_index::{RecordIndex, filter_records};
 
 /// A node that misses this many heartbeats sends its subscribers to other nodes.
 const MAX_MISSED_HEARTBEATS: u32 = 3;
@@ -19,6 +22,8 @@ const MAX_MISSED_HEARTBEATS: u32 = 3;
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// After this long, the disk counts as hung, and silence sends the subscriber to another node.
 const MAX_FILE_READ_TIME: Duration = Duration::from_secs(30);
+/// A request does not shorten the batch interval below this.
+const MIN_REQUESTED_INTERVAL: Duration = Duration::from_micros(250);
 
 /// What a subscriber has been sent, or could be sent.
 #[derive(Clone, Copy)]
@@ -27,79 +32,150 @@ struct Progress {
     oldest_snapshot_lsn: Lsn,
 }
 
-pub(crate) fn serve_subscription(
-    node: &Node,
-    mut sender: Sender,
-    start_lsn: Lsn,
-    min_interval: Duration,
-) -> Result<(), NetError> {
-    let members = node.members.lock().clone();
-    sender.send(&Delivery::Members(members))?;
-    let mut reader = LogReader::new(&node.view);
-    let mut sent = Progress {
-        end_lsn: start_lsn,
-        oldest_snapshot_lsn: Lsn::INVALID,
-    };
-    let mut last_current_time = Instant::now();
-    loop {
-        let available = wait_for_progress(node, sent);
-        let send_time = Instant::now();
-        if !is_lagging(node) {
-            last_current_time = send_time;
-        }
-        if let Some(available) = available {
-            let range = sent.end_lsn..available.end_lsn;
-            let parts = match read_parts_with_keepalives(node, &mut sender, &mut reader, range) {
-                Err(ReadError::Trimmed { log_start_lsn }) => {
-                    return sender.send(&Delivery::Trimmed { log_start_lsn });
-                }
-                result => result.map_err(io::Error::other)?,
-            };
-            send_batch(&mut sender, &parts, &mut sent, available)?;
-            if sent.end_lsn < available.end_lsn {
-                continue;
-            }
-        }
-        // The subscriber has all that this node has.
-        if send_time - last_current_time >= KEEPALIVE_INTERVAL {
-            return sender.send(&Delivery::Lagging);
-        }
-        match available {
-            // Under load there is new WAL when the sleep ends. This thread then never waits on the
-            // condition variable, and the commit path has nobody to wake.
-            Some(_) => std::thread::sleep(min_interval.saturating_sub(send_time.elapsed())),
-            None => sender.send(&Delivery::Keepalive)?,
-        }
-    }
+struct Subscriber<'a> {
+    node: &'a Node,
+    connection: Connection,
+    filter: Option<WalFilter>,
+    /// For WAL that is older than the node's index.
+    own_index: RecordIndex,
+    sent: Progress,
+    requested_lsn: Lsn,
 }
 
-/// Sends `parts`, which start at `sent.end_lsn`, as one batch, and advances `sent` past them.
-///
-/// A large batch goes out in fragments. Copying it whole would take longer than the subscriber
-/// waits, and each of its retries would start another copy.
-fn send_batch(
-    sender: &mut Sender,
-    parts: &[Bytes],
-    sent: &mut Progress,
-    available: Progress,
+pub(crate) fn serve_subscription(
+    node: &Node,
+    mut connection: Connection,
+    start_lsn: Lsn,
+    min_interval: Duration,
+    filter: Option<WalFilter>,
 ) -> Result<(), NetError> {
-    let mut bytes = Vec::new();
-    for chunk in parts.iter().flat_map(|part| part.chunks(MAX_MESSAGE_BYTES)) {
-        if bytes.len() + chunk.len() > MAX_MESSAGE_BYTES {
-            let (start_lsn, bytes) = (sent.end_lsn, Bytes::from(std::mem::take(&mut bytes)));
-            sent.end_lsn = start_lsn + bytes.len() as u64;
-            sender.send(&Delivery::Fragment { start_lsn, bytes })?;
+    let members = node.members.lock().clone();
+    connection.sender.send(&Delivery::Members(members))?;
+    let subscriber = Subscriber {
+        node,
+        connection,
+        filter,
+        own_index: RecordIndex::new(node.config.shard_map),
+        sent: Progress {
+            end_lsn: start_lsn,
+            oldest_snapshot_lsn: Lsn::INVALID,
+        },
+        requested_lsn: Lsn::INVALID,
+    };
+    subscriber.stream_batches(min_interval)
+}
+
+impl Subscriber<'_> {
+    fn stream_batches(mut self, min_interval: Duration) -> Result<(), NetError> {
+        let node = self.node;
+        let mut reader = LogReader::new(&node.view);
+        let mut last_current_time = Instant::now();
+        loop {
+            let available = wait_for_progress(node, self.sent);
+            let send_time = Instant::now();
+            if !is_lagging(node) {
+                last_current_time = send_time;
+            }
+            if let Some(available) = available {
+                let range = self.sent.end_lsn..available.end_lsn;
+                let sender = &mut self.connection.sender;
+                let parts = match read_parts_with_keepalives(node, sender, &mut reader, range) {
+                    Err(ReadError::Trimmed { log_start_lsn }) => {
+                        return sender.send(&Delivery::Trimmed { log_start_lsn });
+                    }
+                    result => result.map_err(io::Error::other)?,
+                };
+                self.send_batch(&parts, available)?;
+                if self.sent.end_lsn < available.end_lsn {
+                    continue;
+                }
+            }
+            // The subscriber has all that this node has.
+            if send_time - last_current_time >= KEEPALIVE_INTERVAL {
+                return self.connection.sender.send(&Delivery::Lagging);
+            }
+            match available {
+                // Under load there is new WAL when the wait ends. This thread then never waits on
+                // the condition variable, and the commit path has nobody to wake.
+                Some(_) => {
+                    self.wait_for_request(send_time + min_interval)?;
+                    let interval = min_interval.min(MIN_REQUESTED_INTERVAL);
+                    std::thread::sleep(interval.saturating_sub(send_time.elapsed()));
+                }
+                None => self.connection.sender.send(&Delivery::Keepalive)?,
+            }
         }
-        bytes.extend_from_slice(chunk);
     }
-    let start_lsn = sent.end_lsn;
-    sent.end_lsn = start_lsn + bytes.len() as u64;
-    sent.oldest_snapshot_lsn = available.oldest_snapshot_lsn.min(sent.end_lsn);
-    sender.send(&Delivery::Batch {
-        start_lsn,
-        bytes: bytes.into(),
-        oldest_snapshot_lsn: sent.oldest_snapshot_lsn,
-    })
+
+    /// Returns at `deadline`, or once the subscriber has requested WAL that it has not been sent.
+    fn wait_for_request(&mut self, deadline: Instant) -> Result<(), NetError> {
+        loop {
+            let timeout = match self.requested_lsn > self.sent.end_lsn {
+                true => Duration::ZERO,
+                false => deadline.saturating_duration_since(Instant::now()),
+            };
+            let mut descriptors = [PollFd::new(self.connection.as_fd(), PollFlags::POLLIN)];
+            if ppoll(&mut descriptors, Some(timeout.into()), None) != Ok(1) {
+                return Ok(());
+            }
+            let receiver = &mut self.connection.receiver;
+            let mut request = receiver.poll_message(KEEPALIVE_INTERVAL)?;
+            while let Some(lsn) = request {
+                self.requested_lsn = lsn;
+                request = receiver.take_buffered()?;
+            }
+        }
+    }
+
+    /// Sends `parts`, which start at `sent.end_lsn`, as one batch, and advances `sent` past them.
+    ///
+    /// A large batch goes out in fragments, unfiltered. Copying it whole would take longer than
+    /// the subscriber waits, and each of its retries would start another copy.
+    fn send_batch(&mut self, parts: &[Bytes], available: Progress) -> Result<(), NetError> {
+        let (mut bytes, mut filter) = (Vec::new(), self.filter);
+        for chunk in parts.iter().flat_map(|part| part.chunks(MAX_MESSAGE_BYTES)) {
+            if bytes.len() + chunk.len() > MAX_MESSAGE_BYTES {
+                let (start_lsn, bytes) =
+                    (self.sent.end_lsn, Bytes::from(std::mem::take(&mut bytes)));
+                self.sent.end_lsn = start_lsn + bytes.len() as u64;
+                (self.connection.sender).send(&Delivery::Fragment { start_lsn, bytes })?;
+                filter = None;
+            }
+            bytes.extend_from_slice(chunk);
+        }
+        let start_lsn = self.sent.end_lsn;
+        self.sent.end_lsn = start_lsn + bytes.len() as u64;
+        self.sent.oldest_snapshot_lsn = available.oldest_snapshot_lsn.min(self.sent.end_lsn);
+        let (bytes, skipped_runs) = match filter {
+            Some(filter) if !bytes.is_empty() => self.filter_batch(filter, start_lsn, &bytes),
+            _ => (bytes, Vec::new()),
+        };
+        self.connection.sender.send(&Delivery::Batch {
+            start_lsn,
+            bytes: bytes.into(),
+            skipped_runs,
+            oldest_snapshot_lsn: self.sent.oldest_snapshot_lsn,
+        })
+    }
+
+    fn filter_batch(
+        &mut self,
+        filter: WalFilter,
+        start_lsn: Lsn,
+        wal: &[u8],
+    ) -> (Vec<u8>, Vec<SkippedRun>) {
+        let mut index = self.node.record_index.lock();
+        let summaries = if start_lsn >= index.get_start_lsn() {
+            self.own_index = RecordIndex::new(self.node.config.shard_map);
+            let summaries = index.summarize_records(start_lsn, wal);
+            drop(index);
+            summaries
+        } else {
+            drop(index);
+            self.own_index.summarize_records(start_lsn, wal)
+        };
+        filter_records(filter, start_lsn, wal, &summaries)
+    }
 }
 
 /// Like [`read_parts`], but keeps the subscriber waiting while a large entry is read from its file.
