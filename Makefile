@@ -42,7 +42,7 @@ build/venv.stamp: requirements-dev.txt | packages
 	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
 	touch $@
 
-test-tools: build/node.stamp build/pgvector.stamp
+test-tools: build/node.stamp build/pgvector.stamp build/promtool
 	@scripts/install-packages.sh --test
 
 build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
@@ -54,6 +54,9 @@ build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
 build/pgvector.stamp: scripts/build-pgvector.sh build/postgres.stamp
 	scripts/build-pgvector.sh
 	touch $@
+
+build/promtool: | packages
+	scripts/fetch-promtool.sh
 
 # A second release tree, with bugs that the history checker must find.
 seeded-bugs: build
