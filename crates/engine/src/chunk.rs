@@ -36,6 +36,7 @@ impl Chunk {
             row_count: self.row_count,
             columns: self.columns,
             visibility: None,
+            deferred: None,
         }
     }
 

@@ -34,7 +34,7 @@ mod worker;
 pub use context::{ExecutionContext, NodeLimits, NodeResources};
 pub use coordinator::{FragmentRunner, execute_query};
 pub use fragment::{Fragment, FragmentOutput};
-pub use source::{Morsel, TableSource};
+pub use source::{DeferredColumns, Morsel, TableSource};
 pub use worker::execute_fragment;
 
 pub type Result<T> = std::result::Result<T, lakeshared_plan::ScanError>;

@@ -43,6 +43,8 @@ pub struct BuildSide<'p> {
 pub struct Pipeline {
     /// Leading predicates that run on a whole morsel before it is split into batches.
     morsel_predicates: Vec<Predicate>,
+    /// The predicates of the filter directly above the scan, with which the source can prune.
+    pub scan_predicates: Vec<Expression>,
     operators: Vec<Arc<Operator>>,
 }
 
@@ -85,6 +87,9 @@ impl<'p> CompiledPlan<'p> {
             Plan::Append(inputs) => return self.add_inputs(inputs),
             Plan::Filter { input, predicates } => {
                 let types = self.add_plan(input)?;
+                if let Plan::Scan(_) = **input {
+                    self.pipelines[first_pipeline].1.scan_predicates = predicates.clone();
+                }
                 let mut predicates =
                     self.compile_over(&types, |compiler| compiler.compile_predicates(predicates))?;
                 if let [(_, pipeline)] = &mut self.pipelines[first_pipeline..]
@@ -228,12 +233,13 @@ impl MorselList<'_> {
     }
 
     /// Passes the output of the morsel at `index` to `consume`, in batches that have selected rows.
-    pub fn run_morsel<'s>(
-        &'s self,
+    pub fn run_morsel(
+        &self,
         index: usize,
-        consume: &mut dyn FnMut(Batch<'s>) -> Result<()>,
+        consume: &mut dyn FnMut(Batch<'_>) -> Result<()>,
     ) -> Result<()> {
         let (pipeline, morsel) = &self.items[index];
+        let morsel = morsel.load()?;
         let visible_rows = match &morsel.visibility {
             Some(visibility) => Bitmap::clone(visibility),
             None => Bitmap::new(morsel.row_count, true),
@@ -245,7 +251,7 @@ impl MorselList<'_> {
         let mut whole_morsel = Batch::from_columns(&morsel.columns, &all_rows, visible_rows);
         apply_predicates(&pipeline.morsel_predicates, &mut whole_morsel)?;
         split_into_batches(&morsel.columns, &whole_morsel.selection, |batch| {
-            self.push_batch(&pipeline.operators, batch, consume)
+            self.push_batch(&pipeline.operators, batch, &mut |batch| consume(batch))
         })
     }
 

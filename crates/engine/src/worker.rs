@@ -37,7 +37,7 @@ pub fn execute_fragment(
     match fragment.mode {
         Mode::Check(RefusalRisk::None) => return Ok(()),
         Mode::Check(RefusalRisk::ToastPointers) if !has_external_build_rows() => {
-            items.retain(|(_, morsel)| has_external_datums(&morsel.columns))
+            items.retain(|(_, morsel)| morsel.may_have_external_datums())
         }
         Mode::Check(_) | Mode::Execute => {}
     }
@@ -88,8 +88,10 @@ fn load_morsels<'a>(
         let scan = scan
             .ok_or_else(|| create_invalid_plan_error("Aggregate is below a join or an Append"))?;
         let types = list_scan_types(scan);
-        for morsel in source.get_morsels(scan)? {
-            check_columns(&morsel.columns, morsel.row_count, &types)?;
+        for morsel in source.get_morsels(scan, &pipeline.scan_predicates)? {
+            if morsel.deferred.is_none() {
+                check_columns(&morsel.columns, morsel.row_count, &types)?;
+            }
             if morsel
                 .visibility
                 .as_ref()

@@ -174,7 +174,7 @@ impl Codec {
     }
 
     #[inline]
-    fn get_epoch_offset(self) -> i64 {
+    pub fn get_epoch_offset(self) -> i64 {
         match self {
             Codec::Date => EPOCH_DAYS,
             Codec::Timestamp { .. } => EPOCH_MICROSECONDS,

@@ -16,11 +16,12 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
-use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use serde::{Deserialize, Serialize};
 
+use crate::chunks::{ChunkSource, Content};
 use crate::error::{Result, report_invalid};
 use crate::plain::{PlainColumn, get_arrow_type};
 use crate::schema::{FileColumn, Hidden, build_schema, list_file_columns};
@@ -135,7 +136,7 @@ fn compute_checksum(content: &[u8]) -> Result<(Range<usize>, [u8; 4])> {
 }
 
 pub struct FileReader {
-    content: Bytes,
+    content: Content,
     parquet_metadata: ArrowReaderMetadata,
     pub columns: Vec<FileColumn>,
     pub metadata: ImageMetadata,
@@ -153,10 +154,29 @@ impl FileReader {
         let options = ArrowReaderOptions::new().with_parquet_schema(schema);
         Ok(FileReader {
             parquet_metadata: ArrowReaderMetadata::load(&content, options)?,
-            content,
+            content: Content::Whole(content),
             columns,
             metadata,
         })
+    }
+
+    /// Returns a reader of the same file that holds only its metadata.
+    pub fn release_content(&self, source: Arc<dyn ChunkSource>) -> Result<FileReader> {
+        Ok(FileReader {
+            content: (self.content).release(self.parquet_metadata.metadata(), source)?,
+            parquet_metadata: self.parquet_metadata.clone(),
+            columns: list_file_columns(&self.metadata.descriptor),
+            metadata: self.metadata.clone(),
+        })
+    }
+
+    pub fn get_chunk_metadata(
+        &self,
+        row_group: usize,
+        column_index: usize,
+    ) -> Option<&ColumnChunkMetaData> {
+        let row_groups = self.parquet_metadata.metadata().row_groups();
+        row_groups.get(row_group)?.columns().get(column_index)
     }
 
     pub fn get_row_group_count(&self) -> usize {
@@ -175,7 +195,8 @@ impl FileReader {
             return Err(report_invalid(format!("it has no row group {row_group}")));
         };
         let row_count = group.num_rows() as usize;
-        let (content, metadata) = (self.content.clone(), metadata.clone());
+        let content = (self.content).read_chunk(metadata.metadata(), row_group, column_index)?;
+        let metadata = metadata.clone();
         let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
         let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
             .with_row_groups(vec![row_group])

@@ -4,6 +4,7 @@
 //! `_ls_*` columns hold the tuple's address, header and visibility, the page layout, and the bytes
 //! of whatever the typed columns cannot reproduce.
 
+mod chunks;
 mod codec;
 mod decoder;
 mod encoder;
@@ -17,9 +18,10 @@ mod schema;
 mod values;
 mod visibility;
 
+pub use chunks::ChunkSource;
 pub use encoder::{EncodedImage, ImageSource, encode_image};
 pub use error::ImageError;
 pub use file::ImageMetadata;
-pub use reader::{ImageReader, RowGroup, RowVersion};
+pub use reader::{ImageReader, RowGroup, RowGroupColumns, RowVersion};
 pub use values::{ColumnData, ColumnValues};
 pub use visibility::{TransactionResolver, TransactionStatus};

@@ -6,20 +6,20 @@
 mod pin;
 mod query;
 mod shard;
+mod store;
 mod table;
-
-use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::NodeContext;
 use lakeshared_lake::FileCache;
 
 use crate::query::QueryServer;
-use crate::shard::{Shard, ShardResources};
+use crate::shard::{ShardResources, ShardSet, SnapshotHolds};
+use crate::store::{ColumnStore, StoreLimits};
 
-/// Loading waits for the object store as much as it computes.
-const LOAD_THREAD_COUNT: usize = 16;
+/// The number of stripes that are downloaded and indexed at once. With 7 MB images and 65 ms for
+/// each request, that allows about 3 GB a second.
+const LOAD_THREAD_COUNT: usize = 32;
 
 /// Runs the node until it fails or the process is terminated.
 pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
@@ -30,12 +30,13 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
     let load_pool = rayon::ThreadPoolBuilder::new()
         .num_threads(LOAD_THREAD_COUNT)
         .thread_name(|index| format!("scan-load-{index}"));
-    let table_memory_bytes = match settings.table_memory_mib {
-        0 => nix::sys::sysinfo::sysinfo()?.ram_total() as usize / 4,
-        megabytes => megabytes << 20,
+    let limits = StoreLimits {
+        memory_bytes: get_memory_limit(settings.table_memory_mib)?,
+        disk_bytes: settings.column_cache_mib << 20,
     };
-    let shard_ids = node.list_followed_shards();
-    let resources = Arc::new(ShardResources {
+    let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
+    store.start_eviction()?;
+    let resources = ShardResources {
         config: node.config.clone(),
         cache: FileCache::open(
             bucket.clone(),
@@ -43,14 +44,19 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
             settings.file_cache_mib << 20,
         )?,
         bucket: bucket.clone(),
-        holds: Arc::default(),
+        holds: SnapshotHolds::default(),
         load_pool: load_pool.build()?,
-        memory_limit_bytes: table_memory_bytes / shard_ids.len().max(1),
-    });
-    let mut shards = BTreeMap::new();
-    for shard_id in shard_ids {
-        shards.insert(shard_id, Shard::start(shard_id, resources.clone())?);
+        store,
+    };
+    let shards = ShardSet::start(node, resources)?;
+    pin::start_pin_renewal(node, bucket, shards.clone())?;
+    QueryServer::new(node, shards)?.serve(listener)
+}
+
+/// Returns the bytes of a setting for which 0 means a quarter of the machine's memory.
+fn get_memory_limit(setting_mib: usize) -> nix::Result<usize> {
+    match setting_mib {
+        0 => Ok(nix::sys::sysinfo::sysinfo()?.ram_total() as usize / 4),
+        _ => Ok(setting_mib << 20),
     }
-    pin::start_pin_renewal(node, bucket, shards.values().cloned().collect())?;
-    QueryServer::new(node, shards, resources.holds.clone())?.serve(listener)
 }

@@ -20,14 +20,14 @@ use crate::cluster::create_scan;
 const LARGE_MORSEL_ROW_COUNT: usize = 40_000;
 const TAIL_MORSEL_ROW_COUNT: usize = 500;
 const VISIBLE_FRACTION: f64 = 0.98;
-const DEALER_COUNT: i64 = 5000;
+pub const DEALER_COUNT: i64 = 5000;
 
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 /// 2024-01-01.
 pub const FIRST_PAYMENT_TIME: i64 = 8766 * MICROS_PER_DAY;
 
 pub struct Table {
-    index: usize,
+    pub index: usize,
     columns: &'static [(&'static str, DataType)],
 }
 
@@ -63,17 +63,14 @@ pub const PAYMENTS: Table = Table {
 };
 
 impl Table {
+    pub fn find_column(&self, name: &str) -> usize {
+        (self.columns.iter().position(|(column_name, _)| *column_name == name))
+            .expect("the table has the column")
+    }
+
     pub fn create_scan(&self, names: &[&str]) -> Plan {
-        let find_column = |name: &&str| {
-            let index = self
-                .columns
-                .iter()
-                .position(|(column_name, _)| column_name == name);
-            index
-                .map(|index| (index, self.columns[index].1))
-                .expect("the table has the column")
-        };
-        create_scan(self.index, names.iter().map(find_column))
+        let indexes = names.iter().map(|name| self.find_column(name));
+        create_scan(self.index, indexes.map(|index| (index, self.columns[index].1)))
     }
 
     /// `generate_row` receives the row's index and whether it belongs to a tail morsel.
@@ -105,6 +102,7 @@ impl Table {
                     .into_iter()
                     .map(|builder| Arc::new(builder.finish()))
                     .collect(),
+                deferred: None,
                 visibility: is_large.then(|| {
                     Arc::new(rows.map(|_| random.random_bool(VISIBLE_FRACTION)).collect())
                 }),

@@ -6,7 +6,7 @@ use lakeshared_engine::{
     ExecutionContext, Fragment, FragmentOutput, FragmentRunner, Morsel, Result, TableSource,
     execute_fragment,
 };
-use lakeshared_plan::{DataType, Plan, ScanColumn, TableScan};
+use lakeshared_plan::{DataType, Expression, Plan, ScanColumn, TableScan};
 use lakeshared_types::{ColumnDescriptor, ColumnLayout, Datum, RelationId};
 
 /// Runs each fragment on `node_count` nodes in turn. Morsels are assigned round-robin.
@@ -23,9 +23,10 @@ struct Node<'a> {
 }
 
 impl TableSource for Node<'_> {
-    fn get_morsels(&self, scan: &TableScan) -> Result<Vec<Morsel>> {
+    fn get_morsels(&self, scan: &TableScan, _: &[Expression]) -> Result<Vec<Morsel>> {
         let table = &self.cluster.tables[scan.relation.relfilenumber as usize];
         let select_columns = |morsel: &Morsel| Morsel {
+            deferred: None,
             row_count: morsel.row_count,
             columns: scan
                 .columns

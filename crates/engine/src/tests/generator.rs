@@ -109,6 +109,7 @@ impl Generator {
             let visibility = visibility.has_zeros().then(|| Arc::new(visibility));
             Morsel {
                 visibility,
+                deferred: None,
                 ..create_morsel(&TABLE_TYPES, &rows)
             }
         });

@@ -38,6 +38,7 @@ pub fn create_morsel(types: &[DataType], rows: &[Row]) -> Morsel {
         row_count: rows.len(),
         columns: types.iter().enumerate().map(build_column).collect(),
         visibility: None,
+        deferred: None,
     }
 }
 

@@ -1,22 +1,31 @@
 //! Serves queries: the client connection, the distribution over nodes, and local execution.
 
+mod admission;
 mod coordinator;
 mod local;
 mod peer;
+mod pruning;
 mod session;
+mod source;
+mod stream;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use lakeshared_config::NodeContext;
+use lakeshared_engine::{ExecutionContext, NodeLimits, NodeResources};
 use lakeshared_net::Service;
-use lakeshared_plan::{SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION};
-use lakeshared_types::ShardId;
+use lakeshared_plan::{SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanNodeStatus};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use self::admission::{Admission, AdmissionLimits};
 use self::peer::Peer;
-use crate::shard::{Shard, SnapshotHolds};
+use crate::get_memory_limit;
+use crate::shard::ShardSet;
+
+const DEFAULT_RUNNING_QUERIES_PER_THREAD: usize = 8;
 
 const SCAN_SERVICE: Service = Service {
     name: SCAN_PROTOCOL_NAME,
@@ -25,19 +34,16 @@ const SCAN_SERVICE: Service = Service {
 
 pub struct QueryServer {
     node: NodeContext,
-    shards: BTreeMap<ShardId, Arc<Shard>>,
+    shards: Arc<ShardSet>,
     /// The other scan nodes, by name.
     peers: BTreeMap<String, Peer>,
-    holds: Arc<SnapshotHolds>,
     pool: Arc<ThreadPool>,
+    query_resources: Arc<NodeResources>,
+    admission: Admission,
 }
 
 impl QueryServer {
-    pub fn new(
-        node: &NodeContext,
-        shards: BTreeMap<ShardId, Arc<Shard>>,
-        holds: Arc<SnapshotHolds>,
-    ) -> anyhow::Result<Self> {
+    pub fn new(node: &NodeContext, shards: Arc<ShardSet>) -> anyhow::Result<Self> {
         let other_nodes = node
             .config
             .list_nodes(node.role)
@@ -47,15 +53,62 @@ impl QueryServer {
             .num_threads(node.config.scan.worker_threads)
             .thread_name(|index| format!("scan-worker-{index}"))
             .build()?;
+        let settings = &node.config.scan;
+        let memory_limit_bytes = get_memory_limit(settings.total_query_memory_mib)?;
+        let spill_directory = node.data_directory.join("spill");
+        std::fs::create_dir_all(&spill_directory)?;
+        let query_resources = Arc::new(NodeResources::new(NodeLimits {
+            memory_limit_bytes,
+            spill_directory: Some(spill_directory),
+            spill_limit_bytes: settings.spill_mib << 20,
+            aggregate_cache_bytes: settings.aggregate_cache_mib << 20,
+        }));
+        let admission_limits = AdmissionLimits {
+            max_running_count: match settings.max_running_queries {
+                0 => pool.current_num_threads() * DEFAULT_RUNNING_QUERIES_PER_THREAD,
+                count => count,
+            },
+            max_queued_count: settings.max_queued_queries,
+            queue_timeout: settings.queue_timeout,
+            memory_limit_bytes,
+        };
         Ok(QueryServer {
             peers: other_nodes
                 .map(|other| (other.name.clone(), Peer::new(other, &node.config)))
                 .collect(),
             node: node.clone(),
             shards,
-            holds,
             pool: Arc::new(pool),
+            admission: Admission::new(admission_limits, query_resources.clone()),
+            query_resources,
         })
+    }
+
+    fn create_context(&self, is_cancelled: Arc<AtomicBool>) -> ExecutionContext {
+        let memory_limit_bytes = self.node.config.scan.query_memory_mib << 20;
+        ExecutionContext::new(self.pool.clone(), is_cancelled, memory_limit_bytes)
+            .with_node_resources(self.query_resources.clone())
+    }
+
+    fn get_status(&self) -> ScanNodeStatus {
+        let resources = &self.shards.resources;
+        let store = &resources.store;
+        let temporary_bytes = store.get_disk_bytes() + self.query_resources.get_spilled_bytes();
+        ScanNodeStatus {
+            shards: self
+                .shards
+                .list_shards()
+                .iter()
+                .map(|shard| shard.get_status())
+                .collect(),
+            queries: self.admission.list_queries(),
+            counters: self.admission.get_counters(),
+            table_memory_bytes: store.get_memory_bytes() as u64,
+            table_memory_limit_bytes: store.get_limits().memory_bytes as u64,
+            query_memory_bytes: self.admission.get_memory_bytes() as u64,
+            query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
+            disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
+        }
     }
 
     pub fn serve(self, listener: TcpListener) -> ! {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lakeshared_engine::{ExecutionContext, execute_query};
+use lakeshared_engine::execute_query;
 use lakeshared_net::{Connection, NetError, Receiver, Sender};
 use lakeshared_plan::{Query, ScanError, ScanRequest, ScanResponse};
 use parking_lot::Mutex;
@@ -91,25 +91,16 @@ impl Session<'_> {
     }
 
     fn execute_request(&self, request: ScanRequest) {
-        let memory_limit_bytes = self.server.node.config.scan.query_memory_mib << 20;
-        let pool = self.server.pool.clone();
-        let context = ExecutionContext::new(pool, self.is_cancelled.clone(), memory_limit_bytes);
-        let control = QueryControl {
-            context: &context,
-            is_cancelled: &self.is_cancelled,
-        };
         match request {
             ScanRequest::HoldSnapshots { holder, oldest_lsn } => {
-                self.server.holds.renew_hold(holder, oldest_lsn)
+                (self.server.shards.resources.holds).renew_hold(holder, oldest_lsn)
             }
-            ScanRequest::GetStatus => {
-                drop(self.send_response(&lakeshared_plan::ScanNodeStatus::default()))
-            }
+            ScanRequest::GetStatus => self.send_last_response(&self.server.get_status()),
             ScanRequest::Execute(query) => {
-                self.respond(RequestKind::Query, || self.run_query(&query, control))
+                self.respond(RequestKind::Query, || self.run_query(&query))
             }
             ScanRequest::Peer(bytes) => {
-                self.respond(RequestKind::Fragment, || self.run_fragment(&bytes, control))
+                self.respond(RequestKind::Fragment, || self.run_fragment(&bytes))
             }
         }
     }
@@ -117,29 +108,40 @@ impl Session<'_> {
     /// `produce_responses` sends all responses but the last one, which it returns.
     fn respond<T: Serialize>(&self, kind: RequestKind, produce_responses: impl FnOnce() -> T) {
         self.output.lock().running_request = Some(kind);
-        let last_response = produce_responses();
+        self.send_last_response(&produce_responses());
+    }
+
+    fn send_last_response(&self, response: &impl Serialize) {
         let mut output = self.output.lock();
         output.running_request = None;
-        if output.sender.send(&last_response).is_err() {
+        if output.sender.send(response).is_err() {
             output.sender.close();
         }
     }
 
-    fn run_query(&self, query: &Query, control: QueryControl<'_>) -> ScanResponse {
-        let mut coordinator = Coordinator::new(self.server, query.lsn, control);
-        let mut send_batch = |batch| self.send_response(&ScanResponse::Batch(batch));
-        match execute_query(
-            &query.plan,
-            &mut coordinator,
-            control.context,
-            &mut send_batch,
-        ) {
-            Ok(()) => ScanResponse::Done(coordinator.statistics),
-            Err(error) => ScanResponse::Failed(error),
-        }
+    fn run_query(&self, query: &Query) -> ScanResponse {
+        let server = self.server;
+        let context = (server.create_context(self.is_cancelled.clone()))
+            .with_aggregate_cache(query.uses_aggregate_cache);
+        let control = QueryControl {
+            context: &context,
+            is_cancelled: &self.is_cancelled,
+        };
+        let result = (server.admission).run_query(query, &context, &self.is_cancelled, |permit| {
+            let mut coordinator = Coordinator::new(server, query.lsn, control);
+            let mut send_batch =
+                |batch| permit.send_output(|| self.send_response(&ScanResponse::Batch(batch)));
+            execute_query(&query.plan, &mut coordinator, &context, &mut send_batch)?;
+            Ok(coordinator.statistics)
+        });
+        result.map_or_else(ScanResponse::Failed, ScanResponse::Done)
     }
 
-    fn run_fragment(&self, encoded_request: &[u8], control: QueryControl<'_>) -> PeerResponse {
+    fn run_fragment(&self, encoded_request: &[u8]) -> PeerResponse {
+        let control = QueryControl {
+            context: &self.server.create_context(self.is_cancelled.clone()),
+            is_cancelled: &self.is_cancelled,
+        };
         let run = || -> Result<_, FragmentError> {
             let request: PeerRequest = postcard::from_bytes(encoded_request)
                 .map_err(|error| ScanError::Internal(format!("malformed fragment: {error}")))?;

@@ -13,6 +13,8 @@ use lakeshared_types::{
 };
 use smallvec::SmallVec;
 
+use super::ShardResources;
+use crate::store::ColumnStore;
 use crate::table::{IngestError, Table};
 
 /// `XLOG_RUNNING_XACTS`, and the offset of `oldestRunningXid` in `xl_running_xacts`.
@@ -26,9 +28,8 @@ pub enum LoadState {
     Requested,
     /// The next scan requests a load.
     Evicted,
-    Oversize {
-        since: Instant,
-    },
+    /// The loader starts at `start_time`, or when a scan requests it.
+    Scheduled { start_time: Instant },
     /// Scans fail with `error`. The loader tries again from `retry_time` on, once the manifest
     /// covers `min_covered_lsn`.
     Blocked {
@@ -72,6 +73,7 @@ pub enum Relation {
     Empty { creation_lsn: Lsn },
     Loaded {
         table: Box<Table>,
+        load_time: Instant,
         last_use: Instant,
     },
     /// A user table whose records are skipped. A load replays them from files and the log.
@@ -82,12 +84,14 @@ impl Relation {
     pub fn from_table(table: Table) -> Relation {
         Relation::Loaded {
             table: Box::new(table),
+            load_time: Instant::now(),
             last_use: Instant::now(),
         }
     }
 }
 
 pub struct Catalog {
+    store: Arc<ColumnStore>,
     shard_map: ShardMap,
     shard: ShardId,
     relations: HashMap<RelationId, Relation>,
@@ -96,9 +100,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(shard_map: ShardMap, shard: ShardId) -> Catalog {
+    pub fn new(resources: &ShardResources, shard: ShardId) -> Catalog {
         Catalog {
-            shard_map,
+            store: resources.store.clone(),
+            shard_map: resources.config.shard_map,
             shard,
             relations: HashMap::default(),
             written_tables: HashMap::default(),
@@ -249,7 +254,8 @@ impl Catalog {
         };
         match relation {
             Relation::Empty { creation_lsn } => {
-                *relation = Relation::from_table(Table::new(Arc::new(descriptor), *creation_lsn));
+                let table = Table::new(self.store.clone(), Arc::new(descriptor), *creation_lsn);
+                *relation = Relation::from_table(table);
             }
             Relation::Loaded { table, .. } => table.set_descriptor(&descriptor),
             Relation::Unloaded(_) => {}

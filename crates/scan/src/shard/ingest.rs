@@ -1,9 +1,10 @@
 //! The thread that follows the log.
 
-use std::convert::Infallible;
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use lakeshared_lake::read_manifest;
+use lakeshared_lake::{Manifest, read_manifest};
+use lakeshared_types::RelationId;
 use parking_lot::MutexGuard;
 
 use super::Shard;
@@ -14,23 +15,53 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Scans can take the lock after each step of this much WAL.
 const BYTES_PER_STEP: u64 = 256 << 10;
+/// Tables with images of up to this size in total are loaded as soon as the shard starts.
+const IMMEDIATE_PRELOAD_BYTES: u64 = 16 << 20;
+/// Larger tables wait for this long, so that they do not delay the tables that scans ask for.
+const PRELOAD_DELAY: Duration = Duration::from_secs(10);
 
 /// Starts over from the manifest if the log was trimmed past the shard's position.
-pub fn run_ingest(shard: &Shard) -> ! {
-    loop {
-        let Err(error) = follow_log(shard);
+pub fn run_ingest(shard: &Shard) {
+    while let Err(error) = follow_log(shard) {
         tracing::warn!(shard = %shard.id, "restarting from the manifest: {error:#}");
-        std::thread::sleep(RESTART_DELAY);
+        if !shard.sleep_unless_stopped(RESTART_DELAY) {
+            return;
+        }
     }
 }
 
-fn follow_log(shard: &Shard) -> anyhow::Result<Infallible> {
+/// Schedules the smallest tables whose images fit in the file cache, so that the node is ready to
+/// take over from the shard's other follower.
+fn create_catalog(shard: &Shard, manifest: &Manifest) -> Catalog {
+    let mut sizes: BTreeMap<RelationId, u64> = manifest.tables.keys().map(|&id| (id, 0)).collect();
+    for (stripe, images) in &manifest.images {
+        if let Some((size, image)) = sizes.get_mut(&stripe.fork.relation).zip(images.last()) {
+            *size += image.file.byte_count;
+        }
+    }
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort_by_key(|(_, size)| *size);
+    let mut catalog = Catalog::new(&shard.resources, shard.id);
+    let mut total_bytes = 0;
+    for (id, size) in sizes {
+        total_bytes += size;
+        let load_state = match total_bytes {
+            _ if total_bytes > shard.preload_limit_bytes => LoadState::Evicted,
+            ..=IMMEDIATE_PRELOAD_BYTES => LoadState::Requested,
+            _ => LoadState::Scheduled {
+                start_time: Instant::now() + PRELOAD_DELAY,
+            },
+        };
+        catalog.insert_relation(id, Relation::Unloaded(load_state));
+    }
+    catalog
+}
+
+/// Returns once the shard is stopped.
+fn follow_log(shard: &Shard) -> anyhow::Result<()> {
     let config = &shard.resources.config;
     let manifest = read_manifest(&shard.resources.bucket, shard.id)?;
-    let mut catalog = Catalog::new(config.shard_map, shard.id);
-    for &relation in manifest.tables.keys() {
-        catalog.insert_relation(relation, Relation::Unloaded(LoadState::Requested));
-    }
+    let mut catalog = create_catalog(shard, &manifest);
     {
         let mut state = shard.state.lock();
         // Waiting scans rely on `applied_lsn` never decreasing.
@@ -48,7 +79,7 @@ fn follow_log(shard: &Shard) -> anyhow::Result<Infallible> {
     tracing::info!(shard = %shard.id, lsn = %manifest.covered_lsn, "following the log");
 
     let mut cursor = WalCursor::new(config, manifest.covered_lsn);
-    loop {
+    while !shard.is_stopped() {
         cursor.receive_wal(RECEIVE_TIMEOUT)?;
         let mut state = shard.state.lock();
         cursor.apply_records(&mut state.catalog, cursor.get_lsn() + BYTES_PER_STEP);
@@ -56,5 +87,7 @@ fn follow_log(shard: &Shard) -> anyhow::Result<Infallible> {
         state.oldest_snapshot_lsn = cursor.oldest_snapshot_lsn.min(state.applied_lsn);
         MutexGuard::unlock_fair(state);
         shard.state_changed.notify_all();
+        shard.resources.store.apply_backpressure();
     }
+    Ok(())
 }

@@ -12,7 +12,7 @@ use parking_lot::MutexGuard;
 use rayon::prelude::*;
 
 use super::catalog::{Catalog, FAILURE_RETRY_DELAY, LoadState, Relation};
-use super::table_load::TableLoad;
+use super::table_load::load_table;
 use super::wal_cursor::WalCursor;
 use super::{Shard, ShardState};
 
@@ -24,17 +24,16 @@ const UNLOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replay that is at most this far behind the shard tries to finish.
 const MAX_LOCKED_REPLAY_BYTES: u64 = 1 << 20;
 
-pub fn run_loader(shard: &Shard) -> ! {
+pub fn run_loader(shard: &Shard) {
     let mut manifest_time = Instant::now();
-    loop {
-        std::thread::sleep(REQUEST_POLL_INTERVAL);
+    while shard.sleep_unless_stopped(REQUEST_POLL_INTERVAL) {
         let includes_blocked = manifest_time.elapsed() >= MANIFEST_POLL_INTERVAL;
         if list_requests(shard, includes_blocked.then_some(Lsn::MAX)).is_empty() {
             continue;
         }
         if let Err(error) = load_tables(shard) {
             tracing::warn!(shard = %shard.id, "cannot load tables: {error:#}");
-            std::thread::sleep(FAILURE_RETRY_DELAY);
+            shard.sleep_unless_stopped(FAILURE_RETRY_DELAY);
         }
         manifest_time = Instant::now();
     }
@@ -57,6 +56,7 @@ fn list_requests(shard: &Shard, covered_lsn: Option<Lsn>) -> Vec<LoadRequest> {
             .and_then(|demand| demand.requested_lsn);
         let is_requested = match relation {
             Relation::Unloaded(LoadState::Requested) => true,
+            Relation::Unloaded(LoadState::Scheduled { start_time }) => now >= *start_time,
             Relation::Unloaded(LoadState::Blocked {
                 min_covered_lsn,
                 retry_time,
@@ -91,7 +91,6 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
     }
     let reader = ShardReader::open(&resources.cache, manifest.clone());
     let snapshot_lsn = wait_for_oldest_snapshot(shard).min(resources.holds.get_oldest_lsn());
-    let load = TableLoad::new(shard);
     // A table that the manifest lacks is newer, and the replay builds it from its creation.
     let load_relation = |request: &LoadRequest| {
         let entry = manifest.tables.get(&request.relation)?;
@@ -105,14 +104,14 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
             .map_err(|error| LoadState::report_failure(error));
         Some((
             request.relation,
-            reader.and_then(|reader| load.load_table(reader, entry, oldest_lsn)),
+            reader.and_then(|reader| load_table(shard, reader, entry, oldest_lsn)),
         ))
     };
     let results: Vec<_> = resources
         .load_pool
         .install(|| requests.par_iter().filter_map(load_relation).collect());
 
-    let mut catalog = Catalog::new(resources.config.shard_map, shard.id);
+    let mut catalog = Catalog::new(resources, shard.id);
     let mut table_count = requests.len();
     for (id, result) in results {
         table_count -= usize::from(result.is_err());
@@ -126,8 +125,7 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
         return Ok(());
     }
     replay_and_install(shard, catalog, manifest.covered_lsn, &requests)?;
-    let byte_count = load.get_byte_count();
-    tracing::info!(shard = %shard.id, table_count, byte_count, time = ?start_time.elapsed(), "loaded tables");
+    tracing::info!(shard = %shard.id, table_count, time = ?start_time.elapsed(), "loaded tables");
     Ok(())
 }
 
@@ -149,7 +147,7 @@ fn replay_and_install(
     requests: &[LoadRequest],
 ) -> anyhow::Result<()> {
     let mut cursor = WalCursor::new(&shard.resources.config, start_lsn);
-    loop {
+    while !shard.is_stopped() {
         let mut state = shard.state.lock();
         let target_lsn = state.applied_lsn;
         let is_connected = cursor.get_lsn() > start_lsn;
@@ -171,7 +169,9 @@ fn replay_and_install(
         drop(state);
         cursor.receive_wal(UNLOCKED_RECEIVE_TIMEOUT)?;
         cursor.apply_records(&mut catalog, target_lsn);
+        shard.resources.store.apply_backpressure();
     }
+    Ok(())
 }
 
 /// A relation that was dropped during the load is missing from both catalogs, or its ID names a

@@ -1,80 +1,123 @@
-//! The thread that drops dead versions, merges small segments and enforces the memory limit.
+//! The threads that drop dead versions, merge small segments and account for memory.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use lakeshared_types::RelationId;
 
 use super::Shard;
-use super::catalog::{LoadState, Relation};
+use super::catalog::Relation;
+use crate::store::LoadError;
+use crate::table::Rewrite;
 
-pub fn run_maintenance(shard: &Shard) -> ! {
-    loop {
-        std::thread::sleep(shard.resources.config.scan.compaction_interval);
-        rewrite_segments(shard);
-        enforce_memory_limit(shard);
+const ACCOUNTING_INTERVAL: Duration = Duration::from_millis(200);
+/// Scans and ingest can take the lock after each step of this many blocks.
+const INDEX_BLOCKS_PER_STEP: usize = 2048;
+/// A table is not unloaded to free memory or disk space again within this time after its load, and
+/// it is idle after this time without a scan.
+const MIN_RESIDENCE_TIME: Duration = Duration::from_secs(60);
+/// Loading a table again frees enough if one in this many of its rows has no image.
+const PRIVATE_ROW_DIVISOR: usize = 8;
+
+pub fn run_compaction(shard: &Shard) {
+    while shard.sleep_unless_stopped(shard.resources.config.scan.compaction_interval) {
+        let mut rewrites = plan_rewrites(shard);
+        while !rewrites.is_empty() {
+            let start_time = Instant::now();
+            let mut has_failed = false;
+            for (id, rewrite) in rewrites {
+                has_failed |= !run_rewrite(shard, id, rewrite);
+            }
+            // Only a backlog is worked off without a pause.
+            if has_failed || shard.is_stopped() || start_time.elapsed() < ACCOUNTING_INTERVAL / 10 {
+                break;
+            }
+            rewrites = plan_rewrites(shard);
+        }
     }
 }
 
-fn rewrite_segments(shard: &Shard) {
+fn plan_rewrites(shard: &Shard) -> Vec<(RelationId, Rewrite)> {
     let mut rewrites = Vec::new();
-    {
-        let state = &mut *shard.state.lock();
-        let floor = state
-            .oldest_snapshot_lsn
-            .min(shard.resources.holds.get_oldest_lsn());
-        state
-            .history_demands
-            .retain(|_, demand| !demand.is_expired());
-        for (id, relation) in state.catalog.list_relations() {
-            if let Relation::Loaded { table, .. } = relation {
-                let demand = state.history_demands.get(&id);
-                table.raise_floor(demand.map_or(floor, |demand| demand.retained_lsn.min(floor)));
-                rewrites.extend(
-                    table
-                        .plan_rewrites()
-                        .into_iter()
-                        .map(|rewrite| (id, rewrite)),
-                );
-            }
+    let state = &mut *shard.state.lock();
+    let floor = (state.oldest_snapshot_lsn).min(shard.resources.holds.get_oldest_lsn());
+    state
+        .history_demands
+        .retain(|_, demand| !demand.is_expired());
+    for (id, relation) in state.catalog.list_relations() {
+        if let Relation::Loaded { table, .. } = relation {
+            let demand = state.history_demands.get(&id);
+            table.raise_floor(demand.map_or(floor, |demand| demand.retained_lsn.min(floor)));
+            rewrites.extend(
+                table
+                    .plan_rewrites()
+                    .into_iter()
+                    .map(|rewrite| (id, rewrite)),
+            );
         }
     }
-    for (id, rewrite) in rewrites {
-        let encoded_rewrite = rewrite.encode();
-        if let Some(table) = shard.state.lock().catalog.get_table(id) {
-            table.install_rewrite(encoded_rewrite);
+    rewrites
+}
+
+/// Returns whether the sources could be read.
+fn run_rewrite(shard: &Shard, id: RelationId, rewrite: Rewrite) -> bool {
+    let mut encoded = match rewrite.encode() {
+        Ok(encoded) => encoded,
+        Err(error) => {
+            tracing::warn!(shard = %shard.id, relation = %id, %error, "cannot compact a table");
+            if let LoadError::Lost(_) = error {
+                shard.unload_table(id);
+            }
+            return false;
+        }
+    };
+    loop {
+        let mut state = shard.state.lock();
+        let is_finished = state.catalog.get_table(id).is_none_or(|table| {
+            table.install_rewrite(&mut encoded);
+            table.update_index(INDEX_BLOCKS_PER_STEP)
+        });
+        parking_lot::MutexGuard::unlock_fair(state);
+        if is_finished {
+            shard.resources.store.apply_backpressure();
+            return true;
         }
     }
 }
 
-/// Evicts the least recently scanned tables. Running scans keep the segments that they use.
-fn enforce_memory_limit(shard: &Shard) {
-    let limit_bytes = shard.resources.memory_limit_bytes;
-    let mut evicted_relations = Vec::new();
-    let mut state = shard.state.lock();
-    let mut tables = Vec::new();
-    for (id, relation) in state.catalog.list_relations() {
-        if let Relation::Loaded { table, last_use } = relation {
-            tables.push((*last_use, id, table.get_byte_size()));
-        }
-    }
-    tables.sort_unstable();
-    let mut retained_bytes = 0;
-    for (_, id, byte_count) in tables.into_iter().rev() {
-        if retained_bytes + byte_count <= limit_bytes {
-            retained_bytes += byte_count;
-            continue;
-        }
-        let load_state = if byte_count > limit_bytes {
-            LoadState::Oversize {
-                since: Instant::now(),
+/// Charges the column store for what it cannot evict. If that, or the evicted columns, exceed the
+/// node's limits, it unloads the least recently scanned table. Loading it again from the newest
+/// images leaves it without a tail.
+pub fn run_accounting(shard: &Shard) {
+    let resources = &shard.resources;
+    let mut charge = resources.store.charge_overhead(0);
+    while shard.sleep_unless_stopped(ACCOUNTING_INTERVAL) {
+        let mut overhead_bytes = 0;
+        let mut candidates = Vec::new();
+        for (id, relation) in shard.state.lock().catalog.list_relations() {
+            if let Relation::Loaded {
+                table,
+                load_time,
+                last_use,
+            } = relation
+            {
+                let size = table.measure_size();
+                overhead_bytes += size.overhead_bytes;
+                let is_reducible = last_use.elapsed() >= MIN_RESIDENCE_TIME
+                    || size.private_row_count * PRIVATE_ROW_DIVISOR > size.stored_row_count;
+                if is_reducible && load_time.elapsed() >= MIN_RESIDENCE_TIME {
+                    candidates.push((*last_use, id));
+                }
             }
-        } else {
-            LoadState::Evicted
-        };
-        tracing::info!(shard = %shard.id, relation = %id, byte_count, "evicting a table");
-        evicted_relations.push(
-            state
-                .catalog
-                .insert_relation(id, Relation::Unloaded(load_state)),
-        );
+        }
+        drop(std::mem::replace(
+            &mut charge,
+            resources.store.charge_overhead(overhead_bytes),
+        ));
+        if resources.store.is_exhausted()
+            && let Some((_, id)) = candidates.into_iter().min()
+        {
+            tracing::info!(shard = %shard.id, relation = %id, "evicting a table");
+            shard.unload_table(id);
+        }
     }
-    drop(state);
 }

@@ -1,16 +1,19 @@
-//! The user tables of one shard, and the three threads that keep them readable.
+//! The user tables of one shard, and the threads that keep them readable.
 
 mod catalog;
 mod history;
+mod image_file;
 mod ingest;
 mod loader;
 mod maintenance;
+mod set;
+mod status;
 mod stripe;
 mod table_load;
 mod wal_cursor;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -24,21 +27,21 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use self::catalog::{Catalog, LoadState, Relation};
 use self::history::HistoryDemand;
 pub use self::history::SnapshotHolds;
-use crate::table::SegmentSnapshot;
+use self::image_file::ImageFile;
+pub use self::set::ShardSet;
+use crate::store::ColumnStore;
+use crate::table::{SealedRows, SegmentSnapshot};
 
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// A table that exceeded the memory limit is tried again after this long.
-const OVERSIZE_RETRY_DELAY: Duration = Duration::from_secs(600);
 
 /// What the shards of a node share.
 pub struct ShardResources {
     pub config: ClusterConfig,
     pub bucket: Bucket,
     pub cache: FileCache,
-    pub holds: Arc<SnapshotHolds>,
+    pub holds: SnapshotHolds,
     pub load_pool: rayon::ThreadPool,
-    /// The limit for each shard's tables.
-    pub memory_limit_bytes: usize,
+    pub store: Arc<ColumnStore>,
 }
 
 struct ShardState {
@@ -57,38 +60,107 @@ pub struct Shard {
     state: Mutex<ShardState>,
     /// Signalled when `applied_lsn` advances or a load ends.
     state_changed: Condvar,
+    /// The size of the images that the shard may load before any scan asks for them.
+    preload_limit_bytes: u64,
+    image_files: Mutex<Vec<Weak<ImageFile>>>,
+    is_stopped: Mutex<bool>,
+    stopped: Condvar,
 }
 
 #[derive(Clone, Copy)]
 pub struct WaitLimit<'a> {
-    pub deadline: Instant,
-    pub is_cancelled: &'a AtomicBool,
+    start_time: Instant,
+    timeout: Duration,
+    is_cancelled: &'a AtomicBool,
+}
+
+impl<'a> WaitLimit<'a> {
+    pub fn new(timeout: Duration, is_cancelled: &'a AtomicBool) -> WaitLimit<'a> {
+        WaitLimit {
+            start_time: Instant::now(),
+            timeout,
+            is_cancelled,
+        }
+    }
+
+    /// Returns a limit whose timeout starts now.
+    pub fn restart(self) -> WaitLimit<'a> {
+        WaitLimit::new(self.timeout, self.is_cancelled)
+    }
+
+    /// Returns the remaining time, or an error if there is none.
+    pub fn check(self, describe_wait: impl FnOnce() -> String) -> Result<Duration, ScanError> {
+        if self.is_cancelled.load(Ordering::Relaxed) {
+            return Err(ScanError::Cancelled);
+        }
+        let remaining_time = self.timeout.checked_sub(self.start_time.elapsed());
+        remaining_time.ok_or_else(|| ScanError::Unavailable(describe_wait()))
+    }
 }
 
 impl Shard {
-    pub fn start(id: ShardId, resources: Arc<ShardResources>) -> std::io::Result<Arc<Shard>> {
+    /// `shard_count` is the number of shards that share `resources`.
+    fn start(
+        id: ShardId,
+        resources: Arc<ShardResources>,
+        shard_count: usize,
+    ) -> std::io::Result<Arc<Shard>> {
         let state = ShardState {
-            catalog: Catalog::new(resources.config.shard_map, id),
+            catalog: Catalog::new(&resources, id),
             applied_lsn: Lsn::INVALID,
             oldest_snapshot_lsn: Lsn::INVALID,
             history_demands: HashMap::default(),
         };
         let shard = Arc::new(Shard {
             id,
+            preload_limit_bytes: (resources.config.scan.file_cache_mib << 20) / shard_count as u64,
             resources,
             state: Mutex::new(state),
             state_changed: Condvar::new(),
+            image_files: Mutex::default(),
+            is_stopped: Mutex::new(false),
+            stopped: Condvar::new(),
         });
         shard.spawn_thread("ingest", ingest::run_ingest)?;
         shard.spawn_thread("loader", loader::run_loader)?;
-        shard.spawn_thread("rewrite", maintenance::run_maintenance)?;
+        shard.spawn_thread("rewrite", maintenance::run_compaction)?;
+        shard.spawn_thread("memory", maintenance::run_accounting)?;
+        shard.spawn_thread("images", image_file::run_image_watcher)?;
         Ok(shard)
     }
 
-    fn spawn_thread(self: &Arc<Shard>, name: &str, run: fn(&Shard) -> !) -> std::io::Result<()> {
+    fn spawn_thread(self: &Arc<Shard>, name: &str, run: fn(&Shard)) -> std::io::Result<()> {
         let shard = self.clone();
         let builder = std::thread::Builder::new().name(format!("scan-{name}-{}", self.id));
-        builder.spawn(move || run(&shard)).map(drop)
+        let result = builder.spawn(move || run(&shard));
+        result.map(drop).inspect_err(|_| self.stop())
+    }
+
+    /// Makes the shard's threads exit.
+    fn stop(&self) {
+        *self.is_stopped.lock() = true;
+        self.stopped.notify_all();
+    }
+
+    fn is_stopped(&self) -> bool {
+        *self.is_stopped.lock()
+    }
+
+    /// Returns false, without waiting further, once the shard is stopped.
+    fn sleep_unless_stopped(&self, duration: Duration) -> bool {
+        let mut is_stopped = self.is_stopped.lock();
+        (self.stopped).wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, duration);
+        !*is_stopped
+    }
+
+    /// Frees a loaded table. The next scan loads it from the newest images.
+    pub fn unload_table(&self, id: RelationId) {
+        let mut state = self.state.lock();
+        if state.catalog.get_table(id).is_some() {
+            let table = (state.catalog).insert_relation(id, Relation::Unloaded(LoadState::Evicted));
+            drop(state);
+            drop(table);
+        }
     }
 
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
@@ -99,16 +171,18 @@ impl Shard {
         self.lock_at_lsn(lsn, limit).map(drop)
     }
 
-    /// Returns the shard's rows of `relation` that are visible at `lsn`.
+    /// Returns the shard's rows of `relation` that are visible at `lsn`, in the segments that pass
+    /// `is_needed`.
     pub fn take_snapshot(
         &self,
         relation: RelationId,
         lsn: Lsn,
+        is_needed: &dyn Fn(&SealedRows) -> bool,
         limit: WaitLimit<'_>,
     ) -> Result<Vec<SegmentSnapshot>, ScanError> {
         let mut state = self.lock_at_lsn(lsn, limit)?;
         loop {
-            if let Some(snapshots) = state.take_or_request_snapshot(relation, lsn)? {
+            if let Some(snapshots) = state.take_or_request_snapshot(relation, lsn, is_needed)? {
                 return Ok(snapshots);
             }
             self.wait_for_change(&mut state, limit, |_| {
@@ -140,19 +214,14 @@ impl Shard {
         limit: WaitLimit<'_>,
         describe_wait: impl FnOnce(&ShardState) -> String,
     ) -> Result<(), ScanError> {
-        let now = Instant::now();
-        if limit.is_cancelled.load(Ordering::Relaxed) {
-            return Err(ScanError::Cancelled);
+        if self.is_stopped() {
+            let message = format!("the node no longer follows shard {}", self.id);
+            return Err(ScanError::Unavailable(message));
         }
-        if now >= limit.deadline {
-            return Err(ScanError::Unavailable(format!(
-                "shard {}: {}",
-                self.id,
-                describe_wait(state)
-            )));
-        }
+        let remaining_time =
+            limit.check(|| format!("shard {}: {}", self.id, describe_wait(state)))?;
         self.state_changed
-            .wait_until(state, limit.deadline.min(now + CANCELLATION_CHECK_INTERVAL));
+            .wait_for(state, remaining_time.min(CANCELLATION_CHECK_INTERVAL));
         Ok(())
     }
 }
@@ -163,6 +232,7 @@ impl ShardState {
         &mut self,
         id: RelationId,
         lsn: Lsn,
+        is_needed: &dyn Fn(&SealedRows) -> bool,
     ) -> Result<Option<Vec<SegmentSnapshot>>, ScanError> {
         let refuse = |reason: String| Err(ScanError::Refused(reason));
         let refuse_below = |floor: Lsn| {
@@ -176,22 +246,19 @@ impl ShardState {
                 return refuse_below(*creation_lsn);
             }
             Some(Relation::Empty { .. }) => return Ok(Some(Vec::new())),
-            Some(Relation::Loaded { table, last_use }) if lsn >= table.get_floor() => {
+            Some(Relation::Loaded {
+                table, last_use, ..
+            }) if lsn >= table.get_floor() => {
                 *last_use = Instant::now();
                 if lsn < self.oldest_snapshot_lsn
                     && let Some(demand) = self.history_demands.get_mut(&id)
                 {
                     demand.last_use = *last_use;
                 }
-                return Ok(Some(table.take_snapshot(lsn)));
+                return Ok(Some(table.take_snapshot(lsn, is_needed)));
             }
             Some(Relation::Loaded { .. }) => {}
             Some(Relation::Unloaded(LoadState::Blocked { error, .. })) => return Err(error.clone()),
-            Some(Relation::Unloaded(LoadState::Oversize { since }))
-                if since.elapsed() < OVERSIZE_RETRY_DELAY =>
-            {
-                return refuse("the table exceeds scan.table_memory_mib".to_owned());
-            }
             Some(Relation::Unloaded(load_state)) => *load_state = LoadState::Requested,
         }
         let demand = self.history_demands.entry(id).or_default();

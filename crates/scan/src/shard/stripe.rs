@@ -3,25 +3,31 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use lakeshared_columnar::{ColumnBuilder, MAX_SEGMENT_ROW_COUNT, StorageClass};
-use lakeshared_lake::{FileCache, Outcome, StripeEvent, StripeHistory};
-use lakeshared_parquet_image::{ColumnData, ColumnValues, ImageReader};
+use lakeshared_columnar::MAX_SEGMENT_ROW_COUNT;
+use lakeshared_lake::{FileRef, Outcome, StripeEvent, StripeHistory};
+use lakeshared_parquet_image::ImageReader;
 use lakeshared_pgformat::BlockChange;
 use lakeshared_types::{BlockNumber, Lsn, StripeId, TableDescriptor};
 
-use crate::table::{Origin, RowHeader, SealedRows, Table};
+use super::Shard;
+use crate::table::Table;
 
 /// Returns a table that holds only `stripe`, at the covered LSN of the manifest behind `history`.
 pub fn load_stripe(
-    cache: &FileCache,
+    shard: &Shard,
     descriptor: &Arc<TableDescriptor>,
     stripe: StripeId,
     history: StripeHistory,
 ) -> anyhow::Result<Table> {
-    let mut table = Table::new(descriptor.clone(), history.start_lsn);
+    let resources = &shard.resources;
+    let mut table = Table::new(
+        resources.store.clone(),
+        descriptor.clone(),
+        history.start_lsn,
+    );
     if let Some(image) = &history.image {
-        let content = cache.read_file(&image.file)?;
-        let result = add_image(&mut table, descriptor, content);
+        let content = resources.cache.read_file(&image.file)?;
+        let result = add_image(shard, &mut table, &image.file, content);
         result.with_context(|| format!("cannot read {}", image.file.name))?;
     }
     // The subtransactions of one commit are separate events at one LSN, and must apply together.
@@ -37,6 +43,7 @@ pub fn load_stripe(
         }
         table.commit(committed_xids.into_iter(), lsn);
     }
+    table.seal_open_segment();
     Ok(table)
 }
 
@@ -68,67 +75,23 @@ fn apply_event(
 }
 
 fn add_image(
+    shard: &Shard,
     table: &mut Table,
-    descriptor: &Arc<TableDescriptor>,
+    file: &FileRef,
     content: bytes::Bytes,
 ) -> anyhow::Result<()> {
-    let reader = ImageReader::open(content)?;
+    let reader = ImageReader::open(content)?.with_chunk_source(shard.open_image_file(file))?;
+    let file_name: Arc<str> = file.name.as_str().into();
     for index in 0..reader.get_row_group_count() {
         let row_group = reader.read_row_group(index)?;
-        let rows = &row_group.rows;
+        let row_count = row_group.rows.len();
         anyhow::ensure!(
-            rows.len() <= MAX_SEGMENT_ROW_COUNT,
-            "a row group has {} rows",
-            rows.len()
+            row_count <= MAX_SEGMENT_ROW_COUNT,
+            "a row group has {row_count} rows"
         );
-        if rows.is_empty() {
-            continue;
+        if row_count > 0 {
+            table.add_image_rows(row_group, file_name.clone());
         }
-        let mut builders = Vec::new();
-        for (column_index, column) in descriptor.columns.iter().enumerate() {
-            let mut builder =
-                ColumnBuilder::with_capacity(StorageClass::from_descriptor(column), rows.len());
-            append_values(&mut builder, &row_group.read_column(column_index, column)?);
-            builders.push(builder);
-        }
-        let headers = rows.iter().map(|row| RowHeader {
-            block: row.block,
-            offset: row.offset,
-            attribute_count: row.attribute_count,
-        });
-        let sealed_rows = SealedRows::new(
-            Origin::Image,
-            descriptor.clone(),
-            headers.collect(),
-            builders,
-        );
-        table.add_image_rows(sealed_rows, |row| {
-            (rows[row].pending_inserter, rows[row].pending_deleter)
-        });
     }
     Ok(())
-}
-
-fn append_values(builder: &mut ColumnBuilder, data: &ColumnData) {
-    let mut next_exception_index = 0;
-    for (row, &is_null) in data.is_null.iter().enumerate() {
-        match &data.values {
-            _ if is_null => builder.push_null(),
-            ColumnValues::Words(words) => builder.push_word(words[row]),
-            ColumnValues::Decimals {
-                scale,
-                values,
-                exceptions,
-            } => match exceptions.get(next_exception_index) {
-                Some((exception_row, datum)) if *exception_row as usize == row => {
-                    builder.push_datum_bytes(datum);
-                    next_exception_index += 1;
-                }
-                _ => builder.push_scaled_numeric(values[row], u16::from(*scale)),
-            },
-            ColumnValues::Datums { offsets, bytes } => {
-                builder.push_datum_bytes(&bytes[offsets[row] as usize..offsets[row + 1] as usize]);
-            }
-        }
-    }
 }

@@ -4,14 +4,17 @@
 //! position. Both stay pending until their transaction commits, which flips visibility bits, so a
 //! scan sees only columns and a bitmap.
 
+mod address_index;
+mod compaction;
+mod image;
 mod projection;
 mod rewrite;
+mod row_set;
 mod segment;
 #[cfg(test)]
 mod tests;
 mod visibility;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,9 +25,14 @@ use lakeshared_pgformat::{BlockChange, FormatError, RowChange};
 use lakeshared_types::{BlockNumber, Lsn, TableDescriptor, Xid};
 use smallvec::SmallVec;
 
+use self::address_index::AddressIndex;
 pub use self::projection::SegmentSnapshot;
+pub use self::rewrite::Rewrite;
+use self::rewrite::RowMoves;
+use self::row_set::{RowId, RowSet, RowWord};
 use self::segment::{OpenRows, Segment, SegmentId};
-pub use self::segment::{Origin, RowHeader, SealedRows};
+pub use self::segment::{Origin, SealedRows};
+use crate::store::ColumnStore;
 
 /// After either error, the table must be loaded again from a newer image.
 #[derive(Debug, thiserror::Error)]
@@ -37,74 +45,47 @@ pub enum IngestError {
     InvalidRecord(#[from] FormatError),
 }
 
-/// A segment and a row in it. The default refers to no segment.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct RowId(u64);
-
-impl RowId {
-    fn new(segment: SegmentId, row: usize) -> RowId {
-        RowId(segment.0 * MAX_SEGMENT_ROW_COUNT as u64 + row as u64)
-    }
-
-    fn split(self) -> (SegmentId, usize) {
-        let rows_per_segment = MAX_SEGMENT_ROW_COUNT as u64;
-        (
-            SegmentId(self.0 / rows_per_segment),
-            (self.0 % rows_per_segment) as usize,
-        )
-    }
-}
-
-/// Consecutive rows of one segment.
-#[derive(Clone)]
-struct RowRun {
-    segment: SegmentId,
-    rows: Range<u32>,
-}
-
-#[derive(Default)]
-struct RunList(SmallVec<[RowRun; 1]>);
-
-impl RunList {
-    fn push(&mut self, row_id: RowId) {
-        let (segment, row) = row_id.split();
-        let row = row as u32;
-        match self.0.last_mut() {
-            Some(run) if run.segment == segment && run.rows.end == row => run.rows.end += 1,
-            _ => self.0.push(RowRun {
-                segment,
-                rows: row..row + 1,
-            }),
-        }
-    }
-}
-
 /// The changes of a transaction or subtransaction that has not ended.
 #[derive(Default)]
 struct PendingChanges {
-    inserts: RunList,
-    deletes: RunList,
+    inserts: RowSet,
+    deletes: RowSet,
+}
+
+#[derive(Default)]
+pub struct TableSize {
+    pub visible_image_row_count: usize,
+    pub visible_tail_row_count: usize,
+    pub stored_row_count: usize,
+    /// The stored rows whose columns have no image to be read from.
+    pub private_row_count: usize,
+    pub column_bytes: usize,
+    /// The memory that eviction cannot free.
+    pub overhead_bytes: usize,
 }
 
 pub struct Table {
+    store: Arc<ColumnStore>,
     descriptor: Arc<TableDescriptor>,
-    segments: BTreeMap<SegmentId, Segment>,
+    segments: HashMap<SegmentId, Segment>,
     open_segment: Option<SegmentId>,
-    /// The newest version at each tuple address, by block and then by offset. An entry whose
-    /// segment no longer exists is a version that was dropped.
-    row_index: HashMap<BlockNumber, Vec<RowId>>,
+    index: AddressIndex,
+    /// The last rewrite, while `index` still refers to its sources.
+    row_moves: Option<RowMoves>,
     pending: HashMap<Xid, PendingChanges>,
     /// The oldest LSN at which the table can be read.
     floor: Lsn,
 }
 
 impl Table {
-    pub fn new(descriptor: Arc<TableDescriptor>, floor: Lsn) -> Table {
+    pub fn new(store: Arc<ColumnStore>, descriptor: Arc<TableDescriptor>, floor: Lsn) -> Table {
         Table {
+            store,
             descriptor,
-            segments: BTreeMap::new(),
+            segments: HashMap::default(),
             open_segment: None,
-            row_index: HashMap::default(),
+            index: AddressIndex::default(),
+            row_moves: None,
             pending: HashMap::default(),
             floor,
         }
@@ -118,11 +99,28 @@ impl Table {
         self.pending.keys().copied()
     }
 
-    pub fn get_byte_size(&self) -> usize {
-        let get_size = |segment: &Segment| {
-            segment.get_byte_size() + segment.get_headers().len() * size_of::<RowId>()
-        };
-        self.segments.values().map(get_size).sum()
+    pub fn measure_size(&self) -> TableSize {
+        let mut size = TableSize::default();
+        size.overhead_bytes += self.index.get_byte_size();
+        for changes in self.pending.values() {
+            size.overhead_bytes +=
+                changes.inserts.get_byte_size() + changes.deletes.get_byte_size();
+        }
+        for segment in self.segments.values() {
+            let row_count = segment.visibility.count_rows();
+            let columns = segment.get_sealed_rows().map(|rows| &rows.columns);
+            *match segment.position.origin {
+                Origin::Image => &mut size.visible_image_row_count,
+                Origin::Tail => &mut size.visible_tail_row_count,
+            } += segment.visibility.count_visible_rows();
+            size.stored_row_count += row_count;
+            if !columns.is_some_and(|columns| columns.has_source()) {
+                size.private_row_count += row_count;
+            }
+            size.column_bytes += columns.map_or(0, |columns| columns.get_resident_bytes());
+            size.overhead_bytes += segment.get_overhead_bytes();
+        }
+        size
     }
 
     pub fn set_descriptor(&mut self, descriptor: &TableDescriptor) {
@@ -148,56 +146,19 @@ impl Table {
     ) -> Result<Xid, IngestError> {
         match change {
             RowChange::Insert { offset, xid, tuple } => {
-                let row_id = self.append_tuple(block, offset, &tuple);
-                self.pending.entry(xid).or_default().inserts.push(row_id);
+                let row_id = self.append_tuple(block, &tuple);
+                self.index.insert_rows(block, [(offset, row_id)]);
+                self.pending.entry(xid).or_default().inserts.insert(row_id);
                 Ok(xid)
             }
             RowChange::Delete { offset, xid } => {
-                let row_id = self
-                    .row_index
-                    .get(&block)
-                    .and_then(|rows| rows.get(usize::from(offset)));
-                let row_id = row_id.filter(|row_id| self.segments.contains_key(&row_id.split().0));
-                let row_id = *row_id.ok_or(IngestError::UnknownRow { block, offset })?;
-                self.pending.entry(xid).or_default().deletes.push(row_id);
+                let row_id = self.find_row(block, offset);
+                let row_id = row_id.ok_or(IngestError::UnknownRow { block, offset })?;
+                self.pending.entry(xid).or_default().deletes.insert(row_id);
                 Ok(xid)
             }
             RowChange::PageReplaced => Err(IngestError::PageReplaced),
         }
-    }
-
-    /// Adds rows from an image. `get_pending_xids` returns a row's inserter and deleter, each
-    /// `Xid::INVALID` unless it was in progress at the image's LSN.
-    pub fn add_image_rows(
-        &mut self,
-        rows: SealedRows,
-        get_pending_xids: impl Fn(usize) -> (Xid, Xid),
-    ) {
-        let segment_id = SegmentId::allocate();
-        let mut is_visible = Vec::with_capacity(rows.headers.len());
-        for (row, header) in rows.headers.iter().enumerate() {
-            let row_id = RowId::new(segment_id, row);
-            *self.get_index_entry(header.block, header.offset) = row_id;
-            let (inserter, deleter) = get_pending_xids(row);
-            is_visible.push(inserter == Xid::INVALID);
-            if inserter != Xid::INVALID {
-                self.pending
-                    .entry(inserter)
-                    .or_default()
-                    .inserts
-                    .push(row_id);
-            }
-            if deleter != Xid::INVALID {
-                self.pending
-                    .entry(deleter)
-                    .or_default()
-                    .deletes
-                    .push(row_id);
-            }
-        }
-        let visibility = visibility::Visibility::new(is_visible.into_iter().collect());
-        self.segments
-            .insert(segment_id, Segment::from_sealed_rows(rows, visibility));
     }
 
     /// Makes the changes of a transaction and its subtransactions visible from `lsn` on.
@@ -205,19 +166,13 @@ impl Table {
         let changes: SmallVec<[PendingChanges; 1]> =
             xids.filter_map(|xid| self.pending.remove(&xid)).collect();
         // Inserts come first, because the transaction can delete rows that it inserted.
-        let inserts = changes
-            .iter()
-            .flat_map(|changes| &changes.inserts.0)
-            .map(|run| (run, true));
-        let deletes = changes
-            .iter()
-            .flat_map(|changes| &changes.deletes.0)
-            .map(|run| (run, false));
-        for (run, is_visible) in inserts.chain(deletes) {
-            if let Some(segment) = self.segments.get_mut(&run.segment) {
-                segment
-                    .visibility
-                    .set_rows(run.rows.clone(), is_visible, lsn);
+        let inserts = changes.iter().map(|changes| (&changes.inserts, true));
+        let deletes = changes.iter().map(|changes| (&changes.deletes, false));
+        for (row_set, is_visible) in inserts.chain(deletes) {
+            for (segment_id, rows) in row_set.list_words() {
+                if let Some(segment) = self.segments.get_mut(&segment_id) {
+                    segment.visibility.set_rows(rows, is_visible, lsn);
+                }
             }
         }
     }
@@ -229,36 +184,28 @@ impl Table {
     /// Ends the rows in `blocks` at `lsn`. Vacuum truncates only dead rows, but `TRUNCATE` of a
     /// relation that the same transaction created removes live ones without logging deletes.
     pub fn truncate(&mut self, blocks: Range<BlockNumber>, lsn: Lsn) {
-        for (_, row_ids) in self.row_index.extract_if(|block, _| blocks.contains(block)) {
-            for (segment_id, row) in row_ids.into_iter().map(RowId::split) {
-                if let Some(segment) = self.segments.get_mut(&segment_id) {
-                    segment
-                        .visibility
-                        .set_rows(row as u32..row as u32 + 1, false, lsn);
-                }
+        self.update_index(usize::MAX);
+        self.index.remove_blocks(&blocks, |row_id| {
+            let (segment_id, row) = row_id.split();
+            if let Some(segment) = self.segments.get_mut(&segment_id) {
+                (segment.visibility).set_rows(RowWord::from_row(row), false, lsn);
             }
-        }
-        for changes in self.pending.values_mut() {
-            for run in std::mem::take(&mut changes.inserts).0 {
-                let headers = self.segments[&run.segment].get_headers();
-                for row in run.rows.map(|row| row as usize) {
-                    if !blocks.contains(&headers[row].block) {
-                        changes.inserts.push(RowId::new(run.segment, row));
-                    }
-                }
+            for changes in self.pending.values_mut() {
+                changes.inserts.remove(row_id);
             }
-        }
+        });
     }
 
-    /// Moves in the rows of `other`, which holds different blocks at the same LSN.
+    /// Moves in the rows of `other`, which holds different blocks at the same LSN and has had no
+    /// rewrite.
     pub fn absorb(&mut self, mut other: Table) {
         other.seal_open_segment();
         self.segments.extend(other.segments);
-        self.row_index.extend(other.row_index);
+        self.index.absorb(other.index);
         for (xid, changes) in other.pending {
             let combined = self.pending.entry(xid).or_default();
-            combined.inserts.0.extend(changes.inserts.0);
-            combined.deletes.0.extend(changes.deletes.0);
+            combined.inserts.absorb(changes.inserts);
+            combined.deletes.absorb(changes.deletes);
         }
         self.floor = self.floor.max(other.floor);
     }
@@ -273,60 +220,63 @@ impl Table {
         }
     }
 
-    /// Returns the rows that are visible at `lsn`. The caller must have applied the log through
-    /// `lsn`, which must not be below the floor.
-    pub fn take_snapshot(&mut self, lsn: Lsn) -> Vec<SegmentSnapshot> {
+    /// Returns the rows that are visible at `lsn` in the segments that pass `is_needed`. The caller
+    /// must have applied the log through `lsn`, which must not be below the floor.
+    pub fn take_snapshot(
+        &mut self,
+        lsn: Lsn,
+        is_needed: &dyn Fn(&SealedRows) -> bool,
+    ) -> Vec<SegmentSnapshot> {
         assert!(
             lsn >= self.floor,
             "snapshot at {lsn} is below the floor {}",
             self.floor
         );
-        let mut snapshots = Vec::with_capacity(self.segments.len());
-        for (segment_id, segment) in &mut self.segments {
-            let (visible_rows, visible_count) = segment.visibility.get_visible_rows(lsn);
-            if visible_count > 0 {
-                self.open_segment.take_if(|open_id| open_id == segment_id);
-                snapshots.push(SegmentSnapshot {
-                    rows: segment.seal(),
+        let open_segment = self.open_segment.map(|id| &self.segments[&id]);
+        if open_segment.is_some_and(|segment| segment.visibility.get_visible_rows(lsn).1 > 0) {
+            self.seal_open_segment();
+        }
+        let mut segments: Vec<_> = (self.segments.iter())
+            .filter_map(|(id, segment)| {
+                let rows = segment.get_sealed_rows().filter(|rows| is_needed(rows))?;
+                Some(((segment.position, *id), rows, &segment.visibility))
+            })
+            .collect();
+        segments.sort_unstable_by_key(|(key, ..)| *key);
+        let snapshots = segments
+            .into_iter()
+            .filter_map(|((position, _), rows, visibility)| {
+                let (visible_rows, visible_count) = visibility.get_visible_rows(lsn);
+                (visible_count > 0).then(|| SegmentSnapshot {
+                    origin: position.origin,
+                    rows: rows.clone(),
                     visible_rows,
                     visible_count,
-                });
-            }
-        }
-        snapshots
+                })
+            });
+        snapshots.collect()
     }
 
-    fn append_tuple(&mut self, block: BlockNumber, offset: u16, tuple: &TupleBody<'_>) -> RowId {
-        let segment_id = *self.open_segment.get_or_insert_with(SegmentId::allocate);
-        let segment = self
-            .segments
-            .entry(segment_id)
-            .or_insert_with(|| Segment::from_open_rows(OpenRows::new(self.descriptor.clone())));
-        let row = segment.append_tuple(block, offset, tuple);
+    pub fn seal_open_segment(&mut self) {
+        let id = self.open_segment.take();
+        if let Some(segment) = id.and_then(|id| self.segments.get_mut(&id)) {
+            segment.seal(&self.store);
+        }
+    }
+
+    fn find_row(&self, block: BlockNumber, offset: u16) -> Option<RowId> {
+        let row_id = self.index.find_row(block, offset)?;
+        (self.row_moves.as_ref()).map_or(Some(row_id), |moves| moves.map_row(row_id))
+    }
+
+    fn append_tuple(&mut self, block: BlockNumber, tuple: &TupleBody<'_>) -> RowId {
+        let id = *self.open_segment.get_or_insert_with(SegmentId::allocate);
+        let segment = (self.segments.entry(id))
+            .or_insert_with(|| Segment::from_open_rows(id, OpenRows::new(self.descriptor.clone())));
+        let row = segment.append_tuple(block, tuple);
         if row + 1 == MAX_SEGMENT_ROW_COUNT {
             self.seal_open_segment();
         }
-        let row_id = RowId::new(segment_id, row);
-        *self.get_index_entry(block, offset) = row_id;
-        row_id
-    }
-
-    fn seal_open_segment(&mut self) {
-        if let Some(segment) = self
-            .open_segment
-            .take()
-            .and_then(|id| self.segments.get_mut(&id))
-        {
-            segment.seal();
-        }
-    }
-
-    fn get_index_entry(&mut self, block: BlockNumber, offset: u16) -> &mut RowId {
-        let row_ids = self.row_index.entry(block).or_default();
-        let offset = usize::from(offset);
-        if row_ids.len() <= offset {
-            row_ids.resize(offset + 1, RowId::default());
-        }
-        &mut row_ids[offset]
+        RowId::new(id, row)
     }
 }

@@ -1,215 +1,267 @@
-//! Drops dead versions and merges small segments.
+//! Replaces segments with others that hold their readable rows.
 //!
 //! Planning and installing need the table. Encoding, the expensive step, does not, so ingest and
 //! scans continue meanwhile. That is safe because a dead row never becomes readable again.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use lakeshared_columnar::{Bitmap, ColumnBuilder, MAX_SEGMENT_ROW_COUNT};
+use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, MAX_SEGMENT_ROW_COUNT};
+use lakeshared_types::BlockNumber;
 
-use super::segment::{SealedRows, Segment, SegmentId};
-use super::visibility::{Visibility, set_range};
-use super::{RowId, RowRun, Table};
+use super::Table;
+use super::row_set::RowId;
+use super::segment::{HiddenColumn, SealedRows, Segment, SegmentId};
+use super::visibility::Visibility;
+use crate::store::LoadError;
 
-/// A segment is rewritten once one in this many of its rows is dead.
-const DEAD_ROW_DIVISOR: usize = 4;
-/// Fewer small segments than this cost a scan less than merging them would.
-const MIN_MERGED_SEGMENT_COUNT: usize = 4;
-/// Segments up to this size merge with smaller ones regardless of the size ratio.
-const TINY_SEGMENT_ROW_COUNT: usize = 512;
+/// The target of a row that is dropped.
+const NO_TARGET: u32 = u32::MAX;
 
-struct RewriteSource {
-    id: SegmentId,
-    rows: Arc<SealedRows>,
-    kept_rows: Bitmap,
+pub(super) struct RewriteSource {
+    pub id: SegmentId,
+    pub rows: Arc<SealedRows>,
+    pub kept_rows: Bitmap,
 }
 
-/// Replaces its sources, which share an origin and a descriptor, with one segment.
 pub struct Rewrite {
-    sources: Vec<RewriteSource>,
+    /// In scan order. They share an origin and a descriptor.
+    pub(super) sources: Vec<RewriteSource>,
+    /// Whether each result gets one range of blocks. Otherwise there is at most one result.
+    pub(super) partitions_rows: bool,
 }
 
 pub struct EncodedRewrite {
-    sources: Vec<RewriteSource>,
-    /// For each source row and for the end of the source, the number of result rows before it.
-    positions: Vec<Vec<u32>>,
-    rows: SealedRows,
+    /// Keeps the sources, so that they are not freed while the table is locked.
+    rewrite: Rewrite,
+    results: Vec<SealedRows>,
+    moves: Option<RowMoves>,
 }
 
-struct Candidate<'a> {
-    id: SegmentId,
-    rows: &'a Arc<SealedRows>,
-    live_count: usize,
+/// For each source, the rows that one result takes from it, in ascending order.
+type ResultRows = Vec<Vec<u16>>;
+
+/// Where a rewrite has put each row.
+pub(super) struct RowMoves {
+    source_indexes: HashMap<SegmentId, usize>,
+    /// By source and row: the result's index in the high half, and its row in the low half.
+    targets: Vec<Vec<u32>>,
+    result_ids: Vec<SegmentId>,
+    /// The blocks whose index entries can still refer to a source.
+    stale_blocks: Vec<BlockNumber>,
 }
 
-impl Table {
-    /// Returns rewrites of disjoint sets of segments.
-    pub fn plan_rewrites(&self) -> Vec<Rewrite> {
-        let mut pending_inserts: HashMap<SegmentId, Vec<&Range<u32>>> = HashMap::default();
-        for run in self.pending.values().flat_map(|changes| &changes.inserts.0) {
-            pending_inserts
-                .entry(run.segment)
-                .or_default()
-                .push(&run.rows);
-        }
-        let list_pending_rows = |id| pending_inserts.get(&id).into_iter().flatten();
-
-        let mut groups: HashMap<_, Vec<Candidate<'_>>> = HashMap::default();
-        for (&id, segment) in &self.segments {
-            let Some(rows) = segment.get_sealed_rows() else {
-                continue;
-            };
-            let pending_count: usize = list_pending_rows(id).map(|rows| rows.len()).sum();
-            let live_count = segment.visibility.count_readable_rows() + pending_count;
-            let group = groups
-                .entry((rows.origin, Arc::as_ptr(&rows.descriptor)))
-                .or_default();
-            group.push(Candidate {
-                id,
-                rows,
-                live_count,
-            });
-        }
-        let create_source = |candidate: Candidate<'_>| {
-            let mut kept_rows = self.segments[&candidate.id].visibility.find_readable_rows();
-            for rows in list_pending_rows(candidate.id) {
-                set_range(&mut kept_rows, rows, true);
-            }
-            RewriteSource {
-                id: candidate.id,
-                rows: candidate.rows.clone(),
-                kept_rows,
-            }
+impl RowMoves {
+    /// Returns `None` for a dropped row. A row of another segment stays as it is.
+    pub fn map_row(&self, row_id: RowId) -> Option<RowId> {
+        let (segment, row) = row_id.split();
+        let Some(&source_index) = self.source_indexes.get(&segment) else {
+            return Some(row_id);
         };
-        let selections = groups.into_values().flat_map(select_candidates);
-        selections
-            .map(|selection| Rewrite {
-                sources: selection.into_iter().map(create_source).collect(),
-            })
-            .collect()
+        let (index, row) = self.find_target(source_index, row)?;
+        Some(RowId::new(self.result_ids[index], row))
     }
 
-    /// Does nothing if a source is gone, because the table was reloaded meanwhile.
-    pub fn install_rewrite(&mut self, rewrite: EncodedRewrite) {
-        let EncodedRewrite {
-            sources,
-            positions,
-            rows,
-        } = rewrite;
-        let parts = sources.iter().map(|source| {
-            Some((
-                &self.segments.get(&source.id)?.visibility,
-                &source.kept_rows,
-            ))
-        });
-        let Some(parts) = parts.collect::<Option<Vec<_>>>() else {
-            return;
-        };
-        let map_rows = |source_index: usize, rows: &Range<u32>| {
-            let positions = &positions[source_index];
-            positions[rows.start as usize]..positions[rows.end as usize]
-        };
-        let visibility = Visibility::concatenate(&parts, map_rows);
-
-        let new_id = SegmentId::allocate();
-        for (source, positions) in sources.iter().zip(&positions) {
-            for row in source.kept_rows.iter_ones() {
-                let header = source.rows.headers[row];
-                let row_ids = self.row_index.get_mut(&header.block);
-                let entry = row_ids.and_then(|row_ids| row_ids.get_mut(usize::from(header.offset)));
-                if let Some(entry) = entry.filter(|entry| **entry == RowId::new(source.id, row)) {
-                    *entry = RowId::new(new_id, positions[row] as usize);
-                }
-            }
-            self.segments.remove(&source.id);
-        }
-        for changes in self.pending.values_mut() {
-            for run in changes.inserts.0.iter_mut().chain(&mut changes.deletes.0) {
-                if let Some(index) = sources.iter().position(|source| source.id == run.segment) {
-                    *run = RowRun {
-                        segment: new_id,
-                        rows: map_rows(index, &run.rows),
-                    };
-                }
-            }
-        }
-        if !rows.headers.is_empty() {
-            self.segments
-                .insert(new_id, Segment::from_sealed_rows(rows, visibility));
-        }
+    fn find_target(&self, source_index: usize, row: usize) -> Option<(usize, usize)> {
+        let target = self.targets[source_index][row];
+        (target != NO_TARGET).then_some((target as usize >> 16, target as usize & 0xFFFF))
     }
-}
-
-/// Merges runs of segments, in size order, in which each is at most twice the size of those before
-/// it, so a row is copied a logarithmic number of times. Any other segment is rewritten only for
-/// its dead rows.
-fn select_candidates(mut candidates: Vec<Candidate<'_>>) -> Vec<Vec<Candidate<'_>>> {
-    candidates.sort_by_key(|candidate| candidate.live_count);
-    let mut runs: Vec<Vec<Candidate<'_>>> = Vec::new();
-    let mut run_row_count = 0;
-    for candidate in candidates {
-        let size_limit = (2 * run_row_count).max(TINY_SEGMENT_ROW_COUNT);
-        run_row_count += candidate.live_count;
-        match runs.last_mut() {
-            Some(run)
-                if candidate.live_count <= size_limit && run_row_count <= MAX_SEGMENT_ROW_COUNT =>
-            {
-                run.push(candidate);
-            }
-            _ => {
-                run_row_count = candidate.live_count;
-                runs.push(vec![candidate]);
-            }
-        }
-    }
-    let (mut selections, short_runs): (Vec<_>, Vec<_>) = runs
-        .into_iter()
-        .partition(|run| run.len() >= MIN_MERGED_SEGMENT_COUNT);
-    for selection in &mut selections {
-        // Block order keeps zone maps narrow for values that grow with insertion time.
-        selection.sort_by_key(|candidate| candidate.rows.headers[0].block);
-    }
-    let mut candidates: Vec<_> = short_runs.into_iter().flatten().collect();
-    candidates.retain(|candidate| {
-        let row_count = candidate.rows.headers.len();
-        row_count.saturating_sub(candidate.live_count) * DEAD_ROW_DIVISOR >= row_count
-    });
-    selections.extend(candidates.into_iter().map(|candidate| vec![candidate]));
-    selections
 }
 
 impl Rewrite {
-    pub fn encode(self) -> EncodedRewrite {
-        let sources = self.sources;
-        let mut headers = Vec::new();
-        let mut positions = Vec::new();
-        for source in &sources {
-            let mut source_positions = Vec::with_capacity(source.rows.headers.len() + 1);
-            for (row, header) in source.rows.headers.iter().enumerate() {
-                source_positions.push(headers.len() as u32);
-                if source.kept_rows.get(row) {
-                    headers.push(*header);
+    pub fn encode(self) -> Result<EncodedRewrite, LoadError> {
+        let blocks = self.read_blocks()?;
+        let result_rows = match self.partitions_rows {
+            true => self.partition_rows(&blocks),
+            false => self.concatenate_rows(),
+        };
+        let results = self.encode_results(&result_rows)?;
+
+        let create_targets = |source: &RewriteSource| vec![NO_TARGET; source.rows.row_count];
+        let mut targets: Vec<_> = self.sources.iter().map(create_targets).collect();
+        for (result_index, rows_by_source) in result_rows.iter().enumerate() {
+            let mut next_target = (result_index as u32) << 16;
+            for (targets, rows) in targets.iter_mut().zip(rows_by_source) {
+                for &row in rows {
+                    targets[usize::from(row)] = next_target;
+                    next_target += 1;
                 }
             }
-            source_positions.push(headers.len() as u32);
-            positions.push(source_positions);
         }
-        let first = &sources[0].rows;
-        let row_count = headers.len();
-        let builders = first.columns.iter().enumerate().map(|(index, column)| {
-            let mut builder = ColumnBuilder::with_capacity(column.get_class(), row_count);
-            for source in &sources {
-                builder.append_rows(&source.rows.columns[index], source.kept_rows.iter_ones());
+        let mut stale_blocks = blocks.concat();
+        stale_blocks.dedup();
+        stale_blocks.sort_unstable();
+        stale_blocks.dedup();
+        let moves = RowMoves {
+            source_indexes: self
+                .sources
+                .iter()
+                .map(|source| source.id)
+                .zip(0..)
+                .collect(),
+            targets,
+            result_ids: results.iter().map(|_| SegmentId::allocate()).collect(),
+            stale_blocks,
+        };
+        Ok(EncodedRewrite {
+            rewrite: self,
+            results,
+            moves: Some(moves),
+        })
+    }
+
+    /// Returns the block of each row of each source.
+    fn read_blocks(&self) -> Result<Vec<Vec<BlockNumber>>, LoadError> {
+        let read_source_blocks = |source: &RewriteSource| {
+            let index = HiddenColumn::Block.get_index(&source.rows.descriptor);
+            let column = source.rows.columns.read_column(index)?;
+            let get_block = |row| column.get_bounds().min as u64 + column.get_codes().get(row);
+            Ok((0..source.rows.row_count)
+                .map(|row| get_block(row) as u32)
+                .collect())
+        };
+        self.sources.iter().map(read_source_blocks).collect()
+    }
+
+    fn concatenate_rows(&self) -> Vec<ResultRows> {
+        let list_kept_rows =
+            |source: &RewriteSource| source.kept_rows.iter_ones().map(|row| row as u16).collect();
+        let rows: ResultRows = self.sources.iter().map(list_kept_rows).collect();
+        let has_rows = rows.iter().any(|rows| !rows.is_empty());
+        has_rows.then_some(rows).into_iter().collect()
+    }
+
+    fn partition_rows(&self, blocks: &[Vec<BlockNumber>]) -> Vec<ResultRows> {
+        let mut rows: Vec<(BlockNumber, u16, u16)> = Vec::new();
+        for (index, source) in self.sources.iter().enumerate() {
+            let kept_rows = source.kept_rows.iter_ones();
+            rows.extend(kept_rows.map(|row| (blocks[index][row], index as u16, row as u16)));
+        }
+        rows.sort_unstable_by_key(|(block, ..)| *block);
+        let result_count = rows.len().div_ceil(MAX_SEGMENT_ROW_COUNT);
+        let partitions = rows.chunks(rows.len().div_ceil(result_count)).map(|rows| {
+            let mut rows_by_source = vec![Vec::new(); self.sources.len()];
+            for &(_, index, row) in rows {
+                rows_by_source[usize::from(index)].push(row);
             }
-            builder
+            rows_by_source
+                .iter_mut()
+                .for_each(|rows| rows.sort_unstable());
+            rows_by_source
         });
-        let rows = SealedRows::new(first.origin, first.descriptor.clone(), headers, builders);
-        EncodedRewrite {
-            sources,
-            positions,
-            rows,
+        partitions.collect()
+    }
+
+    /// Reads one column of the sources at a time.
+    fn encode_results(&self, result_rows: &[ResultRows]) -> Result<Vec<SealedRows>, LoadError> {
+        let first = &self.sources[0].rows;
+        let mut results: Vec<Vec<_>> = result_rows.iter().map(|_| Vec::new()).collect();
+        for index in 0..first.columns.get_column_count() {
+            let read_column = |source: &RewriteSource| {
+                let is_needed = source.kept_rows.has_ones();
+                is_needed
+                    .then(|| source.rows.columns.read_column(index))
+                    .transpose()
+            };
+            let columns = self
+                .sources
+                .iter()
+                .map(read_column)
+                .collect::<Result<Vec<_>, _>>()?;
+            let groups = self.sources.iter().map(|source| &source.rows.columns);
+            let last_use = groups.filter_map(|group| group.get_last_use(index)).max();
+            for (result, rows) in results.iter_mut().zip(result_rows) {
+                result.push((gather_rows(&columns, rows), last_use));
+            }
         }
+        let store = first.columns.get_store();
+        let seal_rows =
+            |columns| SealedRows::from_columns(store, first.descriptor.clone(), columns);
+        Ok(results.into_iter().map(seal_rows).collect())
+    }
+}
+
+/// A source without a column has no rows in `rows_by_source`, and at least one source has some.
+fn gather_rows(columns: &[Option<Arc<Column>>], rows_by_source: &ResultRows) -> Column {
+    let row_count = rows_by_source.iter().map(Vec::len).sum();
+    let mut builder = None;
+    for (column, rows) in columns.iter().zip(rows_by_source) {
+        if let Some(column) = column {
+            builder
+                .get_or_insert_with(|| ColumnBuilder::with_capacity(column.get_class(), row_count))
+                .append_rows(column, rows.iter().map(|&row| usize::from(row)));
+        }
+    }
+    builder.expect("a result has rows").finish()
+}
+
+impl Table {
+    /// Does nothing if a source is gone, because the table was reloaded meanwhile. The caller should
+    /// then call [`Table::update_index`] until it returns true.
+    pub fn install_rewrite(&mut self, encoded: &mut EncodedRewrite) {
+        let sources = &encoded.rewrite.sources;
+        if !sources
+            .iter()
+            .all(|source| self.segments.contains_key(&source.id))
+        {
+            return;
+        }
+        let Some(moves) = encoded.moves.take() else {
+            return;
+        };
+        self.update_index(usize::MAX);
+        let segments: Vec<Segment> = (sources.iter())
+            .filter_map(|source| self.segments.remove(&source.id))
+            .collect();
+        let visibilities = Visibility::redistribute(
+            &segments
+                .iter()
+                .map(|segment| &segment.visibility)
+                .collect::<Vec<_>>(),
+            encoded.results.iter().map(|rows| rows.row_count),
+            |index, row| {
+                moves
+                    .find_target(index, row)
+                    .expect("a readable row is kept")
+            },
+        );
+        let is_partitioned = encoded.rewrite.partitions_rows
+            || segments.iter().all(|segment| segment.is_partitioned);
+        for (index, (rows, visibility)) in encoded.results.drain(..).zip(visibilities).enumerate() {
+            let position = segments[index].position;
+            let segment = Segment::from_sealed_rows(rows, visibility, position, is_partitioned);
+            self.segments.insert(moves.result_ids[index], segment);
+        }
+        for changes in self.pending.values_mut() {
+            for row_set in [&mut changes.inserts, &mut changes.deletes] {
+                for source in sources {
+                    let words = row_set.take_segment(source.id).into_iter();
+                    (words.flat_map(|word| word.list_rows()))
+                        .filter_map(|row| moves.map_row(RowId::new(source.id, row)))
+                        .for_each(|row_id| row_set.insert(row_id));
+                }
+            }
+        }
+        self.row_moves = Some(moves);
+    }
+
+    /// Applies the last rewrite to up to `max_block_count` blocks of the address index. Returns
+    /// whether the index is up to date.
+    pub fn update_index(&mut self, max_block_count: usize) -> bool {
+        let Some(moves) = &mut self.row_moves else {
+            return true;
+        };
+        let remaining_count = moves.stale_blocks.len().saturating_sub(max_block_count);
+        for block in moves.stale_blocks.split_off(remaining_count) {
+            self.index.move_rows(
+                block,
+                |segment| moves.source_indexes.contains_key(&segment),
+                |row_id| moves.map_row(row_id),
+            );
+        }
+        if remaining_count == 0 {
+            self.row_moves = None;
+        }
+        remaining_count == 0
     }
 }

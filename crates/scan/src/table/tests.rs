@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use lakeshared_columnar::Value;
+use lakeshared_columnar::{Bounds, MAX_SEGMENT_ROW_COUNT, Value};
 use lakeshared_pgformat::RowChange;
 use lakeshared_pgformat::tuple::TupleBody;
 use lakeshared_plan::{DataType, ScanColumn, ScanError};
@@ -13,9 +13,11 @@ use lakeshared_types::{
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
 
 use super::rewrite::EncodedRewrite;
-use super::{IngestError, Table};
+use super::{IngestError, SealedRows, Table};
+use crate::store::{ColumnStore, StoreLimits};
 
 type Address = (u32, u16);
 
@@ -46,11 +48,16 @@ fn describe_table(columns: &[ColumnDescriptor]) -> TableDescriptor {
     }
 }
 
-fn create_table() -> Table {
-    Table::new(
-        Arc::new(describe_table(&[describe_column(8, Datum::Null)])),
-        Lsn(0),
-    )
+/// Its store has no memory, so `enforce_limits` evicts all but the smallest columns.
+fn create_table() -> (Table, TempDir) {
+    let directory = TempDir::new().unwrap();
+    let limits = StoreLimits {
+        memory_bytes: 0,
+        disk_bytes: usize::MAX,
+    };
+    let store = ColumnStore::open(directory.path(), limits).unwrap();
+    let descriptor = describe_table(&[describe_column(8, Datum::Null)]);
+    (Table::new(store, Arc::new(descriptor), Lsn(0)), directory)
 }
 
 fn insert_row(table: &mut Table, (block, offset): Address, xid: Xid, values: &[i64]) {
@@ -79,23 +86,25 @@ fn read_column(
     attribute_index: usize,
     descriptor: ColumnDescriptor,
 ) -> Result<Vec<i64>, ScanError> {
-    let columns = [ScanColumn {
+    let scan_column = ScanColumn {
         attribute_index,
         data_type: DataType::Int8,
         descriptor,
-    }];
+    };
     let mut values = Vec::new();
-    for snapshot in table.take_snapshot(lsn) {
+    for snapshot in table.take_snapshot(lsn, &|_| true) {
         assert_eq!(snapshot.visible_count, snapshot.visible_rows.count_ones());
-        let morsel = snapshot.build_morsel(&columns)?;
+        let column = match snapshot.rows.stores_column(&scan_column) {
+            true => snapshot.rows.columns.read_column(attribute_index)?,
+            false => Arc::new(snapshot.convert_column(&scan_column)?),
+        };
         for row in snapshot.visible_rows.iter_ones() {
-            let Value::Word(value) = morsel.columns[0].get_value(row) else {
+            let Value::Word(value) = column.get_value(row) else {
                 panic!("not a word")
             };
             values.push(value);
         }
     }
-    values.sort_unstable();
     Ok(values)
 }
 
@@ -105,8 +114,9 @@ fn read_values(table: &mut Table, lsn: Lsn) -> Vec<i64> {
 
 fn run_rewrites(table: &mut Table) {
     for rewrite in table.plan_rewrites() {
-        table.install_rewrite(rewrite.encode());
+        table.install_rewrite(&mut rewrite.encode().unwrap());
     }
+    table.store.enforce_limits();
 }
 
 #[derive(Default)]
@@ -157,18 +167,20 @@ impl Simulation {
                     .table
                     .plan_rewrites()
                     .into_iter()
-                    .map(|rewrite| rewrite.encode())
+                    .map(|rewrite| rewrite.encode().unwrap())
                     .collect();
             }
             78..84 => self
                 .rewrites
                 .drain(..)
-                .for_each(|rewrite| self.table.install_rewrite(rewrite)),
+                .for_each(|mut rewrite| self.table.install_rewrite(&mut rewrite)),
+            84..87 => drop(self.table.update_index(self.random.random_range(0..8))),
             _ => {
                 let lsn = Lsn(self
                     .random
                     .random_range(self.table.get_floor().0..=self.lsn.0));
                 let (_, expected) = self.states.range(..=lsn).next_back().unwrap();
+                // The values ascend with time, so this also checks the scan order.
                 assert_eq!(&read_values(&mut self.table, lsn), expected, "at {lsn}");
             }
         }
@@ -177,8 +189,11 @@ impl Simulation {
     /// Reuses addresses, as PostgreSQL does after pruning.
     fn insert_random_row(&mut self, index: usize) {
         let address = (
-            self.random.random_range(0..20),
-            self.random.random_range(1..20),
+            self.random.random_range(0..10) * 20,
+            *[1, 2, 3, 4, 5, 6, 7, 8, 63, 64, 65, 66, 200]
+                .iter()
+                .choose(&mut self.random)
+                .unwrap(),
         );
         let is_pending = self
             .transactions
@@ -231,9 +246,10 @@ impl Simulation {
 #[test]
 fn every_snapshot_equals_the_committed_state_at_its_lsn() {
     for seed in 0..100 {
+        let (table, _directory) = create_table();
         let mut simulation = Simulation {
             random: StdRng::seed_from_u64(seed),
-            table: create_table(),
+            table,
             lsn: Lsn(0),
             committed_rows: BTreeMap::new(),
             states: BTreeMap::from([(Lsn(0), Vec::new())]),
@@ -248,7 +264,7 @@ fn every_snapshot_equals_the_committed_state_at_its_lsn() {
 
 #[test]
 fn a_hot_row_leaves_few_versions_and_segments() {
-    let mut table = create_table();
+    let (mut table, _directory) = create_table();
     insert_row(&mut table, (0, 1), Xid(3), &[0]);
     table.commit([Xid(3)].into_iter(), Lsn(1));
     for update in 1..5000u32 {
@@ -264,7 +280,7 @@ fn a_hot_row_leaves_few_versions_and_segments() {
         table
             .segments
             .values()
-            .map(|segment| segment.get_headers().len())
+            .map(|segment| segment.visibility.count_rows())
             .sum::<usize>(),
         1
     );
@@ -272,13 +288,13 @@ fn a_hot_row_leaves_few_versions_and_segments() {
 
 #[test]
 fn frequent_scans_leave_few_segments() {
-    let mut table = create_table();
+    let (mut table, _directory) = create_table();
     for index in 0..200_000u32 {
         let (xid, lsn) = (Xid(index + 3), Lsn(u64::from(index) + 1));
         insert_row(&mut table, (index, 1), xid, &[1]);
         table.commit([xid].into_iter(), lsn);
         if index % 50 == 0 {
-            table.take_snapshot(lsn);
+            table.take_snapshot(lsn, &|_| true);
             run_rewrites(&mut table);
         }
     }
@@ -292,7 +308,7 @@ fn frequent_scans_leave_few_segments() {
 
 #[test]
 fn truncation_discards_pending_rows_and_keeps_older_snapshots() {
-    let mut table = create_table();
+    let (mut table, _directory) = create_table();
     insert_row(&mut table, (5, 1), Xid(3), &[1]);
     table.commit([Xid(3)].into_iter(), Lsn(10));
     insert_row(&mut table, (0, 1), Xid(4), &[2]);
@@ -315,7 +331,7 @@ fn truncation_discards_pending_rows_and_keeps_older_snapshots() {
 #[test]
 fn added_columns_use_the_missing_value_of_the_query() {
     let first = describe_column(8, Datum::Null);
-    let mut table = create_table();
+    let (mut table, _directory) = create_table();
     insert_row(&mut table, (0, 1), Xid(3), &[1]);
     // An aborted ADD COLUMN leaves a descriptor with another layout and default.
     table.set_descriptor(&describe_table(&[
@@ -339,4 +355,67 @@ fn added_columns_use_the_missing_value_of_the_query() {
         read_column(&mut table, Lsn(20), 1, second),
         Err(ScanError::Refused(_))
     ));
+}
+
+#[test]
+fn a_scattered_tail_is_partitioned_into_block_ranges() {
+    const ROW_COUNT: u32 = 17 * MAX_SEGMENT_ROW_COUNT as u32;
+    const BLOCK_COUNT: u32 = 100_000;
+    let get_address = |row: u32| {
+        (
+            row % BLOCK_COUNT * 7919 % BLOCK_COUNT,
+            (row / BLOCK_COUNT + 1) as u16,
+        )
+    };
+    let (mut table, _directory) = create_table();
+    for row in 0..ROW_COUNT {
+        let address = get_address(row);
+        insert_row(&mut table, address, Xid(3 + row % 2), &[address.0.into()]);
+    }
+    table.commit([Xid(3)].into_iter(), Lsn(10));
+    for row in (0..ROW_COUNT).step_by(10) {
+        delete_row(&mut table, get_address(row), Xid(5)).unwrap();
+    }
+    run_rewrites(&mut table);
+    for row in (1..ROW_COUNT).step_by(10) {
+        delete_row(&mut table, get_address(row), Xid(4)).unwrap();
+    }
+    table.commit([Xid(4), Xid(5)].into_iter(), Lsn(20));
+
+    for (lsn, is_visible) in [
+        (10, (|row| row % 2 == 0) as fn(&u32) -> bool),
+        (20, |row| row % 10 > 1),
+    ] {
+        let rows = (0..ROW_COUNT).filter(is_visible);
+        let mut expected: Vec<i64> = rows.map(|row| get_address(row).0.into()).collect();
+        let mut values = read_values(&mut table, Lsn(lsn));
+        expected.sort_unstable();
+        values.sort_unstable();
+        assert!(values == expected, "the values differ at {lsn}");
+    }
+    let contains_value =
+        |rows: &SealedRows| rows.zone_maps[0].unwrap().contains(Bounds::new(3000, 3000));
+    assert_eq!(table.take_snapshot(Lsn(20), &contains_value).len(), 2);
+}
+
+#[test]
+fn updating_every_row_takes_a_few_bytes_per_row() {
+    const ROW_COUNT: u32 = 300_000;
+    let get_address = |row: u32| (row / 60, (row % 60 + 1) as u16);
+    let (mut table, _directory) = create_table();
+    (0..ROW_COUNT).for_each(|row| insert_row(&mut table, get_address(row), Xid(3), &[1]));
+    table.commit([Xid(3)].into_iter(), Lsn(10));
+    for row in 0..ROW_COUNT {
+        delete_row(&mut table, get_address(row), Xid(4)).unwrap();
+        insert_row(&mut table, get_address(ROW_COUNT + row), Xid(4), &[2]);
+    }
+    table.seal_open_segment();
+    assert!(table.measure_size().overhead_bytes < 4 * ROW_COUNT as usize);
+
+    table.commit([Xid(4)].into_iter(), Lsn(20));
+    assert!(read_values(&mut table, Lsn(19)) == [1; ROW_COUNT as usize]);
+    table.raise_floor(Lsn(20));
+    run_rewrites(&mut table);
+    assert_eq!(table.measure_size().stored_row_count, ROW_COUNT as usize);
+    assert!(read_values(&mut table, Lsn(20)) == [2; ROW_COUNT as usize]);
 }

@@ -1,18 +1,33 @@
 //! Which rows of a segment are visible at each LSN.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::sync::Arc;
 
 use lakeshared_columnar::Bitmap;
 use lakeshared_types::Lsn;
 
-/// Every one of `rows` changed its visibility at `lsn`.
-#[derive(Clone)]
+use super::row_set::RowWord;
+
+/// Every row of a [`RowWord`] changed its visibility at `lsn`.
+#[derive(Clone, Copy)]
 struct Transition {
     lsn: Lsn,
-    rows: Range<u32>,
+    mask: u64,
+    word_index: u16,
     became_visible: bool,
+}
+
+impl Transition {
+    fn get_rows(&self) -> RowWord {
+        RowWord {
+            index: self.word_index,
+            mask: self.mask,
+        }
+    }
+
+    fn count_rows(&self) -> usize {
+        self.mask.count_ones() as usize
+    }
 }
 
 /// The bitmap at the newest applied LSN, and an undo log back to the table's floor. Snapshots are
@@ -36,84 +51,70 @@ impl Visibility {
         }
     }
 
-    /// Concatenates `parts`, keeping the rows in each bitmap. `map_rows` translates a part's index
-    /// and a range of its rows to the result's rows.
-    pub fn concatenate(
-        parts: &[(&Visibility, &Bitmap)],
-        map_rows: impl Fn(usize, &Range<u32>) -> Range<u32>,
-    ) -> Visibility {
-        let bits = parts
-            .iter()
-            .flat_map(|(part, kept_rows)| kept_rows.iter_ones().map(|row| part.latest.get(row)));
-        let mut result = Visibility::new(bits.collect());
-        for (index, (part, _)) in parts.iter().enumerate() {
-            result.deleted_count += part.deleted_count;
-            result
-                .history
-                .extend(part.history.iter().map(|transition| Transition {
-                    rows: map_rows(index, &transition.rows),
-                    ..*transition
-                }));
+    /// Distributes the rows of `sources` over segments with `row_counts` rows. `map_row` translates
+    /// a source's index and one of its readable rows to a result's index and row.
+    pub fn redistribute(
+        sources: &[&Visibility],
+        row_counts: impl Iterator<Item = usize>,
+        map_row: impl Fn(usize, usize) -> (usize, usize),
+    ) -> Vec<Visibility> {
+        let mut bitmaps: Vec<_> = row_counts.map(|count| Bitmap::new(count, false)).collect();
+        for (source_index, source) in sources.iter().enumerate() {
+            for row in source.latest.iter_ones() {
+                let (index, row) = map_row(source_index, row);
+                bitmaps[index].set(row, true);
+            }
         }
-        // The sort is stable, so an insert stays before a delete at the same LSN.
-        result
-            .history
-            .make_contiguous()
-            .sort_by_key(|transition| transition.lsn);
-        result
+        let mut results: Vec<_> = bitmaps.into_iter().map(Visibility::new).collect();
+        for (source_index, source) in sources.iter().enumerate() {
+            for transition in &source.history {
+                for row in transition.get_rows().list_rows() {
+                    let (index, row) = map_row(source_index, row);
+                    let rows = RowWord::from_row(row);
+                    results[index].log_transition(rows, transition.became_visible, transition.lsn);
+                }
+            }
+        }
+        for result in &mut results {
+            // The sort is stable, so an insert stays before a delete at the same LSN.
+            (result.history.make_contiguous()).sort_by_key(|transition| transition.lsn);
+        }
+        results
     }
 
     pub fn push_invisible_row(&mut self) {
         Arc::make_mut(&mut self.latest).push(false);
     }
 
-    pub fn set_rows(&mut self, rows: Range<u32>, is_visible: bool, lsn: Lsn) {
-        let latest = Arc::make_mut(&mut self.latest);
-        for row in rows {
-            if latest.get(row as usize) == is_visible {
-                continue;
-            }
-            latest.set(row as usize, is_visible);
-            if is_visible {
-                self.visible_count += 1;
-            } else {
-                self.visible_count -= 1;
-                self.deleted_count += 1;
-            }
-            match self.history.back_mut() {
-                Some(last)
-                    if (last.lsn, last.rows.end, last.became_visible) == (lsn, row, is_visible) =>
-                {
-                    last.rows.end += 1;
-                }
-                _ => self.history.push_back(Transition {
-                    lsn,
-                    rows: row..row + 1,
-                    became_visible: is_visible,
-                }),
-            }
+    pub fn set_rows(&mut self, mut rows: RowWord, is_visible: bool, lsn: Lsn) {
+        let word = &mut Arc::make_mut(&mut self.latest).as_words_mut()[usize::from(rows.index)];
+        rows.mask &= if is_visible { !*word } else { *word };
+        if rows.mask == 0 {
+            return;
         }
+        *word ^= rows.mask;
+        if is_visible {
+            self.visible_count += rows.mask.count_ones() as usize;
+        } else {
+            self.visible_count -= rows.mask.count_ones() as usize;
+        }
+        self.log_transition(rows, is_visible, lsn);
     }
 
     /// Returns the rows that are visible at `lsn`, and their number.
     pub fn get_visible_rows(&self, lsn: Lsn) -> (Arc<Bitmap>, usize) {
         let mut bitmap = self.latest.clone();
         let mut visible_count = self.visible_count;
-        for transition in self
-            .history
-            .iter()
-            .rev()
-            .take_while(|transition| transition.lsn > lsn)
-        {
-            set_range(
-                Arc::make_mut(&mut bitmap),
-                &transition.rows,
-                !transition.became_visible,
-            );
-            if transition.became_visible {
-                visible_count -= transition.rows.len();
-            } else {
-                visible_count += transition.rows.len();
+        if self.history.back().is_some_and(|last| last.lsn > lsn) {
+            let words = Arc::make_mut(&mut bitmap).as_words_mut();
+            let transitions = self.history.iter().rev();
+            for transition in transitions.take_while(|transition| transition.lsn > lsn) {
+                words[usize::from(transition.word_index)] ^= transition.mask;
+                if transition.became_visible {
+                    visible_count -= transition.count_rows();
+                } else {
+                    visible_count += transition.count_rows();
+                }
             }
         }
         (bitmap, visible_count)
@@ -122,10 +123,18 @@ impl Visibility {
     pub fn trim_history(&mut self, floor: Lsn) {
         while let Some(transition) = self.history.pop_front_if(|first| first.lsn <= floor) {
             if !transition.became_visible {
-                self.deleted_count -= transition.rows.len();
+                self.deleted_count -= transition.count_rows();
             }
         }
         self.history.shrink_to(self.history.len() * 4 + 16);
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.latest.len()
+    }
+
+    pub fn count_visible_rows(&self) -> usize {
+        self.visible_count
     }
 
     /// Counts the rows that are visible at some LSN from the floor on.
@@ -137,7 +146,7 @@ impl Visibility {
     pub fn find_readable_rows(&self) -> Bitmap {
         let mut bitmap = Bitmap::clone(&self.latest);
         for transition in &self.history {
-            set_range(&mut bitmap, &transition.rows, true);
+            bitmap.as_words_mut()[usize::from(transition.word_index)] |= transition.mask;
         }
         bitmap
     }
@@ -145,10 +154,24 @@ impl Visibility {
     pub fn get_byte_size(&self) -> usize {
         self.latest.get_byte_size() + self.history.capacity() * size_of::<Transition>()
     }
-}
 
-pub fn set_range(bitmap: &mut Bitmap, rows: &Range<u32>, value: bool) {
-    for row in rows.clone() {
-        bitmap.set(row as usize, value);
+    fn log_transition(&mut self, rows: RowWord, became_visible: bool, lsn: Lsn) {
+        if !became_visible {
+            self.deleted_count += rows.mask.count_ones() as usize;
+        }
+        match self.history.back_mut() {
+            Some(last)
+                if (last.lsn, last.word_index, last.became_visible)
+                    == (lsn, rows.index, became_visible) =>
+            {
+                last.mask |= rows.mask;
+            }
+            _ => self.history.push_back(Transition {
+                lsn,
+                mask: rows.mask,
+                word_index: rows.index,
+                became_visible,
+            }),
+        }
     }
 }

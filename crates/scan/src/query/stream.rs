@@ -1,0 +1,164 @@
+//! Reads ahead for the segments of a scan whose columns do not fit in memory.
+
+use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use lakeshared_columnar::Column;
+use lakeshared_engine::DeferredColumns;
+use lakeshared_plan::{ScanColumn, ScanError};
+use parking_lot::Mutex;
+
+use crate::store::{ColumnGroup, MemoryCharge};
+
+/// At 65 ms for each request to the object store, this allows about 500 MB of columns a second.
+const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// The window takes at most this part of the table memory.
+const MEMORY_DIVISOR: usize = 16;
+
+enum Cell {
+    /// The column was in memory when the scan started.
+    Resident(Arc<Column>),
+    Unread,
+    Prefetched(Arc<Column>),
+    /// The engine has had the column, so it is not prefetched any more.
+    Consumed,
+}
+
+struct StreamSegment {
+    group: Arc<ColumnGroup>,
+    /// Each lock is held while its column is read, so that no column is read twice.
+    cells: Vec<Mutex<Cell>>,
+    /// The estimated size of the unread columns of this segment and of those before it.
+    end_offset: usize,
+}
+
+pub struct ColumnStream {
+    attribute_indexes: Vec<usize>,
+    segments: Vec<StreamSegment>,
+    prefetched_count: AtomicUsize,
+    window_charge: OnceLock<MemoryCharge>,
+}
+
+impl ColumnStream {
+    pub fn new(columns: &[ScanColumn]) -> ColumnStream {
+        ColumnStream {
+            attribute_indexes: columns
+                .iter()
+                .map(|column| column.attribute_index)
+                .collect(),
+            segments: Vec::new(),
+            prefetched_count: AtomicUsize::new(0),
+            window_charge: OnceLock::new(),
+        }
+    }
+
+    /// `columns` has those of the scan's columns that are in memory.
+    pub fn add_segment(&mut self, group: Arc<ColumnGroup>, columns: Vec<Option<Arc<Column>>>) {
+        let mut end_offset = self.segments.last().map_or(0, |last| last.end_offset);
+        let create_cell = |(column, &index): (Option<_>, _)| {
+            Mutex::new(column.map(Cell::Resident).unwrap_or_else(|| {
+                end_offset += group.get_summary(index).byte_count;
+                Cell::Unread
+            }))
+        };
+        let cells = columns
+            .into_iter()
+            .zip(&self.attribute_indexes)
+            .map(create_cell)
+            .collect();
+        self.segments.push(StreamSegment {
+            group,
+            cells,
+            end_offset,
+        });
+    }
+
+    /// Returns one handle for each added segment.
+    pub fn finish(self) -> impl Iterator<Item = Arc<dyn DeferredColumns>> {
+        let stream = Arc::new(self);
+        (0..stream.segments.len()).map(move |index| {
+            let stream = stream.clone();
+            Arc::new(DeferredSegment { stream, index }) as _
+        })
+    }
+
+    /// Starts reading the segments that lie within the window after the one at `index`.
+    fn prefetch_segments(self: &Arc<ColumnStream>, index: usize) {
+        let store = self.segments[index].group.get_store();
+        let window_bytes = MAX_WINDOW_BYTES.min(store.get_limits().memory_bytes / MEMORY_DIVISOR);
+        self.window_charge
+            .get_or_init(|| store.charge_memory(window_bytes));
+        let end_offset = self.segments[index].end_offset + window_bytes;
+        let end_index = (self.segments).partition_point(|segment| segment.end_offset <= end_offset);
+        let start_index = self
+            .prefetched_count
+            .fetch_max(end_index, Ordering::Relaxed);
+        for index in start_index.max(index)..end_index {
+            for position in 0..self.attribute_indexes.len() {
+                let stream = Arc::downgrade(self);
+                store.spawn_load(move || {
+                    if let Some(stream) = stream.upgrade() {
+                        stream.prefetch_column(index, position);
+                    }
+                });
+            }
+        }
+    }
+
+    /// After an error, the engine's own read tries again and reports it.
+    fn prefetch_column(&self, index: usize, position: usize) {
+        let segment = &self.segments[index];
+        let mut cell = segment.cells[position].lock();
+        if let Cell::Unread = *cell
+            && let Ok(column) = segment
+                .group
+                .stream_column(self.attribute_indexes[position])
+        {
+            *cell = Cell::Prefetched(column);
+        }
+    }
+
+    fn take_column(&self, index: usize, position: usize) -> Result<Arc<Column>, ScanError> {
+        let segment = &self.segments[index];
+        let mut cell = segment.cells[position].lock();
+        if let Cell::Resident(column) = &*cell {
+            return Ok(column.clone());
+        }
+        match std::mem::replace(&mut *cell, Cell::Consumed) {
+            Cell::Prefetched(column) => Ok(column),
+            _ => Ok(segment
+                .group
+                .stream_column(self.attribute_indexes[position])?),
+        }
+    }
+}
+
+struct DeferredSegment {
+    stream: Arc<ColumnStream>,
+    index: usize,
+}
+
+impl DeferredColumns for DeferredSegment {
+    fn load_columns(&self) -> Result<Vec<Arc<Column>>, ScanError> {
+        self.stream.prefetch_segments(self.index);
+        (0..self.stream.attribute_indexes.len())
+            .map(|position| self.stream.take_column(self.index, position))
+            .collect()
+    }
+
+    fn may_have_external_datums(&self) -> bool {
+        let segment = &self.stream.segments[self.index];
+        let mut columns = segment.cells.iter().zip(&self.stream.attribute_indexes);
+        columns.any(|(cell, &index)| match &*cell.lock() {
+            Cell::Resident(column) => column.has_external_datums(),
+            _ => segment.group.get_summary(index).may_have_external_datums,
+        })
+    }
+}
+
+impl fmt::Debug for DeferredSegment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "deferred segment {}", self.index)
+    }
+}
