@@ -1,0 +1,120 @@
+//! The definition of a table, from the catalogs of the snapshot.
+
+use anyhow::{Context, ensure};
+use lakeshared_types::{Oid, RelationId};
+use postgres::Client;
+
+use crate::TableName;
+use crate::column::{Column, ColumnType};
+
+const SELECT_NAME: &str = "
+    SELECT current_database()::text, nspname::text, relname::text, pg_class.oid::regclass::text
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = $1";
+
+/// A query of a table also returns the rows of its partitions and inheritance children.
+const SELECT_LEAVES: &str = "
+    WITH RECURSIVE tree (oid) AS (
+        SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid
+        WHERE NOT inhdetachpending
+    )
+    SELECT pg_class.oid::regclass::text AS sql_name,
+        relkind IN ('r', 'm') AND relpersistence = 'p' AS is_supported,
+        coalesce(nullif(reltablespace, 0), dattablespace) AS tablespace,
+        pg_database.oid AS database, relfilenode,
+        ARRAY(SELECT attname::text FROM pg_attribute
+            WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum) AS attribute_names,
+        pg_encoding_to_char(encoding) = 'UTF8' AS is_utf8
+    FROM tree JOIN pg_class USING (oid), pg_database
+    WHERE relkind <> 'p' AND datname = current_database() ORDER BY pg_class.oid";
+
+pub(crate) struct SourceTable {
+    pub(crate) name: TableName,
+    pub(crate) columns: Vec<Column>,
+    pub(crate) leaves: Vec<Leaf>,
+}
+
+/// A relation that stores rows of the table.
+pub(crate) struct Leaf {
+    /// Qualified and quoted.
+    pub(crate) sql_name: String,
+    pub(crate) relation: RelationId,
+    /// Why none of its images can be part of the snapshot.
+    pub(crate) copy_reason: Option<String>,
+}
+
+impl SourceTable {
+    /// The columns in `text_columns` get their text form, whatever their type.
+    pub(crate) fn read(
+        client: &mut Client,
+        oid: Oid,
+        text_columns: &[String],
+    ) -> anyhow::Result<SourceTable> {
+        let row = client.query_one(SELECT_NAME, &[&oid])?;
+        let name = TableName {
+            database: row.get(0),
+            schema: row.get(1),
+            table: row.get(2),
+        };
+        let columns = read_columns(client, row.get(3), text_columns)?;
+        ensure!(!columns.is_empty(), "{name} has no column");
+        let rows = client.query(SELECT_LEAVES, &[&oid])?;
+        let leaves = rows.iter().map(|row| build_leaf(row, &columns));
+        Ok(SourceTable {
+            leaves: leaves.collect::<anyhow::Result<_>>()?,
+            name,
+            columns,
+        })
+    }
+}
+
+/// The description of a result has each domain's base type and modifier.
+fn read_columns(
+    client: &mut Client,
+    sql_name: &str,
+    text_columns: &[String],
+) -> anyhow::Result<Vec<Column>> {
+    let statement = client.prepare(&format!("SELECT * FROM {sql_name}"))?;
+    let build_column = |column: &postgres::Column| {
+        let name = column.name().to_owned();
+        let id = column.column_id().context("a column has no number")?;
+        Ok(Column {
+            id: id.into(),
+            column_type: match text_columns.contains(&name) {
+                true => ColumnType::Text,
+                false => ColumnType::select(column.type_().oid(), column.type_modifier()),
+            },
+            name,
+        })
+    };
+    statement.columns().iter().map(build_column).collect()
+}
+
+fn build_leaf(row: &postgres::Row, columns: &[Column]) -> anyhow::Result<Leaf> {
+    let sql_name: String = row.get("sql_name");
+    ensure!(
+        row.get::<_, bool>("is_supported"),
+        "{sql_name} is not a logged table or a materialized view"
+    );
+    let attribute_names: Vec<String> = row.get("attribute_names");
+    let find_reason = |Column {
+                           id,
+                           name,
+                           column_type,
+                       }: &Column| match column_type {
+        ColumnType::Text => Some(format!("column {name:?} is published as text")),
+        ColumnType::String if !row.get::<_, bool>("is_utf8") => {
+            Some("the database's encoding is not UTF8".to_owned())
+        }
+        _ => (attribute_names.get(*id as usize - 1) != Some(name))
+            .then(|| format!("{sql_name} has other column numbers than its parent")),
+    };
+    Ok(Leaf {
+        copy_reason: columns.iter().find_map(find_reason),
+        relation: RelationId {
+            tablespace: row.get("tablespace"),
+            database: row.get("database"),
+            relfilenumber: row.get("relfilenode"),
+        },
+        sql_name,
+    })
+}
