@@ -109,7 +109,9 @@ class IsolatedCluster:
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
             node = self.nodes[entry["name"]] = Node(self.local, entry["name"], entry["role"], index)
             port = entry["address"].rpartition(":")[2]
-            config_text = config_text.replace(entry["address"], f"{node.host.address}:{port}")
+            for address in (entry["address"], entry["metrics_address"]):
+                moved_address = address.replace("127.0.0.1", node.host.address)
+                config_text = config_text.replace(address, moved_address)
             if node.role in self.endpoints:
                 dsn = make_conninfo(
                     self.local.dsn, host=node.host.address, port=port, target_session_attrs="any"

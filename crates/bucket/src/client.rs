@@ -49,14 +49,19 @@ impl Bucket {
         let client_options = ClientOptions::new()
             .with_allow_http(config.endpoint.starts_with("http://"))
             .with_timeout_disabled();
-        let store = AmazonS3Builder::new()
+        let mut builder = AmazonS3Builder::new()
             .with_endpoint(&config.endpoint)
             .with_region(&config.region)
             .with_bucket_name(&config.bucket)
-            .with_access_key_id(&config.access_key_id)
-            .with_secret_access_key(&config.secret_access_key.0)
             .with_client_options(client_options)
-            .with_retry(no_retries)
+            .with_retry(no_retries);
+        // Without keys, even empty ones, the library asks the instance metadata service.
+        if !config.use_instance_role {
+            builder = builder
+                .with_access_key_id(&config.access_key_id)
+                .with_secret_access_key(&config.secret_access_key.0);
+        }
+        let store = builder
             .build()
             .map_err(|error| BucketError::Setup(error.to_string()))?;
         Bucket::new(Arc::new(PrefixStore::new(store, config.prefix.as_str())))

@@ -12,6 +12,9 @@ pub enum BucketError {
     Unavailable { name: String, message: String },
     #[error("object {name} is corrupt: {message}")]
     Corrupt { name: String, message: String },
+    /// The configuration is wrong, or the store lacks a required feature.
+    #[error("{0}")]
+    Unusable(String),
     #[error("cannot create the object store client: {0}")]
     Setup(String),
 }

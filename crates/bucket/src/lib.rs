@@ -1,11 +1,13 @@
 //! A blocking object store client with retries, and records that change by conditional PUT.
 
+mod check;
 mod client;
 mod error;
 mod record;
 mod retry;
 
 pub use bytes::Bytes;
+pub use check::PROBE_OBJECT_NAME;
 pub use client::{Bucket, ObjectInfo};
 pub use error::BucketError;
 pub use record::{Record, RecordUpdate, RecordVersion, Versioned};

@@ -1,13 +1,18 @@
-//! The `lakeshared` binary: every node role, and the commands that manage a local cluster.
+//! The `lakeshared` binary: every node role, and the commands that manage a cluster.
 
 mod admin;
-mod dsn;
+mod cluster;
+mod config_file;
+mod data_directory;
+mod init;
 mod local;
+mod logging;
 mod node;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use lakeshared_config::LogFormat;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +30,8 @@ enum Command {
     /// Manage a cluster on this machine, one process per node.
     #[command(subcommand)]
     Local(local::LocalCommand),
+    /// Write the configuration, with new secrets, of a cluster on several hosts.
+    Init(Box<init::InitArguments>),
     /// Run one node in the foreground.
     Node(node::NodeArguments),
     #[command(flatten)]
@@ -33,31 +40,20 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
-    initialize_logging(match command {
-        Command::Node(_) => "info,object_store=warn,s3s=off",
-        _ => "error",
-    });
+    if !matches!(command, Command::Node(_)) {
+        logging::initialize_logging(LogFormat::Text, "error");
+    }
     let result = match command {
         Command::Local(command) => local::run_command(command),
-        Command::Node(arguments) => node::run_node(arguments),
+        Command::Init(arguments) => init::run_command(&arguments),
+        Command::Node(arguments) => node::run_node(&arguments),
         Command::Admin(command) => admin::run_command(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            logging::report_fatal_error(&error);
             ExitCode::FAILURE
         }
     }
-}
-
-/// Logs to standard error. `LAKESHARED_LOG` overrides `default_filter`.
-fn initialize_logging(default_filter: &str) {
-    let filter = std::env::var("LAKESHARED_LOG").unwrap_or_else(|_| default_filter.to_owned());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(false)
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .init();
 }

@@ -1,16 +1,21 @@
 //! The `node` command.
 
-use std::fs::{DirBuilder, File};
+use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use lakeshared_config::{ClusterConfig, NodeContext, Role};
+use lakeshared_config::{ClusterConfig, NodeContext, Role, split_address};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::stat::{Mode, umask};
 use nix::unistd::Pid;
+
+use crate::cluster::join_cluster;
+use crate::data_directory::{claim_data_directory, create_private_directory};
+use crate::logging::initialize_logging;
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
@@ -22,13 +27,17 @@ pub struct NodeArguments {
     /// The directory for the node's files. It is created if it is missing.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
+    /// Listens on this IP address, such as 0.0.0.0, instead of the host in the node's address.
+    #[arg(long, value_name = "IP")]
+    listen: Option<IpAddr>,
     /// A file that stays locked while the node runs.
     #[arg(long, value_name = "FILE")]
     lock_file: Option<PathBuf>,
 }
 
-pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
+pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     abort_on_panic();
+    umask(Mode::S_IRWXG | Mode::S_IRWXO);
     let _lock = arguments
         .lock_file
         .as_deref()
@@ -38,14 +47,25 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     setrlimit(Resource::RLIMIT_NOFILE, max_open_files, max_open_files)?;
 
     let config = ClusterConfig::load(&arguments.config)?;
-    let node = NodeContext::new(
+    initialize_logging(config.log_format, "info,object_store=warn,s3s=off");
+    let mut node = NodeContext::new(
         config,
         &arguments.name,
         std::path::absolute(&arguments.data_dir)?,
     )?;
-    create_private_directory(&node.data_directory)?;
+    if let Some(ip_address) = arguments.listen {
+        override_listen_host(&mut node, ip_address);
+    }
     tracing::info!(name = node.name, role = %node.role, address = node.address, "starting");
+    let _directory_lock = match node.role {
+        // The test store can hold several clusters.
+        Role::Store => create_private_directory(&node.data_directory).map(|()| None)?,
+        _ => Some(claim_data_directory(&node)?),
+    };
     lakeshared_monitor::start_server(&node)?;
+    if node.role != Role::Store {
+        join_cluster(&node.config)?;
+    }
     match node.role {
         Role::Store => lakeshared_test_store::run_node(&node),
         Role::Log => lakeshared_log::run_node(&node),
@@ -55,9 +75,14 @@ pub fn run_node(arguments: NodeArguments) -> anyhow::Result<()> {
     }
 }
 
-pub fn create_private_directory(path: &Path) -> anyhow::Result<()> {
-    let result = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    result.with_context(|| format!("cannot create directory {}", path.display()))
+fn override_listen_host(node: &mut NodeContext, ip_address: IpAddr) {
+    let entry = (node.config.nodes.iter_mut()).find(|entry| entry.name == node.name);
+    let metrics_address = entry.and_then(|entry| entry.metrics_address.as_mut());
+    for address in std::iter::once(&mut node.address).chain(metrics_address) {
+        if let Some((_, port)) = split_address(address) {
+            *address = SocketAddr::new(ip_address, port).to_string();
+        }
+    }
 }
 
 /// A node that lost one thread would keep answering with state that no longer advances.

@@ -1,19 +1,21 @@
 //! Builds PostgreSQL's data directory from storage.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use lakeshared_config::{ClusterConfig, NodeContext};
+use lakeshared_config::{ClusterConfig, NodeContext, Placement, split_address};
 use lakeshared_log_client::Leadership;
+use lakeshared_net::CertificateAuthority;
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::{ClientError, ReadPosition, StorageClient};
 use lakeshared_types::{BlockNumber, Fork, ForkId, PAGE_SIZE, Page};
 
 use crate::installation::recreate_directory;
-use crate::settings::{ACCESS_RULES, Settings};
+use crate::settings::Settings;
 
 pub(crate) const CLUSTER_CONFIG_NAME: &str = "lakeshared.toml";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -22,15 +24,46 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Replaces `path` by a directory that holds only configuration files.
 pub(crate) fn write_configuration(
     path: &Path,
-    config: &ClusterConfig,
+    node: &NodeContext,
     settings: &Settings,
 ) -> anyhow::Result<()> {
     recreate_directory(path, 0o700)?;
     std::fs::write(path.join("postgresql.conf"), &settings.file_contents)?;
-    std::fs::write(path.join("pg_hba.conf"), ACCESS_RULES)?;
+    std::fs::write(path.join("pg_hba.conf"), &settings.access_rules)?;
     std::fs::write(path.join("pg_ident.conf"), "")?;
     std::fs::write(path.join("postgresql.auto.conf"), "")?;
-    std::fs::write(path.join(CLUSTER_CONFIG_NAME), toml::to_string(config)?)?;
+    std::fs::write(
+        path.join(CLUSTER_CONFIG_NAME),
+        toml::to_string(&node.config)?,
+    )?;
+    if settings.uses_tls {
+        write_server_certificate(path, node)?;
+    }
+    Ok(())
+}
+
+/// Uses the file names that PostgreSQL reads unless the user sets others.
+fn write_server_certificate(path: &Path, node: &NodeContext) -> anyhow::Result<()> {
+    let address = &node.config.get_node(&node.name)?.address;
+    let (host, _) = split_address(address).context("the node's address has no port")?;
+    let authority = CertificateAuthority::derive(&node.config.cluster_secret.0)?;
+    let identity = authority.issue_identity(host)?;
+    std::fs::write(path.join("server.crt"), identity.certificate.pem())?;
+    replace_file(path, "server.key", &identity.key.serialize_pem(), 0o600)
+}
+
+/// Passes `placement` to the running PostgreSQL server whose data directory is `path`.
+pub(crate) fn write_placement(path: &Path, placement: &Placement) -> anyhow::Result<()> {
+    // The server can have another user than this process. The directory is private.
+    let text = toml::to_string(placement)?;
+    replace_file(path, NodeContext::PLACEMENT_NAME, &text, 0o644)
+}
+
+fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(directory)?;
+    file.write_all(text.as_bytes())?;
+    (file.as_file()).set_permissions(Permissions::from_mode(mode))?;
+    file.persist(directory.join(name))?;
     Ok(())
 }
 

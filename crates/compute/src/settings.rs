@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use lakeshared_config::split_address;
+use lakeshared_net::is_tls_host;
 
 /// Settings that the system depends on. They go on the command line, so that `ALTER SYSTEM` cannot
 /// change them.
@@ -66,14 +68,19 @@ const DEFAULT_SETTINGS: [(&str, &str); 26] = [
 const MAX_DEFAULT_SHARED_BUFFER_BYTES: u64 = 8 << 30;
 const LIBRARIES_SETTING: &str = "shared_preload_libraries";
 
-pub(crate) const ACCESS_RULES: &str =
-    "host all all all scram-sha-256\nhost replication all all scram-sha-256\n";
+const LOOPBACK_ACCESS_RULES: &str = "\
+    host all,replication all 127.0.0.1/32 scram-sha-256\n\
+    host all,replication all ::1/128 scram-sha-256\n";
+const TLS_ACCESS_RULE: &str = "hostssl all,replication all all scram-sha-256\n";
 
 #[derive(Debug)]
 pub(crate) struct Settings {
     /// The contents of `postgresql.conf`.
     pub(crate) file_contents: String,
     pub(crate) arguments: Vec<String>,
+    /// The contents of `pg_hba.conf`.
+    pub(crate) access_rules: String,
+    pub(crate) uses_tls: bool,
 }
 
 impl Settings {
@@ -81,14 +88,13 @@ impl Settings {
         address: &str,
         user_settings: &BTreeMap<String, String>,
     ) -> anyhow::Result<Settings> {
-        let (host, port) = address
-            .rsplit_once(':')
-            .context("the node's address has no port")?;
+        let (host, port) = split_address(address).context("the node's address has no port")?;
+        let port = port.to_string();
         let shared_buffer_bytes = (read_memory_limit()? / 4).min(MAX_DEFAULT_SHARED_BUFFER_BYTES);
         let shared_buffers = format!("{}MB", shared_buffer_bytes >> 20);
         let mut values: BTreeMap<String, &str> = (DEFAULT_SETTINGS.into_iter())
             .chain([
-                ("listen_addresses", host.trim_matches(['[', ']'])),
+                ("listen_addresses", host),
                 ("shared_buffers", &shared_buffers),
             ])
             .map(|(name, value)| (name.to_owned(), value))
@@ -98,12 +104,19 @@ impl Settings {
             validate_setting(&name, value)?;
             values.insert(name, value);
         }
+        let mut listen_hosts = values["listen_addresses"].split(',').map(str::trim);
+        let uses_tls = listen_hosts.any(is_tls_host) || values.contains_key("ssl");
+        let mut access_rules = LOOPBACK_ACCESS_RULES.to_owned();
+        if uses_tls {
+            values.entry("ssl".to_owned()).or_insert("on");
+            access_rules += TLS_ACCESS_RULE;
+        }
         let libraries = match values.remove(LIBRARIES_SETTING).map(str::trim) {
             None | Some("") => "lakeshared".to_owned(),
             Some(other_libraries) => format!("lakeshared,{other_libraries}"),
         };
         let fixed_settings = FIXED_SETTINGS.into_iter();
-        let arguments = fixed_settings.chain([("port", port), (LIBRARIES_SETTING, &libraries)]);
+        let arguments = fixed_settings.chain([("port", &*port), (LIBRARIES_SETTING, &libraries)]);
         Ok(Settings {
             file_contents: values
                 .iter()
@@ -112,6 +125,8 @@ impl Settings {
             arguments: arguments
                 .map(|(name, value)| format!("--{name}={value}"))
                 .collect(),
+            access_rules,
+            uses_tls,
         })
     }
 }

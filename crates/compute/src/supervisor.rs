@@ -4,15 +4,18 @@
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lakeshared_config::{ClusterConfig, NodeContext, Role, WriterSettings};
+use lakeshared_config::{ClusterConfig, NodeContext, Placement, Role, WriterSettings};
 use lakeshared_log_client::Leadership;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
-use crate::data_directory::{CLUSTER_CONFIG_NAME, StartState, write_configuration};
+use crate::data_directory::{
+    CLUSTER_CONFIG_NAME, StartState, write_configuration, write_placement,
+};
 use crate::installation::{Installation, run_to_completion};
 use crate::server::Server;
 use crate::settings::Settings;
@@ -25,6 +28,7 @@ const READER_ARGUMENTS: [&str; 3] = [
     "--allow_in_place_tablespaces=on",
 ];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
@@ -84,7 +88,8 @@ impl Supervisor<'_> {
             return Ok(Outcome::Stop);
         }
         let (leadership, start_state) = preparation.join().expect("a panic aborts the process")?;
-        if let Err(error) = self.write_start_files(start_state) {
+        let mut placement = self.node.config.get_placement();
+        if let Err(error) = self.write_start_files(start_state, &placement) {
             if let Some(leadership) = leadership {
                 leadership.release();
             }
@@ -92,7 +97,10 @@ impl Supervisor<'_> {
         }
         let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
             .context("cannot start PostgreSQL")?;
-        let exit_status = self.wait_until(|| Ok(server.get_exit_status()?))?;
+        let exit_status = self.wait_until(|| {
+            self.forward_placement(&mut placement);
+            Ok(server.get_exit_status()?)
+        })?;
         if server.stop()?
             && let Some(leadership) = leadership
         {
@@ -108,6 +116,21 @@ impl Supervisor<'_> {
         );
         tracing::warn!(%status, "PostgreSQL exited; starting over");
         Ok(Outcome::Restart)
+    }
+
+    /// Replaces PostgreSQL's copy of the placement if it is outdated.
+    fn forward_placement(&self, written_placement: &mut Arc<Placement>) {
+        let placement = self.node.config.get_placement();
+        if placement.get_generation() == written_placement.get_generation() {
+            return;
+        }
+        match write_placement(&self.data_directory, &placement) {
+            Ok(()) => *written_placement = placement,
+            Err(error) => {
+                tracing::warn!("cannot pass the placement to PostgreSQL: {error:#}");
+                std::thread::sleep(PLACEMENT_RETRY_DELAY);
+            }
+        }
     }
 
     fn check_disk_space(&self) -> io::Result<()> {
@@ -141,7 +164,7 @@ impl Supervisor<'_> {
 
     /// Runs before the election, so that a standby reports a wrong setting at once.
     fn prepare_configuration(&self) -> anyhow::Result<()> {
-        write_configuration(&self.data_directory, &self.node.config, &self.settings)
+        write_configuration(&self.data_directory, self.node, &self.settings)
             .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
             .with_context(|| format!("cannot create {}", self.data_directory.display()))?;
         let mut command = self
@@ -150,7 +173,12 @@ impl Supervisor<'_> {
         run_to_completion(command.args(["-C", "port"]), "").context("invalid PostgreSQL settings")
     }
 
-    fn write_start_files(&self, start_state: StartState) -> anyhow::Result<()> {
+    fn write_start_files(
+        &self,
+        start_state: StartState,
+        placement: &Placement,
+    ) -> anyhow::Result<()> {
+        write_placement(&self.data_directory, placement)?;
         start_state.write_files(&self.data_directory)?;
         if self.node.role == Role::Reader {
             start_state.write_reader_files(&self.data_directory)?;

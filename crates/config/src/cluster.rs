@@ -1,6 +1,5 @@
 //! Cluster-wide settings and the list of nodes.
 
-use std::collections::HashSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,7 +13,7 @@ use crate::{
     WriterSettings,
 };
 
-const CONFIG_FORMAT_VERSION: u32 = 1;
+pub(crate) const CONFIG_FORMAT_VERSION: u32 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -32,7 +31,7 @@ pub enum ConfigError {
 }
 
 /// A string that `Debug` does not print.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Secret(pub String);
 
@@ -53,10 +52,30 @@ pub enum Role {
     Reader,
 }
 
+impl Role {
+    /// Returns the conventional name of this role's node at `index`.
+    pub fn build_node_name(self, index: usize) -> String {
+        match self {
+            Role::Store => self.to_string(),
+            _ => format!("{self}{}", index + 1),
+        }
+    }
+}
+
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(["store", "log", "storage", "scan", "writer", "reader"][*self as usize])
     }
+}
+
+/// How nodes, including their PostgreSQL servers, write messages to standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    /// One JSON object on each line.
+    #[default]
+    Json,
+    Text,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,29 +92,28 @@ pub struct NodeConfig {
 /// Returns the host, without the brackets of an IPv6 address, and the port of `host:port`.
 pub fn split_address(address: &str) -> Option<(&str, u16)> {
     let (host, port) = address.rsplit_once(':')?;
-    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
-}
-
-impl NodeConfig {
-    pub fn new(name: String, role: Role, address: String) -> NodeConfig {
-        NodeConfig {
-            name,
-            role,
-            address,
-            metrics_address: None,
-        }
-    }
+    let (host, symbols) = match host.strip_prefix('[') {
+        Some(host) => (host.strip_suffix(']')?, ":.%"),
+        None => (host, "-._"),
+    };
+    let is_valid = |symbol: char| symbol.is_ascii_alphanumeric() || symbols.contains(symbol);
+    let port = port.parse().ok().filter(|&port| port > 0)?;
+    (!host.is_empty() && host.chars().all(is_valid)).then_some((host, port))
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub format_version: u32,
-    /// Authenticates connections between nodes.
+    /// Keeps a node from using the bucket or the data directory of another cluster.
+    pub cluster_id: String,
+    /// Authenticates and encrypts connections between nodes.
     pub cluster_secret: Secret,
     /// How long replaced objects, and WAL that manifests cover, are kept.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
+    #[serde(default)]
+    pub log_format: LogFormat,
     pub shard_map: ShardMap,
     pub object_store: ObjectStoreConfig,
     #[serde(default)]
@@ -115,12 +133,14 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Returns a configuration with default settings and no nodes.
+    /// Returns a configuration with a new ID, default settings and no nodes.
     pub fn new(cluster_secret: Secret, object_store: ObjectStoreConfig) -> ClusterConfig {
         ClusterConfig {
             format_version: CONFIG_FORMAT_VERSION,
+            cluster_id: format!("{:016x}", rand::random::<u64>()),
             cluster_secret,
             retention: Duration::from_secs(300),
+            log_format: LogFormat::default(),
             shard_map: ShardMap {
                 shard_count: 4,
                 blocks_per_stripe: 4096,
@@ -162,31 +182,6 @@ impl ClusterConfig {
         })?;
         config.validate()?;
         Ok(config)
-    }
-
-    pub fn validate(&self) -> Result<(), String> {
-        if self.format_version != CONFIG_FORMAT_VERSION {
-            return Err(format!(
-                "format_version is {}, but this release reads {CONFIG_FORMAT_VERSION}",
-                self.format_version
-            ));
-        }
-        if !(1..=1024).contains(&self.shard_map.shard_count) {
-            return Err("shard_map.shard_count must be between 1 and 1024".to_owned());
-        }
-        if !(16..=32768).contains(&self.shard_map.blocks_per_stripe) {
-            return Err("shard_map.blocks_per_stripe must be between 16 and 32768".to_owned());
-        }
-        let mut names = HashSet::new();
-        if let Some(node) = self.nodes.iter().find(|node| !names.insert(&node.name)) {
-            return Err(format!("two nodes are named {:?}", node.name));
-        }
-        for role in [Role::Log, Role::Storage, Role::Scan, Role::Writer] {
-            if self.list_nodes(role).is_empty() {
-                return Err(format!("at least one node must have the role {role}"));
-            }
-        }
-        self.test_store.validate()
     }
 
     pub fn get_node(&self, name: &str) -> Result<&NodeConfig, ConfigError> {

@@ -9,9 +9,10 @@ mod placement_cell;
 mod scan;
 mod storage;
 mod store;
+mod validation;
 mod writer;
 
-pub use cluster::{ClusterConfig, ConfigError, NodeConfig, Role, Secret, split_address};
+pub use cluster::{ClusterConfig, ConfigError, LogFormat, NodeConfig, Role, Secret, split_address};
 pub use log::LogSettings;
 pub use node::NodeContext;
 pub use placement::{ChangePhase, Placement, SHARDED_ROLES};

@@ -314,7 +314,10 @@ fn copy_to_words(bytes: &[u8]) -> Vec<u64> {
 /// The threads never call PostgreSQL. If one of them fails, the process exits as if it had crashed.
 fn start_threads(shared: &'static Shared) -> anyhow::Result<()> {
     let logger = tracing_subscriber::fmt().with_writer(std::io::stderr);
-    logger.with_ansi(false).init();
+    match shared.node.config.log_format {
+        lakeshared_config::LogFormat::Json => logger.json().flatten_event(true).init(),
+        lakeshared_config::LogFormat::Text => logger.with_ansi(false).init(),
+    }
     let start_thread = |name: &'static str, task: Box<dyn FnOnce() -> anyhow::Error + Send>| {
         spawn_without_signals(name, move || {
             match std::panic::catch_unwind(std::panic::AssertUnwindSafe(task)) {
@@ -328,8 +331,6 @@ fn start_threads(shared: &'static Shared) -> anyhow::Result<()> {
     start_thread("freshness", Box::new(|| freshness::answer_requests(shared)))?;
     start_thread("history", Box::new(|| history::maintain_history(shared)))?;
     start_thread("pin", Box::new(|| retention::renew_pin(shared)))?;
-    for node in shared.node.config.list_nodes(lakeshared_config::Role::Scan) {
-        start_thread("hold", Box::new(|| retention::renew_hold(shared, node)))?;
-    }
+    start_thread("holds", Box::new(move || retention::renew_holds(shared)))?;
     Ok(())
 }

@@ -1,8 +1,9 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
+mod json_log;
 mod status;
 
-use lakeshared_config::{NodeContext, Role};
+use lakeshared_config::{LogFormat, NodeContext, Role};
 use pgrx::prelude::*;
 
 pgrx::pg_module_magic!();
@@ -18,6 +19,9 @@ pub extern "C-unwind" fn _PG_init() {
         Ok(node) => Box::leak(Box::new(node)),
         Err(error) => error!("{error}"),
     };
+    if node.config.log_format == LogFormat::Json {
+        json_log::install_hook();
+    }
     status::CLUSTER.get_or_init(|| &node.config);
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);

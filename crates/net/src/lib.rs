@@ -16,7 +16,7 @@ pub use connection::{Connection, Receiver, Sender};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::Service;
 pub use server::{bind_listener, serve_connections};
-pub use tls::{build_crypto_provider, requires_tls};
+pub use tls::{build_crypto_provider, is_tls_host};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

@@ -28,9 +28,14 @@ const READ_BUFFER_BYTES: usize = 128 << 10;
 
 /// Returns whether connections to a server at `address` use TLS. The other addresses of
 /// 127.0.0.0/8 do, so that a multi-host cluster can be tried on one machine.
-pub fn requires_tls(address: IpAddr) -> bool {
+pub(crate) fn requires_tls(address: IpAddr) -> bool {
     let address = address.to_canonical();
     address != Ipv4Addr::LOCALHOST && address != Ipv6Addr::LOCALHOST
+}
+
+/// Applies the same rule to a host name or IP address that is not resolved.
+pub fn is_tls_host(host: &str) -> bool {
+    host != "localhost" && host.parse().map_or(true, requires_tls)
 }
 
 /// Returns the algorithms of all TLS connections of the cluster.

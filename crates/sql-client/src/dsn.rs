@@ -21,11 +21,6 @@ pub fn build_node_dsn(config: &ClusterConfig, node: &NodeConfig) -> String {
     build_dsn(config, &[node])
 }
 
-/// Returns whether a PostgreSQL server that listens on `host` offers TLS.
-pub fn uses_tls(host: &str) -> bool {
-    host != "localhost" && host.parse().map_or(true, lakeshared_net::requires_tls)
-}
-
 fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
     let (hosts, ports): (Vec<&str>, Vec<String>) = nodes
         .iter()
@@ -40,7 +35,7 @@ fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
     if let Some(password) = &config.writer.superuser_password {
         dsn += &format!(" password={}", quote_dsn_value(&password.0));
     }
-    if hosts.iter().all(|host| uses_tls(host)) {
+    if hosts.iter().all(|host| lakeshared_net::is_tls_host(host)) {
         // Channel binding authenticates the server by the password, without a certificate file.
         dsn += " sslmode=require channel_binding=require";
     }

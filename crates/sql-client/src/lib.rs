@@ -8,7 +8,7 @@ use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn, uses_tls};
+pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SqlError {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_config::{ClusterConfig, NodeConfig, Placement, Role};
 use lakeshared_types::{ShardId, ShardMap};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
@@ -13,6 +13,7 @@ use crate::{Request, RequestFrame, Response, ResponseFrame, StorageError};
 /// The longest sleep between two calls of an interrupt callback. It also bounds timer precision.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -34,6 +35,7 @@ pub enum ClientError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Ticket(u64);
 
+#[derive(Clone)]
 enum Attempt {
     Idle { retry_time: Instant },
     Sent { epoch: u64, send_time: Instant },
@@ -53,9 +55,14 @@ struct PendingRequest {
 /// Connects lazily. Interrupt callbacks run only while the client is consistent, so they can unwind.
 pub struct StorageClient {
     pub(crate) shard_map: ShardMap,
-    secret: String,
+    config: ClusterConfig,
+    /// Set if all requests go to this node.
+    only_node_name: Option<String>,
+    /// A link stays after its node has left, so that indexes remain valid.
     links: Vec<Link>,
     follower_indexes: Vec<Vec<usize>>,
+    placement_generation: Option<u64>,
+    placement_check_time: Instant,
     hedge_delay: Duration,
     timeout: Duration,
     next_id: u64,
@@ -66,38 +73,71 @@ pub struct StorageClient {
 
 impl StorageClient {
     pub fn new(config: &ClusterConfig) -> StorageClient {
-        StorageClient::with_node_filter(config, |_| true)
-    }
-
-    /// Returns a client that sends requests to the node named `node_name` only.
-    pub fn for_node(config: &ClusterConfig, node_name: &str) -> StorageClient {
-        StorageClient::with_node_filter(config, |name| name == node_name)
-    }
-
-    fn with_node_filter(config: &ClusterConfig, is_used: impl Fn(&str) -> bool) -> StorageClient {
-        let nodes = config.list_nodes(Role::Storage).into_iter();
-        let links: Vec<Link> = nodes
-            .filter(|node| is_used(&node.name))
-            .map(|node| Link::new(&node.name, &node.address))
-            .collect();
-        let list_follower_indexes = |shard| {
-            let followers = config.list_shard_followers(Role::Storage, shard);
-            followers
-                .iter()
-                .filter_map(|node| links.iter().position(|link| link.name == node.name))
-                .collect()
-        };
-        let shards = config.shard_map.list_shards();
         StorageClient {
             shard_map: config.shard_map,
-            secret: config.cluster_secret.0.clone(),
-            follower_indexes: shards.map(list_follower_indexes).collect(),
-            links,
+            config: config.clone(),
+            only_node_name: None,
+            links: Vec::new(),
+            follower_indexes: Vec::new(),
+            placement_generation: None,
+            placement_check_time: Instant::now(),
             hedge_delay: config.storage.hedge_delay,
             timeout: config.storage.request_timeout,
             next_id: 0,
             pending_requests: HashMap::new(),
             call_tickets: Vec::new(),
+        }
+    }
+
+    /// Returns a client that sends requests to the node named `node_name` only.
+    pub fn for_node(config: &ClusterConfig, node_name: &str) -> StorageClient {
+        StorageClient {
+            only_node_name: Some(node_name.to_owned()),
+            ..StorageClient::new(config)
+        }
+    }
+
+    /// Routes new and pending requests by the newest placement.
+    fn update_routes(&mut self, now: Instant) {
+        if now < self.placement_check_time {
+            return;
+        }
+        self.placement_check_time = now + PLACEMENT_CHECK_INTERVAL;
+        let placement = self.config.get_placement();
+        let generation = Some(placement.get_generation());
+        if std::mem::replace(&mut self.placement_generation, generation) == generation {
+            return;
+        }
+        self.follower_indexes.clear();
+        for shard in self.shard_map.list_shards() {
+            let nodes = list_candidates(&placement, shard, self.only_node_name.as_deref());
+            let indexes = nodes
+                .into_iter()
+                .map(|node| find_link(&mut self.links, node));
+            self.follower_indexes.push(indexes.collect());
+        }
+        for pending in self.pending_requests.values_mut() {
+            let indexes = self
+                .follower_indexes
+                .get(usize::from(pending.frame.shard.0));
+            let previous_attempts = std::mem::take(&mut pending.attempts);
+            for &index in indexes.into_iter().flatten() {
+                let previous = previous_attempts.iter().find(|entry| entry.0 == index);
+                let new_attempt = (index, Attempt::Idle { retry_time: now });
+                pending
+                    .attempts
+                    .push(previous.cloned().unwrap_or(new_attempt));
+            }
+        }
+        for (index, link) in self.links.iter_mut().enumerate() {
+            if !self
+                .follower_indexes
+                .iter()
+                .flatten()
+                .any(|&used| used == index)
+            {
+                link.close();
+            }
         }
     }
 
@@ -116,6 +156,7 @@ impl StorageClient {
         self.next_id += 1;
         let ticket = Ticket(self.next_id);
         let now = Instant::now();
+        self.update_routes(now);
         let followers = self.follower_indexes.get(usize::from(shard.0));
         let attempts = followers.into_iter().flatten();
         let pending = PendingRequest {
@@ -180,6 +221,7 @@ impl StorageClient {
                 .get_or_insert_with(|| Instant::now() + self.timeout);
             self.wait_for_sockets(max_wait.min(POLL_INTERVAL));
             self.receive_responses();
+            self.update_routes(Instant::now());
             self.start_attempt(ticket);
         }
         let result = self.take_result(ticket)?;
@@ -248,7 +290,7 @@ impl StorageClient {
                 {
                     continue;
                 }
-                match link.send(&pending.frame, &self.secret) {
+                match link.send(&pending.frame, &self.config.cluster_secret.0) {
                     Ok(()) => {
                         let (epoch, send_time) = (link.epoch, Instant::now());
                         *attempt = Attempt::Sent { epoch, send_time };
@@ -309,4 +351,26 @@ impl StorageClient {
             *attempt = new_attempt;
         }
     }
+}
+
+fn list_candidates<'a>(
+    placement: &'a Placement,
+    shard: ShardId,
+    only_node_name: Option<&str>,
+) -> Vec<&'a NodeConfig> {
+    let Some(name) = only_node_name else {
+        return placement.list_shard_followers(Role::Storage, shard);
+    };
+    let mut nodes = placement.list_all_nodes();
+    nodes.retain(|node| node.name == name);
+    nodes
+}
+
+/// Returns the index of the link to `node`, which it adds if there is none.
+fn find_link(links: &mut Vec<Link>, node: &NodeConfig) -> usize {
+    let is_match = |link: &Link| link.name == node.name && link.address == node.address;
+    links.iter().position(is_match).unwrap_or_else(|| {
+        links.push(Link::new(&node.name, &node.address));
+        links.len() - 1
+    })
 }

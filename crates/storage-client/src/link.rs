@@ -18,7 +18,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Link {
     pub(crate) name: String,
-    address: String,
+    pub(crate) address: String,
     connection: Option<Connection>,
     /// Counts closed connections. A request sent in an earlier epoch is lost.
     pub(crate) epoch: u64,
@@ -112,15 +112,19 @@ impl Link {
         }
     }
 
+    pub(crate) fn close(&mut self) {
+        self.connection = None;
+        self.epoch += 1;
+        self.unanswered_count = 0;
+    }
+
     fn disconnect(&mut self, error: &NetError) {
         let is_timeout = match error {
             NetError::Io(error) => error.kind() == std::io::ErrorKind::TimedOut,
             error => matches!(error, NetError::Timeout),
         };
         let now = Instant::now();
-        self.connection = None;
-        self.epoch += 1;
-        self.unanswered_count = 0;
+        self.close();
         self.reconnect_time = now + RECONNECT_DELAY;
         self.penalty_end_time = now + [FAILURE_PENALTY, TIMEOUT_PENALTY][usize::from(is_timeout)];
     }

@@ -66,6 +66,7 @@ fn create_client(addresses: &[String]) -> StorageClient {
         prefix: String::new(),
         access_key_id: String::new(),
         secret_access_key: Secret(String::new()),
+        use_instance_role: false,
     };
     let mut config = ClusterConfig::new(Secret(SECRET.to_owned()), unused_store);
     config.shard_map.blocks_per_stripe = 16;

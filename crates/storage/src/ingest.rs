@@ -88,6 +88,9 @@ pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> 
     let mut freeze_timer = FreezeTimer::default();
     let mut is_paused = false;
     loop {
+        if !node.is_shard_followed(shard.id) {
+            return Ok(());
+        }
         if freeze_timer.should_freeze(shard) {
             shard.freeze_open_layer();
         }
@@ -101,7 +104,10 @@ pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> 
             tracing::info!(shard = %shard.id, %covered_lsn, "the manifest is far ahead of ingest");
             return Ok(());
         }
-        let was_paused = std::mem::replace(&mut is_paused, memory_bytes >= node.shard_memory_bytes);
+        let was_paused = std::mem::replace(
+            &mut is_paused,
+            memory_bytes >= node.get_shard_memory_bytes(),
+        );
         if is_paused {
             if !was_paused {
                 tracing::warn!(shard = %shard.id, memory_bytes, "ingest waits for publication");

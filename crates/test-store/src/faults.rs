@@ -22,12 +22,22 @@ pub enum UploadFault {
     FailedThenStored,
 }
 
+#[derive(Deserialize)]
+pub enum ConditionHeader {
+    #[serde(rename = "If-Match")]
+    IfMatch,
+    #[serde(rename = "If-None-Match")]
+    IfNoneMatch,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Overrides {
     failure_rate: Option<f64>,
     #[serde(default)]
     block_uploads: bool,
+    /// The condition of PUT that is accepted but not enforced, as in some S3 servers.
+    ignored_header: Option<ConditionHeader>,
 }
 
 pub struct FaultInjector {
@@ -66,6 +76,10 @@ impl FaultInjector {
         [Failed, Slow, StoredThenFailed, FailedThenStored]
             .choose(&mut rand::rng())
             .copied()
+    }
+
+    pub fn get_ignored_header(&self) -> Option<ConditionHeader> {
+        self.read_overrides().ignored_header
     }
 
     fn read_overrides(&self) -> Overrides {

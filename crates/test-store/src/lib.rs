@@ -48,6 +48,7 @@ pub fn build_client_config(address: &str, secret_access_key: Secret) -> ObjectSt
         prefix: String::new(),
         access_key_id: "lakeshared".to_owned(),
         secret_access_key,
+        use_instance_role: false,
     }
 }
 

@@ -14,7 +14,7 @@ use s3s::dto::{
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::faults::{FaultInjector, UploadFault};
+use crate::faults::{ConditionHeader, FaultInjector, UploadFault};
 use crate::files::{ObjectFiles, OpenObject, PutCondition, PutOutcome};
 
 /// S3's limit for a single-part upload.
@@ -117,7 +117,12 @@ impl S3 for StoreService {
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
-        let input = request.input;
+        let mut input = request.input;
+        match self.faults.get_ignored_header() {
+            Some(ConditionHeader::IfMatch) => input.if_match = None,
+            Some(ConditionHeader::IfNoneMatch) => input.if_none_match = None,
+            None => {}
+        }
         let condition = parse_put_condition(&input)?;
         if input
             .content_length

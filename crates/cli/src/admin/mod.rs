@@ -1,16 +1,22 @@
-//! Commands that act on a running cluster, given its configuration file.
+//! Commands that act on a cluster, given its configuration file.
 
 mod status;
 
+use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
 use lakeshared_config::ClusterConfig;
+use lakeshared_net::CertificateAuthority;
+use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn, connect_to_writer};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
-use crate::dsn::connect_to_writer;
+use crate::cluster::{self, ChangeTimeouts, Origin};
+
+/// `status` must also work while the object store is unavailable.
+const STATUS_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct ConfigFile {
@@ -25,8 +31,40 @@ impl ConfigFile {
     }
 }
 
+#[derive(clap::Args)]
+pub struct NodeChange {
+    #[arg(required = true)]
+    names: Vec<String>,
+    #[command(flatten)]
+    config: ConfigFile,
+    #[command(flatten)]
+    timeouts: ChangeTimeouts,
+}
+
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
+    /// Create an empty cluster in the object store. Run it once, on any host, before the nodes.
+    Create {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Print the superuser's connection string, which includes its password.
+    Dsn {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// Print that of the readers instead of the writer's.
+        #[arg(long)]
+        reader: bool,
+    },
+    /// Print the certificate with which SQL clients can verify the servers.
+    CaCertificate {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Move shards onto running storage or scan nodes that the configuration lists.
+    AddNodes(NodeChange),
+    /// Move all shards off storage or scan nodes, which can be stopped afterwards.
+    RemoveNodes(NodeChange),
     /// Print the positions of the log nodes and of each storage shard.
     Status {
         #[command(flatten)]
@@ -58,7 +96,37 @@ pub enum AdminCommand {
 
 pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
     match command {
-        AdminCommand::Status { config, json } => status::print_status(&config.load()?, json),
+        AdminCommand::Create { config } => {
+            let work_directory = tempfile::tempdir().context("cannot create a directory")?;
+            cluster::create_cluster(&config.load()?, &Origin::Empty, work_directory.path())
+        }
+        AdminCommand::Dsn { config, reader } => {
+            let build_dsn = if reader {
+                build_reader_dsn
+            } else {
+                build_writer_dsn
+            };
+            Ok(writeln!(stdout(), "{}", build_dsn(&config.load()?))?)
+        }
+        AdminCommand::CaCertificate { config } => {
+            let authority = CertificateAuthority::derive(&config.load()?.cluster_secret.0)?;
+            Ok(write!(stdout(), "{}", authority.encode_pem())?)
+        }
+        AdminCommand::AddNodes(change) => {
+            cluster::add_nodes(&change.config.load()?, &change.names, change.timeouts)
+        }
+        AdminCommand::RemoveNodes(change) => {
+            cluster::remove_nodes(&change.config.load()?, &change.names, change.timeouts)
+        }
+        AdminCommand::Status { config, json } => {
+            let config = config.load()?;
+            if let Err(error) = cluster::load_placement_within(&config, STATUS_STORE_TIMEOUT) {
+                eprintln!(
+                    "warning: listing the configured nodes instead of the members: {error:#}"
+                );
+            }
+            status::print_status(&config, json)
+        }
         AdminCommand::Flush { config, image } => flush_cluster(&config.load()?, image),
         AdminCommand::SetLogMembers {
             names,
@@ -76,6 +144,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
 }
 
 fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
+    cluster::load_placement(config)?;
     let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
     let row = writer.query_one("SELECT lakeshared.snapshot_lsn()::text", &[])?;
     let lsn: Lsn = row.get::<_, &str>(0).parse()?;

@@ -1,13 +1,13 @@
 //! The files of a local cluster.
 
 use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use lakeshared_config::{ClusterConfig, NodeConfig};
 
-use crate::node::create_private_directory;
+use crate::config_file::write_private_file;
+use crate::data_directory::create_private_directory;
 
 const CONFIG_FILE_NAME: &str = "cluster.toml";
 /// Exists from before the first file is written until the cluster is complete. Only then may
@@ -95,15 +95,7 @@ impl ClusterDirectory {
 
     /// Replaces the configuration atomically. Only its owner can read it.
     pub fn save_config(&self, config: &ClusterConfig) -> anyhow::Result<()> {
-        let path = self.get_config_path();
-        let write_file = || -> anyhow::Result<()> {
-            let mut file = tempfile::NamedTempFile::new_in(&self.root)?;
-            file.write_all(toml::to_string(config)?.as_bytes())?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            self.sync_root()
-        };
-        write_file().with_context(|| format!("cannot write {}", path.display()))
+        write_private_file(&self.get_config_path(), &toml::to_string(config)?)
     }
 
     fn sync_root(&self) -> anyhow::Result<()> {

@@ -1,7 +1,6 @@
 //! The `local` commands, which run a cluster on loopback.
 
 mod directory;
-mod import;
 mod options;
 mod process;
 mod status;

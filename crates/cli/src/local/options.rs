@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
-use lakeshared_config::{ClusterConfig, NodeConfig, Role, Secret};
-use rand::distr::{Alphanumeric, SampleString};
+use lakeshared_config::{ClusterConfig, LogFormat, NodeConfig, Role, split_address};
+
+use crate::cluster::Origin;
+use crate::config_file::{generate_config, generate_secret, override_key, parse_assignment};
 
 const DEFAULT_BASE_PORT: u16 = 15432;
 
@@ -20,10 +22,10 @@ pub struct UpOptions {
     /// Fixed when the cluster is created. [default: 3]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=7))]
     log_nodes: Option<u16>,
-    /// [default: 2]
+    /// Can change while the cluster runs. [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=64))]
     storage_nodes: Option<u16>,
-    /// [default: 2]
+    /// Can change while the cluster runs. [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=256))]
     scan_nodes: Option<u16>,
     /// Read-only PostgreSQL nodes. They can be added to a running cluster. [default: 1]
@@ -58,26 +60,17 @@ fn parse_range(text: &str) -> Result<(u64, u64), String> {
     bounds.ok_or_else(|| "expected a number or a range, such as 30..100".to_owned())
 }
 
-fn parse_assignment(text: &str) -> Result<(String, String), String> {
-    match text.split_once('=') {
-        Some((name, value)) if !name.trim().is_empty() => {
-            Ok((name.trim().to_owned(), value.trim().to_owned()))
-        }
-        _ => Err("expected a name, an equals sign and a value".to_owned()),
-    }
-}
-
-fn generate_secret() -> Secret {
-    Secret(Alphanumeric.sample_string(&mut rand::rng(), 32))
-}
-
 impl UpOptions {
+    pub fn get_origin(&self) -> Origin {
+        self.import.clone().map_or(Origin::Empty, Origin::Import)
+    }
+
     /// Returns `previous`, or a new configuration, with these options applied.
     pub fn build_config(&self, previous: Option<&ClusterConfig>) -> anyhow::Result<ClusterConfig> {
         let mut config = previous.cloned().unwrap_or_else(|| {
             let object_store = lakeshared_test_store::build_client_config("", generate_secret());
-            let mut config = ClusterConfig::new(generate_secret(), object_store);
-            config.writer.superuser_password = Some(generate_secret());
+            let mut config = generate_config(object_store);
+            config.log_format = LogFormat::Text;
             config
         });
         self.assign_nodes(&mut config)?;
@@ -104,29 +97,23 @@ impl UpOptions {
                 "--log-nodes cannot change: the cluster has {log_node_count}"
             );
             ensure!(
-                config.shard_map == previous.shard_map,
-                "shard_map cannot change"
+                config.shard_map == previous.shard_map && config.cluster_id == previous.cluster_id,
+                "cluster_id and shard_map cannot change"
             );
         }
         Ok(config)
     }
 
-    /// Rebuilds the node list if an option changes it, so that an edited list is otherwise kept.
+    /// Nodes that remain keep their addresses, unless the base port changes.
     fn assign_nodes(&self, config: &mut ClusterConfig) -> anyhow::Result<()> {
-        let previous_port = config
-            .nodes
-            .first()
-            .and_then(|node| node.address.rsplit_once(':')?.1.parse().ok());
+        let first_address = config.nodes.first().map(|node| &node.address);
+        let previous_port = first_address.and_then(|address| Some(split_address(address)?.1));
         let base_port = self
             .base_port
             .or(previous_port)
             .unwrap_or(DEFAULT_BASE_PORT);
-        let mut is_changed = Some(base_port) != previous_port;
-        let mut ports = base_port..=u16::MAX;
-        let mut allocate_address = || {
-            let address = ports.next().map(|port| format!("127.0.0.1:{port}"));
-            address.context("--base-port leaves too few ports below 65536")
-        };
+        let keeps_ports = Some(base_port) == previous_port;
+        let reserved_nodes = if keeps_ports { &config.nodes[..] } else { &[] };
         let mut nodes = Vec::new();
         for (role, requested_count, default_count) in [
             (Role::Writer, self.standby_writers.map(|count| count + 1), 1),
@@ -134,7 +121,6 @@ impl UpOptions {
             (Role::Log, self.log_nodes, 3),
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),
-            // Readers are last, so that their number does not affect the ports of other nodes.
             (Role::Reader, self.readers, 1),
         ] {
             let previous_nodes = config.list_nodes(role);
@@ -143,51 +129,47 @@ impl UpOptions {
             } else {
                 previous_nodes.len()
             };
-            let count = requested_count.map_or(unchanged_count, usize::from);
-            is_changed |= count != unchanged_count;
-            for index in 0..count {
-                let name = match (previous_nodes.get(index), role) {
-                    (Some(node), _) => node.name.clone(),
-                    (None, Role::Store) => role.to_string(),
-                    (None, _) => format!("{role}{}", index + 1),
-                };
-                nodes.push(NodeConfig {
-                    name,
-                    role,
-                    address: allocate_address()?,
-                    metrics_address: Some(allocate_address()?),
+            for index in 0..requested_count.map_or(unchanged_count, usize::from) {
+                let allocate =
+                    |name| allocate_node(name, role, base_port, &[reserved_nodes, &nodes]);
+                nodes.push(match previous_nodes.get(index) {
+                    Some(&node) if keeps_ports => node.clone(),
+                    Some(node) => allocate(node.name.clone())?,
+                    None => allocate(role.build_node_name(index))?,
                 });
             }
         }
-        if is_changed {
-            if let Some(store) = nodes.iter().find(|node| node.role == Role::Store) {
-                config.object_store.endpoint = format!("http://{}", store.address);
-            }
-            config.nodes = nodes;
+        if let Some(store) = nodes.iter().find(|node| node.role == Role::Store)
+            && !keeps_ports
+        {
+            config.object_store.endpoint = format!("http://{}", store.address);
         }
+        config.nodes = nodes;
         Ok(())
     }
 }
 
-/// Sets a dotted `key`. The text is a string unless the key's current value has another type.
-fn override_key(config: &ClusterConfig, key: &str, text: &str) -> anyhow::Result<ClusterConfig> {
-    let mut document = toml::Table::try_from(config)?;
-    let (section_names, name) = key.rsplit_once('.').unwrap_or(("", key));
-    let mut table = &mut document;
-    for section_name in section_names.split_terminator('.') {
-        let section = table
-            .get_mut(section_name)
-            .and_then(toml::Value::as_table_mut);
-        table = section.with_context(|| format!("there is no section {section_name:?}"))?;
-    }
-    let value = match table.get(name) {
-        Some(toml::Value::String(_)) => text.into(),
-        _ => text.parse().unwrap_or_else(|_| toml::Value::from(text)),
-    };
-    table.insert(name.to_owned(), value);
-    document
-        .try_into()
-        .map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
+/// Returns a node on the lowest two ports from `base_port` that no node of `others` has.
+fn allocate_node(
+    name: String,
+    role: Role,
+    base_port: u16,
+    others: &[&[NodeConfig]],
+) -> anyhow::Result<NodeConfig> {
+    let used_addresses: Vec<&String> = (others.iter().copied().flatten())
+        .flat_map(|node| std::iter::once(&node.address).chain(&node.metrics_address))
+        .collect();
+    let [address, metrics_address] = (base_port..u16::MAX)
+        .step_by(2)
+        .map(|port| [port, port + 1].map(|port| format!("127.0.0.1:{port}")))
+        .find(|pair| !pair.iter().any(|address| used_addresses.contains(&address)))
+        .context("--base-port leaves too few ports below 65536")?;
+    Ok(NodeConfig {
+        name,
+        role,
+        address,
+        metrics_address: Some(metrics_address),
+    })
 }
 
 #[cfg(test)]
@@ -222,12 +204,12 @@ mod tests {
     }
 
     #[test]
-    fn one_reader_is_the_default_and_more_keep_the_other_ports() {
+    fn one_reader_is_the_default_and_added_nodes_keep_the_other_ports() {
         let first = build_config("--scan-nodes 2", None).unwrap();
         assert_eq!(first.list_nodes(Role::Reader).len(), 1);
-        let second = build_config("--readers 3", Some(&first)).unwrap();
+        let second = build_config("--readers 3 --storage-nodes 4", Some(&first)).unwrap();
         assert_eq!(second.list_nodes(Role::Reader).len(), 3);
-        assert!(second.nodes.starts_with(&first.nodes));
+        assert!(first.nodes.iter().all(|node| second.nodes.contains(node)));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{Read, Seek, SeekFrom};
-use std::net::TcpListener;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -10,18 +10,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use lakeshared_config::{NodeConfig, Role};
+use lakeshared_net::bind_listener;
 use nix::errno::Errno;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use super::directory::ClusterDirectory;
-use crate::node::{create_private_directory, find_lock_holder};
+use crate::data_directory::create_private_directory;
+use crate::node::find_lock_holder;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a node gets to exit after each signal.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long `start` watches a new process for an immediate failure, such as a busy port.
+/// How long `start` watches a new process for an immediate failure, such as a wrong setting.
 const START_OBSERVATION_TIME: Duration = Duration::from_millis(200);
 const QUOTED_LOG_LINE_COUNT: usize = 12;
 
@@ -72,10 +74,12 @@ impl StartedNode {
         if find_process(directory, node)?.is_some() {
             return Ok(None);
         }
-        // A process that exits releases its lock before its port. The node reports a busy port.
-        wait_until(PORT_RELEASE_TIMEOUT, || {
-            Ok(TcpListener::bind(&node.address).is_ok())
-        })?;
+        // A process that exits releases its lock before its ports.
+        for address in std::iter::once(&node.address).chain(&node.metrics_address) {
+            if !wait_until(PORT_RELEASE_TIMEOUT, || Ok(bind_listener(address).is_ok()))? {
+                bind_listener(address).with_context(|| format!("cannot start {}", node.name))?;
+            }
+        }
         let (log_path, lock_path) = (directory.get_log_path(node), directory.get_lock_path(node));
         for parent in [log_path.parent(), lock_path.parent()]
             .into_iter()
@@ -86,6 +90,7 @@ impl StartedNode {
         let log_file = OpenOptions::new()
             .create(true)
             .append(true)
+            .mode(0o600)
             .open(&log_path)?;
         let log_start_offset = log_file.metadata()?.len();
         let mut command = Command::new(std::env::current_exe()?);

@@ -4,11 +4,11 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use lakeshared_config::Role;
+use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn};
 use serde::Serialize;
 
 use super::directory::ClusterDirectory;
 use super::process::find_process;
-use crate::dsn::{build_reader_dsn, build_writer_dsn};
 
 #[derive(Serialize)]
 struct ClusterStatus {

@@ -1,17 +1,17 @@
 //! The `local up` command.
 
 use std::net::TcpStream;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use lakeshared_config::{ClusterConfig, NodeConfig, Role};
+use lakeshared_config::{ClusterConfig, NodeConfig, Role, SHARDED_ROLES};
+use lakeshared_sql_client::{connect_to_node, connect_to_writer};
 
 use super::directory::ClusterDirectory;
 use super::options::UpOptions;
 use super::process::{StartedNode, find_process, stop_nodes, wait_until};
-use crate::dsn::{connect_to_reader, connect_to_writer};
-use crate::node::create_private_directory;
+use crate::cluster::{Origin, adopt_configured_nodes, create_cluster, replace_stopped_nodes};
+use crate::data_directory::create_private_directory;
 
 /// Storage nodes with empty disks may first have to download files and replay WAL.
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
@@ -29,88 +29,108 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
         "--import needs a new --data-dir"
     );
     let config = options.build_config(previous.as_ref())?;
-    match &previous {
+    let running_nodes = match &previous {
         Some(previous) => check_running_nodes(directory, previous, &config)?,
         None => {
             if directory.has_config() {
                 stop_nodes(directory, &directory.load_config()?.nodes)?;
             }
             directory.begin_creation()?;
+            Vec::new()
         }
-    }
-    if previous.as_ref() != Some(&config) {
-        directory.save_config(&config)?;
+    };
+    // A node stays in the file until it has stopped, so that `down` finds it after an interruption.
+    let mut leaving_nodes = running_nodes.clone();
+    leaving_nodes.retain(|node| !config.nodes.contains(node));
+    let mut interim_config = config.clone();
+    interim_config.nodes.extend_from_slice(&leaving_nodes);
+    if previous.as_ref() != Some(&interim_config) {
+        directory.save_config(&interim_config)?;
     }
 
+    let has_followers = (running_nodes.iter()).any(|node| SHARDED_ROLES.contains(&node.role));
     let mut launcher = Launcher {
         directory,
         config: &config,
-        import_source: options.import.as_deref(),
+        origin: previous.is_none().then(|| options.get_origin()),
+        has_followers,
         started_nodes: Vec::new(),
     };
-    let result = launcher.start_all(previous.is_none());
-    if result.is_err() {
+    if let Err(error) = launcher.start_all() {
         stop_nodes(
             directory,
             launcher.started_nodes.iter().map(|started| &started.node),
         )?;
-        if let Some(previous) = previous.filter(|previous| *previous != config) {
+        if let Some(previous) = previous.filter(|previous| *previous != interim_config) {
             directory.save_config(&previous)?;
         }
+        return Err(error);
     }
-    result
+    if has_followers {
+        adopt_configured_nodes(&config)?;
+    }
+    if !leaving_nodes.is_empty() {
+        stop_nodes(directory, &leaving_nodes)?;
+        directory.save_config(&config)?;
+    }
+    Ok(())
 }
 
+/// Returns the running nodes, if they allow the change from `previous` to `config`.
 fn check_running_nodes(
     directory: &ClusterDirectory,
     previous: &ClusterConfig,
     config: &ClusterConfig,
-) -> anyhow::Result<()> {
-    let mut running_names = Vec::new();
+) -> anyhow::Result<Vec<NodeConfig>> {
+    let mut running_nodes = Vec::new();
     for node in &previous.nodes {
         if find_process(directory, node)?.is_some() {
             ensure!(
+                config.list_nodes(Role::Writer) == previous.list_nodes(Role::Writer),
+                "run `local down` before changing the writers or the ports"
+            );
+            ensure!(
                 node.role != Role::Reader || config.nodes.contains(node),
-                "run `local stop {}` before removing that reader or changing its port",
+                "run `local stop {}` before removing that reader",
                 node.name
             );
-            running_names.push(node.name.as_str());
+            running_nodes.push(node.clone());
         }
     }
-    // No node depends on the list of readers.
-    let remove_readers = |config: &ClusterConfig| {
-        let mut config = config.clone();
-        config.nodes.retain(|node| node.role != Role::Reader);
-        config
-    };
-    let (previous, config) = (remove_readers(previous), remove_readers(config));
-    if running_names.is_empty() || config == previous {
-        return Ok(());
+    let mut settings = config.clone();
+    settings.nodes.clone_from(&previous.nodes);
+    if !running_nodes.is_empty() && settings != *previous {
+        let names: Vec<&str> = running_nodes.iter().map(|node| &*node.name).collect();
+        eprintln!(
+            "New settings apply to {} after their next start.",
+            names.join(", ")
+        );
     }
-    ensure!(
-        config.nodes == previous.nodes,
-        "run `local down` before changing nodes or ports"
-    );
-    eprintln!(
-        "New settings apply to {} after their next start.",
-        running_names.join(", ")
-    );
-    Ok(())
+    Ok(running_nodes)
 }
 
 struct Launcher<'a> {
     directory: &'a ClusterDirectory,
     config: &'a ClusterConfig,
-    import_source: Option<&'a Path>,
+    /// Set if the cluster is new.
+    origin: Option<Origin>,
+    /// Whether a storage or scan node was already running.
+    has_followers: bool,
     started_nodes: Vec<StartedNode>,
 }
 
 impl Launcher<'_> {
-    fn start_all(&mut self, is_new: bool) -> anyhow::Result<()> {
+    fn start_all(&mut self) -> anyhow::Result<()> {
         self.start_roles(&[Role::Store])?;
         self.wait_for_listeners()?;
-        if is_new {
-            self.create_cluster().context("cannot create the cluster")?;
+        if let Some(origin) = &self.origin {
+            let work_directory = self.directory.get_work_directory();
+            create_private_directory(&work_directory)?;
+            create_cluster(self.config, origin, &work_directory)
+                .context("cannot create the cluster")?;
+            std::fs::remove_dir_all(work_directory)?;
+        } else if !self.has_followers {
+            replace_stopped_nodes(self.config)?;
         }
         self.start_roles(&[
             Role::Log,
@@ -121,11 +141,8 @@ impl Launcher<'_> {
         ])?;
         self.wait_for_listeners()?;
         self.wait_for_writer()?;
-        if self.import_source.is_some() {
-            super::import::finish_import(self.config)?;
-        }
         self.wait_for_readers()?;
-        if is_new {
+        if self.origin.is_some() {
             self.directory.finish_creation()?;
         }
         Ok(())
@@ -137,24 +154,6 @@ impl Launcher<'_> {
                 .extend(StartedNode::spawn(self.directory, node)?);
         }
         Ok(())
-    }
-
-    fn create_cluster(&self) -> anyhow::Result<()> {
-        let work_directory = self.directory.get_work_directory();
-        create_private_directory(&work_directory)?;
-        let data_directory = match self.import_source {
-            Some(source) => lakeshared_compute::copy_initial_data_directory(
-                self.config,
-                &work_directory,
-                source,
-            )?,
-            None => {
-                lakeshared_compute::create_initial_data_directory(self.config, &work_directory)?
-            }
-        };
-        let start_lsn = lakeshared_storage::import_data_directory(self.config, &data_directory)?;
-        lakeshared_log::create_log(self.config, start_lsn)?;
-        Ok(std::fs::remove_dir_all(work_directory)?)
     }
 
     /// A standby writer does not listen, so writers are left out.
@@ -184,7 +183,7 @@ impl Launcher<'_> {
         let config = self.config;
         for reader in config.list_nodes(Role::Reader) {
             self.wait_for_success(&reader.name, || {
-                Ok(connect_to_reader(config, reader).map(drop)?)
+                Ok(connect_to_node(config, reader).map(drop)?)
             })?;
         }
         Ok(())

@@ -100,6 +100,11 @@ impl Maintainer {
         }
     }
 
+    /// A preferred follower claims the shard once.
+    pub(crate) fn set_preferred(&mut self, is_preferred: bool) {
+        self.should_claim = is_preferred && self.owner.is_none();
+    }
+
     /// Does the work that is due. After an error, the caller waits and calls it again.
     pub(crate) fn run_step(&mut self, environment: &dyn Environment) -> anyhow::Result<()> {
         if self.poll_timer.check_due(environment.get_time()) {

@@ -1,0 +1,13 @@
+//! The cluster's record in the object store, and the operations on it.
+
+mod create;
+mod rebalance;
+mod record;
+mod watch;
+
+pub use create::{Origin, create_cluster};
+pub use rebalance::{
+    ChangeTimeouts, add_nodes, adopt_configured_nodes, remove_nodes, replace_stopped_nodes,
+};
+pub use record::{load_placement, load_placement_within};
+pub use watch::join_cluster;

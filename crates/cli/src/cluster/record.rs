@@ -1,0 +1,107 @@
+//! The object that identifies a cluster and holds its placement.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lakeshared_bucket::{Bucket, BucketError, Record, RetryPolicy, Versioned};
+use lakeshared_config::{ClusterConfig, Placement};
+use lakeshared_types::ShardMap;
+use serde::{Deserialize, Serialize};
+
+pub const RECORD_NAME: &str = "cluster";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    pub cluster_id: String,
+    pub shard_map: ShardMap,
+    /// Set as the last step of creation. No node starts before.
+    pub is_complete: bool,
+    pub placement: Placement,
+}
+
+impl Record for ClusterRecord {
+    const FORMAT_VERSION: u32 = 1;
+}
+
+/// Names the bucket in an error of `operation`.
+pub fn use_bucket<T>(
+    config: &ClusterConfig,
+    operation: impl FnOnce(&Bucket) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let bucket = Bucket::connect(&config.object_store);
+    let result = (bucket.map_err(Into::into)).and_then(|bucket| operation(&bucket));
+    result.with_context(|| describe_bucket(config))
+}
+
+pub fn describe_bucket(config: &ClusterConfig) -> String {
+    format!("cannot use {}", config.object_store.format_location())
+}
+
+impl ClusterRecord {
+    /// Returns `None` if the bucket exists and is readable, but has no record.
+    pub fn find(bucket: &Bucket) -> anyhow::Result<Option<Versioned<ClusterRecord>>> {
+        let result = bucket.read_record(RECORD_NAME);
+        if !matches!(result, Ok(Some(_))) {
+            let single_attempt = RetryPolicy {
+                total_timeout: Duration::ZERO,
+                ..RetryPolicy::default()
+            };
+            let access = bucket.with_retry_policy(single_attempt).check_access();
+            if let Err(error @ BucketError::Unusable(_)) = access {
+                return Err(error.into());
+            }
+        }
+        Ok(result?)
+    }
+
+    /// Returns the record of the complete cluster that `config` describes.
+    pub fn read(bucket: &Bucket, config: &ClusterConfig) -> anyhow::Result<Versioned<Self>> {
+        let record = ClusterRecord::find(bucket)?.context(
+            "it holds no cluster; check object_store.prefix, or run `lakeshared create`",
+        )?;
+        record.value.check_cluster_id(config)?;
+        ensure!(
+            record.value.is_complete,
+            "the cluster's creation has not finished; if it was interrupted, run it again"
+        );
+        let shard_map = record.value.shard_map;
+        ensure!(
+            shard_map == config.shard_map,
+            "shard_map cannot change: the cluster has shard_count = {} and blocks_per_stripe = {}",
+            shard_map.shard_count,
+            shard_map.blocks_per_stripe
+        );
+        Ok(record)
+    }
+
+    pub fn check_cluster_id(&self, config: &ClusterConfig) -> anyhow::Result<()> {
+        ensure!(
+            self.cluster_id == config.cluster_id,
+            "it holds another cluster, {}; the configuration has cluster_id {}",
+            self.cluster_id,
+            config.cluster_id
+        );
+        Ok(())
+    }
+}
+
+/// Makes `config` return the cluster's present placement.
+pub fn load_placement(config: &ClusterConfig) -> anyhow::Result<()> {
+    load_placement_within(config, RetryPolicy::default().total_timeout)
+}
+
+/// Stops retrying after `total_timeout`.
+pub fn load_placement_within(
+    config: &ClusterConfig,
+    total_timeout: Duration,
+) -> anyhow::Result<()> {
+    let policy = RetryPolicy {
+        total_timeout,
+        ..RetryPolicy::default()
+    };
+    let record = use_bucket(config, |bucket| {
+        ClusterRecord::read(&bucket.with_retry_policy(policy), config)
+    })?;
+    config.set_placement(record.value.placement);
+    Ok(())
+}

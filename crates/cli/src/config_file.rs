@@ -1,0 +1,85 @@
+//! Generates, edits and writes a cluster's configuration.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use lakeshared_config::{ClusterConfig, ObjectStoreConfig, Secret};
+use rand::distr::{Alphanumeric, SampleString};
+use tempfile::NamedTempFile;
+
+pub fn generate_secret() -> Secret {
+    Secret(Alphanumeric.sample_string(&mut rand::rng(), 32))
+}
+
+/// Returns a configuration with new secrets and no nodes.
+pub fn generate_config(object_store: ObjectStoreConfig) -> ClusterConfig {
+    let mut config = ClusterConfig::new(generate_secret(), object_store);
+    config.writer.superuser_password = Some(generate_secret());
+    config
+}
+
+pub fn parse_assignment(text: &str) -> Result<(String, String), String> {
+    match text.split_once('=') {
+        Some((name, value)) if !name.trim().is_empty() => {
+            Ok((name.trim().to_owned(), value.trim().to_owned()))
+        }
+        _ => Err("expected a name, an equals sign and a value".to_owned()),
+    }
+}
+
+/// Sets a dotted `key`. The text is a string unless the key's current value has another type.
+pub fn override_key(
+    config: &ClusterConfig,
+    key: &str,
+    text: &str,
+) -> anyhow::Result<ClusterConfig> {
+    let mut document = toml::Table::try_from(config)?;
+    let (section_names, name) = key.rsplit_once('.').unwrap_or(("", key));
+    let mut table = &mut document;
+    for section_name in section_names.split_terminator('.') {
+        let section = table
+            .get_mut(section_name)
+            .and_then(toml::Value::as_table_mut);
+        table = section.with_context(|| format!("there is no section {section_name:?}"))?;
+    }
+    let value = match table.get(name) {
+        Some(toml::Value::String(_)) => text.into(),
+        _ => text.parse().unwrap_or_else(|_| toml::Value::from(text)),
+    };
+    table.insert(name.to_owned(), value);
+    document
+        .try_into()
+        .map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
+}
+
+/// Formats `config` without the optional settings that have their default values.
+pub fn format_without_defaults(config: &ClusterConfig) -> anyhow::Result<String> {
+    let defaults = ClusterConfig::new(config.cluster_secret.clone(), config.object_store.clone());
+    let defaults = toml::Table::try_from(defaults)?;
+    let mut document = toml::Table::try_from(config)?;
+    document.retain(|name, value| {
+        let is_optional = !["object_store", "shard_map"].contains(&name);
+        let Some(section) = value.as_table_mut().filter(|_| is_optional) else {
+            return true;
+        };
+        section.retain(|key, value| defaults[name].get(key) != Some(value));
+        !section.is_empty()
+    });
+    Ok(toml::to_string(&document)?)
+}
+
+/// Replaces `path` atomically and durably. Only its owner can read it.
+pub fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write_file = || -> anyhow::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("it is the root directory")?;
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}
