@@ -1,12 +1,14 @@
 //! Builds a column and chooses its encoding.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use lakeshared_pgformat::varlena::is_external;
 use lakeshared_types::Datum;
 
 use crate::{
-    Bitmap, Bounds, Codes, Column, Interner, Interpretation, MAX_SCALE, StorageClass, Value,
+    Bitmap, Bounds, Codes, Column, DatumList, Interner, Interpretation, MAX_SCALE, StorageClass,
+    Value,
 };
 
 /// The builder stops deduplicating datums once there are this many distinct ones and they make up
@@ -65,6 +67,17 @@ impl ColumnBuilder {
             state,
             has_external_datums: false,
         }
+    }
+
+    /// Makes a builder of datums copy each one, which is faster for short-lived columns.
+    pub fn without_dictionary(mut self) -> ColumnBuilder {
+        if let State::Datums {
+            is_deduplicating, ..
+        } = &mut self.state
+        {
+            *is_deduplicating = false;
+        }
+        self
     }
 
     pub fn get_class(&self) -> StorageClass {
@@ -139,11 +152,17 @@ impl ColumnBuilder {
     pub fn append_rows(&mut self, column: &Column, rows: impl IntoIterator<Item = usize>) {
         let rows = rows.into_iter();
         self.integers.reserve(rows.size_hint().0);
+        let max_row_count = rows.size_hint().1.unwrap_or(usize::MAX);
+        let max_entry_count = DICTIONARY_PROBE_SIZE.min(column.row_count.min(max_row_count) / 2);
         match (&column.interpretation, &self.state) {
             (Interpretation::Datums(entries), State::Datums { .. })
-                if entries.len() <= DICTIONARY_PROBE_SIZE.min(column.row_count / 2) =>
+                if entries.len() <= max_entry_count =>
             {
-                self.append_dictionary_rows(column, entries.len(), rows);
+                let get_entry = |row| {
+                    let is_valid = column.validity.as_ref().is_none_or(|valid| valid.get(row));
+                    is_valid.then(|| column.bounds.min + column.codes.get(row) as i64)
+                };
+                self.append_dictionary_entries(entries, rows.map(get_entry));
             }
             _ if column.validity.is_some() => {
                 rows.for_each(|row| self.push_value(column.get_value(row)))
@@ -170,6 +189,50 @@ impl ColumnBuilder {
         }
     }
 
+    /// Like `append_rows`, for consecutive rows.
+    pub fn append_range(&mut self, column: &Column, rows: Range<usize>) {
+        if !self.try_adopt(&column.interpretation, column.has_values(rows.clone())) {
+            return self.append_rows(column, rows);
+        }
+        if let Some(validity) = &column.validity {
+            self.append_null_rows(validity, rows.clone());
+        }
+        (column.codes).decode_range(rows, column.bounds.min, &mut self.integers);
+    }
+
+    /// Appends the value that `interpretation` gives to each of `integers`, or NULL.
+    pub fn append_slice(
+        &mut self,
+        interpretation: &Interpretation,
+        integers: &[i64],
+        validity: Option<&Bitmap>,
+    ) {
+        let has_values = validity.map_or(!integers.is_empty(), Bitmap::has_ones);
+        if self.try_adopt(interpretation, has_values) {
+            if let Some(validity) = validity {
+                self.append_null_rows(validity, 0..integers.len());
+            }
+            return self.integers.extend_from_slice(integers);
+        }
+        let entries = (integers.iter().enumerate()).map(|(row, &integer)| {
+            validity
+                .is_none_or(|valid| valid.get(row))
+                .then_some(integer)
+        });
+        match (interpretation, &self.state) {
+            (Interpretation::Datums(dictionary), State::Datums { .. })
+                if dictionary.len() <= integers.len() / 2 =>
+            {
+                self.append_dictionary_entries(dictionary, entries)
+            }
+            _ => entries.for_each(|integer| {
+                self.push_value(
+                    integer.map_or(Value::Null, |integer| interpretation.get_value(integer)),
+                )
+            }),
+        }
+    }
+
     /// Appends the value that `interpretation` gives to each of `integers`.
     #[inline]
     pub fn append_integers(
@@ -177,15 +240,10 @@ impl ColumnBuilder {
         interpretation: &Interpretation,
         integers: impl Iterator<Item = i64>,
     ) {
-        match (interpretation, &self.state) {
-            (Interpretation::Word, State::Words) => self.integers.extend(integers),
-            (&Interpretation::Scaled { scale }, &State::Scaled { scale: own_scale })
-                if own_scale == Some(scale) =>
-            {
-                self.integers.extend(integers)
-            }
-            _ => integers.for_each(|integer| self.push_value(interpretation.get_value(integer))),
+        if self.try_adopt(interpretation, integers.size_hint().0 > 0) {
+            return self.integers.extend(integers);
         }
+        integers.for_each(|integer| self.push_value(interpretation.get_value(integer)));
     }
 
     pub fn finish(mut self) -> Column {
@@ -221,21 +279,45 @@ impl ColumnBuilder {
         }
     }
 
-    /// Looks up each dictionary entry once instead of once for each row.
-    fn append_dictionary_rows(
+    /// Tells whether integers with `interpretation` can be appended as they are. A builder without
+    /// a scale takes that of integers that `has_values`.
+    #[inline]
+    fn try_adopt(&mut self, interpretation: &Interpretation, has_values: bool) -> bool {
+        match (interpretation, &mut self.state) {
+            (Interpretation::Word, State::Words) => true,
+            (&Interpretation::Scaled { scale }, State::Scaled { scale: own_scale }) => {
+                if has_values {
+                    own_scale.get_or_insert(scale);
+                }
+                *own_scale == Some(scale)
+            }
+            _ => false,
+        }
+    }
+
+    /// Records the NULLs among `rows`, whose integers the caller appends next.
+    fn append_null_rows(&mut self, validity: &Bitmap, rows: Range<usize>) {
+        let first_row = self.integers.len();
+        let null_rows = (rows.enumerate()).filter(|&(_, row)| !validity.get(row));
+        (self.null_rows).extend(null_rows.map(|(offset, _)| (first_row + offset) as u32));
+    }
+
+    /// Looks up each dictionary entry once instead of once for each row. `None` is NULL.
+    fn append_dictionary_entries(
         &mut self,
-        column: &Column,
-        entry_count: usize,
-        rows: impl Iterator<Item = usize>,
+        dictionary: &DatumList,
+        entries: impl Iterator<Item = Option<i64>>,
     ) {
-        let mut integers_by_code = vec![None; entry_count];
-        for row in rows {
-            let value = column.get_value(row);
-            match &mut integers_by_code[column.codes.get(row) as usize] {
-                _ if value == Value::Null => self.push_null(),
+        let mut integers_by_entry = vec![None; dictionary.len()];
+        for entry in entries {
+            let Some(entry) = entry else {
+                self.push_null();
+                continue;
+            };
+            match &mut integers_by_entry[entry as usize] {
                 Some(integer) => self.integers.push(*integer),
                 unmapped => {
-                    self.push_value(value);
+                    self.push_list_entry(dictionary.get(entry as usize));
                     *unmapped = self.integers.last().copied();
                 }
             }

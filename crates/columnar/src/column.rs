@@ -179,6 +179,22 @@ impl Column {
         self.interpretation.get_value(integer)
     }
 
+    /// Returns the column in the order of `rows`, which lists each row once.
+    pub fn permute(&self, rows: &[u32]) -> Column {
+        assert_eq!(rows.len(), self.row_count);
+        Column {
+            codes: self.codes.gather(rows),
+            validity: self.validity.as_ref().map(|valid| valid.gather(rows)),
+            interpretation: self.interpretation.clone(),
+            ..*self
+        }
+    }
+
+    /// Tells whether any of `rows` is not NULL.
+    pub(crate) fn has_values(&self, mut rows: std::ops::Range<usize>) -> bool {
+        rows.any(|row| self.validity.as_ref().is_none_or(|valid| valid.get(row)))
+    }
+
     fn is_well_formed(&self) -> bool {
         let Bounds { min, max } = self.bounds;
         let is_interpretable = match &self.interpretation {

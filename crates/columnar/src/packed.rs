@@ -1,5 +1,7 @@
 //! Frame-of-reference encoding of 64-bit integers.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 /// An inclusive range that contains every value of a column: its zone map.
@@ -44,11 +46,21 @@ impl Bounds {
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
 fn compute_bounds(values: &[i64]) -> Bounds {
-    let mut bounds = Bounds::new(i64::MAX, i64::MIN);
+    let (mut min, mut max) = (i64::MAX, i64::MIN);
     for &value in values {
-        bounds = Bounds::new(bounds.min.min(value), bounds.max.max(value));
+        min = if value < min { value } else { min };
+        max = if value > max { value } else { max };
     }
-    bounds
+    Bounds::new(min, max)
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+fn narrow_values<T: Copy + Default>(values: &[i64], min: i64, narrow: impl Fn(i64) -> T) -> Vec<T> {
+    let mut codes = vec![T::default(); values.len()];
+    for (code, value) in codes.iter_mut().zip(values) {
+        *code = narrow(value.wrapping_sub(min));
+    }
+    codes
 }
 
 /// The unsigned difference between each row's value and the column's minimum.
@@ -75,10 +87,41 @@ impl Codes {
             span if span == (values.len() - 1) as u64 && codes.clone().eq(0..=span) => {
                 Codes::Sequence
             }
-            1..=0xff => Codes::U8(codes.map(|code| code as u8).collect()),
-            0x100..=0xffff => Codes::U16(codes.map(|code| code as u16).collect()),
-            0x1_0000..=0xffff_ffff => Codes::U32(codes.map(|code| code as u32).collect()),
+            1..=0xff => Codes::U8(narrow_values(values, bounds.min, |code| code as u8)),
+            0x100..=0xffff => Codes::U16(narrow_values(values, bounds.min, |code| code as u16)),
+            0x1_0000..=0xffff_ffff => {
+                Codes::U32(narrow_values(values, bounds.min, |code| code as u32))
+            }
             _ => Codes::U64(codes.collect()),
+        }
+    }
+
+    /// Appends `base` plus the code of each of `rows` to `output`.
+    pub(crate) fn decode_range(&self, rows: Range<usize>, base: i64, output: &mut Vec<i64>) {
+        fn decode<T: Copy + Into<u64>>(codes: &[T], base: i64, output: &mut Vec<i64>) {
+            output.extend((codes.iter()).map(|&code| base.wrapping_add(code.into() as i64)));
+        }
+        match self {
+            Codes::Constant => output.resize(output.len() + rows.len(), base),
+            Codes::Sequence => output.extend(rows.map(|row| base + row as i64)),
+            Codes::U8(codes) => decode(&codes[rows], base, output),
+            Codes::U16(codes) => decode(&codes[rows], base, output),
+            Codes::U32(codes) => decode(&codes[rows], base, output),
+            Codes::U64(codes) => decode(&codes[rows], base, output),
+        }
+    }
+
+    pub(crate) fn gather(&self, rows: &[u32]) -> Codes {
+        fn gather<T: Copy>(codes: &[T], rows: &[u32]) -> Vec<T> {
+            rows.iter().map(|&row| codes[row as usize]).collect()
+        }
+        match self {
+            Codes::Constant => Codes::Constant,
+            Codes::Sequence => Codes::U32(rows.to_vec()),
+            Codes::U8(codes) => Codes::U8(gather(codes, rows)),
+            Codes::U16(codes) => Codes::U16(gather(codes, rows)),
+            Codes::U32(codes) => Codes::U32(gather(codes, rows)),
+            Codes::U64(codes) => Codes::U64(gather(codes, rows)),
         }
     }
 
@@ -91,6 +134,17 @@ impl Codes {
             Codes::U16(codes) => codes[row].into(),
             Codes::U32(codes) => codes[row].into(),
             Codes::U64(codes) => codes[row],
+        }
+    }
+
+    /// Returns the memory that holds the codes of `rows`.
+    pub fn get_bytes(&self, rows: Range<usize>) -> &[u8] {
+        match self {
+            Codes::Constant | Codes::Sequence => &[],
+            Codes::U8(codes) => &codes[rows],
+            Codes::U16(codes) => bytemuck::cast_slice(&codes[rows]),
+            Codes::U32(codes) => bytemuck::cast_slice(&codes[rows]),
+            Codes::U64(codes) => bytemuck::cast_slice(&codes[rows]),
         }
     }
 

@@ -8,6 +8,7 @@ use lakeshared_plan::ScanError;
 use rayon::ThreadPool;
 
 use crate::Result;
+use crate::scheduler::{QueryUsage, RunQueue};
 
 /// The limits that all queries on a node share.
 #[derive(Clone, Debug)]
@@ -35,6 +36,7 @@ impl Default for NodeLimits {
 /// The state that all queries on a node share.
 #[derive(Debug)]
 pub struct NodeResources {
+    run_queue: Arc<RunQueue>,
     memory: Arc<Budget>,
     spill_directory: Option<PathBuf>,
     spill_space: Arc<Budget>,
@@ -43,9 +45,10 @@ pub struct NodeResources {
 impl NodeResources {
     pub fn new(limits: NodeLimits) -> NodeResources {
         NodeResources {
-            memory: Budget::new("memory of all queries", limits.memory_limit_bytes, None),
+            run_queue: Arc::default(),
+            memory: Budget::new(Resource::NodeMemory, limits.memory_limit_bytes, None),
             spill_directory: limits.spill_directory,
-            spill_space: Budget::new("spill space of all queries", limits.spill_limit_bytes, None),
+            spill_space: Budget::new(Resource::SpillSpace, limits.spill_limit_bytes, None),
         }
     }
 
@@ -67,6 +70,7 @@ pub struct ExecutionContext {
     node: Arc<NodeResources>,
     is_cancelled: Arc<AtomicBool>,
     memory: Arc<Budget>,
+    usage: Arc<QueryUsage>,
     uses_aggregate_cache: bool,
 }
 
@@ -82,18 +86,17 @@ impl ExecutionContext {
             pool,
             node: Arc::new(NodeResources::new(NodeLimits::default())),
             is_cancelled,
-            memory: Budget::new("memory of the query", memory_limit_bytes, None),
+            memory: Budget::new(Resource::QueryMemory, memory_limit_bytes, None),
+            usage: Arc::new(QueryUsage::new()),
             uses_aggregate_cache: false,
         }
     }
 
     /// Makes the query share `node` with the other queries of its pool.
     pub fn with_node_resources(self, node: Arc<NodeResources>) -> ExecutionContext {
-        let Budget {
-            name, limit_bytes, ..
-        } = *self.memory;
+        let (limit_bytes, parent) = (self.memory.limit_bytes, Some(node.memory.clone()));
         ExecutionContext {
-            memory: Budget::new(name, limit_bytes, Some(node.memory.clone())),
+            memory: Budget::new(Resource::QueryMemory, limit_bytes, parent),
             node,
             ..self
         }
@@ -107,8 +110,25 @@ impl ExecutionContext {
         }
     }
 
+    /// Returns the memory that the query has reserved.
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.memory.get_reserved_bytes()
+    }
+
     pub(crate) fn get_pool(&self) -> &ThreadPool {
         &self.pool
+    }
+
+    pub(crate) fn get_thread_count(&self) -> usize {
+        self.pool.current_num_threads()
+    }
+
+    pub(crate) fn get_run_queue(&self) -> &Arc<RunQueue> {
+        &self.node.run_queue
+    }
+
+    pub(crate) fn get_usage(&self) -> &Arc<QueryUsage> {
+        &self.usage
     }
 
     pub(crate) fn check_cancellation(&self) -> Result<()> {
@@ -128,6 +148,10 @@ impl ExecutionContext {
         (self.memory.get_available_bytes()).min(self.node.memory.get_available_bytes())
     }
 
+    pub(crate) fn can_spill(&self) -> bool {
+        self.node.spill_directory.is_some()
+    }
+
     /// Returns the directory for spill files, and an empty part of the node's spill space.
     pub(crate) fn get_spill_space(&self) -> Option<(&Path, Reservation)> {
         let directory = self.node.spill_directory.as_deref()?;
@@ -135,9 +159,32 @@ impl ExecutionContext {
     }
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Resource {
+    QueryMemory,
+    NodeMemory,
+    SpillSpace,
+}
+
+impl Resource {
+    fn create_limit_error(self, limit_bytes: usize) -> ScanError {
+        match self {
+            Resource::QueryMemory => ScanError::Refused(format!(
+                "the query needs more than its memory limit of {limit_bytes} bytes on a scan node"
+            )),
+            Resource::NodeMemory => ScanError::Overloaded(format!(
+                "the queries on a scan node need more than {limit_bytes} bytes of memory together"
+            )),
+            Resource::SpillSpace => ScanError::Refused(format!(
+                "the spill files on a scan node would exceed their limit of {limit_bytes} bytes"
+            )),
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Budget {
-    name: &'static str,
+    resource: Resource,
     limit_bytes: usize,
     reserved_bytes: AtomicUsize,
     /// Every reservation also counts against this budget.
@@ -145,9 +192,9 @@ struct Budget {
 }
 
 impl Budget {
-    fn new(name: &'static str, limit_bytes: usize, parent: Option<Arc<Budget>>) -> Arc<Budget> {
+    fn new(resource: Resource, limit_bytes: usize, parent: Option<Arc<Budget>>) -> Arc<Budget> {
         Arc::new(Budget {
-            name,
+            resource,
             limit_bytes,
             reserved_bytes: AtomicUsize::new(0),
             parent,
@@ -168,12 +215,7 @@ impl Budget {
         };
         self.reserved_bytes
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes)
-            .map_err(|_| {
-                ScanError::Refused(format!(
-                    "the {} on a scan node would exceed its limit of {} bytes",
-                    self.name, self.limit_bytes
-                ))
-            })?;
+            .map_err(|_| self.resource.create_limit_error(self.limit_bytes))?;
         let Some(parent) = &self.parent else {
             return Ok(());
         };

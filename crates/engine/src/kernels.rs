@@ -195,18 +195,47 @@ fn fill_masked_chunk<T: Copy>(chunk: &mut [T], word: u64, value: T) {
     }
 }
 
+/// Replaces each value whose bit in `mask_words` equals `bit_value` by `update` of its index modulo
+/// 32 and itself. There are 64 values for each word. The caller is vectorized.
+#[inline(always)]
+pub fn update_masked(
+    values: &mut [u32],
+    mask_words: &[u64],
+    bit_value: bool,
+    update: impl Fn(usize, u32) -> u32,
+) {
+    let inversion = if bit_value { 0 } else { u32::MAX };
+    let half_words: &[u32] = bytemuck::cast_slice(mask_words);
+    for (chunk, half_word) in values.as_chunks_mut::<32>().0.iter_mut().zip(half_words) {
+        let mask = half_word ^ inversion;
+        for (bit, value) in chunk.iter_mut().enumerate() {
+            *value =
+                std::hint::select_unpredictable(mask & 1 << bit != 0, update(bit, *value), *value);
+        }
+    }
+}
+
 /// Returns the wrapping sum of the rows in `mask`.
-pub fn sum_masked(values: &[i64], mask: &Bitmap) -> i64 {
+pub fn sum_masked<T: Copy + Into<u64>>(codes: &[T], mask: &Bitmap) -> i64 {
+    #[inline(always)]
+    fn add_chunk<T: Copy + Into<u64>>(sums: &mut [u64; 64], chunk: &[T], word: u64) {
+        for (bit, (sum, &code)) in sums.iter_mut().zip(chunk).enumerate() {
+            *sum = sum.wrapping_add(if word & 1 << bit != 0 { code.into() } else { 0 });
+        }
+    }
+    assert_eq!(codes.len(), mask.len());
     run_vectorized(
         #[inline(always)]
         move || {
-            let mut sum = 0i64;
-            for (chunk, &word) in values.chunks(64).zip(mask.as_words()) {
-                for (bit, &value) in chunk.iter().enumerate() {
-                    sum = sum.wrapping_add(if word >> bit & 1 != 0 { value } else { 0 });
-                }
+            let (mut sums, (chunks, rest)) = ([0; 64], codes.as_chunks::<64>());
+            for (chunk, &word) in chunks.iter().zip(mask.as_words()) {
+                add_chunk(&mut sums, chunk, word);
             }
-            sum
+            let (mut rest_sums, last_word) = ([0; 64], mask.as_words().last().copied());
+            add_chunk(&mut rest_sums, rest, last_word.unwrap_or(0));
+            (sums.iter().zip(&rest_sums)).fold(0u64, |total, (&sum, &rest_sum)| {
+                total.wrapping_add(sum).wrapping_add(rest_sum)
+            }) as i64
         },
     )
 }

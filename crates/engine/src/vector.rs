@@ -9,7 +9,7 @@ use lakeshared_plan::DataType;
 
 use crate::Result;
 use crate::kernels::{
-    fill_masked, gather_values, intersect_validity, map_and_prefetch, map_values,
+    collect_indexes, fill_masked, gather_values, intersect_validity, map_and_prefetch, map_values,
 };
 use crate::value::{get_power_of_ten, get_sort_key, get_storage_class, is_float};
 
@@ -225,6 +225,20 @@ impl Vector {
             builder.append_integers(&self.interpretation, rows.map(|row| self.values[row]));
         } else {
             rows.for_each(|row| builder.push_value(self.get_value(row)));
+        }
+    }
+
+    /// Like `append_rows_to`, for the rows in `selection`.
+    pub fn append_selection_to(&self, builder: &mut ColumnBuilder, selection: &Bitmap) {
+        if self.display_scales.is_some() {
+            self.append_rows_to(builder, selection.iter_ones());
+        } else if selection.has_zeros() {
+            let rows = collect_indexes(selection);
+            let validity = self.validity.as_ref().map(|valid| valid.gather(&rows));
+            let values = gather_values(&self.values, &rows);
+            builder.append_slice(&self.interpretation, &values, validity.as_ref());
+        } else {
+            builder.append_slice(&self.interpretation, &self.values, self.validity.as_ref());
         }
     }
 

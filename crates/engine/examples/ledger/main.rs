@@ -2,13 +2,14 @@
 //!
 //! Usage: `cargo run --release -p lakeshared-engine --example ledger [ROWS [THREADS [QUERY]]]`
 //!
-//! `QUERY` is a part of a name. `other_` selects additional shapes, which do not run by default.
+//! `QUERY` lists parts of names, with commas. `other_` selects additional shapes, which do not run by default.
 
 #[path = "../../src/tests/builders.rs"]
 mod builders;
 #[path = "../../src/tests/cluster.rs"]
 mod cluster;
 mod queries;
+mod roofline;
 mod tables;
 
 use std::sync::Arc;
@@ -22,6 +23,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 21;
 
+/// A query is not run again after it has taken this long in total.
+const MAX_QUERY_TIME: Duration = Duration::from_secs(2);
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let row_count = arguments
@@ -34,43 +38,66 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .build()?;
-    let context = ExecutionContext::new(Arc::new(pool), Arc::default(), usize::MAX);
+    let pool = Arc::new(pool);
+    let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX);
     let mut cluster = cluster::Cluster {
         tables: &tables,
         node_count: 1,
         context: &context,
     };
-    println!("{row_count} loans and payments, {thread_count} threads, {RUN_COUNT} runs");
+    println!("{row_count} loans and payments, {thread_count} threads");
     println!(
         "{:24} {:>7} {:>7} {:>7} {:>10} {:>7}",
         "query", "min ms", "p50 ms", "max ms", "CPU ns/row", "rows"
     );
+    let is_selected = |name: &str| match name_filter.as_str() {
+        "" => !name.starts_with("other_"),
+        filter => filter.split(',').any(|part| name.contains(part)),
+    };
+    if is_selected("delinquency_roofline") {
+        let loans = &tables[tables::LOANS.index];
+        measure_query("delinquency_roofline", row_count, || {
+            Ok(pool.install(|| roofline::count_delinquent_dealers(loans)))
+        })?;
+    }
     for (name, plans) in queries::list_queries() {
-        if !name.contains(&name_filter) || (name_filter.is_empty() && name.starts_with("other_")) {
+        if !is_selected(name) {
             continue;
         }
-        let (mut wall_times, mut cpu_times, mut output_row_count) = (Vec::new(), Vec::new(), 0);
-        for _ in 0..RUN_COUNT {
-            let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time()?);
-            output_row_count = 0;
+        measure_query(name, row_count, || {
+            let mut output_row_count = 0;
             for plan in &plans {
                 execute_query(plan, &mut cluster, &context, &mut |batch| {
                     output_row_count += batch.row_count;
                     Ok(())
                 })?;
             }
-            wall_times.push(start_time.elapsed());
-            cpu_times.push(get_cpu_time()? - start_cpu_time);
-        }
-        wall_times.sort();
-        cpu_times.sort();
-        let [min, median, max] =
-            [0, RUN_COUNT / 2, RUN_COUNT - 1].map(|index| wall_times[index].as_secs_f64() * 1e3);
-        let cpu_per_row = cpu_times[RUN_COUNT / 2].as_nanos() as f64 / row_count as f64;
-        println!(
-            "{name:24} {min:7.2} {median:7.2} {max:7.2} {cpu_per_row:10.2} {output_row_count:7}"
-        );
+            Ok(output_row_count)
+        })?;
     }
+    Ok(())
+}
+
+/// `run_query` returns the number of output rows.
+fn measure_query(
+    name: &str,
+    row_count: usize,
+    mut run_query: impl FnMut() -> lakeshared_engine::Result<usize>,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let (mut wall_times, mut cpu_times, mut output_row_count) = (Vec::new(), Vec::new(), 0);
+    while wall_times.len() < RUN_COUNT && wall_times.iter().sum::<Duration>() < MAX_QUERY_TIME {
+        let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time()?);
+        output_row_count = run_query()?;
+        wall_times.push(start_time.elapsed());
+        cpu_times.push(get_cpu_time()? - start_cpu_time);
+    }
+    wall_times.sort();
+    cpu_times.sort();
+    let run_count = wall_times.len();
+    let [min, median, max] =
+        [0, run_count / 2, run_count - 1].map(|index| wall_times[index].as_secs_f64() * 1e3);
+    let cpu_per_row = cpu_times[run_count / 2].as_nanos() as f64 / row_count as f64;
+    println!("{name:24} {min:7.2} {median:7.2} {max:7.2} {cpu_per_row:10.2} {output_row_count:7}");
     Ok(())
 }
 

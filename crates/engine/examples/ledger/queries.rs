@@ -23,6 +23,10 @@ pub fn list_queries() -> Vec<(&'static str, Vec<Plan>)> {
         ("other_case_sum", vec![plan_case_sum()]),
         ("other_division", vec![plan_division()]),
         ("other_extremes", vec![plan_extremes()]),
+        ("other_pricing_summary", vec![plan_pricing_summary()]),
+        ("other_range_filters", vec![plan_range_filters()]),
+        ("other_sorted_groups", vec![plan_sorted_groups()]),
+        ("other_two_keys", vec![plan_two_keys()]),
         ("other_row_output", vec![plan_row_output()]),
     ]
 }
@@ -168,10 +172,10 @@ fn plan_reconciliation() -> Vec<Plan> {
 }
 
 fn plan_payments_by_loan() -> Plan {
-    add_aggregation(
-        PAYMENTS.create_scan(&["loan_id", "amount"]),
-        vec![Column(0)],
-        vec![create_sum(Column(1))],
+    let payments = PAYMENTS.create_scan(&["loan_id", "amount"]);
+    select_large_sums(
+        add_aggregation(payments, vec![Column(0)], vec![create_sum(Column(1))]),
+        1,
     )
 }
 
@@ -222,6 +226,101 @@ fn plan_extremes() -> Plan {
         LOANS.create_scan(&["dealer_id", "balance"]),
         vec![Column(0)],
         extremes.into(),
+    )
+}
+
+fn create_numeric(mantissa: i64, scale: u16) -> Expression {
+    create_constant(
+        DataType::Numeric,
+        Value::Scaled { mantissa, scale }.to_datum(),
+    )
+}
+
+fn apply_numeric(operator: ArithmeticOperator, left: Expression, right: Expression) -> Expression {
+    create_arithmetic(operator, DataType::Numeric, left, right)
+}
+
+/// The shape of TPC-H query 1: few groups, and sums of products.
+fn plan_pricing_summary() -> Plan {
+    use ArithmeticOperator::{Add, Multiply, Subtract};
+    let loans = LOANS.create_scan(&[
+        "status",
+        "state",
+        "days_past_due",
+        "balance",
+        "apr",
+        "credit_score",
+    ]);
+    let discounted = apply_numeric(
+        Multiply,
+        Column(3),
+        apply_numeric(Subtract, create_numeric(1, 0), Column(4)),
+    );
+    let days = Expression::Cast {
+        operand: Column(2).into(),
+        target_type: DataType::Numeric,
+    };
+    let charged = apply_numeric(
+        Multiply,
+        discounted.clone(),
+        apply_numeric(Add, create_numeric(1, 0), days),
+    );
+    let sums = [Column(2), Column(3), Column(4), discounted, charged].map(create_sum);
+    add_aggregation(
+        add_filter(loans, vec![compare_integer(2, Less, 140)]),
+        vec![Column(0), Column(1)],
+        [&sums[..], &[create_call(Count, None)]].concat(),
+    )
+}
+
+/// The shape of TPC-H query 6: ranges on three columns that together select 2% of the rows.
+fn plan_range_filters() -> Plan {
+    let loans = LOANS.create_scan(&["dealer_id", "credit_score", "apr", "balance"]);
+    let predicates = vec![
+        compare_integer(0, GreaterOrEqual, 1000),
+        compare_integer(0, Less, 1600),
+        compare_integer(1, GreaterOrEqual, 600),
+        compare_integer(1, Less, 700),
+        create_comparison(Less, Column(2), create_numeric(14, 0)),
+    ];
+    let interest = apply_numeric(ArithmeticOperator::Multiply, Column(2), Column(3));
+    add_aggregation(
+        add_filter(loans, predicates),
+        Vec::new(),
+        vec![create_sum(interest)],
+    )
+}
+
+fn select_large_sums(groups: Plan, sum_index: usize) -> Plan {
+    let is_large = create_comparison(
+        GreaterOrEqual,
+        Column(sum_index),
+        create_numeric(250_000, 0),
+    );
+    add_filter(groups, vec![is_large])
+}
+
+/// The shape of TPC-H query 18: each group is four adjacent rows.
+fn plan_sorted_groups() -> Plan {
+    let four = create_constant(DataType::Int8, Datum::Word(4));
+    let key = create_arithmetic(ArithmeticOperator::Divide, DataType::Int8, Column(0), four);
+    let loans = LOANS.create_scan(&["loan_id", "balance"]);
+    select_large_sums(
+        add_aggregation(loans, vec![key], vec![create_sum(Column(1))]),
+        1,
+    )
+}
+
+/// Nearly every row is a group.
+fn plan_two_keys() -> Plan {
+    let loans = LOANS.create_scan(&["apr", "dealer_id", "balance"]);
+    select_large_sums(
+        add_aggregation(
+            loans,
+            vec![Column(0), Column(1)],
+            vec![create_sum(Column(2))],
+        ),
+        2,
     )
 }
 

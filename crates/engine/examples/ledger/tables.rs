@@ -64,13 +64,19 @@ pub const PAYMENTS: Table = Table {
 
 impl Table {
     pub fn find_column(&self, name: &str) -> usize {
-        (self.columns.iter().position(|(column_name, _)| *column_name == name))
-            .expect("the table has the column")
+        (self
+            .columns
+            .iter()
+            .position(|(column_name, _)| *column_name == name))
+        .expect("the table has the column")
     }
 
     pub fn create_scan(&self, names: &[&str]) -> Plan {
         let indexes = names.iter().map(|name| self.find_column(name));
-        create_scan(self.index, indexes.map(|index| (index, self.columns[index].1)))
+        create_scan(
+            self.index,
+            indexes.map(|index| (index, self.columns[index].1)),
+        )
     }
 
     /// `generate_row` receives the row's index and whether it belongs to a tail morsel.

@@ -1,4 +1,4 @@
-//! Computes one grouping on one thread.
+//! Computes one grouping in a hash table.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use lakeshared_columnar::Bitmap;
 use super::accumulators::Accumulators;
 use super::grouper::{DISCARD_GROUP, GroupIds, Grouper};
 use super::specification::Grouping;
-use crate::batch::{Batch, is_sparse};
+use crate::batch::{Batch, is_sparse, split_into_batches};
 use crate::chunk::Chunk;
 use crate::context::Reservation;
 use crate::expression::{evaluate_scalars, list_types};
@@ -34,22 +34,18 @@ impl<'a> Aggregator<'a> {
         }
     }
 
-    /// `batch` has at least one selected row.
-    pub fn add_batch(&mut self, batch: &Batch<'_>) -> Result<()> {
-        let Some(filter) = &self.grouping.filter else {
-            return self.add_selected_rows(batch);
-        };
-        let selection = filter.evaluate(batch, &batch.selection)?.true_rows;
-        if !selection.has_ones() {
-            return Ok(());
-        }
-        self.add_selected_rows(
-            &Batch {
-                columns: batch.columns.clone(),
-                selection,
-            }
-            .compact(),
-        )
+    pub fn get_group_count(&self) -> usize {
+        self.grouper.get_slot_count() - 1
+    }
+
+    pub fn get_byte_size(&self) -> usize {
+        let state_bytes = self.accumulators.iter().map(Accumulators::get_byte_size);
+        self.grouper.get_byte_size() + state_bytes.sum::<usize>()
+    }
+
+    pub fn add_chunk(&mut self, chunk: &Chunk) -> Result<()> {
+        let all_rows = Bitmap::new(chunk.row_count, true);
+        split_into_batches(&chunk.columns, &all_rows, |batch| self.add_batch(&batch))
     }
 
     /// Returns one row for each group.
@@ -69,7 +65,8 @@ impl<'a> Aggregator<'a> {
         Ok(chunks)
     }
 
-    fn add_selected_rows(&mut self, batch: &Batch<'_>) -> Result<()> {
+    /// `batch` has at least one selected row, and all of them have passed the grouping's filter.
+    pub fn add_batch(&mut self, batch: &Batch<'_>) -> Result<()> {
         let keys = evaluate_scalars(&self.grouping.keys, batch)?;
         let groups = self.grouper.assign_groups(&keys, &batch.selection)?;
         self.resize_accumulators();
@@ -82,13 +79,7 @@ impl<'a> Aggregator<'a> {
                 }
             }
         }
-        let state_bytes: usize = self
-            .accumulators
-            .iter()
-            .map(Accumulators::get_byte_size)
-            .sum();
-        self.reservation
-            .grow_to(self.grouper.get_byte_size() + state_bytes)
+        self.reservation.grow_to(self.get_byte_size())
     }
 
     fn resize_accumulators(&mut self) {

@@ -6,14 +6,20 @@
 
 mod accumulators;
 mod aggregator;
+mod dense;
 mod extremum;
 mod grouper;
+mod merger;
 mod moments;
 mod parallel;
+mod partial;
+mod partition;
 mod percentile;
 mod specification;
 mod sum;
 
 pub use moments::Moments;
-pub use parallel::{aggregate_partially, merge_partial_results};
+pub use parallel::{
+    PartialMerger, aggregate_partially, merge_partial_results, stream_partial_results,
+};
 pub use specification::AggregationPlan;

@@ -45,6 +45,8 @@ pub struct FilterSet {
 pub struct Argument {
     pub scalar: Scalar,
     pub functions: Vec<Function>,
+    /// Equal expressions have the same index in all filter sets. It rises in the order of outputs.
+    pub shared_index: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -180,6 +182,11 @@ impl PairStep {
 }
 
 impl Grouping {
+    /// Returns `None` for `count(*)`.
+    pub fn get_argument(&self, output: &Output) -> Option<&Argument> {
+        Some(&self.filter_sets[output.set_index].arguments[output.argument_index?])
+    }
+
     pub fn list_output_types(&self) -> Vec<DataType> {
         let mut types = list_types(&self.keys);
         types.extend(self.outputs.iter().map(|output| output.data_type));
@@ -207,7 +214,7 @@ impl Grouping {
             filter_sets: Vec::new(),
             outputs: Vec::new(),
         };
-        let mut filters = Vec::new();
+        let (mut filters, mut shared_arguments) = (Vec::new(), Vec::new());
         let mut set_arguments: Vec<Vec<&Expression>> = Vec::new();
         for &Call {
             function,
@@ -236,6 +243,7 @@ impl Grouping {
                     arguments.push(Argument {
                         scalar: compiler.compile_scalar(expression)?,
                         functions: Vec::new(),
+                        shared_index: find_or_append(&mut shared_arguments, expression),
                     });
                 }
                 find_or_append(&mut arguments[index].functions, function);

@@ -70,7 +70,9 @@ impl Lanes {
         let groups = match groups {
             GroupIds::PerRow(groups) => groups,
             &GroupIds::Single(group) => {
-                let sums = addends.iter().map(|values| sum_masked(values, rows));
+                let sums = addends
+                    .iter()
+                    .map(|values| sum_masked::<u64>(bytemuck::cast_slice(values), rows));
                 for (lane, sum) in [rows.count_ones() as i64]
                     .into_iter()
                     .chain(sums)

@@ -22,6 +22,8 @@ use lakeshared_plan::{ArithmeticOperator, DataType};
 
 pub use arithmetic::apply_to_floats;
 pub use compile::{ExpressionCompiler, RefusalRisk, check_compatible};
+pub(crate) use operand::with_codes;
+pub use operand::{CodeSlice, Operand};
 pub use predicate::{Predicate, apply_predicates};
 pub use time_zone::ZoneRules;
 
@@ -30,7 +32,6 @@ use crate::batch::Batch;
 use crate::function::Call;
 use crate::vector::Vector;
 use datetime::DateFunction;
-use operand::Operand;
 
 /// An expression that yields a vector.
 #[derive(Debug)]

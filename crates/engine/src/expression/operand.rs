@@ -1,5 +1,6 @@
 //! An operand that is read in its stored encoding, if it has one.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use lakeshared_columnar::{Bitmap, Bounds, Codes, Column, Interpretation, Value};
@@ -22,45 +23,29 @@ pub enum Operand<'a> {
     Decoded(Rc<Vector>),
 }
 
-/// Evaluates `$body` with `$codes` bound to the operand's codes, and `$base` to the integer that
-/// code zero represents.
+/// The codes of the rows of an operand.
+pub enum CodeSlice<'a> {
+    U8(&'a [u8]),
+    U16(&'a [u16]),
+    U32(&'a [u32]),
+    U64(Cow<'a, [u64]>),
+}
+
+/// Evaluates `$body` with `$codes` bound to the slice in a `&CodeSlice`.
 macro_rules! with_codes {
-    ($operand:expr, |$codes:ident, $base:ident| $body:expr) => {
-        match $operand {
-            &Operand::Encoded { column, start, len } => {
-                let (rows, $base) = (start..start + len, column.get_bounds().min);
-                match column.get_codes() {
-                    Codes::U8(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U16(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U32(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::U64(codes) => {
-                        let $codes = &codes[rows];
-                        $body
-                    }
-                    Codes::Constant | Codes::Sequence => {
-                        let $codes = &rows
-                            .map(|row| column.get_codes().get(row))
-                            .collect::<Vec<u64>>();
-                        $body
-                    }
-                }
-            }
-            Operand::Decoded(vector) => {
-                let ($codes, $base): (&[u64], i64) = (bytemuck::cast_slice(&vector.values), 0);
+    ($slice:expr, |$codes:ident| $body:expr) => {
+        match $slice {
+            &$crate::expression::CodeSlice::U8($codes) => $body,
+            &$crate::expression::CodeSlice::U16($codes) => $body,
+            &$crate::expression::CodeSlice::U32($codes) => $body,
+            $crate::expression::CodeSlice::U64(codes) => {
+                let $codes: &[u64] = codes;
                 $body
             }
         }
     };
 }
+pub(crate) use with_codes;
 
 /// An unsigned integer that holds codes.
 trait Code: Copy + Into<u64> {
@@ -116,6 +101,32 @@ impl<'a> Operand<'a> {
         }
     }
 
+    pub fn has_display_scales(&self) -> bool {
+        matches!(self, Operand::Decoded(vector) if vector.display_scales.is_some())
+    }
+
+    /// Returns the codes, and the integer that code zero represents.
+    pub fn get_codes(&self) -> (CodeSlice<'_>, i64) {
+        let (column, rows) = match self {
+            &Operand::Encoded { column, start, len } => (column, start..start + len),
+            Operand::Decoded(vector) => {
+                return (
+                    CodeSlice::U64(bytemuck::cast_slice(&vector.values).into()),
+                    0,
+                );
+            }
+        };
+        let codes = match column.get_codes() {
+            Codes::U8(codes) => CodeSlice::U8(&codes[rows]),
+            Codes::U16(codes) => CodeSlice::U16(&codes[rows]),
+            Codes::U32(codes) => CodeSlice::U32(&codes[rows]),
+            Codes::U64(codes) => CodeSlice::U64(codes[rows].into()),
+            Codes::Constant => CodeSlice::U64(vec![0; rows.len()].into()),
+            Codes::Sequence => CodeSlice::U64(rows.map(|row| row as u64).collect()),
+        };
+        (codes, column.get_bounds().min)
+    }
+
     pub fn get_value(&self, row: usize) -> Value<'_> {
         match self {
             Operand::Encoded { column, start, .. } => column.get_value(start + row),
@@ -129,7 +140,8 @@ impl<'a> Operand<'a> {
             return rows.clone();
         }
         let masks = ranges.iter().map(|range| {
-            with_codes!(self, |codes, base| Code::select_range(
+            let (codes, base) = self.get_codes();
+            with_codes!(&codes, |codes| Code::select_range(
                 codes,
                 range.min.wrapping_sub(base) as u64,
                 range.get_span()
@@ -157,7 +169,8 @@ impl<'a> Operand<'a> {
         if ranges.len() <= MAX_RANGE_COUNT {
             return self.select_ranges(&ranges, rows);
         }
-        let mask = with_codes!(self, |codes, base| look_up(
+        let (codes, base) = self.get_codes();
+        let mask = with_codes!(&codes, |codes| look_up(
             codes,
             min.wrapping_sub(base) as u64,
             table

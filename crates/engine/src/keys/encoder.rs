@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::quality::FixedState;
-use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, Value};
+use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, MAX_SCALE, Value};
 use lakeshared_plan::DataType;
 
 use crate::Result;
@@ -82,9 +82,40 @@ impl KeyEncoder {
 /// Returns a word for each row. Equal values give equal words in every vector. NULL gives zero.
 pub fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     let rows = Bitmap::new(vector.values.len(), true);
+    if data_type == DataType::Numeric {
+        return Ok(Rc::new(hash_numerics(vector, &rows)?).replace_nulls_with_zero());
+    }
     let hash_bytes = |bytes: &[u8]| Some(FixedState::default().hash_one(bytes) as u32 as usize);
     let cache = &mut DictionaryCache::default();
     Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
+}
+
+/// A numeric that has a 64-bit mantissa at any scale gives its mantissa at `MAX_SCALE`, modulo 2^64.
+/// The bytes are swapped, because the low bits of that product are zero.
+fn hash_numerics(vector: &Vector, rows: &Bitmap) -> Result<Vector> {
+    if let Some(scale) = vector.get_scale() {
+        let factor = get_power_of_ten(MAX_SCALE - scale);
+        let words = map_values(&vector.values, move |value| {
+            value.wrapping_mul(factor).swap_bytes()
+        });
+        return Ok(Vector::from_words(words, vector.validity.clone()));
+    }
+    vector.try_map_words(rows, |row, _| {
+        let value = vector.get_value(row);
+        let (mantissa, scale) = match value.to_scaled() {
+            Some(scaled) => scaled,
+            None => {
+                let trimmed = Numeric::from_value(value)?.trim_scale();
+                match trimmed.to_scaled() {
+                    Some(scaled) => scaled,
+                    None => return Ok(FixedState::default().hash_one(trimmed.to_datum()?) as i64),
+                }
+            }
+        };
+        Ok(mantissa
+            .wrapping_mul(get_power_of_ten(MAX_SCALE - scale))
+            .swap_bytes())
+    })
 }
 
 /// `find_index` maps canonical bytes to a small integer.

@@ -128,7 +128,7 @@ fn sums_do_not_overflow() {
 
 #[test]
 fn memory_limit_refuses_large_groupings_and_joins() {
-    let tables = [create_pairs(4, |index| [index, index % 3])];
+    let tables = [create_pairs(4, |index| [index << 40, index % 3])];
     let context = create_context(1 << 20);
     let group_by = |column| add_aggregation(scan_pairs(0), vec![Column(column)], Vec::new());
     for plan in [group_by(0), add_inner_join(scan_pairs(0), scan_pairs(0))] {
@@ -297,7 +297,10 @@ fn invalid_plans_and_morsels_are_errors() {
         )),
         project(Expression::Coalesce(vec![Column(0), text.clone()])),
         add_filter(scan_pairs(0), vec![Column(0)]),
-        Plan::Append(vec![add_aggregation(scan_pairs(0), Vec::new(), Vec::new())]),
+        Plan::Values {
+            types: PAIR_TYPES.into(),
+            rows: vec![vec![Datum::Null]],
+        },
         add_aggregation(
             scan_pairs(0),
             Vec::new(),

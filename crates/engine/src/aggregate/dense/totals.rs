@@ -1,0 +1,308 @@
+//! The counts and sums of each slot.
+//!
+//! Each count or sum is a *field*. Recent rows are added to signed bit fields of a few words, which
+//! are unpacked into 64-bit totals before any of them can overflow.
+
+use lakeshared_columnar::{Bitmap, Interpretation};
+
+use crate::expression::Operand;
+use crate::kernels::{build_mask, collect_indexes, run_vectorized, subtract_rows};
+
+/// With few slots, adjacent rows would wait for each other's update of the same word. So each slot
+/// gets this many copies, which rows use in turn.
+pub const COPY_COUNT: usize = 8;
+const MAX_COPIED_SLOT_COUNT: usize = 128;
+
+/// The words should take this many rows for each slot before they are unpacked, and at least
+/// `MIN_CAPACITY` rows.
+const ROWS_PER_UNPACKED_SLOT: usize = 16;
+const MIN_CAPACITY: usize = 1 << 13;
+
+pub const ROW_COUNT_FIELD: usize = 0;
+
+/// Returns the fields of an argument's NULL count and sum.
+pub fn get_argument_fields(argument_index: usize) -> (usize, usize) {
+    (argument_index * 2 + 1, argument_index * 2 + 2)
+}
+
+/// One argument in one batch.
+#[derive(Default)]
+pub struct Addend<'a> {
+    /// The values and their scale, unless there is nothing to add.
+    pub values: Option<(Operand<'a>, u16)>,
+    /// The active rows that are NULL, if there are any.
+    pub null_rows: Option<Bitmap>,
+}
+
+impl<'a> Addend<'a> {
+    /// Returns `None` if a sum needs more than integers with one scale.
+    pub fn new(operand: Operand<'a>, is_summed: bool, active: &Bitmap) -> Option<Addend<'a>> {
+        let null_rows = (operand.get_validity())
+            .map(|validity| subtract_rows(active, &validity))
+            .filter(Bitmap::has_ones);
+        let scale = match operand.get_encoding().1 {
+            _ if !is_summed || null_rows.as_ref() == Some(active) => None,
+            Interpretation::Word => Some(0),
+            &Interpretation::Scaled { scale } if !operand.has_display_scales() => Some(scale),
+            Interpretation::Scaled { .. } | Interpretation::Datums(_) => return None,
+        };
+        Some(Addend {
+            values: scale.map(|scale| (operand, scale)),
+            null_rows,
+        })
+    }
+
+    /// Returns the largest absolute value that one row adds to each of the two fields.
+    fn get_magnitudes(&self) -> [u64; 2] {
+        let get_magnitude = |(operand, _): &(Operand, _)| operand.get_encoding().0.get_magnitude();
+        [
+            self.null_rows.is_some().into(),
+            self.values.as_ref().map_or(0, get_magnitude),
+        ]
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Field {
+    /// The absolute value that one row adds has at most this many bits. With 0, the field has no
+    /// bits in the words and no totals.
+    value_bits: u32,
+    pub word_index: usize,
+    pub shift: u32,
+    /// A bound on the absolute value of any total, including the part in the words.
+    magnitude: u64,
+    scale: Option<u16>,
+    pub totals: Vec<i64>,
+}
+
+impl Field {
+    /// Returns the value that adds `value` to this field of a word.
+    pub fn pack(&self, value: i64) -> u64 {
+        (value as u64) << self.shift
+    }
+
+    /// The additional bit is for the sign.
+    fn get_width(&self, capacity_bits: u32) -> u32 {
+        self.value_bits + capacity_bits + 1
+    }
+}
+
+/// A slot is a group number followed by one bit for each filter.
+pub struct Totals {
+    pub filter_count: usize,
+    pub slot_count: usize,
+    pub copy_count: usize,
+    pub fields: Vec<Field>,
+    /// `word_count` words for each copy of each slot, and then for `COPY_COUNT` discard slots.
+    pub words: Vec<u64>,
+    pub word_count: usize,
+    /// The words can take `1 << capacity_bits` rows.
+    capacity_bits: u32,
+    packed_row_count: usize,
+}
+
+impl Totals {
+    pub fn new(group_count: usize, filter_count: usize, argument_count: usize) -> Totals {
+        let slot_count = group_count << filter_count;
+        Totals {
+            filter_count,
+            slot_count,
+            copy_count: if slot_count <= MAX_COPIED_SLOT_COUNT {
+                COPY_COUNT
+            } else {
+                1
+            },
+            fields: vec![Field::default(); 1 + argument_count * 2],
+            words: Vec::new(),
+            word_count: 0,
+            capacity_bits: 0,
+            packed_row_count: 0,
+        }
+    }
+
+    /// Assumes that few arguments have NULLs.
+    pub fn estimate_bytes(slot_count: usize, argument_count: usize) -> usize {
+        slot_count * (argument_count + 1) * 2 * size_of::<u64>()
+    }
+
+    /// Tells whether empty totals can take `row_count` rows of `addends`.
+    pub fn can_pack(addends: &[Addend<'_>], row_count: usize) -> bool {
+        let max_value_bits = list_magnitudes(addends).map(count_bits).max().unwrap_or(0);
+        row_count <= MIN_CAPACITY && max_value_bits + MIN_CAPACITY.ilog2() < u64::BITS
+    }
+
+    /// Makes room for `row_count` rows of `addends`, which satisfy `can_pack`. Returns false if a
+    /// total could overflow or has another scale.
+    pub fn try_reserve(&mut self, addends: &[Addend<'_>], row_count: usize) -> bool {
+        let get_scale = |index: usize| Some(addends[index].values.as_ref()?.1);
+        let has_other_scale = |index| {
+            let scales = get_scale(index).zip(self.fields[get_argument_fields(index).1].scale);
+            scales.is_some_and(|(new_scale, scale)| new_scale != scale)
+        };
+        let can_overflow = |(field, magnitude): (&Field, u64)| {
+            field.magnitude + magnitude * row_count as u64 > i64::MAX as u64
+        };
+        if (0..addends.len()).any(has_other_scale)
+            || (self.fields.iter().zip(list_magnitudes(addends))).any(can_overflow)
+        {
+            return false;
+        }
+        let is_too_narrow = (self.fields.iter().zip(list_magnitudes(addends)))
+            .any(|(field, magnitude)| count_bits(magnitude) > field.value_bits);
+        if is_too_narrow || self.packed_row_count + row_count > 1 << self.capacity_bits {
+            self.unpack_words();
+        }
+        for (field, magnitude) in self.fields.iter_mut().zip(list_magnitudes(addends)) {
+            field.value_bits = field.value_bits.max(count_bits(magnitude));
+            field.magnitude += magnitude * row_count as u64;
+        }
+        for index in 0..addends.len() {
+            let field = &mut self.fields[get_argument_fields(index).1];
+            field.scale = field.scale.or(get_scale(index));
+        }
+        if is_too_narrow {
+            self.arrange_fields();
+        }
+        self.packed_row_count += row_count;
+        true
+    }
+
+    /// Adds the words to the totals and clears them.
+    pub fn unpack_words(&mut self) {
+        if std::mem::take(&mut self.packed_row_count) == 0 {
+            return;
+        }
+        let stride = self.word_count * self.copy_count;
+        if self.copy_count > 1 {
+            for copies in self.words.chunks_exact_mut(stride) {
+                for index in (self.word_count..stride).rev() {
+                    let previous = index - self.word_count;
+                    copies[previous] = copies[previous].wrapping_add(copies[index]);
+                }
+            }
+        }
+        for field in self.fields.iter_mut().filter(|field| field.value_bits > 0) {
+            let (shift, width) = (field.shift, field.get_width(self.capacity_bits));
+            // Half a unit of the field cancels the borrow of the negative fields below it.
+            let rounding = (1u64 << shift) >> 1;
+            let extract = move |word: u64| {
+                (word.wrapping_add(rounding) << (64 - shift - width)) as i64 >> (64 - width)
+            };
+            let (totals, words) = (field.totals.as_mut_slice(), &self.words[field.word_index..]);
+            run_vectorized(
+                #[inline(always)]
+                move || match stride {
+                    1 => (totals.iter_mut().zip(words))
+                        .for_each(|(total, &word)| *total += extract(word)),
+                    _ => (totals.iter_mut().zip(words.chunks(stride)))
+                        .for_each(|(total, words)| *total += extract(words[0])),
+                },
+            );
+        }
+        self.words.fill(0);
+    }
+
+    /// Returns the groups that have rows. Like the following functions, it ignores the words.
+    pub fn list_groups(&self) -> Vec<u32> {
+        let row_counts = &self.fields[ROW_COUNT_FIELD].totals;
+        let mut groups = collect_indexes(&build_mask(row_counts, |count| count != 0));
+        if self.filter_count > 0 {
+            groups
+                .iter_mut()
+                .for_each(|slot| *slot >>= self.filter_count);
+            groups.dedup();
+        }
+        groups
+    }
+
+    pub fn count_rows(&self, groups: &[u32], filter_bit: usize) -> Vec<i64> {
+        self.sum_slots(ROW_COUNT_FIELD, groups, filter_bit)
+    }
+
+    pub fn count_nulls(
+        &self,
+        argument_index: usize,
+        groups: &[u32],
+        filter_bit: usize,
+    ) -> Vec<i64> {
+        self.sum_slots(get_argument_fields(argument_index).0, groups, filter_bit)
+    }
+
+    /// Also returns the scale.
+    pub fn get_sums(
+        &self,
+        argument_index: usize,
+        groups: &[u32],
+        filter_bit: usize,
+    ) -> (Vec<i64>, u16) {
+        let field_index = get_argument_fields(argument_index).1;
+        (
+            self.sum_slots(field_index, groups, filter_bit),
+            self.fields[field_index].scale.unwrap_or(0),
+        )
+    }
+
+    /// Returns a field's sum over the slots of each of `groups` that have `filter_bit`, or over all
+    /// of their slots if it is 0.
+    fn sum_slots(&self, field_index: usize, groups: &[u32], filter_bit: usize) -> Vec<i64> {
+        let totals = self.fields[field_index].totals.as_slice();
+        let mut sums = vec![0; groups.len()];
+        let filter_count = self.filter_count;
+        for bits in (0..1 << filter_count).filter(|bits| bits & filter_bit == filter_bit) {
+            if !totals.is_empty() {
+                for (sum, &group) in sums.iter_mut().zip(groups) {
+                    *sum += totals[(group as usize) << filter_count | bits];
+                }
+            }
+        }
+        sums
+    }
+
+    /// Chooses the fewest words that have the desired capacity, and then the largest capacity. The
+    /// words must be clear.
+    fn arrange_fields(&mut self) {
+        let max_value_bits = self.fields.iter().map(|field| field.value_bits).max();
+        let max_capacity_bits = (u64::BITS - 1 - max_value_bits.unwrap_or(0)).min(30);
+        let desired_capacity = self.slot_count * self.copy_count * ROWS_PER_UNPACKED_SLOT;
+        self.capacity_bits = (desired_capacity.max(MIN_CAPACITY).ilog2()).min(max_capacity_bits);
+        self.word_count = self.place_fields(self.capacity_bits);
+        while self.capacity_bits < max_capacity_bits
+            && self.place_fields(self.capacity_bits + 1) <= self.word_count
+        {
+            self.capacity_bits += 1;
+        }
+        self.word_count = self.place_fields(self.capacity_bits);
+        let word_total = (self.slot_count * self.copy_count + COPY_COUNT) * self.word_count;
+        self.words.resize(word_total, 0);
+        for field in self.fields.iter_mut().filter(|field| field.value_bits > 0) {
+            field.totals.resize(self.slot_count, 0);
+        }
+    }
+
+    /// Puts each field, the widest first, in the first word with room. Returns the word count.
+    fn place_fields(&mut self, capacity_bits: u32) -> usize {
+        let mut fields: Vec<&mut Field> = self.fields.iter_mut().collect();
+        fields.sort_by_key(|field| std::cmp::Reverse(field.value_bits));
+        let mut used_bits: Vec<u32> = Vec::new();
+        for field in fields.into_iter().filter(|field| field.value_bits > 0) {
+            let width = field.get_width(capacity_bits);
+            field.word_index = (used_bits.iter().position(|used| used + width <= u64::BITS))
+                .unwrap_or_else(|| {
+                    used_bits.push(0);
+                    used_bits.len() - 1
+                });
+            field.shift = used_bits[field.word_index];
+            used_bits[field.word_index] += width;
+        }
+        used_bits.len()
+    }
+}
+
+/// Returns the largest absolute value that one row adds to each field.
+fn list_magnitudes(addends: &[Addend<'_>]) -> impl Iterator<Item = u64> {
+    std::iter::once(1).chain(addends.iter().flat_map(Addend::get_magnitudes))
+}
+
+fn count_bits(magnitude: u64) -> u32 {
+    u64::BITS - magnitude.leading_zeros()
+}
