@@ -131,11 +131,6 @@ impl ChunkBuilder {
         }
     }
 
-    pub fn append_null_row(&mut self) {
-        self.row_count += 1;
-        self.columns.iter_mut().for_each(ColumnBuilder::push_null);
-    }
-
     pub fn get_byte_size(&self) -> usize {
         self.columns.iter().map(ColumnBuilder::get_byte_size).sum()
     }

@@ -1,4 +1,4 @@
-//! The work that a coordinator sends to each node, and its output.
+//! The work that a coordinator sends to a node, and its output.
 
 use std::sync::Arc;
 
@@ -8,38 +8,107 @@ use serde::{Deserialize, Serialize};
 use crate::Result;
 use crate::aggregate::AggregationPlan;
 use crate::chunk::Chunk;
+use crate::error::create_invalid_plan_error;
+use crate::exchange::{ChunkAddress, Location, OutputLayout, Part};
 use crate::expression::RefusalRisk;
-use crate::pipeline::CompiledPlan;
+use crate::plan_compiler::CompiledPlan;
 use crate::top_n::TopN;
 
-/// The part of a query that each node runs on its own shards. Cloning it is cheap.
+/// A part of a query that needs no other node while it runs. Cloning it is cheap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragment {
-    /// Nodes skip the build inputs of its joins, and compute a root aggregation or top-N partially.
+    /// Each build input is an `Intermediate`. Only the root can be an aggregation or a top-N.
     pub(crate) plan: Arc<Plan>,
-    /// The rows of each of [`CompiledPlan::build_sides`].
-    pub(crate) build_sides: Vec<Chunk>,
+    pub(crate) inputs: Vec<Arc<Input>>,
     pub(crate) mode: Mode,
+    /// An [`OutputStore`](crate::OutputStore) keeps the output beyond this on the node.
+    pub(crate) max_inline_bytes: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The rows of one `Intermediate` that a fragment reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Input {
+    pub index: usize,
+    pub parts: Vec<Part>,
+    /// For a build side, the columns that are read after the lookup of the keys.
+    pub used_columns: Vec<bool>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Mode {
+    /// Computes a root aggregation or top-N partially. Streams the rows of any other plan.
     Execute,
     /// Outputs nothing, but reports the refusals that a real run would meet. It asks the source for
-    /// its morsels, and evaluates those that are at risk. Without a risk, it needs no build sides.
+    /// its morsels, and evaluates those that are at risk. Without a risk, it needs no inputs.
     Check(RefusalRisk),
+    /// Outputs the rows for a later fragment.
+    Materialize(OutputLayout),
+    /// Outputs the final rows of the root aggregation. Each input has one partial grouping's rows.
+    Merge,
+    /// Outputs the chunks of the inputs unchanged.
+    Copy,
 }
 
 /// A bounded part of a fragment's output. Only the coordinator interprets it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FragmentOutput {
-    /// The index of the partial grouping that produced the rows, or 0 without aggregation.
+    /// The index of the partial grouping that produced the rows, or 0 for other rows.
     pub(crate) grouping_index: usize,
-    pub(crate) chunk: Chunk,
+    pub(crate) part: Part,
+}
+
+impl Fragment {
+    /// Returns the chunks that must be fetched before the fragment can run.
+    pub fn list_stored_inputs(&self) -> Vec<ChunkAddress> {
+        let parts = self.inputs.iter().flat_map(|input| &input.parts);
+        parts.filter_map(Part::get_address).cloned().collect()
+    }
+
+    /// `chunks` holds the result for each of [`list_stored_inputs`](Self::list_stored_inputs).
+    pub fn with_fetched_inputs(mut self, chunks: Vec<Chunk>) -> Fragment {
+        let mut chunks = chunks.into_iter();
+        for input in &mut self.inputs {
+            if input.parts.iter().any(|part| part.get_address().is_some()) {
+                let parts = Arc::make_mut(input).parts.iter_mut();
+                let stored_parts = parts.filter(|part| part.get_address().is_some());
+                for (part, chunk) in stored_parts.zip(&mut chunks) {
+                    part.location = Location::Inline(chunk);
+                }
+            }
+        }
+        self
+    }
+
+    /// Tells whether the outputs go to the client as they arrive, in unbounded total size.
+    pub fn streams_rows(&self) -> bool {
+        self.mode == Mode::Execute
+            && !matches!(*self.plan, Plan::Aggregate { .. } | Plan::TopN { .. })
+    }
+
+    pub(crate) fn find_input(&self, index: Option<usize>) -> Result<&Input> {
+        let input = self.inputs.iter().find(|input| Some(input.index) == index);
+        let create_error = || create_invalid_plan_error(format!("no fragment input {index:?}"));
+        input.map(Arc::as_ref).ok_or_else(create_error)
+    }
+}
+
+impl FragmentOutput {
+    /// Tells whether the rows stayed in an [`OutputStore`](crate::OutputStore).
+    pub fn is_stored(&self) -> bool {
+        self.part.get_address().is_some()
+    }
+
+    /// Returns the memory that the output occupies.
+    pub fn get_byte_size(&self) -> usize {
+        match self.part.location {
+            Location::Inline(_) => size_of::<Self>() + self.part.byte_count,
+            Location::Stored(_) => size_of::<Self>(),
+        }
+    }
 }
 
 /// Compiles `plan` below any root aggregation, and that aggregation. The coordinator and the nodes
-/// both do this, so they number build sides and groupings alike.
+/// both do this, so they number groupings alike.
 pub(crate) fn compile_root(plan: &Plan) -> Result<(CompiledPlan<'_>, Option<AggregationPlan>)> {
     let Plan::Aggregate {
         input,

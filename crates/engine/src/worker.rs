@@ -1,135 +1,164 @@
 //! Runs a fragment on one node.
 
-use std::sync::Arc;
-
-use lakeshared_columnar::Column;
 use lakeshared_plan::ScanError;
 
-use crate::aggregate::aggregate_partially;
+use crate::aggregate::{AggregationPlan, PartialMerger, stream_partial_results};
 use crate::chunk::{Chunk, check_columns};
+use crate::context::Reservation;
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
+use crate::exchange::{Part, materialize_rows};
 use crate::expression::RefusalRisk;
-use crate::fragment::{Mode, compile_root, split_top_n};
-use crate::join::JoinTable;
-use crate::pipeline::{BuildSide, CompiledPlan, MorselList, Pipeline, list_scan_types};
+use crate::fragment::{Input, Mode, compile_root, split_top_n};
+use crate::join::{BuildSide, JoinTable};
+use crate::pipeline::{MorselList, Pipeline};
+use crate::plan_compiler::{CompiledPlan, Source};
 use crate::row_output::stream_rows;
 use crate::scheduler::map_items;
 use crate::top_n::select_top_rows;
 use crate::{ExecutionContext, Fragment, FragmentOutput, Morsel, Result, TableSource};
 
-/// Runs `fragment` on the rows of `source` and passes any number of outputs to `sink`. An error
-/// from `sink` stops the fragment and is returned.
+/// Runs `fragment`, whose stored inputs have been fetched, on the rows of `source`, and passes any
+/// number of outputs to `sink`. An error from `sink` stops the fragment and is returned.
 pub fn execute_fragment(
     fragment: &Fragment,
     source: &dyn TableSource,
     context: &ExecutionContext,
     sink: &mut dyn FnMut(FragmentOutput) -> Result<()>,
 ) -> Result<()> {
+    let mut send_part = |grouping_index, part| {
+        sink(FragmentOutput {
+            grouping_index,
+            part,
+        })
+    };
+    let mut send_chunk = |chunk| send_part(0, Part::from_chunk(chunk, 0));
     let (plan, top_n) = split_top_n(&fragment.plan);
     let (plan, aggregation) = compile_root(plan)?;
-    let mut items = load_morsels(&plan, source)?;
-    let has_external_build_rows = || {
-        fragment
-            .build_sides
-            .iter()
-            .any(|chunk| has_external_datums(&chunk.columns))
-    };
-    match fragment.mode {
-        Mode::Check(RefusalRisk::None) => return Ok(()),
-        Mode::Check(RefusalRisk::ToastPointers) if !has_external_build_rows() => {
-            items.retain(|(_, morsel)| morsel.may_have_external_datums())
+    let _input_reservation = reserve_inputs(fragment, context)?;
+    match (&fragment.mode, &aggregation) {
+        (Mode::Copy, _) => {
+            let mut parts = fragment.inputs.iter().flat_map(|input| &input.parts);
+            return parts.try_for_each(|part| send_chunk(part.get_chunk()?));
         }
-        Mode::Check(_) | Mode::Execute => {}
+        (Mode::Merge, Some(aggregation)) => {
+            return merge_inputs(fragment, aggregation, context, &mut send_chunk);
+        }
+        _ => {}
     }
+    let items = select_morsels(fragment, load_morsels(fragment, &plan, source)?)?;
     if items.is_empty() {
         return Ok(());
     }
-    let join_tables = build_join_tables(&plan.build_sides, &fragment.build_sides, context)?;
+    let build_table = |build_side| build_join_table(fragment, build_side, context);
     let morsels = MorselList {
         items,
-        join_tables: &join_tables,
+        join_tables: &(plan.build_sides.iter().map(build_table)).collect::<Result<Vec<_>>>()?,
         context,
     };
-    if fragment.mode != Mode::Execute {
-        return check_for_refusal(&morsels);
-    }
-    let Some(aggregation) = aggregation else {
-        let mut send_chunk = |chunk| {
-            sink(FragmentOutput {
-                grouping_index: 0,
-                chunk,
-            })
-        };
-        return match top_n {
-            Some(top_n) => send_chunk(select_top_rows(top_n, &plan.output_types, &morsels)?),
-            None => stream_rows(&morsels, &plan.output_types, &mut send_chunk),
-        };
-    };
-    for (grouping_index, rows) in aggregate_partially(&aggregation, &morsels)?
-        .iter()
-        .enumerate()
-    {
-        for chunk in rows.as_slice() {
-            sink(FragmentOutput {
-                grouping_index,
-                chunk: chunk.clone(),
-            })?;
+    let types = &plan.output_types;
+    match (&fragment.mode, &aggregation, top_n) {
+        (Mode::Check(_), ..) => check_for_refusal(&morsels),
+        (Mode::Materialize(layout), None, None) => {
+            materialize_rows(&morsels, types, layout, &mut |part| send_part(0, part))
         }
+        (Mode::Execute, None, None) => stream_rows(&morsels, types, &mut send_chunk),
+        (Mode::Execute, None, Some(top_n)) => send_chunk(select_top_rows(top_n, types, &morsels)?),
+        (Mode::Execute, Some(aggregation), None) => {
+            stream_partial_results(aggregation, &morsels, &mut |grouping_index, chunk| {
+                send_part(grouping_index, Part::from_chunk(chunk, 0))
+            })
+        }
+        (mode, ..) => Err(create_invalid_plan_error(format!(
+            "the root does not fit {mode:?}"
+        ))),
     }
-    Ok(())
 }
 
+fn reserve_inputs(fragment: &Fragment, context: &ExecutionContext) -> Result<Reservation> {
+    let parts = fragment.inputs.iter().flat_map(|input| &input.parts);
+    let mut reservation = context.create_reservation();
+    reservation.grow(parts.map(|part| part.byte_count).sum())?;
+    Ok(reservation)
+}
+
+fn list_chunks(input: &Input) -> Result<Vec<Chunk>> {
+    input.parts.iter().map(Part::get_chunk).collect()
+}
+
+fn merge_inputs(
+    fragment: &Fragment,
+    aggregation: &AggregationPlan,
+    context: &ExecutionContext,
+    sink: &mut dyn FnMut(Chunk) -> Result<()>,
+) -> Result<()> {
+    let mut merger = PartialMerger::new(aggregation, context);
+    for (index, grouping) in aggregation.partial_groupings.iter().enumerate() {
+        let types = grouping.list_output_types();
+        for chunk in list_chunks(fragment.find_input(Some(index))?)? {
+            chunk.check_types(&types)?;
+            merger.add_chunk(index, chunk)?;
+        }
+    }
+    merger.finish(sink)
+}
+
+type MorselItems<'a> = Vec<(&'a Pipeline, Morsel)>;
+
 fn load_morsels<'a>(
+    fragment: &Fragment,
     plan: &'a CompiledPlan<'_>,
     source: &dyn TableSource,
-) -> Result<Vec<(&'a Pipeline, Morsel)>> {
+) -> Result<MorselItems<'a>> {
     let mut items = Vec::new();
-    for (scan, pipeline) in &plan.pipelines {
-        let scan = scan
-            .ok_or_else(|| create_invalid_plan_error("Aggregate is below a join or an Append"))?;
-        let types = list_scan_types(scan);
-        for morsel in source.get_morsels(scan, &pipeline.scan_predicates)? {
-            if morsel.deferred.is_none() {
-                check_columns(&morsel.columns, morsel.row_count, &types)?;
+    for pipeline in &plan.pipelines {
+        let morsels = match pipeline.source {
+            Source::Scan(scan, predicates) => source.get_morsels(scan, predicates)?,
+            Source::Input(index) => {
+                let chunks = list_chunks(fragment.find_input(index)?)?;
+                chunks.into_iter().map(Chunk::into_morsel).collect()
             }
-            if morsel
-                .visibility
-                .as_ref()
-                .is_some_and(|visibility| visibility.len() != morsel.row_count)
-            {
+        };
+        for morsel in morsels {
+            if morsel.deferred.is_none() {
+                check_columns(&morsel.columns, morsel.row_count, &pipeline.source_types)?;
+            }
+            if (morsel.visibility.as_ref()).is_some_and(|bits| bits.len() != morsel.row_count) {
                 return Err(create_invalid_data_error(
                     "the visibility length differs from row_count",
                 ));
             }
-            items.push((pipeline, morsel));
+            items.push((&pipeline.pipeline, morsel));
         }
     }
     Ok(items)
 }
 
-fn build_join_tables(
-    build_sides: &[BuildSide<'_>],
-    chunks: &[Chunk],
-    context: &ExecutionContext,
-) -> Result<Vec<JoinTable>> {
-    if build_sides.len() != chunks.len() {
-        return Err(create_invalid_plan_error(
-            "the fragment does not have one build side for each join",
-        ));
+/// Keeps the morsels that the fragment's mode has to evaluate.
+fn select_morsels<'a>(fragment: &Fragment, mut items: MorselItems<'a>) -> Result<MorselItems<'a>> {
+    match fragment.mode {
+        Mode::Check(RefusalRisk::None) => items.clear(),
+        Mode::Check(RefusalRisk::ToastPointers) => {
+            for part in fragment.inputs.iter().flat_map(|input| &input.parts) {
+                if part.get_chunk()?.into_morsel().may_have_external_datums() {
+                    return Ok(items);
+                }
+            }
+            items.retain(|(_, morsel)| morsel.may_have_external_datums());
+        }
+        _ => {}
     }
-    let total_row_count = chunks.iter().map(|chunk| chunk.row_count).sum();
-    map_items(context, chunks.len(), total_row_count, |index| {
-        let (build_side, chunk) = (&build_sides[index], &chunks[index]);
-        chunk.check_types(&build_side.types)?;
-        let row_count = chunk.row_count.checked_sub(build_side.has_null_row.into());
-        let row_count = row_count
-            .ok_or_else(|| create_invalid_plan_error("a build side lacks its NULL row"))?;
-        JoinTable::build(chunk, row_count, &build_side.keys, context)
-    })
+    Ok(items)
 }
 
-fn has_external_datums(columns: &[Arc<Column>]) -> bool {
-    columns.iter().any(|column| column.has_external_datums())
+fn build_join_table(
+    fragment: &Fragment,
+    build_side: &BuildSide,
+    context: &ExecutionContext,
+) -> Result<JoinTable> {
+    let input = fragment.find_input(build_side.input_index)?;
+    let chunks = list_chunks(input)?;
+    (chunks.iter()).try_for_each(|chunk| chunk.check_types(&build_side.types))?;
+    JoinTable::build(build_side, &chunks, &input.used_columns, context)
 }
 
 /// Evaluates `morsels` and discards their output. SQL errors are left to the real run, which may

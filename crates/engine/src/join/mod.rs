@@ -1,7 +1,12 @@
-//! Broadcast equijoins.
+//! Joins of one node's rows with a materialized build side.
 
+mod index;
+mod key_packer;
+mod parallel;
+mod payload;
 mod probe;
+mod sort;
 mod table;
 
 pub use probe::JoinProbe;
-pub use table::JoinTable;
+pub use table::{BuildSide, JoinTable, estimate_table_bytes};

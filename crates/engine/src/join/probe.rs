@@ -1,20 +1,27 @@
-//! Joins batches with a build side.
+//! Joins batches with a [`JoinTable`].
 
 use std::rc::Rc;
 
-use lakeshared_columnar::Bitmap;
+use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::JoinKind;
 
 use super::JoinTable;
-use super::table::NO_ROW;
 use crate::batch::{BATCH_ROW_COUNT, Batch, BatchColumn, is_sparse};
 use crate::expression::{Predicate, Scalar, apply_predicates, evaluate_scalars};
-use crate::kernels::{collect_indexes, fill_masked, gather_values, subtract_rows};
-use crate::vector::Rows;
+use crate::kernels::{collect_indexes, fill_masked, gather_values, map_values, subtract_rows};
+use crate::vector::{Rows, Vector};
 use crate::{ExecutionContext, Result};
+
+/// A join that only needs one match for each probe row tests at most this many pairs of that row
+/// in one batch.
+const MAX_EXISTENCE_PAIR_COUNT: u32 = 64;
+
+/// Pairs are written in steps of this length, so that short runs cause no branch misprediction.
+const PAIR_STEP: usize = 8;
 
 #[derive(Debug)]
 pub struct JoinProbe {
+    /// `Inner`, `Left`, `Semi`, `Anti` or `Mark`. The coordinator rewrites the other kinds.
     pub kind: JoinKind,
     pub keys: Vec<Scalar>,
     /// Over the probe columns and then the build columns.
@@ -24,6 +31,14 @@ pub struct JoinProbe {
 }
 
 type Consumer<'c, 'a> = &'c mut dyn FnMut(Batch<'a>) -> Result<()>;
+
+/// The build rows that one probe row has not been paired with yet.
+#[derive(Clone, Copy)]
+struct PendingPairs {
+    probe_row: u32,
+    next_row: u32,
+    end_row: u32,
+}
 
 impl JoinProbe {
     /// Passes the join's output for `batch` to `consume`, in any number of batches.
@@ -35,40 +50,131 @@ impl JoinProbe {
         consume: Consumer<'_, 'a>,
     ) -> Result<()> {
         let keys = evaluate_scalars(&self.keys, &batch)?;
-        let (candidates, build_rows) = table.find_first_matches(&keys, &batch.selection)?;
-        let matched_rows = match &table.next_rows {
-            _ if !candidates.has_ones() => candidates,
-            _ if !self.outputs_pairs() && self.conditions.is_empty() => candidates,
-            None if self.kind == JoinKind::Left && self.conditions.is_empty() => {
-                return consume(attach_build_rows(
-                    batch,
-                    table,
-                    build_rows,
-                    &candidates,
-                    table.null_row,
-                ));
+        let mut matched_rows = batch.selection.clone();
+        if !self.needs_build_rows() {
+            table.retain_matches(&keys, &mut matched_rows)?;
+        } else {
+            let mut slots = table.find_slots(&keys, &mut matched_rows)?;
+            matched_rows = match &table.slot_starts {
+                None if self.kind == JoinKind::Left && self.conditions.is_empty() => {
+                    fill_masked(&mut slots, &matched_rows, false, table.null_row);
+                    append_build_columns(&mut batch, table, slots);
+                    return consume(batch);
+                }
+                _ if !matched_rows.has_ones() => matched_rows,
+                None => self.join_unique(table, &batch, matched_rows, slots, consume)?,
+                Some(starts) => {
+                    let pending = map_values(&collect_indexes(&matched_rows), |probe_row| {
+                        let slot = slots[probe_row as usize] as usize;
+                        PendingPairs {
+                            probe_row,
+                            next_row: starts[slot],
+                            end_row: starts[slot + 1],
+                        }
+                    });
+                    self.join_repeated(table, &batch, pending, context, consume)?
+                }
+            };
+        }
+        let row_count = batch.selection.len();
+        match self.kind {
+            JoinKind::Semi => batch.selection = matched_rows,
+            JoinKind::Anti => batch.selection = subtract_rows(&batch.selection, &matched_rows),
+            JoinKind::Left => {
+                batch.selection = subtract_rows(&batch.selection, &matched_rows);
+                append_build_columns(&mut batch, table, vec![table.null_row; row_count]);
             }
-            None if !is_sparse(&candidates) => {
-                let mut pairs = attach_build_rows(batch.clone(), table, build_rows, &candidates, 0);
-                pairs.selection = candidates;
-                self.process_pairs(pairs, consume)?
+            JoinKind::Mark => {
+                let mut marks = vec![0; row_count];
+                fill_masked(&mut marks, &matched_rows, true, 1);
+                let marks = Vector::from_bounded_words(marks, Bounds::new(0, 1), None);
+                batch.columns.push(BatchColumn::Computed(Rc::new(marks)));
             }
-            _ => self.process_chains(table, &batch, candidates, build_rows, context, consume)?,
-        };
-        batch.selection = match self.kind {
-            JoinKind::Inner => return Ok(()),
-            JoinKind::Semi => matched_rows,
-            _ => subtract_rows(&batch.selection, &matched_rows),
-        };
-        if self.kind == JoinKind::Left {
-            let null_rows = vec![table.null_row; batch.selection.len()];
-            append_build_columns(&mut batch, table, null_rows);
+            _ => return Ok(()),
         }
         consume(batch)
     }
 
+    pub fn needs_build_rows(&self) -> bool {
+        self.outputs_pairs() || !self.conditions.is_empty()
+    }
+
     fn outputs_pairs(&self) -> bool {
         matches!(self.kind, JoinKind::Inner | JoinKind::Left)
+    }
+
+    /// Pairs each of `candidates` with the only row of its slot. Returns the probe rows that have a
+    /// passing pair, except for an inner join.
+    fn join_unique<'a>(
+        &self,
+        table: &'a JoinTable,
+        batch: &Batch<'a>,
+        candidates: Bitmap,
+        slots: Vec<u32>,
+        consume: Consumer<'_, 'a>,
+    ) -> Result<Bitmap> {
+        if is_sparse(&candidates) {
+            let probe_rows = collect_indexes(&candidates);
+            let build_rows = gather_values(&slots, &probe_rows);
+            let mut matched_rows = Bitmap::new(candidates.len(), false);
+            let pairs = (probe_rows, build_rows);
+            self.gather_pairs(table, batch, pairs, &mut matched_rows, consume)?;
+            return Ok(matched_rows);
+        }
+        let mut pairs = Batch {
+            columns: batch.columns.clone(),
+            selection: candidates,
+        };
+        append_build_columns(&mut pairs, table, slots);
+        self.process_pairs(pairs, consume)
+    }
+
+    /// Like `join_unique` for slots with several rows, one batch of pairs at a time.
+    fn join_repeated<'a>(
+        &self,
+        table: &'a JoinTable,
+        batch: &Batch<'a>,
+        mut pending: Vec<PendingPairs>,
+        context: &ExecutionContext,
+        consume: Consumer<'_, 'a>,
+    ) -> Result<Bitmap> {
+        let mut matched_rows = Bitmap::new(batch.selection.len(), false);
+        let max_run_len = match self.outputs_pairs() {
+            true => u32::MAX,
+            false => MAX_EXISTENCE_PAIR_COUNT,
+        };
+        while !pending.is_empty() {
+            let mut position = 0;
+            while position < pending.len() {
+                context.check_cancellation()?;
+                let pairs = take_pairs(&mut pending, &mut position, max_run_len);
+                self.gather_pairs(table, batch, pairs, &mut matched_rows, consume)?;
+            }
+            pending.retain(|run| {
+                run.next_row < run.end_row && !matched_rows.get(run.probe_row as usize)
+            });
+        }
+        Ok(matched_rows)
+    }
+
+    fn gather_pairs<'a>(
+        &self,
+        table: &'a JoinTable,
+        batch: &Batch<'a>,
+        (probe_rows, build_rows): (Vec<u32>, Vec<u32>),
+        matched_rows: &mut Bitmap,
+        consume: Consumer<'_, 'a>,
+    ) -> Result<()> {
+        let probe_rows = Rc::new(probe_rows);
+        let mut pairs = batch.gather(&probe_rows);
+        append_build_columns(&mut pairs, table, build_rows);
+        let passing_pairs = self.process_pairs(pairs, consume)?;
+        if self.kind != JoinKind::Inner {
+            for pair in passing_pairs.iter_ones() {
+                matched_rows.set(probe_rows[pair] as usize, true);
+            }
+        }
+        Ok(())
     }
 
     /// Applies the conditions, outputs the pairs if the join does, and returns the passing ones.
@@ -80,88 +186,40 @@ impl JoinProbe {
         }
         Ok(selection)
     }
-
-    /// Pairs each of `candidates` with its whole chain of build rows, one batch of pairs at a time.
-    /// Returns the probe rows that have a passing pair.
-    fn process_chains<'a>(
-        &self,
-        table: &'a JoinTable,
-        batch: &Batch<'a>,
-        candidates: Bitmap,
-        first_rows: Vec<u32>,
-        context: &ExecutionContext,
-        consume: Consumer<'_, 'a>,
-    ) -> Result<Bitmap> {
-        let mut matched_rows = Bitmap::new(candidates.len(), false);
-        let mut probe_rows = collect_indexes(&candidates);
-        let mut build_rows = gather_values(&first_rows, &probe_rows);
-        while !probe_rows.is_empty() {
-            context.check_cancellation()?;
-            let (pair_probe_rows, pair_build_rows) =
-                self.take_pairs(table, &mut probe_rows, &mut build_rows, &matched_rows);
-            let pair_probe_rows = Rc::new(pair_probe_rows);
-            let mut pairs = batch.gather(&pair_probe_rows);
-            append_build_columns(&mut pairs, table, pair_build_rows);
-            let passing_pairs = self.process_pairs(pairs, consume)?;
-            if self.kind != JoinKind::Inner {
-                passing_pairs
-                    .iter_ones()
-                    .for_each(|pair| matched_rows.set(pair_probe_rows[pair] as usize, true));
-            }
-        }
-        Ok(matched_rows)
-    }
-
-    /// `probe_rows` and `build_rows` hold the next pair of each unfinished chain. Takes about one
-    /// batch of pairs, advancing all chains together so that their cache misses overlap.
-    fn take_pairs(
-        &self,
-        table: &JoinTable,
-        probe_rows: &mut Vec<u32>,
-        build_rows: &mut Vec<u32>,
-        matched_rows: &Bitmap,
-    ) -> (Vec<u32>, Vec<u32>) {
-        let Some(next_rows) = &table.next_rows else {
-            return (std::mem::take(probe_rows), std::mem::take(build_rows));
-        };
-        let mut pairs = (Vec::new(), Vec::new());
-        while !probe_rows.is_empty() && pairs.0.len() < BATCH_ROW_COUNT / 2 {
-            pairs.0.extend_from_slice(probe_rows);
-            pairs.1.extend_from_slice(build_rows);
-            let mut chain_count = 0;
-            for chain in 0..probe_rows.len() {
-                let (probe_row, next_row) =
-                    (probe_rows[chain], next_rows[build_rows[chain] as usize]);
-                (probe_rows[chain_count], build_rows[chain_count]) = (probe_row, next_row);
-                let is_decided = !self.outputs_pairs() && matched_rows.get(probe_row as usize);
-                chain_count += usize::from(next_row != NO_ROW && !is_decided);
-            }
-            probe_rows.truncate(chain_count);
-            build_rows.truncate(chain_count);
-        }
-        pairs
-    }
 }
 
-/// Appends the build columns, using `default_row` for the rows outside `matched_rows`.
-fn attach_build_rows<'a>(
-    mut batch: Batch<'a>,
-    table: &'a JoinTable,
-    mut build_rows: Vec<u32>,
-    matched_rows: &Bitmap,
-    default_row: u32,
-) -> Batch<'a> {
-    fill_masked(&mut build_rows, matched_rows, false, default_row);
-    append_build_columns(&mut batch, table, build_rows);
-    batch
+/// Returns the probe rows and the build rows of at most one batch of pairs, starting at
+/// `pending[*position]`. Advances `position` past each run that is exhausted or gave `max_run_len`.
+fn take_pairs(
+    pending: &mut [PendingPairs],
+    position: &mut usize,
+    max_run_len: u32,
+) -> (Vec<u32>, Vec<u32>) {
+    let mut probe_rows = vec![0; BATCH_ROW_COUNT + PAIR_STEP];
+    let mut build_rows = vec![0; BATCH_ROW_COUNT + PAIR_STEP];
+    let mut pair_count = 0;
+    while let Some(run) = pending.get_mut(*position)
+        && pair_count < BATCH_ROW_COUNT
+    {
+        let run_len = (run.end_row - run.next_row).min(max_run_len) as usize;
+        let taken_count = run_len.min(BATCH_ROW_COUNT - pair_count);
+        for offset in (0..taken_count).step_by(PAIR_STEP) {
+            let (start, first_row) = (pair_count + offset, run.next_row + offset as u32);
+            probe_rows[start..][..PAIR_STEP].fill(run.probe_row);
+            let rows: [u32; PAIR_STEP] = std::array::from_fn(|index| first_row + index as u32);
+            build_rows[start..][..PAIR_STEP].copy_from_slice(&rows);
+        }
+        run.next_row += taken_count as u32;
+        pair_count += taken_count;
+        *position += usize::from(taken_count == run_len);
+    }
+    probe_rows.truncate(pair_count);
+    build_rows.truncate(pair_count);
+    (probe_rows, build_rows)
 }
 
 fn append_build_columns<'a>(batch: &mut Batch<'a>, table: &'a JoinTable, build_rows: Vec<u32>) {
     let rows = Rows::Indexes(Rc::new(build_rows));
-    batch.columns.extend(
-        table
-            .columns
-            .iter()
-            .map(|column| BatchColumn::from_rows(column, rows.clone())),
-    );
+    let columns = table.columns.iter();
+    (batch.columns).extend(columns.map(|column| BatchColumn::from_rows(column, rows.clone())));
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lakeshared_engine::{
-    ExecutionContext, Fragment, FragmentOutput, FragmentRunner, Morsel, Result, TableSource,
-    execute_fragment,
+    ExecutionContext, Fragment, FragmentOutput, FragmentRunner, Morsel, Result, StageLimits,
+    TableSource, Task, execute_fragment,
 };
 use lakeshared_plan::{DataType, Expression, Plan, ScanColumn, TableScan};
 use lakeshared_types::{ColumnDescriptor, ColumnLayout, Datum, RelationId};
@@ -17,14 +17,16 @@ pub struct Cluster<'a> {
     pub context: &'a ExecutionContext,
 }
 
-struct Node<'a> {
-    cluster: &'a Cluster<'a>,
-    index: usize,
+/// The morsels of the node at `index`.
+pub struct NodeSource<'a> {
+    pub tables: &'a [Vec<Morsel>],
+    pub index: usize,
+    pub node_count: usize,
 }
 
-impl TableSource for Node<'_> {
+impl TableSource for NodeSource<'_> {
     fn get_morsels(&self, scan: &TableScan, _: &[Expression]) -> Result<Vec<Morsel>> {
-        let table = &self.cluster.tables[scan.relation.relfilenumber as usize];
+        let table = &self.tables[scan.relation.relfilenumber as usize];
         let select_columns = |morsel: &Morsel| Morsel {
             deferred: None,
             row_count: morsel.row_count,
@@ -35,43 +37,54 @@ impl TableSource for Node<'_> {
                 .collect(),
             visibility: morsel.visibility.clone(),
         };
-        let own_morsels = table
-            .iter()
-            .skip(self.index)
-            .step_by(self.cluster.node_count);
+        let own_morsels = table.iter().skip(self.index).step_by(self.node_count);
         Ok(own_morsels.map(select_columns).collect())
     }
 }
 
+impl Cluster<'_> {
+    fn get_source(&self, index: usize) -> NodeSource<'_> {
+        NodeSource {
+            tables: self.tables,
+            index,
+            node_count: self.node_count,
+        }
+    }
+}
+
+/// Nothing is stored on nodes, so every intermediate row passes through the coordinator.
 impl FragmentRunner for Cluster<'_> {
+    fn get_limits(&self) -> StageLimits {
+        StageLimits::new(self.node_count, usize::MAX)
+    }
+
     /// Node 0 is local. The messages of the other nodes are serialized.
     fn run_fragment(
         &mut self,
         fragment: &Fragment,
         sink: &mut dyn FnMut(FragmentOutput) -> Result<()>,
     ) -> Result<()> {
-        execute_fragment(
-            fragment,
-            &Node {
-                cluster: self,
-                index: 0,
-            },
-            self.context,
-            sink,
-        )?;
+        execute_fragment(fragment, &self.get_source(0), self.context, sink)?;
         (1..self.node_count).try_for_each(|index| {
-            let node = Node {
-                cluster: self,
-                index,
-            };
-            execute_fragment(&transmit(fragment), &node, self.context, &mut |output| {
+            let source = self.get_source(index);
+            execute_fragment(&transmit(fragment), &source, self.context, &mut |output| {
                 sink(transmit(&output))
             })
         })
     }
+
+    fn run_tasks(
+        &mut self,
+        tasks: &[Task],
+        sink: &mut dyn FnMut(FragmentOutput) -> Result<()>,
+    ) -> Result<()> {
+        (tasks.iter()).try_for_each(|task| {
+            execute_fragment(&task.fragment, &self.get_source(0), self.context, sink)
+        })
+    }
 }
 
-fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) -> T {
+pub fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) -> T {
     postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
 }
 

@@ -10,9 +10,8 @@ use lakeshared_types::Datum;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::cluster::{Cluster, create_scan};
-use crate::fragment::split_top_n;
 use crate::numeric::Numeric;
-use crate::pipeline::CompiledPlan;
+use crate::plan_compiler::CompiledPlan;
 use crate::value::get_storage_class;
 use crate::{ExecutionContext, Morsel, Result, execute_query};
 
@@ -47,9 +46,7 @@ pub fn scan_all_columns(table_index: usize, types: &[DataType]) -> Plan {
 }
 
 pub fn list_output_types(plan: &Plan) -> Vec<DataType> {
-    CompiledPlan::compile(split_top_n(plan).0)
-        .unwrap()
-        .output_types
+    CompiledPlan::compile(plan).unwrap().output_types
 }
 
 pub fn run_plan(plan: &Plan, tables: &[Vec<Morsel>], node_count: usize) -> Result<Vec<Row>> {
@@ -90,7 +87,7 @@ pub fn run_with_sink(
     )
 }
 
-fn decode_batch(batch: &ResultBatch, types: &[DataType]) -> Vec<Row> {
+pub fn decode_batch(batch: &ResultBatch, types: &[DataType]) -> Vec<Row> {
     assert!(batch.row_count > 0 && batch.columns.len() == types.len());
     let mut rows = vec![Row::new(); batch.row_count];
     for (column, data_type) in batch.columns.iter().zip(types) {

@@ -3,6 +3,7 @@
 mod access_paths;
 mod builders;
 mod cluster;
+mod exchange_cluster;
 mod generator;
 pub mod harness;
 mod jsonb;
@@ -10,3 +11,5 @@ mod postgres_results;
 mod random_plans;
 mod reference;
 mod resources;
+mod staged_generator;
+mod stages;

@@ -2,7 +2,7 @@
 //!
 //! `ENGINE_SEED_FACTOR=100` runs 100 times as many seeds.
 
-use lakeshared_plan::{AggregateFunction, DataType, Plan, ScanError};
+use lakeshared_plan::{AggregateFunction, DataType, JoinKind, Plan, ScanError};
 use lakeshared_types::Datum;
 
 use super::generator::Generator;
@@ -66,6 +66,8 @@ fn check_seeds(seed_count: u64, probe_row_counts: &[usize], build_row_counts: &[
                 }
                 // If several rows fail, either side can report any of them.
                 (Err(ScanError::Sql { .. }), Err(_)) => {}
+                // Like PostgreSQL, the engine can drop a row without a match before it fails.
+                (Ok(_), Err(_)) if has_key_filter(&plan) => {}
                 (actual, expected) => panic!(
                     "{:?} differs from {:?}, {}",
                     actual.err(),
@@ -80,6 +82,17 @@ fn check_seeds(seed_count: u64, probe_row_counts: &[usize], build_row_counts: &[
         nonempty_count * 3 > plan_count,
         "only {nonempty_count} of {plan_count} plans returned rows"
     );
+}
+
+fn has_key_filter(plan: &Plan) -> bool {
+    match plan {
+        Plan::HashJoin { kind, .. } => matches!(kind, JoinKind::Inner | JoinKind::Semi),
+        Plan::Filter { input, .. }
+        | Plan::Project { input, .. }
+        | Plan::Aggregate { input, .. }
+        | Plan::TopN { input, .. } => has_key_filter(input),
+        _ => false,
+    }
 }
 
 /// Omits the scanned columns, which are always the same.

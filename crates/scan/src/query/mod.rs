@@ -2,30 +2,35 @@
 
 mod admission;
 mod coordinator;
+mod exchange;
 mod local;
 mod peer;
 mod pruning;
+mod schedule;
 mod session;
 mod source;
+mod stage;
 mod stream;
 
-use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use lakeshared_config::NodeContext;
-use lakeshared_engine::{ExecutionContext, NodeLimits, NodeResources};
+use lakeshared_engine::{ChunkExchange, ExecutionContext, NodeLimits, NodeResources};
 use lakeshared_net::Service;
 use lakeshared_plan::{SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanNodeStatus};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::admission::{Admission, AdmissionLimits};
-use self::peer::Peer;
+use self::peer::PeerPool;
 use crate::get_memory_limit;
 use crate::shard::ShardSet;
 
 const DEFAULT_RUNNING_QUERIES_PER_THREAD: usize = 8;
+
+/// The stored intermediate rows of all queries spill beyond this share of one query's memory.
+const EXCHANGE_MEMORY_DIVISOR: usize = 4;
 
 const SCAN_SERVICE: Service = Service {
     name: SCAN_PROTOCOL_NAME,
@@ -35,8 +40,8 @@ const SCAN_SERVICE: Service = Service {
 pub struct QueryServer {
     node: NodeContext,
     shards: Arc<ShardSet>,
-    /// The other scan nodes, by name.
-    peers: BTreeMap<String, Peer>,
+    peers: PeerPool,
+    exchange: Arc<ChunkExchange>,
     pool: Arc<ThreadPool>,
     query_resources: Arc<NodeResources>,
     admission: Admission,
@@ -44,11 +49,6 @@ pub struct QueryServer {
 
 impl QueryServer {
     pub fn new(node: &NodeContext, shards: Arc<ShardSet>) -> anyhow::Result<Self> {
-        let other_nodes = node
-            .config
-            .list_nodes(node.role)
-            .into_iter()
-            .filter(|other| other.name != node.name);
         let pool = ThreadPoolBuilder::new()
             .num_threads(node.config.scan.worker_threads)
             .thread_name(|index| format!("scan-worker-{index}"))
@@ -72,10 +72,11 @@ impl QueryServer {
             queue_timeout: settings.queue_timeout,
             memory_limit_bytes,
         };
+        let exchange_bytes =
+            (settings.query_memory_mib << 20).min(memory_limit_bytes) / EXCHANGE_MEMORY_DIVISOR;
         Ok(QueryServer {
-            peers: other_nodes
-                .map(|other| (other.name.clone(), Peer::new(other, &node.config)))
-                .collect(),
+            peers: PeerPool::new(node.config.cluster_secret.clone()),
+            exchange: ChunkExchange::new(&node.name, exchange_bytes),
             node: node.clone(),
             shards,
             pool: Arc::new(pool),

@@ -7,16 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lakeshared_engine::execute_query;
+use lakeshared_engine::OutputStore;
 use lakeshared_net::{Connection, NetError, Receiver, Sender};
 use lakeshared_plan::{Query, ScanError, ScanRequest, ScanResponse};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use super::QueryServer;
-use super::coordinator::Coordinator;
-use super::local::{FragmentError, QueryControl};
-use super::peer::{PeerRequest, PeerResponse};
+use super::local::QueryControl;
+use super::peer::PeerResponse;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -36,6 +35,8 @@ struct Session<'a> {
     server: &'a QueryServer,
     output: Mutex<Output>,
     is_cancelled: Arc<AtomicBool>,
+    /// The rows of the last fragment that other nodes can still fetch.
+    held_output: Mutex<Option<OutputStore>>,
 }
 
 pub fn serve_connection(server: &QueryServer, connection: Connection) -> Result<(), NetError> {
@@ -48,6 +49,7 @@ pub fn serve_connection(server: &QueryServer, connection: Connection) -> Result<
         server,
         output,
         is_cancelled: Arc::default(),
+        held_output: Mutex::default(),
     };
     let (request_sender, requests) = crossbeam_channel::bounded(1);
     std::thread::scope(|scope| {
@@ -128,11 +130,9 @@ impl Session<'_> {
             is_cancelled: &self.is_cancelled,
         };
         let result = (server.admission).run_query(query, &context, &self.is_cancelled, |permit| {
-            let mut coordinator = Coordinator::new(server, query.lsn, control);
             let mut send_batch =
                 |batch| permit.send_output(|| self.send_response(&ScanResponse::Batch(batch)));
-            execute_query(&query.plan, &mut coordinator, &context, &mut send_batch)?;
-            Ok(coordinator.statistics)
+            server.coordinate_query(query, control, &mut send_batch)
         });
         result.map_or_else(ScanResponse::Failed, ScanResponse::Done)
     }
@@ -142,14 +142,11 @@ impl Session<'_> {
             context: &self.server.create_context(self.is_cancelled.clone()),
             is_cancelled: &self.is_cancelled,
         };
-        let run = || -> Result<_, FragmentError> {
-            let request: PeerRequest = postcard::from_bytes(encoded_request)
-                .map_err(|error| ScanError::Internal(format!("malformed fragment: {error}")))?;
-            let mut send_output = |output| self.send_response(&PeerResponse::Output(output));
-            self.server
-                .run_local_fragment(&request, control, &mut send_output)
-        };
-        PeerResponse::Finished(run())
+        let held_output = &mut self.held_output.lock();
+        let send_response = |response: &PeerResponse| self.send_response(response);
+        let result =
+            (self.server).answer_peer(encoded_request, control, held_output, &send_response);
+        PeerResponse::Finished(result)
     }
 
     fn send_response(&self, response: &impl Serialize) -> Result<(), ScanError> {

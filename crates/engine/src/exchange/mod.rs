@@ -1,0 +1,11 @@
+//! Intermediate rows that stay on the node that produced them until another fragment reads them.
+
+mod part;
+mod resume;
+mod store;
+mod writer;
+
+pub use part::{ChunkAddress, Location, Part};
+pub use resume::{DuplicateFilter, StreamLog};
+pub use store::{ChunkExchange, OutputStore};
+pub use writer::{OutputLayout, Partitioning, materialize_rows};

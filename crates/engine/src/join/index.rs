@@ -1,0 +1,160 @@
+//! Maps the distinct 64-bit keys of a build side to consecutive slots.
+
+use lakeshared_columnar::{Bitmap, Bounds};
+
+use crate::batch::is_sparse;
+use crate::kernels::{build_mask, collect_indexes, fill_masked, map_values, prefetch};
+
+/// A ranked block covers `2^RANKED_BLOCK_SHIFT` consecutive key values.
+pub const RANKED_BLOCK_SHIFT: u32 = 5;
+
+/// Hash tables with more blocks than this exceed the second cache level.
+const MAX_CACHED_BLOCK_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layout {
+    /// Every value within the bounds is a key, and its slot is its offset from the minimum.
+    Consecutive,
+    /// A block has one bit for each value. The slot of a key is the number of smaller keys.
+    Ranked,
+    /// A block is the bucket of the hashes with the same `hash >> block_shift`, and its bits are a
+    /// Bloom filter over them. The slot of a key is the number of smaller hashes.
+    Hashed { block_shift: u32 },
+}
+
+/// 32 presence bits, and above them the number of keys in the preceding blocks. One load gives both.
+pub type Block = u64;
+
+pub struct KeyIndex {
+    pub layout: Layout,
+    pub bounds: Bounds,
+    pub key_count: usize,
+    /// The last block has no bits, and represents all keys outside the bounds.
+    pub blocks: Vec<Block>,
+    /// For `Hashed`, the hash of each slot's key.
+    pub hashes: Vec<u64>,
+}
+
+/// A bijection, so equal hashes prove equal keys.
+#[inline(always)]
+pub fn hash_key(key: i64) -> u64 {
+    let product = (key as u64).wrapping_mul(0xd6e8_feb8_6659_fd93);
+    (product ^ product >> 32).wrapping_mul(0xa076_1d64_78bd_642f)
+}
+
+#[inline(always)]
+pub fn get_bloom_bits(hash: u64) -> Block {
+    1 << (hash >> 20 & 31) | 1 << (hash >> 25 & 31)
+}
+
+/// Returns the number of keys in a ranked index whose offset is below `offset`.
+#[inline(always)]
+pub fn get_rank(blocks: &[Block], offset: u64) -> u32 {
+    let block = get_block(blocks, offset >> RANKED_BLOCK_SHIFT);
+    (block >> 32) as u32 + (block as u32 & !(u32::MAX << (offset & 31))).count_ones()
+}
+
+#[inline(always)]
+fn get_block(blocks: &[Block], block_index: u64) -> Block {
+    match blocks.len().checked_sub(1) {
+        Some(last_index) => blocks[(block_index as usize).min(last_index)],
+        None => 0,
+    }
+}
+
+impl KeyIndex {
+    pub fn get_byte_size(&self) -> usize {
+        (self.blocks.len() + self.hashes.len()) * size_of::<u64>()
+    }
+
+    /// Returns the fraction of the values in `bounds` that are keys. It is zero only if none is.
+    pub fn compute_density(&self, bounds: Bounds) -> f64 {
+        let (min, max) = (
+            bounds.min.max(self.bounds.min),
+            bounds.max.min(self.bounds.max),
+        );
+        if min > max {
+            return 0.0;
+        }
+        let count_values = |bounds: Bounds| bounds.get_span() as f64 + 1.0;
+        let key_count = if self.layout == Layout::Ranked {
+            let [start, last] = [min, max].map(|key| key.abs_diff(self.bounds.min));
+            f64::from(get_rank(&self.blocks, last + 1) - get_rank(&self.blocks, start))
+        } else {
+            self.key_count as f64 * count_values(Bounds::new(min, max)) / count_values(self.bounds)
+        };
+        key_count / count_values(bounds)
+    }
+
+    /// Returns the positions of `values` whose key is present. `Hashed` adds about 2% of the others.
+    pub fn test_keys<T: Copy>(&self, values: &[T], get_key: impl Fn(T) -> i64 + Copy) -> Bitmap {
+        let (blocks, min) = (self.blocks.as_slice(), self.bounds.min);
+        let get_offset = move |value| get_key(value).wrapping_sub(min) as u64;
+        match self.layout {
+            Layout::Consecutive => {
+                let key_count = self.key_count as u64;
+                build_mask(values, move |value| get_offset(value) < key_count)
+            }
+            Layout::Ranked => build_mask(values, move |value| {
+                let offset = get_offset(value);
+                get_block(blocks, offset >> RANKED_BLOCK_SHIFT) >> (offset & 31) & 1 != 0
+            }),
+            Layout::Hashed { block_shift } => build_mask(values, move |value| {
+                let hash = hash_key(get_key(value));
+                get_bloom_bits(hash) & !get_block(blocks, hash >> block_shift) == 0
+            }),
+        }
+    }
+
+    /// Removes the rows whose key is absent from `rows`.
+    pub fn retain_matches(&self, keys: &[i64], rows: &mut Bitmap) {
+        match self.layout {
+            Layout::Hashed { .. } => drop(self.find_slots(keys, rows)),
+            _ => rows.intersect(&self.test_keys(keys, |key| key)),
+        }
+    }
+
+    /// Like `retain_matches`, and returns the slot of each remaining row. Other rows get zero.
+    pub fn find_slots(&self, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
+        rows.intersect(&self.test_keys(keys, |key| key));
+        let (blocks, min) = (self.blocks.as_slice(), self.bounds.min);
+        let get_slot = move |key: i64| get_rank(blocks, key.wrapping_sub(min) as u64);
+        let mut slots = match self.layout {
+            Layout::Hashed { block_shift } => return self.search_buckets(block_shift, keys, rows),
+            Layout::Consecutive => map_values(keys, move |key| key.wrapping_sub(min) as u32),
+            Layout::Ranked if is_sparse(rows) => {
+                let (positions, mut slots) = (collect_indexes(rows), vec![0; keys.len()]);
+                let found = map_values(&positions, move |row| get_slot(keys[row as usize]));
+                for (row, slot) in positions.into_iter().zip(found) {
+                    slots[row as usize] = slot;
+                }
+                return slots;
+            }
+            Layout::Ranked => map_values(keys, get_slot),
+        };
+        fill_masked(&mut slots, rows, false, 0);
+        slots
+    }
+
+    fn search_buckets(&self, block_shift: u32, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
+        let (blocks, hashes) = (self.blocks.as_slice(), self.hashes.as_slice());
+        let positions = collect_indexes(rows);
+        let buckets = map_values(&positions, move |row| {
+            let hash = hash_key(keys[row as usize]);
+            let get_start = |block_index| (get_block(blocks, block_index) >> 32) as u32;
+            let block_index = hash >> block_shift;
+            (hash, get_start(block_index), get_start(block_index + 1))
+        });
+        if blocks.len() > MAX_CACHED_BLOCK_COUNT {
+            (buckets.iter()).for_each(|&(_, start, _)| prefetch(&hashes[start as usize]));
+        }
+        let mut slots = vec![0; keys.len()];
+        for (row, (hash, start, end)) in positions.into_iter().zip(buckets) {
+            match hashes[start as usize..end as usize].binary_search(&hash) {
+                Ok(position) => slots[row as usize] = start + position as u32,
+                Err(_) => rows.set(row as usize, false),
+            }
+        }
+        slots
+    }
+}

@@ -1,0 +1,38 @@
+//! Fills one vector from many threads.
+
+use parking_lot::Mutex;
+
+use crate::scheduler::map_items;
+use crate::{ExecutionContext, Result};
+
+/// Returns the concatenation of slices with the given `lengths`, followed by `padding_len` default
+/// values. `fill_slice` receives the index of a slice, and the slice with default values.
+pub fn concatenate_slices<T: Copy + Default + Send>(
+    context: &ExecutionContext,
+    lengths: impl Iterator<Item = usize> + Clone,
+    padding_len: usize,
+    fill_slice: impl Fn(usize, &mut [T]) + Sync,
+) -> Result<Vec<T>> {
+    let total_len: usize = lengths.clone().sum();
+    let mut output = vec![T::default(); total_len + padding_len];
+    let mut remainder = output.as_mut_slice();
+    let slices: Vec<Mutex<&mut [T]>> = lengths
+        .map(|len| remainder.split_off_mut(..len).expect("len is in the total"))
+        .map(Mutex::new)
+        .collect();
+    map_items(context, slices.len(), total_len, |index| {
+        fill_slice(index, &mut slices[index].lock());
+        Ok(())
+    })?;
+    Ok(output)
+}
+
+/// Returns the sum of the preceding `lengths` for each of them, and then the total.
+pub fn compute_offsets(lengths: impl Iterator<Item = usize>) -> Vec<u32> {
+    let mut total = 0;
+    let end_offsets = lengths.map(|len| {
+        total += len as u32;
+        total
+    });
+    std::iter::once(0).chain(end_offsets).collect()
+}

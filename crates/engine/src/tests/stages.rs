@@ -1,0 +1,220 @@
+//! Tests of plans with several stages: nesting, broadcast, partitioning, spilling and resumption.
+
+use std::sync::Arc;
+
+use lakeshared_plan::AggregateFunction::{Count, Sum};
+use lakeshared_plan::DataType::{self, Int8};
+use lakeshared_plan::Expression::Column;
+use lakeshared_plan::{Aggregate, JoinKind, Plan};
+use lakeshared_types::Datum;
+
+use super::builders::*;
+use super::exchange_cluster::ExchangeCluster;
+use super::harness::*;
+use super::reference::{canonicalize, interpret_plan};
+use super::staged_generator::{StagedGenerator, TYPES};
+use crate::chunk::Chunk;
+use crate::exchange::Part;
+use crate::{
+    DuplicateFilter, FragmentOutput, Morsel, NodeLimits, NodeResources, StageLimits, StreamLog,
+};
+
+const TRIPLE_TYPES: [DataType; 3] = [Int8; 3];
+
+fn sort_rows(types: &[DataType], rows: Vec<Row>) -> Vec<String> {
+    let format_row = |row: Row| {
+        let datums = types
+            .iter()
+            .zip(&row)
+            .map(|(&data_type, datum)| canonicalize(data_type, datum));
+        format!("{:?}", datums.collect::<Row>())
+    };
+    let mut rows: Vec<String> = rows.into_iter().map(format_row).collect();
+    rows.sort();
+    rows
+}
+
+fn create_triples(row_count: i64, create_triple: impl Fn(i64) -> [i64; 3]) -> Vec<Row> {
+    (0..row_count)
+        .map(|index| create_triple(index).map(Datum::Word).into())
+        .collect()
+}
+
+fn split_rows(rows: &[Row]) -> Vec<Morsel> {
+    rows.chunks(7000)
+        .map(|rows| create_morsel(&TRIPLE_TYPES, rows))
+        .collect()
+}
+
+fn scan_triples(table_index: usize) -> Plan {
+    scan_all_columns(table_index, &TRIPLE_TYPES)
+}
+
+/// Joins the triples of tables 0 and 1 on their first `key_count` columns, and sums each column.
+fn sum_joined_triples(kind: JoinKind, key_count: usize) -> Plan {
+    let join = Plan::HashJoin {
+        kind,
+        probe: scan_triples(0).into(),
+        build: scan_triples(1).into(),
+        keys: (0..key_count)
+            .map(|index| (Column(index), Column(index)))
+            .collect(),
+        conditions: Vec::new(),
+    };
+    let columns = 0..list_output_types(&join).len();
+    let sums = columns.map(|index| create_call(Sum, Some(Column(index))));
+    add_aggregation(
+        join,
+        Vec::new(),
+        sums.chain([create_call(Count, None)]).collect(),
+    )
+}
+
+#[test]
+fn random_trees_match_the_reference_under_every_distribution() {
+    let factor = std::env::var("ENGINE_SEED_FACTOR").map_or(1, |text| text.parse().unwrap());
+    let (mut nonempty_count, mut join_count, mut merge_count, mut spill_count) = (0, 0, 0, 0);
+    let seed_count = 1000 * factor;
+    for seed in 0..seed_count {
+        let mut generator = StagedGenerator::new(seed);
+        let plan = generator.generate_plan(3);
+        let limits = StageLimits {
+            node_count: generator.choose(&[1, 2, 3, 8]),
+            memory_bytes: generator.choose(&[8000, 40_000, usize::MAX]),
+            inline_bytes: generator.choose(&[0, 0, 5000, usize::MAX]),
+            min_partitioned_row_count: generator.choose(&[0, usize::MAX]),
+        };
+        let exchange_bytes = generator.choose(&[0, 5000, usize::MAX]);
+        let mut cluster =
+            ExchangeCluster::new(&generator.tables, limits, usize::MAX, exchange_bytes);
+        let (actual, spilled_bytes) = cluster.run_plan(&plan).unwrap();
+        let expected = interpret_plan(&plan, &generator.rows).unwrap();
+        nonempty_count += u64::from(!expected.is_empty());
+        assert_eq!(
+            sort_rows(&TYPES, actual),
+            sort_rows(&TYPES, expected),
+            "seed {seed}"
+        );
+        join_count += u64::from(cluster.partitioned_join_count > 0);
+        merge_count += u64::from(cluster.partitioned_merge_count > 0);
+        spill_count += u64::from(spilled_bytes > 0);
+    }
+    let counts = [nonempty_count, join_count, merge_count, spill_count];
+    assert!(
+        counts.iter().all(|count| count * 10 > seed_count),
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn index_with_many_partitions_finds_unique_repeated_and_composite_keys() {
+    // The steps select the consecutive, the ranked and the hashed layout.
+    for key_step in [1, 7, 1 << 45] {
+        for (key_count, shuffle_factor) in [(40_000, 1), (40_000, 7919), (15_000, 7919)] {
+            let create_triple = |key: i64, index| [key * key_step, key % 5 * key_step, index];
+            let rows = [
+                create_triples(10_000, |index| {
+                    create_triple(index * 13 % 41_000 - 500, index)
+                }),
+                create_triples(40_000, |index| {
+                    create_triple(index * shuffle_factor % key_count, index)
+                }),
+            ];
+            let tables = rows.each_ref().map(|rows| split_rows(rows));
+            for (kind, column_count) in [(JoinKind::Left, 1), (JoinKind::Inner, 2)] {
+                let plan = sum_joined_triples(kind, column_count);
+                let case = (key_step, key_count, shuffle_factor, kind);
+                assert_eq!(
+                    run_plan(&plan, &tables, 1),
+                    interpret_plan(&plan, &rows),
+                    "{case:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn join_and_distinct_count_larger_than_memory_spill() {
+    const ROW_COUNT: i64 = 400_000;
+    const MEMORY_BYTES: usize = 4 << 20;
+    let rows = create_triples(ROW_COUNT, |index| {
+        [index * 7919 % ROW_COUNT << 20, index, 1]
+    });
+    let tables = [split_rows(&rows)];
+    let distinct_count = Aggregate {
+        is_distinct: true,
+        ..create_call(Count, Some(Column(4)))
+    };
+    let join = add_inner_join(scan_triples(0), scan_triples(0));
+    let plan = add_aggregation(
+        join,
+        Vec::new(),
+        vec![create_call(Count, None), distinct_count],
+    );
+    for node_count in [1, 3] {
+        let limits = StageLimits::new(node_count, MEMORY_BYTES);
+        let mut cluster = ExchangeCluster::new(&tables, limits, MEMORY_BYTES, MEMORY_BYTES / 4);
+        let (rows, spilled_bytes) = cluster.run_plan(&plan).unwrap();
+        assert_eq!(rows, [[ROW_COUNT; 2].map(Datum::Word)]);
+        assert!(spilled_bytes > 0 && cluster.partitioned_join_count > 0);
+    }
+}
+
+#[test]
+fn equal_subplans_run_once() {
+    let tables = [split_rows(&create_triples(100, |index| {
+        [index % 10, index, 0]
+    }))];
+    let groups = add_aggregation(
+        scan_triples(0),
+        vec![Column(0)],
+        vec![create_call(Count, None)],
+    );
+    let mut cluster = ExchangeCluster::new(&tables, StageLimits::new(2, 1 << 30), 1 << 30, 0);
+    let (rows, _) = cluster
+        .run_plan(&add_inner_join(groups.clone(), groups))
+        .unwrap();
+    assert_eq!((rows.len(), cluster.scan_stage_count), (10, 1));
+}
+
+#[test]
+fn duplicate_filter_removes_each_delivered_row_once() {
+    let context =
+        create_context(usize::MAX).with_node_resources(Arc::new(NodeResources::new(NodeLimits {
+            spill_directory: Some(std::env::temp_dir()),
+            ..NodeLimits::default()
+        })));
+    let create_output = |texts: &[Option<&str>]| {
+        let rows: Vec<Row> = texts
+            .iter()
+            .map(|text| vec![text.map_or(Datum::Null, encode_text)])
+            .collect();
+        let Morsel {
+            row_count, columns, ..
+        } = create_morsel(&[DataType::Text], &rows);
+        FragmentOutput {
+            grouping_index: 0,
+            part: Part::from_chunk(Chunk { row_count, columns }, 0),
+        }
+    };
+    let (mut log, mut filter) = (StreamLog::new(&context), DuplicateFilter::new(&context));
+    log.append_output(&create_output(&[Some("a"), None, Some("a"), Some("b")]));
+    filter.add_stream(log).unwrap();
+    let mut filter_rows = |texts| {
+        let chunk = filter
+            .filter_output(create_output(texts))
+            .unwrap()
+            .part
+            .get_chunk()
+            .unwrap();
+        let datums = (0..chunk.row_count).map(|row| chunk.columns[0].get_value(row).to_datum());
+        (datums.collect::<Row>(), filter.check_completion().is_ok())
+    };
+    let repeated_rows = [Some(""), Some("a"), Some("a"), Some("a"), None];
+    assert_eq!(
+        filter_rows(&repeated_rows),
+        (["", "a"].map(encode_text).into(), false)
+    );
+    assert_eq!(filter_rows(&[Some("b"), None]), (vec![Datum::Null], true));
+}
