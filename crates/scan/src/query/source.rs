@@ -87,6 +87,7 @@ impl<'a> ShardSource<'a> {
         wait_limit: WaitLimit<'a>,
     ) -> Result<ShardSource<'a>, ScanError> {
         let start_time = Instant::now();
+        shards.iter().for_each(|shard| shard.request_lsn(lsn));
         for shard in &shards {
             shard.wait_for_lsn(lsn, wait_limit)?;
         }

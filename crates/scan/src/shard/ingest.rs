@@ -14,7 +14,7 @@ use super::wal_cursor::WalCursor;
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Scans can take the lock after each step of this much WAL.
-const BYTES_PER_STEP: u64 = 256 << 10;
+const BYTES_PER_STEP: u64 = 512 << 10;
 /// Tables with images of up to this size in total are loaded as soon as the shard starts.
 const IMMEDIATE_PRELOAD_BYTES: u64 = 16 << 20;
 /// Larger tables wait for this long, so that they do not delay the tables that scans ask for.
@@ -78,7 +78,8 @@ fn follow_log(shard: &Shard) -> anyhow::Result<()> {
     shard.state_changed.notify_all();
     tracing::info!(shard = %shard.id, lsn = %manifest.covered_lsn, "following the log");
 
-    let mut cursor = WalCursor::new(config, manifest.covered_lsn);
+    let mut cursor = WalCursor::new(config, shard.id, manifest.covered_lsn);
+    *shard.requester.lock() = cursor.get_requester();
     while !shard.is_stopped() {
         cursor.receive_wal(RECEIVE_TIMEOUT)?;
         let mut state = shard.state.lock();

@@ -146,21 +146,23 @@ fn replay_and_install(
     start_lsn: Lsn,
     requests: &[LoadRequest],
 ) -> anyhow::Result<()> {
-    let mut cursor = WalCursor::new(&shard.resources.config, start_lsn);
+    let mut cursor = WalCursor::new(&shard.resources.config, shard.id, start_lsn);
     while !shard.is_stopped() {
         let mut state = shard.state.lock();
         let target_lsn = state.applied_lsn;
+        cursor.get_requester().request_lsn(target_lsn);
         let is_connected = cursor.get_lsn() > start_lsn;
         let lag_bytes = target_lsn.bytes_since(cursor.get_lsn());
         if is_connected && (1..=MAX_LOCKED_REPLAY_BYTES).contains(&lag_bytes) {
             cursor.receive_wal(LOCKED_RECEIVE_TIMEOUT)?;
             cursor.apply_records(&mut catalog, target_lsn);
         }
-        if cursor.get_lsn() == target_lsn {
+        // Records that the cursor has passed beyond `target_lsn` belong to other shards.
+        if (start_lsn..=cursor.get_lsn()).contains(&target_lsn) {
             install_relations(shard, &mut catalog, state, requests);
             return Ok(());
         }
-        if cursor.get_lsn() > target_lsn {
+        if start_lsn > target_lsn {
             shard
                 .state_changed
                 .wait_for(&mut state, UNLOCKED_RECEIVE_TIMEOUT);

@@ -20,6 +20,7 @@ use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::FileCache;
+use lakeshared_log_client::LsnRequester;
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Lsn, RelationId, ShardId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -60,6 +61,7 @@ pub struct Shard {
     state: Mutex<ShardState>,
     /// Signalled when `applied_lsn` advances or a load ends.
     state_changed: Condvar,
+    requester: Mutex<LsnRequester>,
     /// The size of the images that the shard may load before any scan asks for them.
     preload_limit_bytes: u64,
     image_files: Mutex<Vec<Weak<ImageFile>>>,
@@ -117,6 +119,7 @@ impl Shard {
             resources,
             state: Mutex::new(state),
             state_changed: Condvar::new(),
+            requester: Mutex::default(),
             image_files: Mutex::default(),
             is_stopped: Mutex::new(false),
             stopped: Condvar::new(),
@@ -165,6 +168,11 @@ impl Shard {
 
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
         Some(self.state.lock().oldest_snapshot_lsn).filter(|&lsn| lsn != Lsn::INVALID)
+    }
+
+    /// Makes the log deliver the WAL through `lsn` at once.
+    pub fn request_lsn(&self, lsn: Lsn) {
+        self.requester.lock().request_lsn(lsn);
     }
 
     pub fn wait_for_lsn(&self, lsn: Lsn, limit: WaitLimit<'_>) -> Result<(), ScanError> {
