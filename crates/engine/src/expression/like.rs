@@ -8,7 +8,8 @@ use memchr::memmem::Finder;
 
 use super::operand::Operand;
 use crate::Result;
-use crate::kernels::build_mask;
+use crate::kernels::{build_mask, build_zipped_mask, try_filter_rows};
+use crate::value::get_payload;
 
 /// Searching this many datums in one pass costs about as much as matching one row separately.
 const MAX_DATUMS_PER_ROW: u64 = 3;
@@ -48,25 +49,70 @@ impl LikePattern {
         Ok(LikePattern { segments })
     }
 
-    /// Returns a subset of `rows` with all that can match, from one search of the operand's datums
-    /// for a literal of the pattern. Returns `None` if matching each row is cheaper.
-    pub fn select_candidates(&self, operand: &Operand<'_>, rows: &Bitmap) -> Option<Bitmap> {
-        let (_, middle) = self.segments[1..].split_last()?;
-        let finders = middle.iter().map(|segment| &segment.prefix_finder);
-        let finder = finders.max_by_key(|finder| finder.needle().len())?;
-        let Interpretation::Datums(datums) = operand.get_encoding().1 else {
-            return None;
+    /// Returns the matching subset of `rows`, from one search of the operand's datums for a literal
+    /// of the pattern. Returns `None` if matching each row is cheaper.
+    pub fn select_rows(&self, operand: &Operand<'_>, rows: &Bitmap) -> Result<Option<Bitmap>> {
+        let (Some(literal), Interpretation::Datums(datums)) =
+            (self.find_floating_literal(), operand.get_encoding().1)
+        else {
+            return Ok(None);
         };
         let indexes = &operand.decode().values;
         let Bounds { min, max } = Bounds::from_values(indexes);
         let is_dense = max.abs_diff(min) < MAX_DATUMS_PER_ROW * rows.count_ones() as u64;
-        if finder.needle().is_empty() || !is_dense || max as usize >= datums.len() {
-            return None;
+        if !is_dense || max as usize >= datums.len() {
+            return Ok(None);
         }
-        let table = find_candidate_datums(finder, datums, min as usize..=max as usize);
-        let mut candidates = build_mask(indexes, |index| table[(index - min) as usize]);
-        candidates.intersect(rows);
-        Some(candidates)
+        let results = self.match_datums(literal, datums, min as usize..=max as usize);
+        let select = |expected| {
+            let mut mask = build_mask(indexes, |index| results[(index - min) as usize] == expected);
+            mask.intersect(rows);
+            mask
+        };
+        let mut matches = select(Some(true));
+        if results.contains(&None) {
+            matches.unite(&try_filter_rows(&select(None), |row| {
+                get_payload(operand.get_value(row)).map(|text| self.is_match(&text))
+            })?);
+        }
+        Ok(Some(matches))
+    }
+
+    /// Returns the longest literal that starts a segment without an anchor.
+    fn find_floating_literal(&self) -> Option<&[u8]> {
+        let (_, middle) = self.segments[1..].split_last()?;
+        let literals = middle.iter().map(|segment| segment.prefix_finder.needle());
+        literals
+            .filter(|literal| !literal.is_empty())
+            .max_by_key(|literal| literal.len())
+    }
+
+    /// Returns `None` for each compressed value and TOAST pointer.
+    fn match_datums(
+        &self,
+        literal: &[u8],
+        datums: &DatumList,
+        indexes: RangeInclusive<usize>,
+    ) -> Vec<Option<bool>> {
+        let (bytes, end_offsets) = datums.get_buffers();
+        let first_offset = indexes
+            .start()
+            .checked_sub(1)
+            .map_or(0, |index| end_offsets[index]);
+        let candidates =
+            find_candidate_offsets(literal, &bytes[first_offset..end_offsets[*indexes.end()]]);
+        let mut candidates = candidates.iter_ones().map(|offset| first_offset + offset);
+        let (mut start, mut candidate) = (first_offset, candidates.next());
+        let match_datum = |&end: &usize| {
+            let datum = &bytes[std::mem::replace(&mut start, end)..end];
+            let has_candidate = candidate.is_some_and(|offset| offset < end);
+            if has_candidate {
+                candidate = candidates.find(|&offset| offset >= end);
+            }
+            let text = get_plain_payload(datum)?;
+            Some(has_candidate && self.is_match(text))
+        };
+        end_offsets[indexes].iter().map(match_datum).collect()
     }
 
     pub fn is_match(&self, text: &[u8]) -> bool {
@@ -129,38 +175,31 @@ impl Segment {
     }
 }
 
-/// Tells for each datum in `indexes` whether a match of `finder` starts in it, or its text is not
-/// stored as plain bytes.
-fn find_candidate_datums(
-    finder: &Finder<'_>,
-    datums: &DatumList,
-    indexes: RangeInclusive<usize>,
-) -> Vec<bool> {
-    let (bytes, end_offsets) = datums.get_buffers();
-    let mut start = indexes
-        .start()
-        .checked_sub(1)
-        .map_or(0, |index| end_offsets[index]);
-    let bytes = &bytes[..end_offsets[*indexes.end()]];
-    let find_match = |start| {
-        finder
-            .find(&bytes[start..])
-            .map_or(usize::MAX, |offset| start + offset)
+/// Returns the offsets at which four bytes of `literal` match. Unlike `Finder`, this has no
+/// branches, so common letters do not slow it down.
+fn find_candidate_offsets(literal: &[u8], bytes: &[u8]) -> Bitmap {
+    let last_index = literal.len() - 1;
+    let offset_count = bytes.len().saturating_sub(last_index);
+    let match_pair = |indexes: [usize; 2]| {
+        let [left, right] = indexes.map(|index| &bytes[index.min(bytes.len())..][..offset_count]);
+        let expected = indexes.map(|index| literal[index]);
+        build_zipped_mask(left, right, move |left, right| {
+            (left == expected[0]) & (right == expected[1])
+        })
     };
-    let mut match_offset = find_match(start);
-    let test_datum = |&end: &usize| {
-        // The varlena header of a TOAST pointer is 1, and that of a compressed value ends in 0b10.
-        let is_plain = bytes
-            .get(start)
-            .is_some_and(|&header| header != 1 && header & 0b11 != 0b10);
-        let has_match = match_offset < end;
-        if has_match {
-            match_offset = find_match(end);
-        }
-        start = end;
-        has_match || !is_plain
-    };
-    end_offsets[indexes].iter().map(test_datum).collect()
+    let mut offsets = match_pair([0, last_index]);
+    offsets.intersect(&match_pair([literal.len() / 3, literal.len() * 2 / 3]));
+    offsets
+}
+
+/// Decodes only the header's form, because `DatumList` gives the length.
+#[inline]
+fn get_plain_payload(datum: &[u8]) -> Option<&[u8]> {
+    match datum.split_first()? {
+        (1, _) => None,
+        (header, payload) if header & 0b01 != 0 => Some(payload),
+        (header, _) => datum.get(4..).filter(|_| header & 0b10 == 0),
+    }
 }
 
 fn skip_character(text: &[u8]) -> Option<&[u8]> {

@@ -113,11 +113,12 @@ impl ValueTest {
                 ));
             }
         }
-        let candidates = match self {
-            ValueTest::Like(pattern) => pattern.select_candidates(operand, rows),
-            _ => None,
-        };
-        try_filter_rows(candidates.as_ref().unwrap_or(rows), |row| {
+        if let ValueTest::Like(pattern) = self
+            && let Some(matches) = pattern.select_rows(operand, rows)?
+        {
+            return Ok(matches);
+        }
+        try_filter_rows(rows, |row| {
             self.test_value(data_type, operand.get_value(row))
         })
     }
