@@ -37,6 +37,8 @@ difference. One run used a server that was modified to log command IDs without e
 except on tuples that a single transaction had only locked: 6,022,863 records, no difference. The committed checker cannot
 repeat that run.
 
+A later run with the suites of all contrib modules (6,511,592 records, 8.9 GiB, 62,215 final pages) found none either.
+
 The checker found no error in a redo routine. It found two pages that PostgreSQL does not log completely:
 
 - `CREATE DATABASE` logs visibility map pages as standard pages, so all their bits fall in the omitted hole. Missing bits are safe.
