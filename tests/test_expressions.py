@@ -4,9 +4,11 @@ import random
 
 import pytest
 
+from harness.cluster import wait_until
 from harness.differential.compare import get_outcome, list_columnar_scans
 from harness.differential.runner import create_database
 from harness.differential.schema import DATABASE_LOCALES, split_words
+from harness.suites import create_public_directory
 
 # For some pairs of such text, glibc's strxfrm and strcoll disagree.
 TEXT_CHARACTERS = "aabbAB iI01-_.,\n\\éÉ\u0301ßİıΣς٣日\U0001f600"  # noqa: RUF001
@@ -89,6 +91,29 @@ def test_every_character_has_the_case_of_its_locale(sessions):
         WHERE n NOT BETWEEN 55296 AND 57343 GROUP BY n / 64
     """)
     sessions.check_pushdown("SELECT DISTINCT lower(a), upper(a) FROM t")
+
+
+def test_a_scan_node_without_the_locale_refuses_to_order_text(start_cluster, monkeypatch):
+    with create_public_directory() as directory:
+        (directory / "private.utf8").symlink_to("/usr/lib/locale/en_US.utf8")
+        with monkeypatch.context() as patch:
+            patch.setenv("LOCPATH", str(directory))
+            cluster = start_cluster()
+        cluster.query("""
+            CREATE COLLATION private (locale = 'private.utf8');
+            CREATE TABLE t AS SELECT unnest('{a, B, c}'::text[]) COLLATE private AS a
+        """)
+        with cluster.connect(columnar="prefer") as first, cluster.connect(columnar="off") as second:
+            sessions, sql = Sessions(first, second), "SELECT a FROM t WHERE a < 'b'"
+            wait_until(lambda: sessions.compare_query(sql), "scan nodes run the query")
+            cluster.kill_nodes("scan1", "scan2")
+            cluster.start()
+
+            def is_refused():
+                return "no such locale" in list_columnar_scans(first, sql)[0]["Row Path Reason"]
+
+            wait_until(is_refused, "the restarted scan nodes answer")
+            assert not sessions.compare_query(sql)
 
 
 def test_ordering_with_icu_rules_stays_in_postgres(sessions):
