@@ -6,9 +6,13 @@ use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
+use tokio_postgres::config::ChannelBinding;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
+
+/// These clients verify the server's certificate instead. Their TLS library provides no binding.
+const CHANNEL_BINDING: ChannelBinding = ChannelBinding::Disable;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SqlError {
@@ -51,6 +55,8 @@ pub fn connect_with_options(
     config: &ClusterConfig,
     options: &postgres::Config,
 ) -> Result<postgres::Client, SqlError> {
+    let mut options = options.clone();
+    options.channel_binding(CHANNEL_BINDING);
     Ok(options.connect(build_tls_connector(config)?)?)
 }
 
@@ -73,9 +79,9 @@ pub fn query_node(
     timeout: Duration,
 ) -> Result<postgres::Row, SqlError> {
     let run_query = async {
-        let dsn = build_node_dsn(config, node);
-        let (client, connection) =
-            tokio_postgres::connect(&dsn, build_tls_connector(config)?).await?;
+        let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
+        options.channel_binding(CHANNEL_BINDING);
+        let (client, connection) = options.connect(build_tls_connector(config)?).await?;
         let connection = tokio::spawn(connection);
         let row = client.query_one(sql, &[]).await?;
         // An orderly close keeps the server from logging a lost connection.
