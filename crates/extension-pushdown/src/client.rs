@@ -37,11 +37,11 @@ thread_local! {
 struct ConnectionPool {
     idle_connections: Vec<NodeConnection>,
     /// The time of each node's latest failure.
-    failures: Vec<(&'static NodeConfig, Instant)>,
+    failures: Vec<(NodeConfig, Instant)>,
 }
 
 struct NodeConnection {
-    node: &'static NodeConfig,
+    node: NodeConfig,
     connection: Connection,
 }
 
@@ -66,10 +66,12 @@ fn get_cluster() -> &'static ClusterConfig {
 impl ConnectionPool {
     /// Returns the scan nodes in random order, which spreads sessions over them, with recently
     /// failed nodes last.
-    fn list_nodes_to_try(&mut self) -> Vec<&'static NodeConfig> {
+    fn list_nodes_to_try(&mut self) -> Vec<NodeConfig> {
         self.failures
             .retain(|(_, time)| time.elapsed() < FAILURE_PENALTY_DURATION);
-        let mut nodes = get_cluster().list_nodes(Role::Scan);
+        let placement = get_cluster().get_placement();
+        let nodes = placement.list_serving_nodes(Role::Scan);
+        let mut nodes: Vec<NodeConfig> = nodes.into_iter().cloned().collect();
         // A generator that the postmaster has used would repeat in every backend.
         // SAFETY: The functions read the clock and a global variable.
         let seed = unsafe { pg_sys::GetCurrentTimestamp() ^ i64::from(pg_sys::MyProcPid) };
@@ -82,11 +84,19 @@ impl ConnectionPool {
         nodes
     }
 
-    fn record_failure(&mut self, node: &'static NodeConfig) {
-        self.idle_connections.retain(|idle| idle.node != node);
-        self.failures
-            .retain(|(failed_node, _)| *failed_node != node);
-        self.failures.push((node, Instant::now()));
+    fn record_failure(&mut self, node: &NodeConfig) {
+        self.idle_connections.retain(|idle| idle.node != *node);
+        self.failures.retain(|(failed_node, _)| failed_node != node);
+        self.failures.push((node.clone(), Instant::now()));
+    }
+
+    /// Closes the connections to nodes that have left the placement.
+    fn take_idle_connection(&mut self) -> Option<NodeConnection> {
+        let placement = get_cluster().get_placement();
+        let nodes = placement.list_serving_nodes(Role::Scan);
+        self.idle_connections
+            .retain(|idle| nodes.contains(&&idle.node));
+        self.idle_connections.pop()
     }
 
     fn release_connection(&mut self, connection: NodeConnection) {
@@ -97,10 +107,11 @@ impl ConnectionPool {
 }
 
 impl NodeConnection {
-    fn connect(node: &'static NodeConfig) -> Result<NodeConnection, NetError> {
+    fn connect(node: &NodeConfig) -> Result<NodeConnection, NetError> {
         let secret = &get_cluster().cluster_secret.0;
         let connection = Connection::connect(&node.address, SERVICE, secret, CONNECT_TIMEOUT)?;
         connection.sender.set_write_timeout(HEARTBEAT_TIMEOUT)?;
+        let node = node.clone();
         Ok(NodeConnection { node, connection })
     }
 
@@ -143,8 +154,8 @@ impl RemoteScan {
     /// Sends `query` to one scan node after another until one responds, and returns its first event.
     pub fn start(query: Query) -> Result<(RemoteScan, ScanEvent), ScanError> {
         let request = ScanRequest::Execute(query);
-        if let Some(idle) = POOL.with_borrow_mut(|pool| pool.idle_connections.pop()) {
-            let node = idle.node;
+        if let Some(idle) = POOL.with_borrow_mut(ConnectionPool::take_idle_connection) {
+            let node = &idle.node.clone();
             match idle.send_request(&request) {
                 Ok(response) => return RemoteScan::accept_first_result(response),
                 Err(_) => POOL.with_borrow_mut(|pool| pool.record_failure(node)),
@@ -152,7 +163,7 @@ impl RemoteScan {
         }
         // This includes the node of the idle connection, which may only have restarted.
         let mut failures = Vec::new();
-        for node in POOL.with_borrow_mut(ConnectionPool::list_nodes_to_try) {
+        for node in &POOL.with_borrow_mut(ConnectionPool::list_nodes_to_try) {
             check_for_interrupts!();
             match NodeConnection::connect(node)
                 .and_then(|connection| connection.send_request(&request))
@@ -187,9 +198,9 @@ impl RemoteScan {
         match connection.receive_result() {
             Ok(result) => self.accept_result(connection, result),
             Err(error) => {
-                POOL.with_borrow_mut(|pool| pool.record_failure(connection.node));
+                POOL.with_borrow_mut(|pool| pool.record_failure(&connection.node));
                 Err(ScanError::Unavailable(describe_failure(
-                    connection.node,
+                    &connection.node,
                     &error,
                 )))
             }
