@@ -11,7 +11,8 @@ from pathlib import Path
 from bench.duckdb_peer import time_duckdb
 from bench.load import Load, Measurements, run_load
 from bench.measurement import format_latencies, pin_process
-from harness.cluster import Cluster, get_program, reserve_port_range, run_temporary_cluster
+from bench.query_suite import start_cluster
+from harness.cluster import Cluster, get_program
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, run_write_mix, warm_buffers
 
 # The page path's scans must finish while pgbench is still running.
@@ -53,22 +54,6 @@ def parse_arguments() -> argparse.Namespace:
         parser.error(f"--scan-cores must be between 0 and {cpu_count - 1}")
     arguments.cluster_options = cluster_options
     return arguments
-
-
-def start_cluster(stack: ExitStack, arguments: argparse.Namespace) -> Cluster:
-    options = [
-        "--retention=30s",
-        f"--readers={arguments.readers}",
-        f"--config=scan.worker_threads={arguments.scan_cores}",
-        *arguments.cluster_options,
-    ]
-    if arguments.data_dir is None:
-        return stack.enter_context(run_temporary_cluster(*options))
-    cluster = Cluster(arguments.data_dir)
-    if not cluster.config_path.exists():
-        options.insert(0, f"--base-port={stack.enter_context(reserve_port_range())}")
-    cluster.start(*options)
-    return cluster
 
 
 def prepare_ledger(cluster: Cluster, arguments: argparse.Namespace) -> None:
@@ -152,7 +137,7 @@ def run_benchmark(cluster: Cluster, arguments: argparse.Namespace, scan_cpus: li
     differing_names = compare_paths_under_load(cluster, writes)
     if not arguments.skip_duckdb:
         print(f"DuckDB in memory, static copy, one client, the same {len(scan_cpus)} cores")
-        time_duckdb(cluster, queries, scan_cpus)
+        time_duckdb(cluster.dsn, queries, scan_cpus)
     return not differing_names and not any(result.violations for result in results)
 
 
@@ -161,8 +146,14 @@ def main() -> int:
     cpus = sorted(os.sched_getaffinity(0))
     scan_cpus = cpus[-arguments.scan_cores :]
     os.sched_setaffinity(0, cpus[: len(cpus) - arguments.scan_cores])
+    options = [
+        "--retention=30s",
+        f"--readers={arguments.readers}",
+        f"--config=scan.worker_threads={arguments.scan_cores}",
+        *arguments.cluster_options,
+    ]
     with ExitStack() as stack:
-        cluster = start_cluster(stack, arguments)
+        cluster = start_cluster(stack, arguments.data_dir, options)
         is_correct = run_benchmark(cluster, arguments, scan_cpus)
         if arguments.data_dir:
             print(f'\nConnect:  {get_program("psql")} "{cluster.dsn}"')

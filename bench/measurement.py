@@ -29,6 +29,10 @@ def read_cpu_seconds(pids: Iterable[int]) -> float:
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
+def read_resident_bytes(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
 def pin_process(pid: int, cpus: Iterable[int]) -> None:
     """Restricts every thread of `pid`, and the threads that they start later, to `cpus`."""
     for task in Path(f"/proc/{pid}/task").iterdir():

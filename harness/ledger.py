@@ -7,6 +7,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+import psycopg
+
 from harness.cluster import REPOSITORY_ROOT, Cluster, Connection, get_program, run_program
 
 LEDGER_DIRECTORY = REPOSITORY_ROOT / "bench" / "ledger"
@@ -20,6 +22,11 @@ def load_ledger(dsn: str, loan_count: int, payment_count: int, seed: int = 1) ->
     variables = {"ON_ERROR_STOP": 1, "loans": loan_count, "payments": payment_count, "seed": seed}
     options = [f"--variable={name}={value}" for name, value in variables.items()]
     run_program("psql", "-X", "-q", *options, "-f", LEDGER_DIRECTORY / "schema.sql", dsn)
+
+
+def connect_to_dsn(dsn: str, columnar: str) -> Connection:
+    """Opens an autocommit connection to the database that `dsn` names."""
+    return psycopg.connect(dsn, options=f"-c lakeshared.columnar={columnar}", autocommit=True)
 
 
 def warm_buffers(dsn: str) -> None:

@@ -1,0 +1,1 @@
+"""Benchmarks of columnar scans on the ledger."""

@@ -1,0 +1,94 @@
+"""Loads the ledger if it is missing, and runs scenarios of columnar scans on it."""
+
+import argparse
+import os
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+from bench.query_suite import start_cluster
+from bench.scans.bulk_update import measure_bulk_update
+from bench.scans.clients import measure_clients
+from bench.scans.cold import measure_cold_scans
+from bench.scans.queries import compare_queries
+from bench.scans.setup import Setup
+from bench.scans.tails import measure_hot_row, measure_tails
+
+SCENARIOS = {
+    "queries": compare_queries,
+    "clients": measure_clients,
+    "tails": measure_tails,
+    "hot-row": measure_hot_row,
+    "bulk-update": measure_bulk_update,
+    "cold": measure_cold_scans,
+}
+# Short retention and small page caches keep the disk space of one machine low.
+CLUSTER_OPTIONS = [
+    "--readers=0",
+    "--retention=10s",
+    "--config=storage.disk_cache_mib=4096",
+    "--set=max_connections=600",
+]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="python -m bench.scans",
+        description=__doc__,
+        epilog="Other options, such as --set=shared_buffers=32GB, go to `lakeshared local up`.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        allow_abbrev=False,
+    )
+    add_option = parser.add_argument
+    add_option("scenarios", nargs="+", choices=list(SCENARIOS), help="run in the given order")
+    add_option("--loans", type=int, default=20_000_000, help="rows in loans")
+    add_option("--payments", type=int, default=20_000_000, help="initial rows in payments")
+    add_option("--seed", type=int, default=1, help="seed of the rows and the query parameters")
+    add_option("--rate", type=int, default=20_000, help="offered write commits per second")
+    add_option("--write-clients", type=int, default=128, help="pgbench connections")
+    add_option("--runs", type=int, default=5, help="timed runs of each query in `queries`")
+    add_option("--seconds", type=int, default=60, help="duration of `clients` and `hot-row`")
+    add_option("--clients", type=int, default=300, help="scan clients in `clients`")
+    add_option("--think-seconds", type=float, default=10, help="mean pause between their scans")
+    add_option("--tails", type=int, nargs="+", default=[1_200_000, 30_000_000], help="changes")
+    cpu_count = len(os.sched_getaffinity(0))
+    add_option(
+        "--scan-cores",
+        type=int,
+        default=max(cpu_count // 2, 1),
+        help="the cores of this process that DuckDB and local scan nodes get",
+    )
+    location = parser.add_mutually_exclusive_group()
+    location.add_argument("--data-dir", type=Path, help="keep the cluster running here")
+    location.add_argument(
+        "--dsn", help="use the writer of an existing cluster, and modify its data"
+    )
+    arguments, cluster_options = parser.parse_known_args()
+    arguments.cluster_options = cluster_options
+    if not 0 < arguments.scan_cores <= cpu_count:
+        parser.error(f"--scan-cores must be between 1 and {cpu_count}")
+    if arguments.dsn and arguments.cluster_options:
+        parser.error(f"unrecognized arguments: {' '.join(arguments.cluster_options)}")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    cpus = sorted(os.sched_getaffinity(0))
+    scan_cpus = cpus[-arguments.scan_cores :]
+    os.sched_setaffinity(0, cpus[: -arguments.scan_cores] or cpus)
+    with ExitStack() as stack:
+        cluster = None
+        if not arguments.dsn:
+            threads = f"--config=scan.worker_threads={arguments.scan_cores}"
+            options = [*CLUSTER_OPTIONS, threads, *arguments.cluster_options]
+            cluster = start_cluster(stack, arguments.data_dir, options)
+        setup = Setup(stack, arguments, cluster, scan_cpus)
+        for name in arguments.scenarios:
+            print(f"{name}: {setup.loan_count:,} loans, {len(scan_cpus)} scan cores", flush=True)
+            SCENARIOS[name](setup)
+    return 1 if setup.wrong_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
