@@ -27,7 +27,7 @@ GROUP BY 1, 3, 4 ORDER BY 2 DESC, 3, 1 LIMIT 10;
 -- Q4
 SELECT o_orderpriority, count(*) FROM orders
 WHERE o_orderdate >= '1993-07-01' AND o_orderdate < date '1993-07-01' + interval '3 months'
-    AND EXISTS (SELECT FROM lineitem WHERE l_orderkey = o_orderkey AND l_commitdate < l_receiptdate)
+    AND EXISTS (SELECT * FROM lineitem WHERE l_orderkey = o_orderkey AND l_commitdate < l_receiptdate)
 GROUP BY 1 ORDER BY 1;
 
 -- Q5
@@ -173,9 +173,9 @@ SELECT s_name, count(*)
 FROM supplier JOIN lineitem late ON late.l_suppkey = s_suppkey
     JOIN orders ON o_orderkey = late.l_orderkey JOIN nation ON n_nationkey = s_nationkey
 WHERE o_orderstatus = 'F' AND late.l_receiptdate > late.l_commitdate AND n_name = 'SAUDI ARABIA'
-    AND EXISTS (SELECT FROM lineitem WHERE l_orderkey = late.l_orderkey AND l_suppkey <> late.l_suppkey)
+    AND EXISTS (SELECT * FROM lineitem WHERE l_orderkey = late.l_orderkey AND l_suppkey <> late.l_suppkey)
     AND NOT EXISTS (
-        SELECT FROM lineitem
+        SELECT * FROM lineitem
         WHERE l_orderkey = late.l_orderkey AND l_suppkey <> late.l_suppkey
             AND l_receiptdate > l_commitdate)
 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 100;
@@ -183,7 +183,7 @@ GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 100;
 -- Q22
 SELECT substring(c_phone FOR 2), count(*), sum(c_acctbal) FROM customer
 WHERE substring(c_phone FOR 2) IN ('13', '31', '23', '29', '30', '18', '17')
-    AND NOT EXISTS (SELECT FROM orders WHERE o_custkey = c_custkey) AND c_acctbal > (
+    AND NOT EXISTS (SELECT * FROM orders WHERE o_custkey = c_custkey) AND c_acctbal > (
         SELECT avg(c_acctbal) FROM customer
         WHERE c_acctbal > 0.00
             AND substring(c_phone FOR 2) IN ('13', '31', '23', '29', '30', '18', '17'))
