@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use lakeshared_types::Lsn;
 
-use crate::disk::remove_file_if_present;
 use crate::node::Node;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,9 +50,11 @@ fn trim_log(node: &Node, samples: &mut CoverageSamples) -> anyhow::Result<()> {
     let mut acceptor = node.acceptor.lock();
     let lsn = lsn.min(acceptor.get_commit_lsn());
     let segments = acceptor.get_storage_mut().trim(lsn);
+    let recycler = acceptor.get_storage().get_recycler();
     drop(acceptor);
+    recycler.remove_unused_files()?;
     for segment in segments {
-        remove_file_if_present(&segment.path)?;
+        recycler.recycle_file(&segment.path)?;
     }
     Ok(())
 }

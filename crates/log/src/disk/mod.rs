@@ -5,13 +5,12 @@ mod history_file;
 mod preallocation;
 mod recovery;
 mod segment;
+mod segment_writer;
 #[cfg(test)]
 mod tests;
 mod view;
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,9 +22,10 @@ use lakeshared_types::Lsn;
 
 use self::files::rename_durably;
 pub(crate) use self::files::{remove_file_if_present, sync_directory};
-use self::preallocation::{Preallocator, RESERVED_BYTES};
+use self::preallocation::{Preallocator, RESERVED_BYTES, Recycler};
 use self::segment::Frame;
 pub(crate) use self::segment::{SEGMENT_MAGIC, Segment};
+use self::segment_writer::SegmentWriter;
 use self::view::ViewState;
 pub(crate) use self::view::{LogReader, LogView, ReadError};
 
@@ -45,9 +45,8 @@ pub(crate) enum DiskError {
 
 /// The file that receives appends.
 struct ActiveSegment {
-    file: File,
+    writer: SegmentWriter,
     segment: Segment,
-    offset: u64,
 }
 
 pub(crate) struct DiskLog {
@@ -115,6 +114,10 @@ impl DiskLog {
         &self.view
     }
 
+    pub(crate) fn get_recycler(&self) -> Recycler {
+        self.preallocator.recycler.clone()
+    }
+
     pub(crate) fn get_flush_lsn(&self) -> Lsn {
         self.flush_lsn
     }
@@ -180,13 +183,11 @@ impl DiskLog {
         // A write is never split. The margin keeps all but large ones inside the preallocated part.
         let switch_offset = self.settings.segment_bytes / 16 * 15;
         let active = match self.active.take() {
-            Some(active) if active.offset < switch_offset => active,
+            Some(active) if active.writer.offset < switch_offset => active,
             _ => self.begin_segment()?,
         };
         let active = self.active.insert(active);
-        active
-            .file
-            .write_all_at(&self.unwritten_frames, active.offset)
+        active.writer.write_bytes(&self.unwritten_frames)
     }
 
     fn begin_segment(&self) -> io::Result<ActiveSegment> {
@@ -196,9 +197,8 @@ impl DiskLog {
             path: spare.path,
         };
         Ok(ActiveSegment {
-            file: spare.file,
+            writer: spare.writer,
             segment,
-            offset: SEGMENT_MAGIC.len() as u64,
         })
     }
 
@@ -213,8 +213,8 @@ impl DiskLog {
         else {
             return Ok(());
         };
-        active.file.sync_data()?;
-        active.offset += self.unwritten_frames.len() as u64;
+        active.writer.file.sync_data()?;
+        active.writer.advance_past(&self.unwritten_frames);
         self.unwritten_frames.clear();
         self.unwritten_frames.shrink_to(RETAINED_BUFFER_BYTES);
         let mut state = self.view.state.lock();

@@ -2,32 +2,91 @@
 //!
 //! An append into blocks that were written before changes no metadata, so `fdatasync` needs no file
 //! system journal commit. A file's name does not depend on its LSNs, so taking one into use needs
-//! no system call.
+//! no system call. Under load, trimmed files are used again, which halves the bytes written. Their
+//! old frames have lower LSNs, so no reader accepts them.
 
+use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 
 use crossbeam_channel::Receiver;
+use parking_lot::Mutex;
 
-use super::files::{measure_free_bytes, remove_file_if_present, sync_directory};
-use super::segment::{SEGMENT_EXTENSION, SEGMENT_MAGIC};
+use super::files::{measure_free_bytes, remove_file_if_present, rename_durably, sync_directory};
+use super::segment::SEGMENT_EXTENSION;
+use super::segment_writer::SegmentWriter;
 
-/// Zeros are synced in steps of this size, so that a commit never queues behind a whole file.
-const FILL_STEP_BYTES: usize = 256 << 10;
 /// No segment is created with less free space. A node must be able to save a new term's history,
 /// because it trims only what a writer has told it is committed.
 pub(crate) const RESERVED_BYTES: u64 = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Recovery deletes files with this extension.
+pub(super) const RECYCLED_EXTENSION: &str = "recycled";
+/// Recycled files count as used space, so none is kept on a disk with less free space.
+const MIN_RECYCLING_FREE_BYTES: u64 = 8 << 30;
+const MAX_RECYCLED_FILE_COUNT: usize = 128;
+/// Twice the usual time between trims.
+const MAX_RECYCLED_FILE_AGE: Duration = Duration::from_secs(60);
 
-pub(crate) struct SpareSegment {
-    pub(crate) file: File,
-    pub(crate) path: PathBuf,
+pub(super) struct SpareSegment {
+    pub(super) writer: SegmentWriter,
+    pub(super) path: PathBuf,
+}
+
+/// Trimmed files that wait to be used again, oldest first.
+#[derive(Clone)]
+pub(crate) struct Recycler {
+    directory: PathBuf,
+    segment_bytes: u64,
+    files: Arc<Mutex<VecDeque<(PathBuf, Instant)>>>,
+}
+
+impl Recycler {
+    /// Keeps or deletes the file of a trimmed segment.
+    pub(crate) fn recycle_file(&self, path: &Path) -> io::Result<()> {
+        let sizes = self.segment_bytes..=self.segment_bytes + (1 << 20);
+        if !std::fs::metadata(path).is_ok_and(|metadata| sizes.contains(&metadata.len()))
+            || self.files.lock().len() >= MAX_RECYCLED_FILE_COUNT
+            || measure_free_bytes(&self.directory)? < MIN_RECYCLING_FREE_BYTES
+        {
+            return remove_file_if_present(path);
+        }
+        let recycled_path = path.with_extension(RECYCLED_EXTENSION);
+        std::fs::rename(path, &recycled_path)?;
+        self.files.lock().push_back((recycled_path, Instant::now()));
+        Ok(())
+    }
+
+    pub(crate) fn remove_unused_files(&self) -> io::Result<()> {
+        let is_space_low = measure_free_bytes(&self.directory)? < MIN_RECYCLING_FREE_BYTES;
+        let is_unused = |(_, time): &mut (PathBuf, Instant)| {
+            is_space_low || time.elapsed() > MAX_RECYCLED_FILE_AGE
+        };
+        while let Some((path, _)) = self.files.lock().pop_front_if(is_unused) {
+            remove_file_if_present(&path)?;
+        }
+        Ok(())
+    }
+
+    /// A recycled file loses its first frame durably before it is named as a segment again.
+    fn prepare_segment(&self) -> io::Result<SpareSegment> {
+        let Some((recycled_path, _)) = self.files.lock().pop_front() else {
+            return create_segment(&self.directory, self.segment_bytes);
+        };
+        let mut writer = SegmentWriter::new(File::options().write(true).open(&recycled_path)?);
+        writer.write_bytes(&[0])?;
+        writer.file.sync_data()?;
+        let path = create_segment_path(&self.directory);
+        rename_durably(&self.directory, &recycled_path, &path)?;
+        Ok(SpareSegment { writer, path })
+    }
 }
 
 pub(crate) struct Preallocator {
-    directory: PathBuf,
+    pub(super) recycler: Recycler,
     spares: Receiver<io::Result<SpareSegment>>,
 }
 
@@ -35,11 +94,16 @@ impl Preallocator {
     /// Starts a thread that keeps two files of `byte_count` bytes ready.
     pub(crate) fn start(directory: &Path, byte_count: u64) -> io::Result<Preallocator> {
         let (sender, spares) = crossbeam_channel::bounded(1);
-        let thread_directory = directory.to_owned();
+        let recycler = Recycler {
+            directory: directory.to_owned(),
+            segment_bytes: byte_count,
+            files: Arc::default(),
+        };
+        let thread_recycler = recycler.clone();
         let builder = std::thread::Builder::new().name("preallocator".to_owned());
         builder.spawn(move || {
             loop {
-                let spare = create_segment(&thread_directory, byte_count);
+                let spare = thread_recycler.prepare_segment();
                 let has_failed = spare.is_err();
                 if sender.send(spare).is_err() {
                     return;
@@ -49,15 +113,14 @@ impl Preallocator {
                 }
             }
         })?;
-        let directory = directory.to_owned();
-        Ok(Preallocator { directory, spares })
+        Ok(Preallocator { recycler, spares })
     }
 
     /// Does not wait for the thread: if no file is ready, it creates one that grows on demand.
-    pub(crate) fn take_segment(&self) -> io::Result<SpareSegment> {
+    pub(super) fn take_segment(&self) -> io::Result<SpareSegment> {
         match self.spares.try_recv() {
             Ok(Ok(spare)) => Ok(spare),
-            _ => create_segment(&self.directory, 0),
+            _ => create_segment(&self.recycler.directory, 0),
         }
     }
 }
@@ -66,25 +129,20 @@ fn create_segment(directory: &Path, byte_count: u64) -> io::Result<SpareSegment>
     if measure_free_bytes(directory)? < RESERVED_BYTES + byte_count {
         return Err(io::ErrorKind::StorageFull.into());
     }
-    // The time only makes listings readable. The first frame decides a segment's position.
-    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    let (milliseconds, suffix) = (time.as_millis(), rand::random::<u32>());
-    let path = directory.join(format!("{milliseconds}-{suffix:08x}.{SEGMENT_EXTENSION}"));
-    let mut file = File::create_new(&path)?;
-    if let Err(error) = fill_segment(&mut file, byte_count) {
+    let path = create_segment_path(directory);
+    let mut writer = SegmentWriter::new(File::create_new(&path)?);
+    let zeros = vec![0; byte_count as usize];
+    if let Err(error) = (writer.write_bytes(&zeros)).and_then(|()| writer.file.sync_data()) {
         remove_file_if_present(&path)?;
         return Err(error);
     }
     sync_directory(directory)?;
-    Ok(SpareSegment { file, path })
+    Ok(SpareSegment { writer, path })
 }
 
-fn fill_segment(file: &mut File, byte_count: u64) -> io::Result<()> {
-    file.write_all(SEGMENT_MAGIC)?;
-    let zeros = vec![0; FILL_STEP_BYTES];
-    for _ in 0..byte_count.div_ceil(FILL_STEP_BYTES as u64) {
-        file.write_all(&zeros)?;
-        file.sync_data()?;
-    }
-    Ok(())
+/// The time only makes listings readable. The first frame decides a segment's position.
+fn create_segment_path(directory: &Path) -> PathBuf {
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let (milliseconds, suffix) = (time.as_millis(), rand::random::<u32>());
+    directory.join(format!("{milliseconds}-{suffix:08x}.{SEGMENT_EXTENSION}"))
 }

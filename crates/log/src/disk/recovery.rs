@@ -13,6 +13,7 @@ use lakeshared_types::Lsn;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use super::files::{remove_file_if_present, sync_directory};
+use super::preallocation::RECYCLED_EXTENSION;
 use super::segment::{FramePosition, SEGMENT_EXTENSION, Segment, SegmentReader, read_start_lsn};
 
 /// Returns the segments in order, and the end of the log if there is a segment.
@@ -36,11 +37,14 @@ pub(crate) fn recover_segments(
     Ok((segments, end_lsn))
 }
 
-/// Removes the files without a valid first frame, which are usually unused spares.
+/// Removes recycled files, and those without a valid first frame, which are usually unused spares.
 fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
     let mut segments = Vec::new();
     for entry in std::fs::read_dir(directory)? {
         let path = entry?.path();
+        if path.extension() == Some(RECYCLED_EXTENSION.as_ref()) {
+            remove_file_if_present(&path)?;
+        }
         if path.extension() != Some(SEGMENT_EXTENSION.as_ref()) {
             continue;
         }

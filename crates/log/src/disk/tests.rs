@@ -1,5 +1,8 @@
 //! Tests of recovery, truncation and write failures on real files.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use lakeshared_consensus::{TermStart, WriterId};
 use lakeshared_types::Term;
 use rand::rngs::StdRng;
@@ -82,7 +85,7 @@ fn random_operations_match_a_list() {
             }
             1 => {
                 for segment in log.trim(expected[index].0) {
-                    remove_file_if_present(&segment.path).unwrap();
+                    log.get_recycler().recycle_file(&segment.path).unwrap();
                 }
                 assert!(log.get_start_lsn() < expected[index].0);
                 expected.retain(|(lsn, _)| *lsn >= log.get_start_lsn());
@@ -142,7 +145,11 @@ fn frames_after_a_torn_one_do_not_return() {
     let mut random = StdRng::seed_from_u64(3);
     let (directory, mut log, mut expected) = create_log(1, &mut random);
     let active = log.active.as_ref().unwrap();
-    let (file, torn_offset) = (active.file.try_clone().unwrap(), active.offset);
+    let file = File::options()
+        .write(true)
+        .open(&active.segment.path)
+        .unwrap();
+    let torn_offset = active.writer.offset;
     let lost_entries = append_entries(&mut log, 3, &mut random);
     drop(log);
     file.write_all_at(&[0; 8], torn_offset).unwrap();
@@ -186,12 +193,12 @@ fn disk_of_another_log_is_refused() {
 fn sync_through_device(device: File) -> [Result<(), DiskError>; 2] {
     let (directory, mut log, mut expected) = create_log(1, &mut StdRng::seed_from_u64(6));
     let (flush_lsn, entry) = (log.get_flush_lsn(), Bytes::from_static(b"entry"));
-    let file = std::mem::replace(&mut log.active.as_mut().unwrap().file, device);
+    let file = std::mem::replace(&mut log.active.as_mut().unwrap().writer.file, device);
     log.append(entry.clone());
     let first_result = log.sync();
     assert_eq!(log.get_flush_lsn(), flush_lsn);
 
-    log.active.as_mut().unwrap().file = file;
+    log.active.as_mut().unwrap().writer.file = file;
     let second_result = log.sync();
     drop(log);
     expected.extend(second_result.is_ok().then_some((flush_lsn, entry)));

@@ -47,7 +47,8 @@ impl Cluster {
             failure_rate: 0.01,
         };
         let store = TestStore::start(&store_settings).unwrap();
-        let mut config = ClusterConfig::new(Secret("secret".to_owned()), store.config.clone());
+        let secret = Secret("the secret of the log tests".to_owned());
+        let mut config = ClusterConfig::new(secret, store.config.clone());
         config.shard_map.shard_count = 1;
         configure(&mut config);
         let mut cluster = Cluster {
