@@ -3,11 +3,13 @@
 mod admin;
 mod cluster;
 mod config_file;
+mod data;
 mod data_directory;
 mod init;
 mod local;
 mod logging;
 mod node;
+mod progress;
 
 use std::process::ExitCode;
 
@@ -36,6 +38,8 @@ enum Command {
     Node(node::NodeArguments),
     #[command(flatten)]
     Admin(admin::AdminCommand),
+    #[command(flatten)]
+    Data(data::DataCommand),
 }
 
 fn main() -> ExitCode {
@@ -48,6 +52,7 @@ fn main() -> ExitCode {
         Command::Init(arguments) => init::run_command(&arguments),
         Command::Node(arguments) => node::run_node(&arguments),
         Command::Admin(command) => admin::run_command(command),
+        Command::Data(command) => data::run_command(command),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -59,10 +59,11 @@ pub fn copy_initial_data_directory(
     config: &ClusterConfig,
     work_directory: &Path,
     source: &Path,
+    report_progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<PathBuf> {
     check_source(source).with_context(|| format!("cannot import {}", source.display()))?;
     prepare_data_directory(config, work_directory, |installation, path| {
-        copy_source(source, path, &|_, _| {})?;
+        copy_source(source, path, report_progress)?;
         Ok(installation.transfer_ownership(path)?)
     })
 }

@@ -9,7 +9,6 @@ use std::time::SystemTime;
 use anyhow::Context as _;
 use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::ClusterConfig;
 use lakeshared_pgstate::read_data_directory;
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, ShardMap, StripeId};
 
@@ -21,11 +20,6 @@ const BLOCKS_PER_SEGMENT_FILE: BlockNumber = 131_072;
 
 /// Uploads a cleanly shut down data directory as the first manifest of every shard, and returns
 /// the LSN at which the log starts.
-pub fn import_data_directory(config: &ClusterConfig, data_directory: &Path) -> anyhow::Result<Lsn> {
-    let bucket = Bucket::connect(&config.object_store)?;
-    upload_data_directory(&bucket, config.shard_map, data_directory, &|_, _| {})
-}
-
 pub fn upload_data_directory(
     bucket: &Bucket,
     shard_map: ShardMap,

@@ -4,19 +4,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use lakeshared_log_client::{Subscription, SubscriptionOptions};
-use lakeshared_pgformat::wal::WalDecoder;
+use lakeshared_log_client::{FilterScope, ShardSubscription, WalFilter};
 use lakeshared_types::Lsn;
 
 use crate::node::Node;
 use crate::shard::Shard;
 
-/// While requests wait for the log, it arrives at this interval.
-const SHORT_BATCH_INTERVAL: Duration = Duration::from_micros(500);
-/// Otherwise larger batches save CPU time, here and on the log node.
-const LONG_BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// The short interval applies for this long after a request waited.
-const SHORT_INTERVAL_DURATION: Duration = Duration::from_secs(5);
+/// Large batches save CPU time. A request that waits for the log ends the interval early.
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(50);
 /// A layer that makes stripes unscannable is frozen once it has had no such change for this long.
 const QUIET_DURATION: Duration = Duration::from_millis(200);
@@ -69,22 +64,15 @@ impl FreezeTimer {
     }
 }
 
-fn choose_batch_interval(shard: &Shard) -> Duration {
-    if shard.get_last_wait_time().elapsed() < SHORT_INTERVAL_DURATION {
-        SHORT_BATCH_INTERVAL
-    } else {
-        LONG_BATCH_INTERVAL
-    }
-}
-
 /// Applies the log until the shard must be loaded again from its manifest.
 pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> {
-    let subscribe = |lsn, min_interval| {
-        Subscription::new(&node.config, lsn, SubscriptionOptions { min_interval })
+    let filter = WalFilter {
+        shard: shard.id,
+        scope: FilterScope::Pages,
     };
-    let mut batch_interval = SHORT_BATCH_INTERVAL;
-    let mut subscription = subscribe(shard.load_lsn, batch_interval);
-    let mut decoder = WalDecoder::new(shard.load_lsn);
+    let mut subscription =
+        ShardSubscription::new(&node.config, shard.load_lsn, filter, BATCH_INTERVAL);
+    *shard.lsn_requester.lock() = subscription.get_requester();
     let mut freeze_timer = FreezeTimer::default();
     let mut is_paused = false;
     loop {
@@ -100,7 +88,7 @@ pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> 
             view.version.get_manifest().covered_lsn,
         );
         drop(view);
-        if covered_lsn.bytes_since(decoder.get_boundary()) > MAX_LAG_BYTES {
+        if covered_lsn.bytes_since(subscription.get_next_lsn()) > MAX_LAG_BYTES {
             tracing::info!(shard = %shard.id, %covered_lsn, "the manifest is far ahead of ingest");
             return Ok(());
         }
@@ -115,15 +103,9 @@ pub(crate) fn follow_log(node: &Node, shard: &Arc<Shard>) -> anyhow::Result<()> 
             std::thread::sleep(RECEIVE_TIMEOUT);
             continue;
         }
-        let new_interval = choose_batch_interval(shard);
-        if std::mem::replace(&mut batch_interval, new_interval) != new_interval {
-            subscription = subscribe(subscription.get_next_lsn(), batch_interval);
-        }
         match subscription.receive_batch(RECEIVE_TIMEOUT) {
             Ok(Some(batch)) => shard
-                .apply_wal(&mut decoder, &batch.bytes, |page| {
-                    node.report_hot_page(page)
-                })
+                .apply_batch(batch, |page| node.report_hot_page(page))
                 .with_context(|| format!("shard {} cannot apply the log", shard.id))?,
             Ok(None) => {}
             Err(error) => {

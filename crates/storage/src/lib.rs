@@ -27,7 +27,7 @@ mod verify;
 mod version;
 
 pub use creation::ProgressCallback;
-pub use import::{import_data_directory, upload_data_directory};
+pub use import::upload_data_directory;
 pub use node::run_node;
 pub use restore::{RestoreReport, RestoreTarget, restore_cluster};
 pub use verify::{ObjectReport, verify_objects};

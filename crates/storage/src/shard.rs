@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use lakeshared_lake::Manifest;
-use lakeshared_pgformat::wal::WalDecoder;
+use lakeshared_log_client::{LsnRequester, ShardBatch};
 use lakeshared_types::{Lsn, PageId, ShardId, StripeId};
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use crate::context::Context;
 use crate::head::{FrozenLayer, Head};
@@ -16,7 +16,7 @@ use crate::state_files::download_state;
 use crate::version::Version;
 
 /// Ingest releases the lock after this much WAL, which bounds the delay of a page read.
-const INGEST_SLICE_BYTES: usize = 16 << 10;
+const INGEST_SLICE_BYTES: u64 = 16 << 10;
 /// A stripe that a client read within this time is kept on local disk across manifests.
 const WARM_DURATION: Duration = Duration::from_secs(600);
 
@@ -53,8 +53,8 @@ pub(crate) struct Shard {
     pub(crate) flush_targets: Mutex<FlushTargets>,
     applied_lsn: Mutex<Lsn>,
     applied_signal: Condvar,
-    /// When a request last had to wait for the log.
-    last_wait_time: Mutex<Instant>,
+    /// The ingest thread sets it when it subscribes.
+    pub(crate) lsn_requester: Mutex<LsnRequester>,
     read_times: Mutex<HashMap<StripeId, Instant>>,
     is_closed: AtomicBool,
 }
@@ -76,7 +76,7 @@ impl Shard {
             flush_targets: Mutex::default(),
             applied_lsn: Mutex::new(manifest.covered_lsn),
             applied_signal: Condvar::new(),
-            last_wait_time: Mutex::new(Instant::now()),
+            lsn_requester: Mutex::default(),
             read_times: Mutex::default(),
             is_closed: AtomicBool::new(false),
         })
@@ -99,38 +99,38 @@ impl Shard {
         *self.applied_lsn.lock()
     }
 
-    pub(crate) fn get_last_wait_time(&self) -> Instant {
-        *self.last_wait_time.lock()
-    }
-
     /// Returns whether the shard has applied the log through `lsn` within `timeout`.
     pub(crate) fn wait_for_lsn(&self, lsn: Lsn, timeout: Duration) -> bool {
         let mut applied_lsn = self.applied_lsn.lock();
         if *applied_lsn < lsn {
-            *self.last_wait_time.lock() = Instant::now();
+            MutexGuard::unlocked(&mut applied_lsn, || {
+                self.lsn_requester.lock().request_lsn(lsn);
+            });
         }
         let is_behind = |applied_lsn: &mut Lsn| *applied_lsn < lsn;
         (self.applied_signal).wait_while_for(&mut applied_lsn, is_behind, timeout);
         *applied_lsn >= lsn
     }
 
-    /// Applies raw WAL, and freezes the open layer whenever it is full. After an error, the shard
+    /// Applies `batch`, and freezes the open layer whenever it is full. After an error, the shard
     /// must be discarded.
-    pub(crate) fn apply_wal(
+    pub(crate) fn apply_batch(
         &self,
-        decoder: &mut WalDecoder,
-        wal: &[u8],
+        mut batch: ShardBatch,
         mut report_hot_page: impl FnMut(PageId),
     ) -> anyhow::Result<()> {
-        for mut slice in wal.chunks(INGEST_SLICE_BYTES) {
+        while batch.has_records() {
+            let slice_end = batch.get_lsn() + INGEST_SLICE_BYTES;
             let mut view = self.view.write();
-            while let Some(record) = decoder.decode_next(&mut slice)? {
+            while batch.get_lsn() < slice_end
+                && let Some(record) = batch.decode_next()?
+            {
                 view.head.apply_record(&record)?;
             }
             view.head.hot_pages.drain(..).for_each(&mut report_hot_page);
             let layer_bytes = view.head.open_layer.get_byte_count();
             drop(view);
-            *self.applied_lsn.lock() = decoder.get_boundary();
+            *self.applied_lsn.lock() = batch.get_lsn();
             self.applied_signal.notify_all();
             if layer_bytes >= self.context.settings.flush_size_mib << 20 {
                 self.freeze_open_layer();

@@ -26,7 +26,7 @@ pub struct ConfigFile {
 }
 
 impl ConfigFile {
-    fn load(&self) -> anyhow::Result<ClusterConfig> {
+    pub fn load(&self) -> anyhow::Result<ClusterConfig> {
         Ok(ClusterConfig::load(&self.path)?)
     }
 }

@@ -6,9 +6,12 @@ use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, PROBE_OBJECT_NAME, RecordVersion, Versioned};
 use lakeshared_config::{ClusterConfig, Placement};
 use lakeshared_lake::map_concurrently;
+use lakeshared_storage::{RestoreTarget, upload_data_directory};
 use lakeshared_types::Lsn;
 
 use super::record::{ClusterRecord, RECORD_NAME, use_bucket};
+use crate::data::restore::{check_destination, restore_shards};
+use crate::progress::Progress;
 
 /// The directories in which an interrupted creation can have left objects.
 const CREATED_DIRECTORIES: [&str; 2] = ["log", "shards"];
@@ -19,6 +22,11 @@ pub enum Origin {
     Empty,
     /// A stopped PostgreSQL data directory.
     Import(PathBuf),
+    /// Another cluster's objects.
+    Restore {
+        source: Box<ClusterConfig>,
+        target: RestoreTarget,
+    },
 }
 
 /// Puts temporary files in `work_directory`. After a failure or a crash, it can be run again.
@@ -27,6 +35,9 @@ pub fn create_cluster(
     origin: &Origin,
     work_directory: &Path,
 ) -> anyhow::Result<()> {
+    if let Origin::Restore { source, .. } = origin {
+        check_destination(config, source)?;
+    }
     let Versioned { mut value, version } =
         use_bucket(config, |bucket| claim_bucket(bucket, config))?;
     let start_lsn = upload_shards(config, origin, work_directory)?;
@@ -47,10 +58,27 @@ fn upload_shards(
     let data_directory = match origin {
         Origin::Empty => lakeshared_compute::create_initial_data_directory(config, work_directory)?,
         Origin::Import(source) => {
-            lakeshared_compute::copy_initial_data_directory(config, work_directory, source)?
+            let progress = Progress::new("Copying");
+            let report_progress = |completed, total| progress.report_bytes(completed, total);
+            lakeshared_compute::copy_initial_data_directory(
+                config,
+                work_directory,
+                source,
+                &report_progress,
+            )?
+        }
+        Origin::Restore { source, target } => {
+            return restore_shards(config, source, *target, work_directory);
         }
     };
-    lakeshared_storage::import_data_directory(config, &data_directory)
+    let progress = matches!(origin, Origin::Import(_)).then(|| Progress::new("Uploading"));
+    let report_progress = |completed, total| {
+        if let Some(progress) = &progress {
+            progress.report_bytes(completed, total);
+        }
+    };
+    let bucket = Bucket::connect(&config.object_store)?;
+    upload_data_directory(&bucket, config.shard_map, &data_directory, &report_progress)
 }
 
 /// Writes an incomplete record, which also makes a concurrent creation fail.

@@ -9,6 +9,7 @@ use lakeshared_config::{ClusterConfig, LogFormat, NodeConfig, Role, split_addres
 
 use crate::cluster::Origin;
 use crate::config_file::{generate_config, generate_secret, override_key, parse_assignment};
+use crate::data::restore::{TargetOptions, inherit_settings};
 
 const DEFAULT_BASE_PORT: u16 = 15432;
 
@@ -45,7 +46,17 @@ pub struct UpOptions {
     retention: Option<Duration>,
     /// Creates the cluster from a copy of this stopped PostgreSQL 17 data directory.
     #[arg(long, value_name = "DIR")]
-    pub import: Option<PathBuf>,
+    import: Option<PathBuf>,
+    /// Creates the cluster from the objects of the cluster with this configuration file.
+    #[arg(
+        id = "from",
+        long = "restore",
+        value_name = "FILE",
+        conflicts_with = "import"
+    )]
+    restore: Option<PathBuf>,
+    #[command(flatten)]
+    restore_target: TargetOptions,
     /// A PostgreSQL setting. Repeatable.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_assignment)]
     postgres_settings: Vec<(String, String)>,
@@ -61,8 +72,11 @@ fn parse_range(text: &str) -> Result<(u64, u64), String> {
 }
 
 impl UpOptions {
-    pub fn get_origin(&self) -> Origin {
-        self.import.clone().map_or(Origin::Empty, Origin::Import)
+    pub fn build_origin(&self) -> anyhow::Result<Origin> {
+        match &self.restore {
+            Some(source_path) => self.restore_target.build_origin(source_path),
+            None => Ok(self.import.clone().map_or(Origin::Empty, Origin::Import)),
+        }
     }
 
     /// Returns `previous`, or a new configuration, with these options applied.
@@ -73,6 +87,9 @@ impl UpOptions {
             config.log_format = LogFormat::Text;
             config
         });
+        if let Origin::Restore { source, .. } = self.build_origin()? {
+            inherit_settings(&mut config, &source);
+        }
         self.assign_nodes(&mut config)?;
         let store = &mut config.test_store;
         if let Some(latency) = self.store_latency_ms {

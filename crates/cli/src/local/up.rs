@@ -24,9 +24,10 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
         .is_created()
         .then(|| directory.load_config())
         .transpose()?;
+    let origin = options.build_origin()?;
     ensure!(
-        previous.is_none() || options.import.is_none(),
-        "--import needs a new --data-dir"
+        previous.is_none() || matches!(origin, Origin::Empty),
+        "--import and --restore need a new --data-dir"
     );
     let config = options.build_config(previous.as_ref())?;
     let running_nodes = match &previous {
@@ -52,7 +53,7 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
     let mut launcher = Launcher {
         directory,
         config: &config,
-        origin: previous.is_none().then(|| options.get_origin()),
+        origin: previous.is_none().then_some(origin),
         has_followers,
         started_nodes: Vec::new(),
     };

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::ManifestWatcher;
-use lakeshared_pgformat::wal::WalDecoder;
+use lakeshared_log_client::ShardBatch;
 use lakeshared_types::Lsn;
 use tempfile::TempDir;
 
@@ -24,7 +24,6 @@ pub(super) struct SimulatedNode {
     /// Submitted jobs that have not run yet.
     pub(super) jobs: Vec<Job>,
     pub(super) directory: TempDir,
-    decoder: WalDecoder,
     maintainer: Maintainer,
     has_crashed: Arc<AtomicBool>,
 }
@@ -70,7 +69,6 @@ impl SimulatedNode {
         };
         let shard = Arc::new(Shard::load(&Arc::new(context), watcher.get_manifest())?);
         Ok(SimulatedNode {
-            decoder: WalDecoder::new(shard.load_lsn),
             maintainer: Maintainer::new(shard.clone(), watcher, index == 0),
             shard,
             jobs: Vec::new(),
@@ -84,9 +82,10 @@ impl SimulatedNode {
     }
 
     pub(super) fn ingest_wal(&mut self, workload: &Workload, end_lsn: Lsn) -> anyhow::Result<()> {
-        let start_lsn = self.decoder.get_boundary();
+        let start_lsn = self.shard.get_applied_lsn();
         let wal = workload.get_wal(start_lsn, end_lsn.max(start_lsn));
-        self.shard.apply_wal(&mut self.decoder, wal, drop)
+        let batch = ShardBatch::new(start_lsn, wal.to_vec().into(), Vec::new());
+        self.shard.apply_batch(batch, drop)
     }
 
     pub(super) fn run_maintenance(

@@ -1,0 +1,105 @@
+//! The `verify` command.
+
+use anyhow::ensure;
+use indicatif::HumanBytes;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_storage::verify_objects;
+use lakeshared_types::Oid;
+use postgres::{Client, IsolationLevel};
+
+use super::{WorkDirectory, connect_to_database};
+use crate::admin::ConfigFile;
+use crate::cluster::load_placement;
+use crate::progress::Progress;
+
+/// A reader keeps the page scans away from the writer.
+const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
+/// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
+const SELECT_DATABASES: &str =
+    "SELECT datname::text FROM pg_catalog.pg_database WHERE datallowconn AND datconnlimit <> -2";
+const SELECT_TABLES: &str = "
+    SELECT oid, oid::regclass::text FROM pg_class
+    WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated
+        AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')";
+
+#[derive(clap::Args)]
+pub struct VerifyArguments {
+    #[command(flatten)]
+    config: ConfigFile,
+    /// Skips the comparison of pages and columns, so that no node has to run.
+    #[arg(long)]
+    objects_only: bool,
+    #[command(flatten)]
+    work_directory: WorkDirectory,
+}
+
+pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
+    let config = arguments.config.load()?;
+    load_placement(&config)?;
+    let progress = Progress::new("Verifying");
+    let report = verify_objects(
+        &config,
+        &Bucket::connect(&config.object_store)?,
+        arguments.work_directory.create()?.path(),
+        &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
+    )?;
+    let size = HumanBytes(report.byte_count);
+    println!("Checked {} objects, {size}.", report.object_count);
+    let mut problems = report.problems;
+    // A query of a damaged object would only wait for it, or fail with the same message.
+    if problems.is_empty() && !arguments.objects_only {
+        let table_count = compare_databases(&config, &mut problems)?;
+        println!("Compared the pages and columns of {table_count} tables.");
+    }
+    problems.iter().for_each(|problem| println!("{problem}"));
+    ensure!(problems.is_empty(), "found {} problems", problems.len());
+    println!("No problem found.");
+    Ok(())
+}
+
+/// Returns the number of tables.
+fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyhow::Result<usize> {
+    let databases =
+        connect_to_database(config, &SERVER_ROLES, "postgres")?.query(SELECT_DATABASES, &[])?;
+    let mut table_count = 0;
+    for database in databases.iter().map(|row| row.get::<_, &str>(0)) {
+        let mut client = connect_to_database(config, &SERVER_ROLES, database)?;
+        client.batch_execute("SET search_path = pg_catalog; SET extra_float_digits = 1")?;
+        for table in client.query(SELECT_TABLES, &[])? {
+            if let Err(error) = compare_table(&mut client, table.get(0)) {
+                let name: &str = table.get(1);
+                problems.push(format!("table {name} in database {database}: {error:#}"));
+            }
+            table_count += 1;
+        }
+    }
+    Ok(table_count)
+}
+
+/// Reads every value through storage nodes and through scan nodes, at one LSN.
+fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
+    let builder = client.build_transaction().read_only(true);
+    let mut transaction = builder
+        .isolation_level(IsolationLevel::RepeatableRead)
+        .start()?;
+    let Some(table) = transaction.query_opt(&format!("{SELECT_TABLES} AND oid = $1"), &[&oid])?
+    else {
+        return Ok(());
+    };
+    let query = format!(
+        "SELECT format('%s rows with hash %s', count(*), sum(hashtextextended(ROW(source.*)::text, 0)))
+        FROM ONLY {} AS source",
+        table.get::<_, &str>(1)
+    );
+    let mut summarize_rows = |mode: &str| -> anyhow::Result<String> {
+        transaction.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
+        Ok(transaction.query_one(&query, &[])?.get(0))
+    };
+    let (pages, columns) = (summarize_rows("off")?, summarize_rows("require")?);
+    ensure!(
+        pages == columns,
+        "the pages have {pages}, but the columns have {columns}"
+    );
+    Ok(())
+}
