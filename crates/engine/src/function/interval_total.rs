@@ -1,7 +1,7 @@
 //! `sum` and `avg` of intervals, from the sums of their fields.
 
 use lakeshared_columnar::{ColumnBuilder, Value};
-use lakeshared_plan::DataType::{self, Float8, Int4, Int8, OpaqueBytes};
+use lakeshared_plan::DataType::{self, Float8, Int8, OpaqueBytes};
 use lakeshared_plan::IntervalTotalFunction::{self, *};
 use lakeshared_plan::ScanError;
 
@@ -16,12 +16,12 @@ use crate::value::{decode_float, encode_float};
 const MAX_MAGNITUDE_SUM: f64 = 0.99;
 
 pub fn get_result_type(function: IntervalTotalFunction, types: &[DataType]) -> Option<DataType> {
+    const NUMERIC: DataType = DataType::Numeric;
     match (function, types) {
-        (Months | Days, [OpaqueBytes]) => Some(Int4),
-        (Microseconds, [OpaqueBytes]) => Some(Int8),
+        (Months | Days | Microseconds, [OpaqueBytes]) => Some(Int8),
         (Magnitude, [OpaqueBytes]) => Some(Float8),
-        (Finish, [Int8, Int8, DataType::Numeric, Float8])
-        | (Finish, [Int8, Int8, DataType::Numeric, Float8, Int8]) => Some(OpaqueBytes),
+        (Finish, [NUMERIC, NUMERIC, NUMERIC, Float8])
+        | (Finish, [NUMERIC, NUMERIC, NUMERIC, Float8, Int8]) => Some(OpaqueBytes),
         _ => None,
     }
 }
@@ -62,10 +62,11 @@ fn finish_total(values: &[Value<'_>]) -> Result<Interval> {
             "a sum of intervals is infinite or can overflow".into(),
         ));
     }
+    let get_sum = |index: usize| Numeric::from_value(values[index])?.to_integer(Int8);
     let sum = Interval {
-        months: get_word(values[0])? as i32,
-        days: get_word(values[1])? as i32,
-        micros: Numeric::from_value(values[2])?.to_integer(Int8)?,
+        months: get_sum(0)? as i32,
+        days: get_sum(1)? as i32,
+        micros: get_sum(2)?,
     };
     match values.get(4) {
         Some(&count) => Ok(divide_interval(sum, get_word(count)? as f64)),
