@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{ChunkReader, Length};
 
 use crate::error::{Result, report_invalid};
@@ -14,6 +14,9 @@ use crate::error::{Result, report_invalid};
 pub trait ChunkSource: Send + Sync {
     /// Returns the bytes in `range`, after verifying that their CRC-32C is `checksum`.
     fn read_chunk(&self, range: Range<u64>, checksum: u32) -> Result<Bytes>;
+
+    /// Tells whether a read would wait for the network.
+    fn is_remote(&self) -> bool;
 }
 
 pub enum Content {
@@ -36,7 +39,7 @@ impl Content {
             (0..metadata.row_group(row_group).num_columns())
                 .map(|column| {
                     Ok(crc32c::crc32c(
-                        &self.read_chunk(metadata, row_group, column)?.bytes,
+                        &self.read_chunk(metadata, row_group, column)?,
                     ))
                 })
                 .collect()
@@ -48,34 +51,42 @@ impl Content {
         })
     }
 
+    pub fn is_remote(&self) -> bool {
+        matches!(self, Content::Released { source, .. } if source.is_remote())
+    }
+
     pub fn read_chunk(
         &self,
         metadata: &ParquetMetaData,
         row_group: usize,
         column: usize,
-    ) -> Result<Chunk> {
-        let report_outside = || report_invalid("a column chunk lies outside the file");
-        let range = (metadata.row_group(row_group).columns().get(column))
-            .and_then(get_byte_range)
-            .ok_or_else(report_outside)?;
-        let offset = range.start;
-        let bytes = match self {
+    ) -> Result<Bytes> {
+        let range = locate_chunk(metadata, row_group, column)?;
+        match self {
             Content::Whole(content) if range.end > content.len() as u64 => {
-                return Err(report_outside());
+                Err(report_invalid("a column chunk lies outside the file"))
             }
-            Content::Whole(content) => content.slice(range.start as usize..range.end as usize),
+            Content::Whole(content) => Ok(content.slice(range.start as usize..range.end as usize)),
             Content::Released { source, checksums } => {
-                source.read_chunk(range, checksums[row_group][column])?
+                source.read_chunk(range, checksums[row_group][column])
             }
-        };
-        Ok(Chunk { offset, bytes })
+        }
     }
 }
 
-fn get_byte_range(chunk: &ColumnChunkMetaData) -> Option<Range<u64>> {
-    let start = (chunk.dictionary_page_offset()).unwrap_or(chunk.data_page_offset());
-    let start = u64::try_from(start).ok()?;
-    Some(start..start + u64::try_from(chunk.compressed_size()).ok()?)
+fn locate_chunk(metadata: &ParquetMetaData, row_group: usize, column: usize) -> Result<Range<u64>> {
+    let get_range = || {
+        let chunk = metadata
+            .row_groups()
+            .get(row_group)?
+            .columns()
+            .get(column)?;
+        let start = (chunk.dictionary_page_offset()).unwrap_or(chunk.data_page_offset());
+        let start = u64::try_from(start).ok()?;
+        Some(start..start + u64::try_from(chunk.compressed_size()).ok()?)
+    };
+    get_range()
+        .ok_or_else(|| report_invalid(format!("row group {row_group} has no column {column}")))
 }
 
 /// The bytes of a file from `offset` on.
@@ -85,6 +96,17 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// `bytes` comes from [`Content::read_chunk`] with the same arguments.
+    pub fn new(
+        metadata: &ParquetMetaData,
+        row_group: usize,
+        column: usize,
+        bytes: Bytes,
+    ) -> Result<Chunk> {
+        let offset = locate_chunk(metadata, row_group, column)?.start;
+        Ok(Chunk { offset, bytes })
+    }
+
     fn get_suffix(&self, start: u64) -> parquet::errors::Result<Bytes> {
         let start =
             (start.checked_sub(self.offset)).filter(|&start| start <= self.bytes.len() as u64);

@@ -21,7 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use serde::{Deserialize, Serialize};
 
-use crate::chunks::{ChunkSource, Content};
+use crate::chunks::{Chunk, ChunkSource, Content};
 use crate::error::{Result, report_invalid};
 use crate::plain::{PlainColumn, get_arrow_type};
 use crate::schema::{FileColumn, Hidden, build_schema, list_file_columns};
@@ -188,14 +188,32 @@ impl FileReader {
         self.read_column(row_group, attribute_count + column as usize)
     }
 
+    pub fn is_remote(&self) -> bool {
+        self.content.is_remote()
+    }
+
+    pub fn read_chunk(&self, row_group: usize, column_index: usize) -> Result<Bytes> {
+        (self.content).read_chunk(self.parquet_metadata.metadata(), row_group, column_index)
+    }
+
     /// All columns of a row group have the same number of rows.
     pub fn read_column(&self, row_group: usize, column_index: usize) -> Result<PlainColumn> {
+        self.decode_chunk(
+            row_group,
+            column_index,
+            self.read_chunk(row_group, column_index)?,
+        )
+    }
+
+    pub fn decode_chunk(
+        &self,
+        row_group: usize,
+        column_index: usize,
+        chunk: Bytes,
+    ) -> Result<PlainColumn> {
         let metadata = &self.parquet_metadata;
-        let Some(group) = metadata.metadata().row_groups().get(row_group) else {
-            return Err(report_invalid(format!("it has no row group {row_group}")));
-        };
-        let row_count = group.num_rows() as usize;
-        let content = (self.content).read_chunk(metadata.metadata(), row_group, column_index)?;
+        let content = Chunk::new(metadata.metadata(), row_group, column_index, chunk)?;
+        let row_count = metadata.metadata().row_group(row_group).num_rows() as usize;
         let metadata = metadata.clone();
         let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
         let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)

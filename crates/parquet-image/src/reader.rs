@@ -143,7 +143,7 @@ impl RowGroup {
         column_index: usize,
         column: &ColumnDescriptor,
     ) -> Result<ColumnData, ImageError> {
-        self.columns.read_column(column_index, column)
+        self.columns.read_column(column_index, column, None)
     }
 }
 
@@ -164,18 +164,30 @@ impl RowGroupColumns {
         Ok(read_live_rows(&self.file, self.index)?.0)
     }
 
+    /// Returns the compressed bytes of an attribute that the file has, so that another thread can
+    /// decode them.
+    pub fn fetch_column(&self, column_index: usize) -> Result<Option<Bytes>, ImageError> {
+        let is_stored = column_index < self.has_overflow.len();
+        (is_stored.then(|| self.file.read_chunk(self.index, column_index))).transpose()
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.file.is_remote()
+    }
+
     /// Reads the attribute at `column_index` (`attnum - 1`) for each visible or pending row.
     ///
     /// `column` can come from another descriptor of the table than the image's. Rows without the
-    /// attribute get its `missing_value`.
+    /// attribute get its `missing_value`. `chunk` is `None` or the result of `fetch_column`.
     pub fn read_column(
         &self,
         column_index: usize,
         column: &ColumnDescriptor,
+        chunk: Option<Bytes>,
     ) -> Result<ColumnData, ImageError> {
         let mut attributes = None;
         if self.has_layout(column_index, column) {
-            let data = self.read_stored_column(column_index)?;
+            let data = self.read_stored_column(column_index, chunk)?;
             if !self.needs_conversion(column_index, column) {
                 return Ok(
                     match self.live_rows.count_set_bits() == data.is_null.len() {
@@ -257,13 +269,18 @@ impl RowGroupColumns {
     }
 
     /// Includes the dead rows.
-    fn read_stored_column(&self, column_index: usize) -> Result<ColumnData, ImageError> {
+    fn read_stored_column(
+        &self,
+        column_index: usize,
+        chunk: Option<Bytes>,
+    ) -> Result<ColumnData, ImageError> {
         let mut overflow = Vec::new();
         if self.has_overflow[column_index] {
             let values = self.file.read_hidden_column(self.index, Hidden::Overflow)?;
             overflow = parse_overflow(&values, self.has_overflow.len())?.swap_remove(column_index);
         }
-        let values = self.file.read_column(self.index, column_index)?;
+        let chunk = chunk.map_or_else(|| self.file.read_chunk(self.index, column_index), Ok)?;
+        let values = self.file.decode_chunk(self.index, column_index, chunk)?;
         Ok((self.file.columns[column_index].codec).restore_column(values, &overflow))
     }
 }

@@ -14,12 +14,8 @@ use lakeshared_config::NodeContext;
 use lakeshared_lake::FileCache;
 
 use crate::query::QueryServer;
-use crate::shard::{ShardResources, ShardSet, SnapshotHolds};
+use crate::shard::{ImageSlots, ShardResources, ShardSet, SnapshotHolds};
 use crate::store::{ColumnStore, StoreLimits};
-
-/// The number of stripes that are downloaded and indexed at once. With 7 MB images and 65 ms for
-/// each request, that allows about 3 GB a second.
-const LOAD_THREAD_COUNT: usize = 32;
 
 /// Runs the node until it fails or the process is terminated.
 pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
@@ -27,12 +23,10 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
     let settings = &node.config.scan;
     let bucket = Bucket::connect(&node.config.object_store)?;
     let cache_directory = node.data_directory.join("files");
-    let load_pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(LOAD_THREAD_COUNT)
-        .thread_name(|index| format!("scan-load-{index}"));
     let limits = StoreLimits {
         memory_bytes: get_memory_limit(settings.table_memory_mib)?,
         disk_bytes: settings.column_cache_mib << 20,
+        thread_count: settings.worker_threads,
     };
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
@@ -45,7 +39,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
         )?,
         bucket: bucket.clone(),
         holds: SnapshotHolds::default(),
-        load_pool: load_pool.build()?,
+        image_slots: ImageSlots::default(),
         store,
     };
     let shards = ShardSet::start(node, resources)?;

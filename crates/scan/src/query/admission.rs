@@ -134,7 +134,7 @@ impl Admission {
             age: entry.arrival_time.elapsed(),
             lsn: entry.lsn,
             relations: entry.relations.clone(),
-            memory_bytes: (size_of_val(&entry.context) + RESULT_BUFFER_BYTES) as u64,
+            memory_bytes: (entry.context.get_reserved_bytes() + RESULT_BUFFER_BYTES) as u64,
         };
         let queries = self.queries.lock();
         let admitted = queries.admitted.values().map(|entry| {

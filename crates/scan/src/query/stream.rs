@@ -1,9 +1,11 @@
-//! Reads ahead for the segments of a scan whose columns do not fit in memory.
+//! The columns of a scan that do not fit in memory. The engine's threads read and decode them, and
+//! those that are only in the object store are fetched ahead.
 
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use lakeshared_columnar::Column;
 use lakeshared_engine::DeferredColumns;
 use lakeshared_plan::{ScanColumn, ScanError};
@@ -14,20 +16,20 @@ use crate::store::{ColumnGroup, MemoryCharge};
 /// At 65 ms for each request to the object store, this allows about 500 MB of columns a second.
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// The window takes at most this part of the table memory.
-const MEMORY_DIVISOR: usize = 16;
+const MEMORY_DIVISOR: usize = 4;
 
 enum Cell {
     /// The column was in memory when the scan started.
     Resident(Arc<Column>),
     Unread,
-    Prefetched(Arc<Column>),
+    Fetched(Option<Bytes>),
     /// The engine has had the column, so it is not prefetched any more.
     Consumed,
 }
 
 struct StreamSegment {
     group: Arc<ColumnGroup>,
-    /// Each lock is held while its column is read, so that no column is read twice.
+    /// Each lock is held while its column is fetched, so that no column is fetched twice.
     cells: Vec<Mutex<Cell>>,
     /// The estimated size of the unread columns of this segment and of those before it.
     end_offset: usize,
@@ -87,8 +89,6 @@ impl ColumnStream {
     fn prefetch_segments(self: &Arc<ColumnStream>, index: usize) {
         let store = self.segments[index].group.get_store();
         let window_bytes = MAX_WINDOW_BYTES.min(store.get_limits().memory_bytes / MEMORY_DIVISOR);
-        self.window_charge
-            .get_or_init(|| store.charge_memory(window_bytes));
         let end_offset = self.segments[index].end_offset + window_bytes;
         let end_index = (self.segments).partition_point(|segment| segment.end_offset <= end_offset);
         let start_index = self
@@ -96,8 +96,15 @@ impl ColumnStream {
             .fetch_max(end_index, Ordering::Relaxed);
         for index in start_index.max(index)..end_index {
             for position in 0..self.attribute_indexes.len() {
+                if !self.segments[index]
+                    .group
+                    .is_remote(self.attribute_indexes[position])
+                {
+                    continue;
+                }
+                (self.window_charge).get_or_init(|| store.charge_memory(window_bytes));
                 let stream = Arc::downgrade(self);
-                store.spawn_load(move || {
+                store.spawn_fetch(move || {
                     if let Some(stream) = stream.upgrade() {
                         stream.prefetch_column(index, position);
                     }
@@ -111,11 +118,9 @@ impl ColumnStream {
         let segment = &self.segments[index];
         let mut cell = segment.cells[position].lock();
         if let Cell::Unread = *cell
-            && let Ok(column) = segment
-                .group
-                .stream_column(self.attribute_indexes[position])
+            && let Ok(fetched) = segment.group.fetch_column(self.attribute_indexes[position])
         {
-            *cell = Cell::Prefetched(column);
+            *cell = Cell::Fetched(fetched);
         }
     }
 
@@ -125,12 +130,12 @@ impl ColumnStream {
         if let Cell::Resident(column) = &*cell {
             return Ok(column.clone());
         }
-        match std::mem::replace(&mut *cell, Cell::Consumed) {
-            Cell::Prefetched(column) => Ok(column),
-            _ => Ok(segment
-                .group
-                .stream_column(self.attribute_indexes[position])?),
-        }
+        let fetched = match std::mem::replace(&mut *cell, Cell::Consumed) {
+            Cell::Fetched(fetched) => fetched,
+            _ => None,
+        };
+        drop(cell);
+        Ok((segment.group).stream_column(self.attribute_indexes[position], fetched)?)
     }
 }
 

@@ -49,6 +49,19 @@ impl ChunkSource for ImageFile {
             Err(error) => Err(ImageError::Unavailable(error.to_string())),
         }
     }
+
+    fn is_remote(&self) -> bool {
+        let empty_extent = Extent {
+            offset: 0,
+            byte_count: 0,
+            checksum: crc32c::crc32c(&[]),
+        };
+        self.local_copy.get().is_none()
+            && self
+                .cache
+                .read_local_extent(&self.file, empty_extent)
+                .is_none()
+    }
 }
 
 impl Shard {

@@ -4,12 +4,12 @@
 //! there with a second subscription, and moves the tables into the shard when both are at the same
 //! LSN. Ingest and scans of other tables continue meanwhile.
 
+use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{ShardReader, read_manifest};
+use lakeshared_lake::{ShardReader, map_concurrently, read_manifest};
 use lakeshared_types::{Lsn, RelationId};
 use parking_lot::MutexGuard;
-use rayon::prelude::*;
 
 use super::catalog::{Catalog, FAILURE_RETRY_DELAY, LoadState, Relation};
 use super::table_load::load_table;
@@ -23,6 +23,7 @@ const LOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_millis(5);
 const UNLOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replay that is at most this far behind the shard tries to finish.
 const MAX_LOCKED_REPLAY_BYTES: u64 = 1 << 20;
+const CONCURRENT_TABLE_COUNT: usize = 16;
 
 pub fn run_loader(shard: &Shard) {
     let mut manifest_time = Instant::now();
@@ -107,13 +108,13 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
             reader.and_then(|reader| load_table(shard, reader, entry, oldest_lsn)),
         ))
     };
-    let results: Vec<_> = resources
-        .load_pool
-        .install(|| requests.par_iter().filter_map(load_relation).collect());
+    let Ok(results) = map_concurrently(&requests, CONCURRENT_TABLE_COUNT, |request| {
+        Ok::<_, Infallible>(load_relation(request))
+    });
 
     let mut catalog = Catalog::new(resources, shard.id);
     let mut table_count = requests.len();
-    for (id, result) in results {
+    for (id, result) in results.into_iter().flatten() {
         table_count -= usize::from(result.is_err());
         catalog.insert_relation(
             id,

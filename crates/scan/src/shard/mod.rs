@@ -30,6 +30,7 @@ use self::history::HistoryDemand;
 pub use self::history::SnapshotHolds;
 use self::image_file::ImageFile;
 pub use self::set::ShardSet;
+pub use self::table_load::ImageSlots;
 use crate::store::ColumnStore;
 use crate::table::{SealedRows, SegmentSnapshot};
 
@@ -41,7 +42,7 @@ pub struct ShardResources {
     pub bucket: Bucket,
     pub cache: FileCache,
     pub holds: SnapshotHolds,
-    pub load_pool: rayon::ThreadPool,
+    pub image_slots: ImageSlots,
     pub store: Arc<ColumnStore>,
 }
 

@@ -27,24 +27,36 @@ pub fn load_stripe(
     );
     if let Some(image) = &history.image {
         let content = resources.cache.read_file(&image.file)?;
-        let result = add_image(shard, &mut table, &image.file, content);
+        let result =
+            (resources.store).run_decoding(|| add_image(shard, &mut table, &image.file, content));
         result.with_context(|| format!("cannot read {}", image.file.name))?;
     }
+    if !history.events.is_empty() {
+        (resources.store).run_decoding(|| apply_events(&mut table, stripe, &history.events))?;
+    }
+    Ok(table)
+}
+
+fn apply_events(
+    table: &mut Table,
+    stripe: StripeId,
+    events: &[(Lsn, StripeEvent)],
+) -> anyhow::Result<()> {
     // The subtransactions of one commit are separate events at one LSN, and must apply together.
-    for events in history.events.chunk_by(|left, right| left.0 == right.0) {
+    for events in events.chunk_by(|left, right| left.0 == right.0) {
         let lsn = events[0].0;
         let mut committed_xids = Vec::new();
         for (_, event) in events {
             match event {
                 StripeEvent::Outcome(Outcome::Commit(xid)) => committed_xids.push(*xid),
-                _ => apply_event(&mut table, stripe, lsn, event)
+                _ => apply_event(table, stripe, lsn, event)
                     .with_context(|| format!("{stripe} at {lsn}"))?,
             }
         }
         table.commit(committed_xids.into_iter(), lsn);
     }
     table.seal_open_segment();
-    Ok(table)
+    Ok(())
 }
 
 fn apply_event(

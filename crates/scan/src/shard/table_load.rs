@@ -2,14 +2,37 @@
 
 use std::sync::Arc;
 
-use lakeshared_lake::{LakeError, ShardReader, TableEntry};
+use crossbeam_channel::{Receiver, Sender};
+use lakeshared_lake::{LakeError, ShardReader, TableEntry, map_concurrently};
 use lakeshared_types::{Fork, Lsn, StripeId};
-use rayon::prelude::*;
 
 use super::Shard;
 use super::catalog::LoadState;
 use super::stripe::load_stripe;
 use crate::table::Table;
+
+/// The number of stripes that a node downloads or indexes at once. With 7 MB images and 65 ms for
+/// each request, that allows about 3 GB a second.
+const MAX_LOADING_STRIPE_COUNT: usize = 32;
+
+/// Bounds the images that the shards of a node hold in memory.
+pub struct ImageSlots(Sender<()>, Receiver<()>);
+
+impl Default for ImageSlots {
+    fn default() -> ImageSlots {
+        let (sender, receiver) = crossbeam_channel::bounded(MAX_LOADING_STRIPE_COUNT);
+        ImageSlots(sender, receiver)
+    }
+}
+
+impl ImageSlots {
+    fn run_in_slot<T>(&self, load: impl FnOnce() -> T) -> T {
+        self.0.send(()).expect("the channel is open");
+        let result = load();
+        self.1.recv().expect("the channel is open");
+        result
+    }
+}
 
 /// Returns the table at the manifest's covered LSN, readable from `oldest_lsn` on if its images
 /// allow that. It decodes the addresses and visibility of image rows, but none of their attributes.
@@ -43,8 +66,9 @@ pub fn load_table(
         .map(|index| StripeId { fork, index })
         .filter(|&stripe| shard_map.get_shard(stripe) == shard.id)
         .collect();
-    let parts = stripes.into_par_iter().with_max_len(1).map(load_one_stripe);
-    let parts = parts.collect::<Result<Vec<Table>, LoadState>>()?;
+    let parts = map_concurrently(&stripes, MAX_LOADING_STRIPE_COUNT, |&stripe| {
+        (shard.resources.image_slots).run_in_slot(|| load_one_stripe(stripe))
+    })?;
     let mut table = Table::new(
         shard.resources.store.clone(),
         descriptor,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use bytes::Bytes;
 use lakeshared_columnar::Column;
 use parking_lot::Mutex;
 
@@ -24,7 +25,14 @@ pub enum LoadError {
 
 /// Provides the columns of a group any number of times.
 pub trait ColumnSource: Send + Sync {
-    fn read_column(&self, index: usize) -> Result<Column, LoadError>;
+    /// Tells whether `read_column` would wait for the network without `fetch_column`.
+    fn is_remote(&self) -> bool;
+
+    /// Does the part of a read that needs no decoding.
+    fn fetch_column(&self, index: usize) -> Result<Option<Bytes>, LoadError>;
+
+    /// `fetched` is `None` or the result of `fetch_column`.
+    fn read_column(&self, index: usize, fetched: Option<Bytes>) -> Result<Column, LoadError>;
 }
 
 /// What is known about a column that is not in memory. It is an estimate until the first load.
@@ -167,20 +175,54 @@ impl ColumnGroup {
         slot.state = ColumnState::Loading;
         drop(slot);
         let group = self.clone();
-        self.store.spawn_load(move || {
-            let result = group.read_column(index);
-            let mut slot = group.slots[index].lock();
-            match result {
-                Ok(column) => group.make_resident(&mut slot, column),
-                Err(error) => (slot.state, slot.charge) = (ColumnState::Failed(error), None),
-            }
-            drop(slot);
-            group.store.record_finished_load();
-        });
+        let spawn_decoding = move |fetched: Result<Option<Bytes>, LoadError>| {
+            group.store.clone().decode_pool.spawn_fifo(move || {
+                let result = fetched.and_then(|fetched| group.decode_column(index, fetched));
+                group.finish_load(index, result);
+            });
+        };
+        if self.is_remote(index) {
+            let group = self.clone();
+            (self.store).spawn_fetch(move || spawn_decoding(group.fetch_column(index)));
+        } else {
+            spawn_decoding(Ok(None));
+        }
+    }
+
+    /// Tells whether the column must be read from the object store.
+    pub fn is_remote(&self, index: usize) -> bool {
+        let has_file = self.slots[index].lock().file.is_some();
+        !has_file
+            && self
+                .source
+                .as_ref()
+                .is_some_and(|source| source.is_remote())
+    }
+
+    pub fn fetch_column(&self, index: usize) -> Result<Option<Bytes>, LoadError> {
+        (self.source.as_ref()).map_or(Ok(None), |source| source.fetch_column(index))
     }
 
     /// Returns the column without keeping it in memory.
     pub fn read_column(&self, index: usize) -> Result<Arc<Column>, LoadError> {
+        self.decode_column(index, None)
+    }
+
+    fn finish_load(&self, index: usize, result: Result<Arc<Column>, LoadError>) {
+        let mut slot = self.slots[index].lock();
+        match result {
+            Ok(column) => self.make_resident(&mut slot, column),
+            Err(error) => (slot.state, slot.charge) = (ColumnState::Failed(error), None),
+        }
+        drop(slot);
+        self.store.record_finished_load();
+    }
+
+    fn decode_column(
+        &self,
+        index: usize,
+        fetched: Option<Bytes>,
+    ) -> Result<Arc<Column>, LoadError> {
         let file = match &*self.slots[index].lock() {
             Slot {
                 state: ColumnState::Resident(column),
@@ -192,10 +234,10 @@ impl ColumnGroup {
             (Some(Err(error)), Some(source)) => {
                 tracing::warn!(%error, "reading a column from its image again");
                 self.slots[index].lock().file = None;
-                source.read_column(index)
+                source.read_column(index, fetched)
             }
             (Some(result), _) => result,
-            (None, Some(source)) => source.read_column(index),
+            (None, Some(source)) => source.read_column(index, fetched),
             (None, None) => unreachable!("a column without a source is evicted only to a file"),
         };
         let mut slot = self.slots[index].lock();
@@ -210,8 +252,13 @@ impl ColumnGroup {
     }
 
     /// Like `read_column`, but leaves a local file, which is faster to read than the image.
-    pub fn stream_column(&self, index: usize) -> Result<Arc<Column>, LoadError> {
-        let column = self.read_column(index)?;
+    /// `fetched` is `None` or the result of `fetch_column`.
+    pub fn stream_column(
+        &self,
+        index: usize,
+        fetched: Option<Bytes>,
+    ) -> Result<Arc<Column>, LoadError> {
+        let column = self.decode_column(index, fetched)?;
         self.save_column(index, &column);
         Ok(column)
     }

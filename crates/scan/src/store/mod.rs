@@ -4,8 +4,8 @@
 //! that it needs while there is room, and streams the others. `journal/scan-memory.md` has the
 //! alternatives.
 
+mod fetch_pool;
 mod group;
-mod loader_pool;
 mod local_file;
 #[cfg(test)]
 mod tests;
@@ -16,9 +16,10 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use self::fetch_pool::FetchPool;
 pub use self::group::{ColumnGroup, ColumnSource, ColumnState, ColumnSummary, LoadError};
-use self::loader_pool::LoaderPool;
 use self::local_file::LocalDirectory;
 pub use self::local_file::LocalFile;
 
@@ -30,6 +31,8 @@ const PROTECTION_TIME: Duration = Duration::from_secs(5);
 pub struct StoreLimits {
     pub memory_bytes: usize,
     pub disk_bytes: usize,
+    /// The threads that decode images. 0 means one for each core.
+    pub thread_count: usize,
 }
 
 pub struct ColumnStore {
@@ -43,7 +46,8 @@ pub struct ColumnStore {
     /// Serializes evictions, so that two do not free the same shortfall.
     eviction_lock: Mutex<()>,
     has_write_failed: AtomicBool,
-    pool: LoaderPool,
+    fetch_pool: FetchPool,
+    decode_pool: ThreadPool,
     finished_load_count: Mutex<u64>,
     load_finished: Condvar,
 }
@@ -74,6 +78,9 @@ impl Drop for MemoryCharge {
 impl ColumnStore {
     /// Empties `directory`. Nothing else may use it.
     pub fn open(directory: &Path, limits: StoreLimits) -> std::io::Result<Arc<ColumnStore>> {
+        let decode_pool = ThreadPoolBuilder::new()
+            .num_threads(limits.thread_count)
+            .thread_name(|index| format!("scan-decode-{index}"));
         Ok(Arc::new(ColumnStore {
             limits,
             memory_bytes: Arc::default(),
@@ -82,7 +89,8 @@ impl ColumnStore {
             groups: Mutex::default(),
             eviction_lock: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
-            pool: LoaderPool::default(),
+            fetch_pool: FetchPool::default(),
+            decode_pool: decode_pool.build().map_err(std::io::Error::other)?,
             finished_load_count: Mutex::default(),
             load_finished: Condvar::new(),
         }))
@@ -141,8 +149,13 @@ impl ColumnStore {
         result
     }
 
-    pub fn spawn_load(&self, load: impl FnOnce() + Send + 'static) {
-        self.pool.spawn_task(Box::new(load));
+    pub fn spawn_fetch(&self, fetch: impl FnOnce() + Send + 'static) {
+        self.fetch_pool.spawn_task(Box::new(fetch));
+    }
+
+    /// Waits for `decode`, which must not block, to run on a decoding thread.
+    pub fn run_decoding<T: Send>(&self, decode: impl FnOnce() -> T + Send) -> T {
+        self.decode_pool.install(decode)
     }
 
     /// Evicts idle columns until `byte_count` more bytes can be loaded, as far as that is possible.

@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use lakeshared_columnar::Column;
 use tempfile::TempDir;
 
@@ -24,6 +25,7 @@ fn open_store(column_capacity: usize, disk_bytes: usize) -> (Arc<ColumnStore>, T
     let limits = StoreLimits {
         memory_bytes: (column_capacity * create_column(0).get_byte_size() + 100) / 9 * 10,
         disk_bytes,
+        thread_count: 2,
     };
     (
         ColumnStore::open(directory.path(), limits).unwrap(),
@@ -39,7 +41,15 @@ fn create_private_group(store: &Arc<ColumnStore>) -> Arc<ColumnGroup> {
 struct CountingSource(Arc<AtomicUsize>);
 
 impl ColumnSource for CountingSource {
-    fn read_column(&self, index: usize) -> Result<Column, LoadError> {
+    fn is_remote(&self) -> bool {
+        true
+    }
+
+    fn fetch_column(&self, _: usize) -> Result<Option<Bytes>, LoadError> {
+        Ok(None)
+    }
+
+    fn read_column(&self, index: usize, _: Option<Bytes>) -> Result<Column, LoadError> {
         self.0.fetch_add(1, Ordering::Relaxed);
         Ok(create_column(index))
     }
@@ -112,7 +122,10 @@ fn columns_beyond_the_limit_are_streamed_and_decoded_once() {
         for index in 0..COLUMN_COUNT {
             let is_resident = matches!(load_column(&group, index), ColumnState::Resident(_));
             assert_eq!(is_resident, index < 3);
-            assert_eq!(*group.stream_column(index).unwrap(), create_column(index));
+            assert_eq!(
+                *group.stream_column(index, None).unwrap(),
+                create_column(index)
+            );
         }
     }
     assert_eq!(read_count.load(Ordering::Relaxed), COLUMN_COUNT);
@@ -122,7 +135,7 @@ fn columns_beyond_the_limit_are_streamed_and_decoded_once() {
 fn only_columns_without_an_image_exceed_the_disk_limit() {
     let (store, _directory) = open_store(0, 30_000);
     let (image_group, _) = create_image_group(&store);
-    (0..COLUMN_COUNT).for_each(|index| drop(image_group.stream_column(index).unwrap()));
+    (0..COLUMN_COUNT).for_each(|index| drop(image_group.stream_column(index, None).unwrap()));
     assert!(store.get_disk_bytes() > 0 && !store.is_exhausted());
 
     let private_group = create_private_group(&store);
@@ -136,7 +149,7 @@ fn only_columns_without_an_image_exceed_the_disk_limit() {
 fn a_corrupt_file_is_replaced_from_the_image_or_reported_as_lost() {
     let (store, directory) = open_store(0, usize::MAX);
     let (image_group, _) = create_image_group(&store);
-    image_group.stream_column(0).unwrap();
+    image_group.stream_column(0, None).unwrap();
     let private_group = create_private_group(&store);
     store.enforce_limits();
     corrupt_files(&directory);

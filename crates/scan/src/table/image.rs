@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bounds, Column, ColumnBuilder, StorageClass};
+use bytes::Bytes;
+use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass};
 use lakeshared_parquet_image::{
     ColumnData, ColumnValues, ImageError, RowGroup, RowGroupColumns, RowVersion,
 };
@@ -30,7 +31,7 @@ impl Table {
                 .insert_rows(block_rows[0].block, offsets.zip(row_ids));
             first_row += block_rows.len();
         }
-        let mut visible_rows = lakeshared_columnar::Bitmap::new(rows.len(), true);
+        let mut visible_rows = Bitmap::new(rows.len(), true);
         for (row, version) in rows.iter().enumerate() {
             if version.pending_inserter != Xid::INVALID {
                 visible_rows.set(row, false);
@@ -94,10 +95,10 @@ struct ImageColumns {
 }
 
 impl ImageColumns {
-    fn decode_column(&self, index: usize) -> Result<Column, ImageError> {
+    fn decode_column(&self, index: usize, chunk: Option<Bytes>) -> Result<Column, ImageError> {
         let attributes = &self.descriptor.columns;
         if let Some(column) = attributes.get(index) {
-            let data = self.columns.read_column(index, column)?;
+            let data = self.columns.read_column(index, column, chunk)?;
             return Ok(encode_column(StorageClass::from_descriptor(column), &data));
         }
         let get_word = |row: &RowVersion| match HiddenColumn::ALL[index - attributes.len()] {
@@ -107,17 +108,27 @@ impl ImageColumns {
         let words: Vec<i64> = self.columns.read_rows()?.iter().map(get_word).collect();
         Ok(Column::from_integers(&words, None, None))
     }
+
+    fn convert_error(&self, error: ImageError) -> LoadError {
+        let message = format!("cannot read {}: {error}", self.file_name);
+        match error {
+            ImageError::Unavailable(_) => LoadError::Unavailable(message),
+            _ => LoadError::Lost(message),
+        }
+    }
 }
 
 impl ColumnSource for ImageColumns {
-    fn read_column(&self, index: usize) -> Result<Column, LoadError> {
-        self.decode_column(index).map_err(|error| {
-            let message = format!("cannot read {}: {error}", self.file_name);
-            match error {
-                ImageError::Unavailable(_) => LoadError::Unavailable(message),
-                _ => LoadError::Lost(message),
-            }
-        })
+    fn is_remote(&self) -> bool {
+        self.columns.is_remote()
+    }
+
+    fn fetch_column(&self, index: usize) -> Result<Option<Bytes>, LoadError> {
+        (self.columns.fetch_column(index)).map_err(|error| self.convert_error(error))
+    }
+
+    fn read_column(&self, index: usize, fetched: Option<Bytes>) -> Result<Column, LoadError> {
+        (self.decode_column(index, fetched)).map_err(|error| self.convert_error(error))
     }
 }
 

@@ -54,6 +54,7 @@ fn create_table() -> (Table, TempDir) {
     let limits = StoreLimits {
         memory_bytes: 0,
         disk_bytes: usize::MAX,
+        thread_count: 1,
     };
     let store = ColumnStore::open(directory.path(), limits).unwrap();
     let descriptor = describe_table(&[describe_column(8, Datum::Null)]);

@@ -1,7 +1,5 @@
-//! Threads that read and decode columns.
-//!
-//! There are enough of them to hide the latency of the object store. They run at a low priority, so
-//! that ingest and warm queries keep their share of the cores while all of them decode.
+//! Threads that wait for the object store, enough of them to hide its latency. They decode nothing,
+//! because the allocator keeps several megabytes for each thread that does.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,7 +9,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 const MAX_THREAD_COUNT: usize = 256;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-const NICE_INCREMENT: i32 = 10;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -23,9 +20,9 @@ struct Queue {
 }
 
 #[derive(Clone, Default)]
-pub struct LoaderPool(Arc<(Mutex<Queue>, Condvar)>);
+pub struct FetchPool(Arc<(Mutex<Queue>, Condvar)>);
 
-impl LoaderPool {
+impl FetchPool {
     pub fn spawn_task(&self, task: Task) {
         let (queue, task_added) = &*self.0;
         let mut queue = queue.lock();
@@ -34,16 +31,14 @@ impl LoaderPool {
             return;
         }
         let pool = self.clone();
-        let builder = std::thread::Builder::new().name("scan-column".to_owned());
+        let builder = std::thread::Builder::new().name("scan-fetch".to_owned());
         match builder.spawn(move || pool.run_tasks()) {
             Ok(_) => queue.thread_count += 1,
-            Err(error) => tracing::warn!(%error, "cannot start a thread that loads columns"),
+            Err(error) => tracing::warn!(%error, "cannot start a thread that fetches columns"),
         }
     }
 
     fn run_tasks(&self) {
-        // SAFETY: The call has no pointer arguments. On Linux it affects only this thread.
-        unsafe { libc::nice(NICE_INCREMENT) };
         let (queue, task_added) = &*self.0;
         let mut queue = queue.lock();
         loop {
