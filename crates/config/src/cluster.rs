@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lakeshared_types::{ShardId, ShardMap};
+use lakeshared_types::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use crate::placement_cell::PlacementCell;
@@ -189,25 +189,8 @@ impl ClusterConfig {
         node.ok_or_else(|| ConfigError::UnknownNode(name.to_owned()))
     }
 
+    /// For storage and scan nodes, [`ClusterConfig::get_placement`] has the members.
     pub fn list_nodes(&self, role: Role) -> Vec<&NodeConfig> {
         self.nodes.iter().filter(|node| node.role == role).collect()
-    }
-
-    /// Returns the nodes of `role` that follow `shard`, the preferred one first.
-    pub fn list_shard_followers(&self, role: Role, shard: ShardId) -> Vec<&NodeConfig> {
-        let placement = self.get_placement();
-        let followers = placement.list_shard_followers(role, shard).into_iter();
-        followers
-            .filter_map(|node| self.get_node(&node.name).ok())
-            .collect()
-    }
-
-    /// Returns the shards that the storage or scan node `name` follows.
-    pub fn list_followed_shards(&self, role: Role, name: &str) -> Vec<ShardId> {
-        let is_followed = |shard: &ShardId| {
-            let followers = self.list_shard_followers(role, *shard);
-            followers.iter().any(|follower| follower.name == name)
-        };
-        self.shard_map.list_shards().filter(is_followed).collect()
     }
 }

@@ -48,7 +48,7 @@ impl CertificateAuthority {
 
     /// Generates a key, and certifies it for `host`, which is a DNS name or an IP address.
     pub fn issue_identity(&self, host: &str) -> Result<Identity, NetError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let mut parameters = build_parameters("Lakeshared node", vec![host.to_owned()])?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.extended_key_usages = vec![

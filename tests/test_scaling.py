@@ -1,0 +1,104 @@
+"""Storage and scan nodes join and leave while clients run."""
+
+from collections import Counter
+from functools import partial
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.hosts import run_deployment
+from harness.transfers import create_accounts, read_transfer_count, run_load
+
+SHARD_COUNT = 6
+
+
+@pytest.fixture(scope="module")
+def deployment():
+    with run_deployment(f"--shards={SHARD_COUNT}", storage=2, scan=2, reader=1) as deployment:
+        with deployment.connect() as connection:
+            create_accounts(connection)
+        yield deployment
+
+
+def list_followed_shards(reports):
+    """Returns the shards that each storage and scan node has loaded."""
+    return {
+        name: {shard["shard"] for shard in report.get("scan", report).get("shards", [])}
+        for name, report in reports.items()
+        if report["role"] in ("storage", "scan")
+    }
+
+
+def wait_for_shard_counts(get_reports, expected_counts):
+    def find_shards():
+        shards = list_followed_shards(get_reports())
+        counts = Counter({name: len(entry) for name, entry in shards.items()})
+        return shards if counts == Counter(expected_counts) else None
+
+    return wait_until(find_shards, f"the nodes follow {expected_counts} shards")
+
+
+def start_new_nodes(deployment, *names):
+    for name in names:
+        deployment.append_node(name, name.rstrip("0123456789"))
+        deployment.start_node(name)
+
+
+def test_node_that_is_not_ready_gets_no_shard(deployment):
+    deployment.append_node("storage9", "storage")
+    with run_load(deployment.connect) as load:
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*storage9 is not ready"):
+            deployment.run_command("add-nodes", "storage9", "--load-timeout=1s")
+        load.wait_for_progress()
+        deployment.run_command("remove-nodes", "storage9")
+    assert "storage9" not in deployment.get_node_reports()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_text"),
+    [
+        (["remove-nodes", "scan1", "scan2"], "at least one scan node"),
+        (["remove-nodes", "scan7"], 'no storage or scan node named "scan7"'),
+        (["add-nodes", "scan7"], 'no node named "scan7"'),
+        (["add-nodes", "log1"], "log1 is a log node"),
+    ],
+)
+def test_invalid_change_is_refused(deployment, arguments, expected_text):
+    with pytest.raises(RuntimeError, match=expected_text):
+        deployment.run_command(*arguments)
+
+
+def test_every_node_is_replaced_under_load_without_an_error(deployment):
+    get_reports = deployment.get_node_reports
+    old_names = ["storage1", "storage2", "scan1", "scan2"]
+    with run_load(deployment.connect, partial(deployment.connect, "--reader")) as load:
+        start_new_nodes(deployment, "storage3", "scan3")
+        deployment.run_command("add-nodes", "storage3", "scan3")
+        wait_for_shard_counts(get_reports, dict.fromkeys([*old_names, "storage3", "scan3"], 4))
+        load.wait_for_progress()
+
+        # A failed node can be removed. The writer and the reader have never read the new addresses.
+        deployment.stop_node("storage1")
+        deployment.run_command("remove-nodes", *old_names)
+        for name in old_names[1:]:
+            deployment.stop_node(name)
+        wait_for_shard_counts(get_reports, {"storage3": SHARD_COUNT, "scan3": SHARD_COUNT})
+        load.wait_for_progress()
+        deployment.run_command("flush")
+    assert {shard["owner"] for shard in get_reports()["storage3"]["shards"]} == {"storage3"}
+
+
+def test_local_cluster_changes_size_while_running_and_while_down(start_cluster):
+    cluster = start_cluster("--set=shared_buffers=16MB", "--storage-nodes=3", "--scan-nodes=1")
+    with cluster.connect() as connection:
+        create_accounts(connection)
+    with run_load(cluster.connect) as load:
+        cluster.start("--storage-nodes=1", "--scan-nodes=2")
+    wait_for_shard_counts(cluster.get_node_reports, {"storage1": 4, "scan1": 4, "scan2": 4})
+    assert len(cluster.list_nodes("storage", "scan")) == 3
+
+    cluster.stop()
+    cluster.start("--storage-nodes=2", "--scan-nodes=1")
+    wait_for_shard_counts(cluster.get_node_reports, {"storage1": 4, "storage2": 4, "scan1": 4})
+    with cluster.connect() as connection:
+        assert read_transfer_count(connection, "require") == load.transfer_count
