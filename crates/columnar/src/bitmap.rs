@@ -95,6 +95,28 @@ impl Bitmap {
         })
     }
 
+    /// Returns the indexes of the bits that differ from `other`. It is fast if there are few.
+    pub fn find_differences(&self, other: &Bitmap) -> Vec<u32> {
+        const STEP: usize = 8;
+        assert_eq!(self.len, other.len);
+        let mut indexes = Vec::new();
+        let steps = self.words.chunks(STEP).zip(other.words.chunks(STEP));
+        for (step_index, (left, right)) in steps.enumerate() {
+            let differences = || left.iter().zip(right).map(|(left, right)| left ^ right);
+            if differences().fold(0, |union, word| union | word) == 0 {
+                continue;
+            }
+            for (offset, mut word) in differences().enumerate() {
+                while word != 0 {
+                    indexes
+                        .push(((step_index * STEP + offset) * 64) as u32 + word.trailing_zeros());
+                    word &= word - 1;
+                }
+            }
+        }
+        indexes
+    }
+
     /// Copies the bits in `range`, which must start at a multiple of 64.
     pub fn copy_range(&self, range: Range<usize>) -> Bitmap {
         assert!(range.start.is_multiple_of(64) && range.end <= self.len);

@@ -45,6 +45,10 @@ impl Chunk {
     }
 }
 
+pub fn count_rows(chunks: &[Chunk]) -> usize {
+    chunks.iter().map(|chunk| chunk.row_count).sum()
+}
+
 /// Chunks that count against the memory budget.
 #[derive(Debug)]
 pub struct ChunkList {
@@ -65,17 +69,13 @@ impl ChunkList {
     }
 
     pub fn count_rows(&self) -> usize {
-        self.chunks.iter().map(|chunk| chunk.row_count).sum()
+        count_rows(&self.chunks)
     }
 
     pub fn push(&mut self, chunk: Chunk) -> Result<()> {
         self.reservation.grow(chunk.get_byte_size())?;
         self.chunks.push(chunk);
         Ok(())
-    }
-
-    pub fn extend(&mut self, chunks: impl IntoIterator<Item = Chunk>) -> Result<()> {
-        chunks.into_iter().try_for_each(|chunk| self.push(chunk))
     }
 }
 

@@ -8,6 +8,7 @@ use lakeshared_plan::ScanError;
 use rayon::ThreadPool;
 
 use crate::Result;
+use crate::aggregate::AggregateCache;
 use crate::scheduler::{QueryUsage, RunQueue};
 
 /// The limits that all queries on a node share.
@@ -40,6 +41,7 @@ pub struct NodeResources {
     memory: Arc<Budget>,
     spill_directory: Option<PathBuf>,
     spill_space: Arc<Budget>,
+    aggregate_cache: AggregateCache,
 }
 
 impl NodeResources {
@@ -47,6 +49,7 @@ impl NodeResources {
         NodeResources {
             run_queue: Arc::default(),
             memory: Budget::new(Resource::NodeMemory, limits.memory_limit_bytes, None),
+            aggregate_cache: AggregateCache::new(limits.aggregate_cache_bytes),
             spill_directory: limits.spill_directory,
             spill_space: Budget::new(Resource::SpillSpace, limits.spill_limit_bytes, None),
         }
@@ -55,6 +58,15 @@ impl NodeResources {
     /// Returns the memory that running queries have reserved.
     pub fn get_reserved_bytes(&self) -> usize {
         self.memory.get_reserved_bytes()
+    }
+
+    pub fn get_aggregate_cache_bytes(&self) -> usize {
+        self.aggregate_cache.get_byte_size()
+    }
+
+    /// Returns the number of rows that queries have not scanned because of the aggregate cache.
+    pub fn get_cached_row_count(&self) -> u64 {
+        self.aggregate_cache.get_reused_row_count()
     }
 
     /// Returns the size of the spill files of running queries.
@@ -127,6 +139,11 @@ impl ExecutionContext {
         &self.node.run_queue
     }
 
+    /// Returns `None` if the query does not use the cache.
+    pub(crate) fn get_aggregate_cache(&self) -> Option<&AggregateCache> {
+        (self.uses_aggregate_cache).then_some(&self.node.aggregate_cache)
+    }
+
     pub(crate) fn get_usage(&self) -> &Arc<QueryUsage> {
         &self.usage
     }
@@ -146,10 +163,6 @@ impl ExecutionContext {
     /// Returns the memory that the query can still reserve, within its own and the node's limit.
     pub(crate) fn get_available_bytes(&self) -> usize {
         (self.memory.get_available_bytes()).min(self.node.memory.get_available_bytes())
-    }
-
-    pub(crate) fn can_spill(&self) -> bool {
-        self.node.spill_directory.is_some()
     }
 
     /// Returns the directory for spill files, and an empty part of the node's spill space.

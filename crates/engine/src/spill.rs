@@ -25,7 +25,6 @@ pub struct SpillFile {
 /// The location of a chunk in its [`SpillFile`].
 #[derive(Clone, Copy, Debug)]
 pub struct SpilledChunk {
-    pub row_count: usize,
     pub byte_count: usize,
     offset: u64,
     checksum: u32,
@@ -56,7 +55,6 @@ impl SpillFile {
         };
         (self.file.write_all_at(&bytes, offset)).map_err(create_io_error)?;
         Ok(SpilledChunk {
-            row_count: chunk.row_count,
             byte_count: bytes.len(),
             offset,
             checksum: crc32c::crc32c(&bytes),

@@ -2,7 +2,7 @@
 
 use lakeshared_plan::ScanError;
 
-use crate::aggregate::{AggregationPlan, PartialMerger, stream_partial_results};
+use crate::aggregate::{AggregationPlan, PartialMerger, stream_partial_results, take_cached_results};
 use crate::chunk::{Chunk, check_columns};
 use crate::context::Reservation;
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
@@ -50,7 +50,7 @@ pub fn execute_fragment(
         return Ok(());
     }
     let build_table = |build_side| build_join_table(fragment, build_side, context);
-    let morsels = MorselList {
+    let mut morsels = MorselList {
         items,
         join_tables: &(plan.build_sides.iter().map(build_table)).collect::<Result<Vec<_>>>()?,
         context,
@@ -64,7 +64,8 @@ pub fn execute_fragment(
         (Mode::Execute, None, None) => stream_rows(&morsels, types, &mut send_chunk),
         (Mode::Execute, None, Some(top_n)) => send_chunk(select_top_rows(top_n, types, &morsels)?),
         (Mode::Execute, Some(aggregation), None) => {
-            stream_partial_results(aggregation, &morsels, &mut |grouping_index, chunk| {
+            let cached = take_cached_results(&fragment.plan, &plan, &mut morsels)?;
+            stream_partial_results(aggregation, &morsels, cached, &mut |grouping_index, chunk| {
                 send_part(grouping_index, Part::from_chunk(chunk, 0))
             })
         }

@@ -2,7 +2,8 @@
 //!
 //! Usage: `cargo run --release -p lakeshared-engine --example ledger [ROWS [THREADS [QUERY]]]`
 //!
-//! `QUERY` lists parts of names, with commas. `other_` selects additional shapes, which do not run by default.
+//! `QUERY` lists parts of names, with commas. `other_` selects additional shapes, and `cached_`
+//! the aggregate cache, with changes between the runs. Neither runs by default.
 
 #[path = "../../src/tests/builders.rs"]
 mod builders;
@@ -15,13 +16,20 @@ mod tables;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lakeshared_engine::{ExecutionContext, execute_query};
+use lakeshared_engine::{ExecutionContext, Morsel, NodeLimits, NodeResources, execute_query};
+use lakeshared_plan::Plan;
 use nix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 21;
+
+const CACHED_QUERIES: [&str; 3] = [
+    "delinquency_by_dealer",
+    "monthly_collections",
+    "reconciliation",
+];
 
 /// A query is not run again after it has taken this long in total.
 const MAX_QUERY_TIME: Duration = Duration::from_secs(2);
@@ -37,21 +45,22 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let tables = tables::generate_tables(row_count);
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
+        .thread_name(|_| "worker".into())
         .build()?;
     let pool = Arc::new(pool);
-    let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX);
-    let mut cluster = cluster::Cluster {
-        tables: &tables,
-        node_count: 1,
-        context: &context,
-    };
+    let node = NodeResources::new(NodeLimits {
+        aggregate_cache_bytes: 256 << 20,
+        ..NodeLimits::default()
+    });
+    let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX)
+        .with_node_resources(Arc::new(node));
     println!("{row_count} loans and payments, {thread_count} threads");
     println!(
         "{:24} {:>7} {:>7} {:>7} {:>10} {:>7}",
         "query", "min ms", "p50 ms", "max ms", "CPU ns/row", "rows"
     );
     let is_selected = |name: &str| match name_filter.as_str() {
-        "" => !name.starts_with("other_"),
+        "" => !name.starts_with("other_") && !name.starts_with("cached_"),
         filter => filter.split(',').any(|part| name.contains(part)),
     };
     if is_selected("delinquency_roofline") {
@@ -60,22 +69,43 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             Ok(pool.install(|| roofline::count_delinquent_dealers(loans)))
         })?;
     }
+    let changed_tables = tables::change_visibility(&tables);
+    let cached_context = context.clone().with_aggregate_cache(true);
     for (name, plans) in queries::list_queries() {
-        if !is_selected(name) {
-            continue;
+        if is_selected(name) {
+            measure_query(name, row_count, || run_plans(&plans, &tables, &context))?;
         }
-        measure_query(name, row_count, || {
-            let mut output_row_count = 0;
-            for plan in &plans {
-                execute_query(plan, &mut cluster, &context, &mut |batch| {
-                    output_row_count += batch.row_count;
-                    Ok(())
-                })?;
-            }
-            Ok(output_row_count)
-        })?;
+        let cached_name = format!("cached_{}", name.split('_').next().unwrap_or(name));
+        if CACHED_QUERIES.contains(&name) && is_selected(&cached_name) {
+            let mut versions = [&tables, &changed_tables];
+            measure_query(&cached_name, row_count, || {
+                versions.reverse();
+                run_plans(&plans, versions[0], &cached_context)
+            })?;
+        }
     }
     Ok(())
+}
+
+/// Returns the number of output rows.
+fn run_plans(
+    plans: &[Plan],
+    tables: &[Vec<Morsel>],
+    context: &ExecutionContext,
+) -> lakeshared_engine::Result<usize> {
+    let mut cluster = cluster::Cluster {
+        tables,
+        node_count: 1,
+        context,
+    };
+    let mut row_count = 0;
+    for plan in plans {
+        execute_query(plan, &mut cluster, context, &mut |batch| {
+            row_count += batch.row_count;
+            Ok(())
+        })?;
+    }
+    Ok(row_count)
 }
 
 /// `run_query` returns the number of output rows.

@@ -1,10 +1,6 @@
-//! Merges partial results into one row for each group, on disk if they exceed the memory budget.
-//!
-//! Whenever the buffered rows are too many, they are merged and appended to the *buckets* of a spill
-//! file by a hash of their keys. Each bucket is later merged in the same way, with another hash.
+//! Merges partial results into one row for each group.
 
 use lakeshared_columnar::{Bitmap, ColumnBuilder};
-use lakeshared_plan::ScanError;
 use parking_lot::Mutex;
 
 use super::aggregator::Aggregator;
@@ -12,10 +8,9 @@ use super::dense::DenseAggregator;
 use super::partition::{PartitionedChunk, Partitioner};
 use super::specification::Grouping;
 use crate::batch::split_into_batches;
-use crate::chunk::{Chunk, ChunkBuilder};
+use crate::chunk::{Chunk, ChunkBuilder, count_rows};
 use crate::context::Reservation;
 use crate::scheduler::{map_items, stream_items};
-use crate::spill::{SpillFile, SpilledChunk};
 use crate::value::is_float;
 use crate::{ExecutionContext, Result};
 
@@ -30,8 +25,7 @@ const TABLE_BYTES_PER_ROW: usize = 64;
 /// A partition has only a few cache lines in each chunk, so those of later chunks are prefetched.
 const PREFETCH_DISTANCE: usize = 4;
 
-const BUCKET_COUNT: usize = 32;
-const MAX_SPILL_DEPTH: u64 = 4;
+const SAMPLE_ROW_COUNT: usize = 4096;
 
 pub type ChunkSink<'a> = dyn FnMut(Chunk) -> Result<()> + 'a;
 
@@ -42,17 +36,9 @@ pub struct GroupMerger<'a> {
     /// Its input and its output have the same columns.
     grouping: &'a Grouping,
     context: &'a ExecutionContext,
-    /// The number of mergers whose buckets led to this one. It seeds the hash.
-    depth: u64,
     chunks: Vec<Chunk>,
     byte_count: usize,
     reservation: Reservation,
-    spilled: Option<SpilledRows>,
-}
-
-struct SpilledRows {
-    file: SpillFile,
-    buckets: Vec<Vec<SpilledChunk>>,
 }
 
 impl<'a> GroupMerger<'a> {
@@ -60,85 +46,79 @@ impl<'a> GroupMerger<'a> {
         GroupMerger {
             grouping,
             context,
-            depth: 0,
             chunks: Vec::new(),
             byte_count: 0,
             reservation: context.create_reservation(),
-            spilled: None,
         }
     }
 
     pub fn add_chunk(&mut self, chunk: Chunk) -> Result<()> {
-        let byte_count = chunk.get_byte_size();
-        // The rest of the memory is for the hash tables of the merge and for other operators.
-        let is_full = (self.byte_count + byte_count) * 2 > self.context.get_available_bytes();
-        if is_full && !self.chunks.is_empty() && self.can_spill() {
-            self.spill_chunks()?;
-        }
-        self.reservation.grow(byte_count)?;
-        self.byte_count += byte_count;
+        self.reservation.grow(chunk.get_byte_size())?;
+        self.byte_count += chunk.get_byte_size();
         self.chunks.push(chunk);
         Ok(())
     }
 
+    /// Like `add_chunk`, but first reduces the earlier rows to `sink` if memory is short.
+    pub fn add_or_reduce(&mut self, chunk: Chunk, sink: &mut ChunkSink<'_>) -> Result<()> {
+        // The rest of the memory is for the hash tables of the merge and for other operators.
+        if (self.byte_count + chunk.get_byte_size()) * 3 > self.context.get_available_bytes() {
+            std::mem::replace(self, GroupMerger::new(self.grouping, self.context)).reduce(sink)?;
+        }
+        self.add_chunk(chunk)
+    }
+
     /// Passes the rows to `sink`, merged unless that would mostly repeat the work of a later merge.
     pub fn reduce(mut self, sink: &mut ChunkSink<'_>) -> Result<()> {
-        if self.chunks.len() <= 1 && self.spilled.is_none() {
-            return self.chunks.drain(..).try_for_each(sink);
-        }
-        if self.spilled.is_some() || self.is_small() {
+        if self.chunks.len() > 1 && (self.is_small() || self.has_many_duplicates()?) {
             return self.finish(&Ok, sink);
         }
-        let partitioner = self.choose_partitioner();
-        let sorted = self.sort_chunks(partitioner)?;
-        let sample_partition = partitioner.partition_count / 2;
-        let groups = self.merge_partition(&sorted, sample_partition)?;
-        if count_rows(&groups) * 2 > count_partition_rows(&sorted, sample_partition) {
-            return sorted.into_iter().try_for_each(|sorted| sink(sorted.chunk));
-        }
-        self.merge_partitions(
-            partitioner,
-            &sorted,
-            &|_, groups| Ok(groups),
-            &mut |chunks| chunks.into_iter().try_for_each(&mut *sink),
-        )
+        self.chunks.drain(..).try_for_each(sink)
     }
 
     /// Passes the transformed groups to `sink`.
     pub fn finish(mut self, transform: &Transform<'_>, sink: &mut ChunkSink<'_>) -> Result<()> {
-        if self.spilled.is_some() {
-            self.spill_chunks()?;
+        let (grouping, context, row_count) =
+            (self.grouping, self.context, count_rows(&self.chunks));
+        if self.is_small() {
+            let groups = merge_chunks(grouping, self.chunks.drain(..), row_count, context)?;
+            return transform(groups)?.into_iter().try_for_each(sink);
         }
-        let Some(SpilledRows { file, buckets }) = self.spilled.take() else {
-            return self.merge_in_memory(transform, sink);
+        let partitioner =
+            Partitioner::choose(grouping, &self.chunks, self.count_partitions_for_memory());
+        let sorted = self.sort_chunks(partitioner)?;
+        let merge_partition = |partition| {
+            let row_count = sorted
+                .iter()
+                .map(|sorted| sorted.get_rows(partition).len())
+                .sum();
+            let chunks = gather_partition(grouping, &sorted, partition, row_count);
+            transform(merge_chunks(grouping, chunks, row_count, context)?)
         };
-        if self.depth == MAX_SPILL_DEPTH {
-            return Err(ScanError::Refused(
-                "the memory limit of a scan node is too small to merge spilled groups".into(),
-            ));
-        }
-        for bucket in buckets {
-            let mut merger = GroupMerger::new(self.grouping, self.context);
-            merger.depth = self.depth + 1;
-            for locations in bucket.chunks(self.count_concurrent_reads(&bucket)) {
-                let row_count = locations.iter().map(|location| location.row_count).sum();
-                let read_chunk = |index| file.read_chunk(&locations[index]);
-                for chunk in map_items(self.context, locations.len(), row_count, read_chunk)? {
-                    merger.add_chunk(chunk)?;
-                }
-            }
-            merger.finish(transform, sink)?;
-        }
-        Ok(())
+        stream_items(
+            context,
+            partitioner.partition_count,
+            row_count,
+            merge_partition,
+            &mut |chunks| chunks.into_iter().try_for_each(&mut *sink),
+        )
     }
 
-    fn can_spill(&self) -> bool {
-        self.context.can_spill() && !self.grouping.keys.is_empty()
-    }
-
-    fn count_concurrent_reads(&self, bucket: &[SpilledChunk]) -> usize {
-        let max_bytes = bucket.iter().map(|location| location.byte_count).max();
-        (self.context.get_available_bytes() / 8 / max_bytes.unwrap_or(1)).max(1)
+    /// Tells whether a merge removes at least half of the rows, in a sample of the keys.
+    fn has_many_duplicates(&self) -> Result<bool> {
+        let (grouping, row_count) = (self.grouping, count_rows(&self.chunks));
+        let partition_count = row_count
+            .div_ceil(SAMPLE_ROW_COUNT)
+            .max(self.count_partitions_for_memory());
+        let partitioner = Partitioner::from_count(partition_count);
+        let samples = map_items(self.context, self.chunks.len(), row_count, |index| {
+            partitioner.copy_first_partition(grouping, &self.chunks[index])
+        })?;
+        let mut builder = ChunkBuilder::new(&grouping.list_output_types());
+        samples.iter().for_each(|chunk| builder.append_chunk(chunk));
+        let sample_count = builder.row_count;
+        let groups = merge_chunks(grouping, [builder.take_chunk()], sample_count, self.context)?;
+        Ok(count_rows(&groups) * 2 <= sample_count)
     }
 
     /// Tells whether one thread should merge the buffered rows.
@@ -148,68 +128,6 @@ impl<'a> GroupMerger<'a> {
             && (self.chunks.iter()).all(|chunk| chunk.row_count < MAX_SERIAL_CHUNK_ROW_COUNT)
             && self.estimate_table_bytes() <= self.context.get_available_bytes();
         has_few_rows || self.grouping.keys.is_empty()
-    }
-
-    fn choose_partitioner(&self) -> Partitioner {
-        Partitioner::choose(
-            self.grouping,
-            &self.chunks,
-            self.depth,
-            self.count_partitions_for_memory(),
-        )
-    }
-
-    fn merge_in_memory(
-        &mut self,
-        transform: &Transform<'_>,
-        sink: &mut ChunkSink<'_>,
-    ) -> Result<()> {
-        if self.is_small() {
-            let row_count = count_rows(&self.chunks);
-            let groups = merge_chunks(
-                self.grouping,
-                self.chunks.drain(..),
-                row_count,
-                self.context,
-            )?;
-            return transform(groups)?.into_iter().try_for_each(sink);
-        }
-        let partitioner = self.choose_partitioner();
-        let sorted = self.sort_chunks(partitioner)?;
-        self.merge_partitions(
-            partitioner,
-            &sorted,
-            &|_, groups| transform(groups),
-            &mut |chunks| chunks.into_iter().try_for_each(&mut *sink),
-        )
-    }
-
-    fn spill_chunks(&mut self) -> Result<()> {
-        let SpilledRows { file, mut buckets } = match self.spilled.take() {
-            Some(spilled) => spilled,
-            None => SpilledRows {
-                file: SpillFile::create(self.context)?,
-                buckets: vec![Vec::new(); BUCKET_COUNT],
-            },
-        };
-        let (row_count, min_count) = (count_rows(&self.chunks), self.count_partitions_for_memory());
-        let partitioner = Partitioner::from_seed(self.depth, row_count, min_count, BUCKET_COUNT);
-        let sorted = self.sort_chunks(partitioner)?;
-        let write_groups = |partition: usize, groups: Vec<Chunk>| {
-            let locations = groups.iter().map(|chunk| file.write_chunk(chunk));
-            let bucket_index = partition * BUCKET_COUNT / partitioner.partition_count;
-            Ok((bucket_index, locations.collect::<Result<Vec<_>>>()?))
-        };
-        self.merge_partitions(partitioner, &sorted, &write_groups, &mut |(
-            bucket_index,
-            locations,
-        )| {
-            buckets[bucket_index].extend(locations);
-            Ok(())
-        })?;
-        (self.byte_count, self.reservation) = (0, self.context.create_reservation());
-        self.spilled = Some(SpilledRows { file, buckets });
-        Ok(())
     }
 
     fn estimate_table_bytes(&self) -> usize {
@@ -237,42 +155,6 @@ impl<'a> GroupMerger<'a> {
             partitioner.sort_chunk(self.grouping, chunk)
         })
     }
-
-    /// `process` gets each partition and its groups on the pool.
-    fn merge_partitions<T: Send>(
-        &self,
-        partitioner: Partitioner,
-        sorted: &[PartitionedChunk],
-        process: &(dyn Fn(usize, Vec<Chunk>) -> Result<T> + Sync),
-        sink: &mut dyn FnMut(T) -> Result<()>,
-    ) -> Result<()> {
-        let row_count = sorted.iter().map(|sorted| sorted.chunk.row_count).sum();
-        let merge = |partition| process(partition, self.merge_partition(sorted, partition)?);
-        stream_items(
-            self.context,
-            partitioner.partition_count,
-            row_count,
-            merge,
-            sink,
-        )
-    }
-
-    fn merge_partition(&self, sorted: &[PartitionedChunk], partition: usize) -> Result<Vec<Chunk>> {
-        let row_count = count_partition_rows(sorted, partition);
-        let chunks = gather_partition(self.grouping, sorted, partition, row_count);
-        merge_chunks(self.grouping, chunks, row_count, self.context)
-    }
-}
-
-fn count_rows(chunks: &[Chunk]) -> usize {
-    chunks.iter().map(|chunk| chunk.row_count).sum()
-}
-
-fn count_partition_rows(sorted: &[PartitionedChunk], partition: usize) -> usize {
-    sorted
-        .iter()
-        .map(|sorted| sorted.get_rows(partition).len())
-        .sum()
 }
 
 /// Returns the rows of one partition, in few chunks.
@@ -313,7 +195,7 @@ fn gather_partition<'a>(
 }
 
 /// Returns one row for each group in `chunks`, which have `row_count` rows.
-fn merge_chunks(
+pub fn merge_chunks(
     grouping: &Grouping,
     chunks: impl IntoIterator<Item = Chunk>,
     row_count: usize,

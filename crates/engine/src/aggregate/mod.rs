@@ -6,6 +6,7 @@
 
 mod accumulators;
 mod aggregator;
+mod cache;
 mod dense;
 mod extremum;
 mod grouper;
@@ -18,8 +19,7 @@ mod percentile;
 mod specification;
 mod sum;
 
+pub use cache::{AggregateCache, take_cached_results};
 pub use moments::Moments;
-pub use parallel::{
-    PartialMerger, aggregate_partially, merge_partial_results, stream_partial_results,
-};
+pub use parallel::{PartialMerger, stream_partial_results};
 pub use specification::AggregationPlan;

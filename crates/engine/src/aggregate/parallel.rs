@@ -24,15 +24,18 @@ const MAX_WORKER_OUTPUT_BYTES: usize = 4 << 20;
 /// Receives the index of a partial grouping and some of its rows.
 pub type PartialSink<'a> = dyn FnMut(usize, Chunk) -> Result<()> + 'a;
 
-/// Runs the partial groupings of `plan` on one node.
+/// Runs the partial groupings of `plan` on one node. `cached_results` are further rows of
+/// grouping 0.
 pub fn stream_partial_results(
     plan: &AggregationPlan,
     morsels: &MorselList<'_>,
+    cached_results: Vec<Chunk>,
     sink: &mut PartialSink<'_>,
 ) -> Result<()> {
     let mut mergers = create_mergers(&plan.merge_groupings, morsels.context);
+    (cached_results.into_iter()).try_for_each(|chunk| mergers[0].add_chunk(chunk))?;
     aggregate_morsels(&plan.partial_groupings, morsels, &mut |index, chunk| {
-        mergers[index].add_chunk(chunk)
+        mergers[index].add_or_reduce(chunk, &mut |chunk| sink(index, chunk))
     })?;
     for (index, merger) in mergers.into_iter().enumerate() {
         merger.reduce(&mut |chunk| sink(index, chunk))?;
@@ -99,36 +102,6 @@ impl<'a> PartialMerger<'a> {
         }
         final_merger.finish(&Ok, sink)
     }
-}
-
-/// Like [`stream_partial_results`], and returns the rows of each grouping.
-pub fn aggregate_partially(
-    plan: &AggregationPlan,
-    morsels: &MorselList<'_>,
-) -> Result<Vec<ChunkList>> {
-    let create_list = |_| ChunkList::new(morsels.context);
-    let mut results: Vec<ChunkList> = plan.partial_groupings.iter().map(create_list).collect();
-    stream_partial_results(plan, morsels, &mut |index, chunk| {
-        results[index].push(chunk)
-    })?;
-    Ok(results)
-}
-
-/// Runs a [`PartialMerger`] on rows that are in memory.
-pub fn merge_partial_results(
-    plan: &AggregationPlan,
-    partial_results: Vec<ChunkList>,
-    context: &ExecutionContext,
-) -> Result<ChunkList> {
-    let mut merger = PartialMerger::new(plan, context);
-    for (index, rows) in partial_results.into_iter().enumerate() {
-        let chunks = rows.as_slice().to_vec();
-        drop(rows);
-        (chunks.into_iter()).try_for_each(|chunk| merger.add_chunk(index, chunk))?;
-    }
-    let mut rows = ChunkList::new(context);
-    merger.finish(&mut |chunk| rows.push(chunk))?;
-    Ok(rows)
 }
 
 fn create_mergers<'a>(

@@ -8,10 +8,9 @@ use lakeshared_columnar::{Bitmap, Bounds};
 use super::specification::Grouping;
 use crate::Result;
 use crate::batch::{Batch, split_into_batches};
-use crate::chunk::Chunk;
-use crate::expression::evaluate_scalars;
-use crate::kernels::{fill_masked, map_values, prefetch, zip_values};
-use crate::keys::{HASH_MULTIPLIER, hash_values};
+use crate::chunk::{Chunk, ChunkBuilder, count_rows};
+use crate::kernels::{build_mask, fill_masked, map_values, prefetch};
+use crate::keys::hash_keys;
 use crate::value::is_float;
 
 /// A partition gets about this many rows.
@@ -22,13 +21,17 @@ const MAX_PARTITION_COUNT: usize = 1024;
 /// Each partition then fits the dense aggregator, and rows in key order need not move.
 const MAX_RANGE_SPAN_PER_ROW: u64 = 4;
 
+/// It makes the hash independent of the one that assigned the rows to this node.
+const HASH_SEED: u64 = 0x5851_f42d_4c95_7f2d;
+
 #[derive(Clone, Copy)]
 enum Method {
     /// Partition 0 also gets the NULL key.
-    Range { min: i64, shift: u32 },
-    /// The partition rises with a hash, so each of `n` partitions is the union of `m` adjacent ones
-    /// of `n * m` with the same seed.
-    Hash { seed: u64 },
+    Range {
+        min: i64,
+        shift: u32,
+    },
+    Hash,
 }
 
 #[derive(Clone, Copy)]
@@ -65,14 +68,10 @@ impl PartitionedChunk {
 
 impl Partitioner {
     /// `chunks` hold the output columns of `grouping`.
-    pub fn choose(
-        grouping: &Grouping,
-        chunks: &[Chunk],
-        seed: u64,
-        min_count: usize,
-    ) -> Partitioner {
-        let row_count: usize = chunks.iter().map(|chunk| chunk.row_count).sum();
-        let hashed = Partitioner::from_seed(seed, row_count, min_count, 1);
+    pub fn choose(grouping: &Grouping, chunks: &[Chunk], min_count: usize) -> Partitioner {
+        let row_count = count_rows(chunks);
+        let hashed =
+            Partitioner::from_count(row_count.div_ceil(PARTITION_ROW_COUNT).max(min_count));
         let [key] = grouping.keys.as_slice() else {
             return hashed;
         };
@@ -97,30 +96,28 @@ impl Partitioner {
         }
     }
 
-    /// Partitions by hash, into a multiple of `count_factor` partitions.
-    pub fn from_seed(
-        seed: u64,
-        row_count: usize,
-        min_count: usize,
-        count_factor: usize,
-    ) -> Partitioner {
-        let count = row_count
-            .div_ceil(PARTITION_ROW_COUNT)
-            .max(min_count)
-            .clamp(1, MAX_PARTITION_COUNT);
+    /// Partitions by hash.
+    pub fn from_count(partition_count: usize) -> Partitioner {
         Partitioner {
-            method: Method::Hash { seed },
-            partition_count: count.next_multiple_of(count_factor),
+            method: Method::Hash,
+            partition_count: partition_count.clamp(1, MAX_PARTITION_COUNT),
         }
     }
 
+    pub fn copy_first_partition(&self, grouping: &Grouping, chunk: &Chunk) -> Result<Chunk> {
+        let rows = build_mask(&self.list_partitions(grouping, chunk)?, |partition| {
+            partition == 0
+        });
+        let mut builder = ChunkBuilder::new(&grouping.list_output_types());
+        builder.row_count = rows.count_ones();
+        for (builder, column) in builder.columns.iter_mut().zip(&chunk.columns) {
+            builder.append_rows(column, rows.iter_ones());
+        }
+        Ok(builder.take_chunk())
+    }
+
     pub fn sort_chunk(&self, grouping: &Grouping, mut chunk: Chunk) -> Result<PartitionedChunk> {
-        let mut partitions = Vec::with_capacity(chunk.row_count);
-        let all_rows = Bitmap::new(chunk.row_count, true);
-        split_into_batches(&chunk.columns, &all_rows, |batch| {
-            partitions.extend(self.assign_partitions(grouping, &batch)?);
-            Result::Ok(())
-        })?;
+        let partitions = self.list_partitions(grouping, &chunk)?;
         let mut starts = vec![0u32; self.partition_count + 1];
         if partitions.is_sorted() {
             for (partition, start) in starts.iter_mut().enumerate() {
@@ -146,28 +143,31 @@ impl Partitioner {
         Ok(PartitionedChunk { chunk, starts })
     }
 
+    /// Returns the partition of each row.
+    fn list_partitions(&self, grouping: &Grouping, chunk: &Chunk) -> Result<Vec<u16>> {
+        let mut partitions = Vec::with_capacity(chunk.row_count);
+        split_into_batches(
+            &chunk.columns,
+            &Bitmap::new(chunk.row_count, true),
+            |batch| {
+                partitions.extend(self.assign_partitions(grouping, &batch)?);
+                Result::Ok(())
+            },
+        )?;
+        Ok(partitions)
+    }
+
     fn assign_partitions(&self, grouping: &Grouping, batch: &Batch<'_>) -> Result<Vec<u16>> {
-        let keys = evaluate_scalars(&grouping.keys, batch)?;
-        let seed = match self.method {
-            Method::Hash { seed } => seed,
-            Method::Range { min, shift } => {
-                let get_partition = move |key: i64| (key.wrapping_sub(min) as u64 >> shift) as u16;
-                let mut partitions = map_values(&keys[0].values, get_partition);
-                if let Some(validity) = &keys[0].validity {
-                    fill_masked(&mut partitions, validity, false, 0);
-                }
-                return Ok(partitions);
+        if let Method::Range { min, shift } = self.method {
+            let key = grouping.keys[0].evaluate(batch, &batch.selection)?;
+            let get_partition = move |key: i64| (key.wrapping_sub(min) as u64 >> shift) as u16;
+            let mut partitions = map_values(&key.values, get_partition);
+            if let Some(validity) = &key.validity {
+                fill_masked(&mut partitions, validity, false, 0);
             }
-        };
-        let mut hashes =
-            vec![seed.wrapping_add(1).wrapping_mul(HASH_MULTIPLIER); batch.selection.len()];
-        for (key, vector) in grouping.keys.iter().zip(&keys) {
-            let words = hash_values(key.data_type, vector)?;
-            hashes = zip_values(&hashes, &words.values, |hash, word| {
-                let product = (hash ^ word as u64).wrapping_mul(HASH_MULTIPLIER);
-                (product ^ product >> 32).wrapping_mul(HASH_MULTIPLIER)
-            });
+            return Ok(partitions);
         }
+        let hashes = hash_keys(&grouping.keys, batch, HASH_SEED)?;
         let partition_count = self.partition_count as u64;
         Ok(map_values(&hashes, move |hash| {
             ((hash >> 32).wrapping_mul(partition_count) >> 32) as u16

@@ -9,7 +9,7 @@ use foldhash::quality::RandomState;
 
 use crate::kernels::prefetch;
 
-/// The result of looking up an absent key.
+/// Marks an empty slot.
 const NO_INDEX: u32 = u32::MAX;
 
 /// 2^64 divided by the golden ratio, which spreads any arithmetic sequence over the high bits.
@@ -103,14 +103,6 @@ impl KeyTable {
             slot.index
         };
         (0..keys.len).map(insert_key).collect()
-    }
-
-    /// Returns the index of each key, or `u32::MAX` if it is absent.
-    pub fn find_keys(&self, keys: &KeyList) -> Vec<u32> {
-        let hashes = self.hash_keys(keys);
-        (0..keys.len)
-            .map(|position| self.slots[self.probe(keys, &hashes, position).0].index)
-            .collect()
     }
 
     /// Returns the slot that holds or would hold the key at `position`, and that key.

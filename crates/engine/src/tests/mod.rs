@@ -1,6 +1,7 @@
 //! Tests of whole queries.
 
 mod access_paths;
+mod aggregation;
 mod builders;
 mod cluster;
 mod exchange_cluster;
