@@ -1,17 +1,24 @@
 CARGO_PROFILE ?= release
 CARGO_TARGET_DIR ?= target
 CARGO_OUTPUT := $(CARGO_TARGET_DIR)/$(CARGO_PROFILE)
+PREFIX ?= /opt/lakeshared
 PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
 
-.PHONY: build demo test lint postgres python-environment packages test-tools seeded-bugs
+.PHONY: build release install demo test lint postgres python-environment packages test-tools seeded-bugs
 
 build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
 	install -m 755 $(CARGO_OUTPUT)/lakeshared dist/bin/lakeshared
 	install -m 755 $(CARGO_OUTPUT)/liblakeshared_extension.so dist/lib/lakeshared.so
 	install -m 644 crates/extension/lakeshared.control crates/extension/*.sql dist/share/extension/
+
+release: build
+	scripts/pack-release.sh dist build/release
+
+install: build
+	scripts/install-release.sh dist "$(DESTDIR)$(PREFIX)"
 
 demo:
 	bench/run --data-dir demo-data --loans 500000 --payments 1000000 --seconds 10 --rate 2000 \
@@ -42,7 +49,7 @@ build/venv.stamp: requirements-dev.txt | packages
 	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
 	touch $@
 
-test-tools: build/node.stamp build/pgvector.stamp build/promtool
+test-tools: build/node.stamp build/pgvector.stamp build/promtool build/seaweedfs.stamp
 	@scripts/install-packages.sh --test
 
 build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
@@ -53,6 +60,10 @@ build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
 
 build/pgvector.stamp: scripts/build-pgvector.sh build/postgres.stamp
 	scripts/build-pgvector.sh
+	touch $@
+
+build/seaweedfs.stamp: scripts/install-seaweedfs.py build/venv.stamp
+	$(PYTHON_TOOLS)/python $< build/seaweedfs
 	touch $@
 
 build/promtool: | packages
