@@ -1,18 +1,32 @@
-"""`local up --import`."""
+"""`lakeshared import`, `local up --import`, and a `verify` that finds a mismatch."""
 
 import hashlib
+import shutil
+import subprocess
 
 import pytest
 
-from harness.cluster import run_temporary_cluster, wait_until
+from harness.cluster import get_program
 from harness.data_directory import create_data_directory
-from harness.features.checks import fetch_rows_if_imaged
+from harness.hosts import prepare_deployment
 from harness.suites import check_databases
+
+STORE_OPTIONS = ["--option=test_store.min_latency_ms=0", "--option=test_store.max_latency_ms=0"]
 
 
 def hash_files(directory):
     paths = [path for path in directory.rglob("*") if path.is_file()]
     return {path: hashlib.sha256(path.read_bytes()).digest() for path in paths}
+
+
+@pytest.fixture
+def deployment():
+    """Only its object store runs."""
+    with prepare_deployment() as deployment:
+        store_option = f"--test-store={deployment.allocate_address()}"
+        deployment.write_config(store_option, "--prefix=first", *STORE_OPTIONS)
+        deployment.start_node("store")
+        yield deployment
 
 
 def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
@@ -26,28 +40,91 @@ def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
             CREATE MATERIALIZED VIEW summary AS SELECT count(*) FROM "Loans" """,
         )
         directory.run_sql("application", 'BEGIN; DELETE FROM "Loans"; ROLLBACK')
+        directory.run_sql(
+            "postgres", 'CREATE DATABASE "-closed" TEMPLATE application ALLOW_CONNECTIONS false'
+        )
         hashes = hash_files(directory.path)
         cluster = start_cluster(f"--import={directory.path}")
         assert hash_files(directory.path) == hashes
-        with pytest.raises(RuntimeError, match="--import needs a new --data-dir"):
+        with pytest.raises(RuntimeError, match="need a new --data-dir"):
             cluster.start(f"--import={directory.path}")
 
+    cluster.query('ALTER DATABASE "-closed" ALLOW_CONNECTIONS true')
     query = 'SELECT sum(added), (SELECT count FROM summary) FROM "Loans"'
-    with cluster.connect("application", columnar="off") as connection:
-        connection.execute("SELECT lakeshared.snapshot_lsn()")
-        assert connection.execute(query).fetchall() == [(100000, 50000)]
-        rows = wait_until(lambda: fetch_rows_if_imaged(connection, query), "the tables are imaged")
-        assert rows == [(100000, 50000)]
-        assert "ColumnarScan" in str(fetch_rows_if_imaged(connection, f"EXPLAIN {query}"))
+    for database in ["application", "-closed"]:
+        for columnar in ["require", "off"]:
+            with cluster.connect(database, columnar) as connection:
+                connection.execute("SELECT lakeshared.snapshot_lsn()")
+                assert connection.execute(query).fetchall() == [(100000, 50000)]
     check_databases(cluster)
 
 
-def test_directory_that_was_not_shut_down_is_refused():
+def test_unusable_directories_are_refused_with_the_cause(deployment):
+    def assert_refused(path, message):
+        with pytest.raises(RuntimeError, match=message):
+            deployment.run_command("import", path)
+
     with create_data_directory() as directory:
+        path = directory.path
+        assert_refused(path.parent, "cannot read PG_VERSION")
+        (path / "PG_VERSION").write_text("16\n")
+        assert_refused(path, "is from PostgreSQL 16")
+        (path / "PG_VERSION").write_text("17\n")
+        (path / "pg_tblspc/20000").symlink_to(path.parent / "unmounted")
+        assert_refused(path, "tablespace .* links to .*unmounted, which does not exist")
+        (path / "pg_tblspc/20000").unlink()
+        directory.run_program("pg_checksums", "--enable", "--no-sync")
+        assert_refused(path, "pg_checksums --disable")
+        directory.run_program("pg_checksums", "--disable", "--no-sync")
+        directory.run_sql("template1", "UPDATE pg_extension SET extname = 'absent'")
+        assert_refused(path, "(?s)database template1.*lacks the extensions absent")
         with pytest.raises(RuntimeError, match="exited with -9"):
             directory.run_sql("postgres", "COPY (SELECT) TO PROGRAM 'kill -9 $PPID'")
-        with (
-            pytest.raises(RuntimeError, match="cluster state"),
-            run_temporary_cluster(f"--import={directory.path}"),
-        ):
-            pass
+        assert_refused(path, "running or has crashed")
+        (path / "postmaster.pid").unlink()
+        assert_refused(path, "cluster state")
+
+
+def test_verify_finds_columns_that_differ_from_pages(deployment):
+    """The scan node gets the objects of a second import, which differs in one byte of one row."""
+    other_config_path = deployment.directory / "other.toml"
+    other_config_path.write_text(deployment.config_path.read_text().replace('"first"', '"second"'))
+    with create_data_directory() as directory:
+        tablespace_path = directory.path.parent / "tablespace"
+        tablespace_path.mkdir()
+        shutil.chown(tablespace_path, directory.user or tablespace_path.stat().st_uid)
+        directory.run_sql("postgres", f"CREATE TABLESPACE other LOCATION '{tablespace_path}'")
+        directory.run_sql("postgres", "CREATE TABLE notes TABLESPACE other AS SELECT 'note 1' AS a")
+        deployment.run_command("import", directory.path)
+        [heap_path] = [
+            path for path in tablespace_path.glob("*/*/*") if b"note 1" in path.read_bytes()
+        ]
+        heap_path.write_bytes(heap_path.read_bytes().replace(b"note 1", b"note 2"))
+        command = [
+            get_program("lakeshared"),
+            "import",
+            directory.path,
+            "--config",
+            other_config_path,
+        ]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        assert "Copying" in result.stderr and "Uploading" in result.stderr
+
+    deployment.start_all_nodes()
+    assert "of 1 tables.\nNo problem found" in deployment.run_command("verify")
+    deployment.stop_node("scan1")
+    shutil.rmtree(deployment.directory / "scan1")
+    config_path, deployment.config_path = deployment.config_path, other_config_path
+    deployment.start_node("scan1")
+    command = [get_program("lakeshared"), "verify", "--config", config_path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "public.notes in database postgres: the pages have 1 rows with hash" in result.stdout
+
+    [image_path] = deployment.directory.glob("store/**/first/**/tables/**/*.parquet")
+    image_path.unlink()
+    result = subprocess.run([*command, "--objects-only"], capture_output=True, text=True)
+    assert (result.returncode, f"{image_path.name}: the object is missing" in result.stdout) == (
+        1,
+        True,
+    )

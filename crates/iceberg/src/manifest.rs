@@ -3,7 +3,7 @@
 //! Each snapshot replaces the whole table, so every entry has the status `ADDED`.
 
 use apache_avro::types::Value;
-use apache_avro::{Schema, Writer};
+use apache_avro::{Codec, DeflateSettings, Schema, Writer};
 use bytes::Bytes;
 use serde_json::json;
 
@@ -163,7 +163,9 @@ fn encode_avro(
     records: impl Iterator<Item = Value>,
 ) -> anyhow::Result<Bytes> {
     let schema = Schema::parse_str(schema)?;
-    let mut writer = Writer::new(&schema, Vec::new())?;
+    // An uncompressed file has no `avro.codec` key, which PyIceberg requires.
+    let codec = Codec::Deflate(DeflateSettings::default());
+    let mut writer = Writer::with_codec(&schema, Vec::new(), codec)?;
     writer.add_user_metadata("format-version".to_owned(), "2")?;
     for (key, value) in properties {
         writer.add_user_metadata((*key).to_owned(), value)?;

@@ -1,0 +1,231 @@
+"""PyIceberg reads the same rows from a published snapshot as PostgreSQL has at its LSN."""
+
+import json
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from pyiceberg.table import StaticTable
+
+from harness.cluster import wait_until
+from harness.transfers import create_accounts, run_load
+
+LONG_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 2000) n)"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--store-latency-ms=0..2", "--readers=1", "--retention=1s")
+
+
+def find_table(cluster, name):
+    tables = json.loads(cluster.run_admin_command("iceberg", "list", "--json"))
+    return next((table for table in tables if table["table"] == name), None)
+
+
+def open_table(cluster, name):
+    store = tomllib.loads(cluster.config_path.read_text())["object_store"]
+    properties = {
+        "s3.endpoint": store["endpoint"],
+        "s3.region": store["region"],
+        "s3.access-key-id": store["access_key_id"],
+        "s3.secret-access-key": store["secret_access_key"],
+    }
+    return StaticTable.from_metadata(find_table(cluster, name)["location"], properties)
+
+
+def count_rows(rows):
+    """Compares by text, so that NaN equals itself, and -0.0 and the scale of a decimal count."""
+    return Counter(tuple(None if value is None else str(value) for value in row) for row in rows)
+
+
+def read_iceberg_rows(table, **scan_options):
+    return count_rows(row.values() for row in table.scan(**scan_options).to_arrow().to_pylist())
+
+
+def publish_and_compare(cluster, name, *options, columns="*"):
+    """Returns the row counts of the images and the tail. The table must not change meanwhile."""
+    identifier = '"' + name.replace('"', '""') + '"'
+    cluster.run_admin_command("iceberg", "publish", identifier, *options)
+    table = open_table(cluster, name)
+    with cluster.connect(columnar="off") as connection:
+        connection.execute("SET TimeZone = UTC")
+        cursor = connection.execute(f"SELECT {columns} FROM {identifier}")
+        assert read_iceberg_rows(table) == count_rows(cursor)
+        assert table.schema().column_names == [column.name for column in cursor.description]
+    summary = table.current_snapshot().summary
+    return int(summary["lakeshared.image-rows"]), int(summary["lakeshared.tail-rows"])
+
+
+def test_native_types_in_images_and_in_the_tail(cluster):
+    cluster.query(
+        f"""CREATE DOMAIN amount AS numeric(12, 2);
+        CREATE TABLE native (id int, b bool, s smallint, l bigint, f real, d float8,
+            n4 numeric(4, 4), n12 amount, n20 numeric(20, 0), n38 numeric(38, 9), day date, t time,
+            ts timestamp, tz timestamptz, u uuid, c char(5), v varchar(9), x text, j json, y bytea);
+        INSERT INTO native VALUES
+            (1, true, -32768, -9223372036854775808, 'NaN', '-Infinity', -0.9999, -1.5,
+                -99999999999999999999, 99999999999999999999999999999.999999999, '0001-01-01',
+                '23:59:59.999999', '1969-12-31 23:59:59.5', '2024-02-29 12:00+05',
+                gen_random_uuid(), 'é', '', 'naïve 😀', '{{"a":  1}}', '\\x00ff'),
+            (2, false, 32767, 9223372036854775807, '-0', 1e-300, 0, 0, 1, -1, '9999-12-31',
+                '00:00', '9999-12-31', 'epoch', gen_random_uuid(), '', 'a ', '', 'null', '');
+        INSERT INTO native (id) VALUES (3);
+        INSERT INTO native (id, x, y) VALUES
+            (4, {LONG_TEXT}, {LONG_TEXT}::bytea), (5, repeat('compressed', 1000), NULL)"""
+    )
+    cluster.flush(image_all_stripes=True)
+    cluster.query("INSERT INTO native SELECT * FROM native")
+    columns = "id, b, s, l, f, d, n4, n12, n20, n38, day, t, ts, tz, u, c, v, x, j::text, y"
+    assert publish_and_compare(cluster, "native", columns=columns) == (3, 7)
+
+
+def test_other_types_become_their_text_form(cluster):
+    cluster.query(
+        f"""CREATE TYPE mood AS ENUM ('calm'); CREATE TYPE pair AS (a int, b int);
+        CREATE TABLE "other/../'types" (j jsonb, a int[], n numeric, i interval, m mood, p pair);
+        INSERT INTO "other/../'types" VALUES
+            (to_jsonb({LONG_TEXT}), '{{1,NULL}}', 'NaN', '1 month 2 s', 'calm', (NULL, NULL)),
+            (NULL, NULL, 1.50e40, NULL, NULL, NULL)"""
+    )
+    cluster.flush(image_all_stripes=True)
+    columns = ", ".join(f"{name}::text" for name in "janimp")
+    assert publish_and_compare(cluster, "other/../'types", columns=columns) == (0, 2)
+
+
+@pytest.mark.parametrize(
+    "name, value",
+    [("day", "'infinity'::date"), ("number", "'NaN'::numeric(5, 2)"), ("t", "'24:00'::time")],
+)
+def test_value_outside_the_iceberg_type_is_an_error(cluster, name, value):
+    table = f"special_{name}"
+    cluster.query(f"CREATE TABLE {table} AS SELECT {value} AS {name}")
+    cluster.flush(image_all_stripes=True)
+    with pytest.raises(RuntimeError, match=f'column "{name}" holds .* --text-column'):
+        cluster.run_admin_command("iceberg", "publish", table)
+    assert find_table(cluster, table) is None
+    publish_and_compare(cluster, table, f"--text-column={name}", columns=f"{name}::text")
+
+
+def test_schema_changes_and_rewrites(cluster):
+    cluster.query(
+        """CREATE TABLE changing AS SELECT id, id * 2 AS a, id::text AS b
+        FROM generate_series(1, 2000) id"""
+    )
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "changing") == (2000, 0)
+    first_rows = read_iceberg_rows(open_table(cluster, "changing"))
+    cluster.query("ALTER TABLE changing DROP a, ADD a text; ALTER TABLE changing RENAME b TO c")
+    cluster.query("UPDATE changing SET a = 'new' WHERE id = 1; DELETE FROM changing WHERE id = 2")
+    assert publish_and_compare(cluster, "changing") == (1998, 1)
+
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; ALTER TABLE changing ADD d int DEFAULT 1")
+        connection.execute("UPDATE changing SET d = 5 WHERE id = 3")
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        cluster.flush(image_all_stripes=True)
+        connection.execute("ROLLBACK")
+    for statement in [
+        "ALTER TABLE changing ADD d int DEFAULT 2",
+        "ALTER TABLE changing ALTER id TYPE bigint",
+        "VACUUM FULL changing",
+    ]:
+        cluster.query(statement)
+        publish_and_compare(cluster, "changing")
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "changing") == (1999, 0)
+    cluster.query("DELETE FROM changing WHERE id > 1900")
+    cluster.query("VACUUM changing")
+    cluster.query("INSERT INTO changing (id) SELECT generate_series(1, 10)")
+    publish_and_compare(cluster, "changing")
+    cluster.query("TRUNCATE changing")
+    assert publish_and_compare(cluster, "changing") == (0, 0)
+    table = open_table(cluster, "changing")
+    assert read_iceberg_rows(table, snapshot_id=table.snapshots()[0].snapshot_id) == first_rows
+
+
+def test_partitioned_table(cluster):
+    cluster.query(
+        """CREATE TABLE parts (id int, note text) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF parts FOR VALUES FROM (0) TO (100) PARTITION BY HASH (id);
+        CREATE TABLE low_all PARTITION OF low FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        CREATE TABLE reordered (note text, id int);
+        ALTER TABLE parts ATTACH PARTITION reordered DEFAULT;
+        INSERT INTO parts SELECT id, 'n' || id FROM generate_series(0, 149) id"""
+    )
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "parts") == (100, 50)
+
+
+def test_tables_share_one_lsn_under_concurrent_writes(cluster):
+    with cluster.connect() as connection:
+        create_accounts(connection)
+        connection.execute("CREATE TABLE pending AS SELECT generate_series(1, 100) AS id")
+    with run_load(cluster.connect), cluster.connect() as early, cluster.connect() as late:
+        for connection, row_id in [(early, 1), (late, 2)]:
+            connection.execute(f"BEGIN; UPDATE pending SET id = -id WHERE id = {row_id}")
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        cluster.flush(image_all_stripes=True)
+        early.execute("COMMIT")
+        with cluster.connect_to_reader(columnar="off") as reader:
+            reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+            [(lsn,)] = reader.execute("SELECT lakeshared.snapshot_lsn()")
+            late.execute("COMMIT")
+            cluster.run_admin_command("iceberg", "publish", "account", "pending", f"--lsn={lsn}")
+            for name in ["account", "pending"]:
+                table = open_table(cluster, name)
+                assert table.current_snapshot().summary["lakeshared.lsn"] == lsn
+                expected_rows = count_rows(reader.execute(f"SELECT * FROM {name}"))
+                assert read_iceberg_rows(table) == expected_rows
+
+        with ThreadPoolExecutor(3) as executor:
+            arguments = ["iceberg", "publish", "account"]
+            for result in [executor.submit(cluster.run_admin_command, *arguments) for _ in "abc"]:
+                result.result()
+    table = open_table(cluster, "account")
+    assert [snapshot.sequence_number for snapshot in table.snapshots()] == [1, 2, 3, 4]
+    for snapshot in table.snapshots():
+        rows = table.scan(snapshot_id=snapshot.snapshot_id).to_arrow()
+        assert (rows.num_rows, sum(rows["balance"].to_pylist())) == (40_000, 0)
+
+
+def test_images_outlive_their_table_until_the_snapshot_expires(cluster):
+    cluster.query(
+        """CREATE TABLE held AS SELECT generate_series(1, 1000) AS id;
+        CREATE TABLE unpublished AS SELECT generate_series(1, 500000) AS id"""
+    )
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "held") == (1000, 0)
+    held_files, other_files = map(cluster.list_parquet_files, ["held", "unpublished"])
+    cluster.query("DROP TABLE held, unpublished")
+    cluster.flush(image_all_stripes=True)
+
+    def wait_for_deletion(paths):
+        def are_deleted():
+            cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+            cluster.flush()
+            return not any(path.exists() for path in paths)
+
+        wait_until(are_deleted, "the images are deleted", 300)
+
+    wait_for_deletion(other_files)
+    assert "expired 0" in cluster.run_admin_command("iceberg", "expire", "public.held", "--keep=1")
+    assert open_table(cluster, "held").scan().to_arrow().num_rows == 1000
+    assert "No problem found" in cluster.run_admin_command("verify", "--objects-only")
+    assert "expired 1" in cluster.run_admin_command("iceberg", "expire", "public.held", "--keep=0")
+    wait_for_deletion(held_files)
+    directory = cluster.bucket_directory / "iceberg/tables/postgres/public/held/snapshots"
+    assert [path for path in directory.rglob("*") if path.is_file()] == []
+
+
+def test_unsupported_relations_are_refused(cluster):
+    cluster.query("CREATE VIEW some_view AS SELECT 1; CREATE TABLE no_columns ()")
+    for arguments, message in [
+        (["missing"], "there is no table missing"),
+        (["some_view"], "is not a logged table"),
+        (["no_columns"], "has no column"),
+        (["pg_am", "--text-column=other"], 'no table has the --text-column "other"'),
+    ]:
+        with pytest.raises(RuntimeError, match=message):
+            cluster.run_admin_command("iceberg", "publish", *arguments)

@@ -1,0 +1,164 @@
+"""`lakeshared restore` and `local up --restore`."""
+
+import re
+import time
+import tomllib
+
+import pytest
+
+from harness.cluster import parse_lsn, wait_until
+from harness.hosts import prepare_deployment
+from harness.suites import check_databases
+from harness.transfers import create_accounts, read_transfer_count, run_load
+
+FAST_STORE = "--store-latency-ms=0..2"
+QUERIES = [
+    "SELECT count(*), sum(hashtext(ROW(account.*)::text)) FROM account",
+    "SELECT count(*), sum(id), sum(length(body)) FROM documents",
+    "SELECT count(*), sum(id) FROM unchanged",
+]
+
+
+@pytest.fixture(scope="module")
+def source(start_module_cluster):
+    cluster = start_module_cluster(FAST_STORE, "--readers=1", "--retention=1h")
+    with cluster.connect() as connection:
+        create_accounts(connection)
+        connection.execute("CREATE TABLE unchanged AS SELECT generate_series(1, 100000) AS id")
+    cluster.flush(image_all_stripes=True)
+    return cluster
+
+
+def read_results(connection, columnar):
+    connection.execute(f"SET lakeshared.columnar = {columnar}")
+    return [connection.execute(query).fetchall() for query in QUERIES]
+
+
+def test_restore_to_an_lsn_under_load(source, start_cluster):
+    source.query(
+        """CREATE TABLE documents (id serial PRIMARY KEY, body text);
+        INSERT INTO documents (body) SELECT string_agg(md5(i::text), '')
+        FROM generate_series(1, 50000) i GROUP BY i % 100"""
+    )
+    source.query("BEGIN; DELETE FROM documents WHERE id = 1; PREPARE TRANSACTION 'pending'")
+    with run_load(source.connect) as load, source.connect() as running:
+        running.execute("BEGIN; SELECT FROM documents WHERE id > 1 FOR KEY SHARE")
+        source.query("UPDATE documents SET body = 'multixact' WHERE id = 2")
+        running.execute("DELETE FROM documents WHERE id = 3")
+        load.wait_for_progress(2)
+        [(lsn,)] = source.query("SELECT lakeshared.snapshot_lsn()")
+        running.execute("COMMIT")
+        source.query("ROLLBACK PREPARED 'pending'")
+        source.query("DROP TABLE documents")
+        restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
+
+    with source.connect_to_reader() as connection:
+        connection.execute(f"SET lakeshared.as_of = '{lsn}'")
+        expected = read_results(connection, "off")
+    with restored.connect() as connection:
+        assert read_results(connection, "off") == expected
+        assert read_results(connection, "require") == expected
+        connection.execute("COMMIT PREPARED 'pending'")
+        connection.execute("UPDATE documents SET body = '' WHERE id = 3")
+        connection.execute("INSERT INTO documents (body) VALUES ('new')")
+        counts = "SELECT count(*), count(*) FILTER (WHERE id <= 100) FROM documents"
+        assert connection.execute(counts).fetchall() == [(100, 99)]
+    check_databases(restored)
+    assert "No problem found" in source.run_admin_command("verify")
+
+
+def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
+    source.query("CREATE TABLE events AS SELECT 1 AS id")
+    [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.query("INSERT INTO events VALUES (2)")
+    source_config = tomllib.loads(source.config_path.read_text())
+    arguments = ["restore", f"--from={source.config_path}"]
+    with prepare_deployment() as deployment:
+        deployment.write_config(
+            f"--test-store={deployment.allocate_address()}",
+            "--prefix=restored",
+            "--option=shard_map.shard_count=3",
+            "--option=shard_map.blocks_per_stripe=256",
+            "--option=test_store.min_latency_ms=0",
+            "--option=test_store.max_latency_ms=0",
+        )
+        deployment.start_node("store")
+        with pytest.raises(RuntimeError, match=r"copy writer\.superuser_password"):
+            deployment.run_command(*arguments)
+        passwords = [
+            config["writer"]["superuser_password"]
+            for config in (deployment.read_config(), source_config)
+        ]
+        deployment.config_path.write_text(deployment.config_path.read_text().replace(*passwords))
+        with pytest.raises(RuntimeError, match=r"2001-01-01T00:00:00\S+ is outside retention"):
+            deployment.run_command(*arguments, "--to-time=2001-01-01 00:00:00+00")
+        with pytest.raises(RuntimeError, match="LSN 99/0 is not in the object store"):
+            deployment.run_command(*arguments, "--to-lsn=99/0")
+
+        output = deployment.run_command(*arguments, f"--to-time={target_time}")
+        with source.connect_to_reader() as reader:
+            [(lsn,)] = reader.execute("SELECT lakeshared.lsn_at(%s)", [target_time])
+        [restored_lsn] = re.findall(r"Restored to LSN (\S+),", output)
+        assert parse_lsn(restored_lsn) >= parse_lsn(lsn)
+        deployment.start_all_nodes()
+        with deployment.connect() as connection:
+            connection.execute("SET lakeshared.columnar = require")
+            assert connection.execute("SELECT id FROM events").fetchall() == [(1,)]
+            assert read_transfer_count(connection, "require") == read_transfer_count(
+                connection, "off"
+            )
+
+
+def test_source_is_refused_as_the_destination(source):
+    with pytest.raises(RuntimeError, match="has the source's cluster_id"):
+        source.run_admin_command("restore", f"--from={source.config_path}")
+    assert source.query("SELECT count(*) FROM unchanged") == [(100000,)]
+
+
+def test_restore_after_every_node_is_lost(start_cluster):
+    options = ["--retention=1s", "--config=storage.flush_interval=500ms", "--storage-nodes=4"]
+    source = start_cluster(FAST_STORE, *options)
+    first_lsn = source.run_admin_command("flush").strip()
+
+    def list_positions(key):
+        reports = source.get_node_reports()
+        names = [name for name in reports if name.startswith("storage")]
+        shards = [shard for name in names for shard in reports[name].get("shards", [])]
+        return [shard[key] for shard in shards]
+
+    with source.connect() as connection:
+        create_accounts(connection)
+        with run_load(source.connect) as load:
+            published_count = load.transfer_count
+            published_lsn = source.flush()
+
+        # The writer has every page in its buffers, so it outlives both followers of a shard.
+        followers = [
+            name
+            for name, report in source.get_node_reports().items()
+            if name.startswith("storage") and any(item["shard"] == 1 for item in report["shards"])
+        ]
+        source.kill_nodes(*followers)
+        connection.execute("UPDATE account SET change_count = change_count + 2 WHERE id = 1")
+        [(last_lsn,)] = connection.execute("SELECT lakeshared.snapshot_lsn()")
+        wait_until(
+            lambda: (
+                max(list_positions("covered_lsn")) >= parse_lsn(last_lsn)
+                and max(list_positions("gc_horizon")) >= published_lsn
+            ),
+            "other shards have published more, and have dropped history",
+        )
+        # The other shards must keep the history at shard 1's LSN beyond the retention period.
+        time.sleep(3)
+    names = [node.name for node in source.list_nodes() if node.role != "store"]
+    source.kill_nodes(*names, empty_disks=True)
+
+    restore_option = f"--restore={source.config_path}"
+    with pytest.raises(RuntimeError, match="is outside retention: the source can be restored from"):
+        start_cluster(FAST_STORE, restore_option, f"--to-lsn={first_lsn}")
+    restored = start_cluster(FAST_STORE, restore_option)
+    with restored.connect() as connection:
+        transfer_count = read_transfer_count(connection, "off")
+        assert published_count <= transfer_count <= load.transfer_count
+        assert read_transfer_count(connection, "require") == transfer_count
+    check_databases(restored)
