@@ -46,8 +46,8 @@ pub fn build_crypto_provider() -> Arc<CryptoProvider> {
             cipher_suite::TLS13_AES_128_GCM_SHA256,
             cipher_suite::TLS13_AES_256_GCM_SHA384,
         ],
-        // The default starts with P-384, which takes milliseconds. PostgreSQL uses P-256.
-        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1],
+        // P-384 takes milliseconds, and is chosen if it is offered. PostgreSQL uses P-256.
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
         ..ring::default_provider()
     })
 }
