@@ -108,8 +108,8 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         ("SELECT * FROM items", {"Relations": "items"}),
         ("SELECT FROM items WHERE kind IN (1, 2)", {"Pushed Filter": "kind = ANY"}),
         (
-            "SELECT upper(name) FROM items WHERE name ~ '7$' AND id < 500",
-            {"Pushed Filter": "id < 500", "Filter": "~", "Not Pushed Down": "operator ~"},
+            "SELECT upper(name) FROM items WHERE name ~ '7(?!.)' AND id < 500",
+            {"Pushed Filter": "id < 500", "Filter": "~", "Not Pushed Down": "regular expression"},
         ),
         ("SELECT stddev(price) FROM items", {"Pushed Aggregates": "stddev"}),
         ("SELECT bit_or(id) FROM items", {"Not Pushed Down": "aggregation: .* bit_or"}),
@@ -132,15 +132,15 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         ),
         (
             'SELECT id FROM items ORDER BY name COLLATE "en-x-icu" LIMIT 3',
-            {"Not Pushed Down": "LIMIT: .* collation"},
+            {"Pushed Sort Key": "name"},
         ),
         (
-            "SELECT id FROM items WHERE name ~ '7' ORDER BY id LIMIT 3",
+            "SELECT id FROM items WHERE name ~ '7(?=.)' ORDER BY id LIMIT 3",
             {"Not Pushed Down": "LIMIT: .* filters"},
         ),
         (
-            "SELECT kind FROM items GROUP BY 1 HAVING max(name) ~ '99[12]' ORDER BY 1 DESC LIMIT 1",
-            {"Filter": "~", "Not Pushed Down": "HAVING: .* operator ~"},
+            "SELECT kind FROM items GROUP BY 1 HAVING max(name) ~ '9(?=1)' ORDER BY 1 DESC LIMIT 1",
+            {"Filter": "~", "Not Pushed Down": "HAVING: .* regular expression"},
         ),
         (
             "SELECT id FROM items JOIN kinds USING (kind) WHERE name ~ right(label, 1)",
@@ -149,13 +149,13 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         (
             "SELECT id FROM items i JOIN kinds k USING (kind)"
             " WHERE price > (SELECT avg(price) FROM items WHERE kind = k.kind)",
-            {"Relations": "INNER JOIN", "Filter": "SubPlan"},
+            {"Relations": r"avg\(price\).* GROUP BY kind\) subplan_1"},
         ),
         (
             "WITH cheap AS (SELECT * FROM items WHERE price < 9) SELECT count(*) FROM cheap",
             {"Pushed Filter": "price", "Pushed Aggregates": "count"},
         ),
-        ("SELECT kind, count(*) FROM items GROUP BY ROLLUP (1)", {"Not Pushed Down": "sets"}),
+        ("SELECT kind, count(*) FROM items GROUP BY ROLLUP (1)", {"Pushed Grouping Sets": "kind"}),
         ("SELECT DISTINCT kind FROM items", {"Pushed Group Key": "kind"}),
         (
             "SELECT 'x', kind + 1, count(*) FROM items GROUP BY 1, kind",
@@ -234,7 +234,7 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
     ]:
         scan = assert_same_rows(columnar, pages, f"SELECT sum(price), max(id) FROM {source}")
         assert scan["Relations"] == expected_relations
-    assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name ~ '1'")
+    assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name ~ '(?=1)'")
     with expect_require_error("written"), columnar.transaction():
         columnar.execute("INSERT INTO parts VALUES (1, 7, 1, 'own')")
         columnar.execute("SELECT count(*) FROM parts")
@@ -407,7 +407,7 @@ def test_case_conversion_matches_for_every_character(columnar, pages):
     scan = assert_same_rows(
         columnar, pages, """SELECT a FROM t WHERE a COLLATE "tr-x-icu" ILIKE 'i'"""
     )
-    assert "case conversion" in scan["Not Pushed Down"]
+    assert "Pushed Filter" in scan
 
 
 def test_scans_are_counted_in_the_table_statistics(columnar):
@@ -451,10 +451,10 @@ def test_a_guarded_constant_raises_no_error(columnar):
     [
         ("code = 'é  '", True),
         ("code NOT IN ('a', 'abcd')", True),
-        ("code = longer_code", False),
-        ("code < 'b'", False),
+        ("code = longer_code", True),
+        ("code < 'b'", True),
         ("state = 'happy'", True),
-        ("state < 'happy'", False),
+        ("state < 'happy'", True),
         ("day > timestamp '2000-01-01 12:00'", True),
         ("day < timestamp 'infinity'", True),
         ("day = moment", True),
@@ -500,7 +500,7 @@ def test_privileges_row_security_and_security_barriers_hold(columnar, pages):
     pages.execute("""
         CREATE ROLE analyst; GRANT SELECT (id, kind, name) ON items TO analyst;
         CREATE VIEW odd_kinds WITH (security_barrier)
-        AS SELECT * FROM kinds WHERE label ~ '[13579]$';
+        AS SELECT * FROM kinds WHERE label ~ '[13579](?!.)';
         GRANT SELECT ON odd_kinds TO analyst;
         ALTER TABLE items ENABLE ROW LEVEL SECURITY;
         CREATE POLICY nonzero_kinds ON items USING (kind <> current_setting('test.kind')::int)

@@ -16,7 +16,8 @@ DIVISION_BY_ZERO = "22012"
 
 NUMBER_FAMILIES = ("integer", "numeric", "float")
 TIME_FAMILIES = ("date", "timestamp", "timestamptz")
-FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, "text", "char", "enum", "time", "uuid", "bool")
+OTHER_FAMILIES = ("text", "char", "enum", "time", "uuid", "bool", "interval")
+FAMILIES = (*NUMBER_FAMILIES, *TIME_FAMILIES, *OTHER_FAMILIES)
 DATE_UNITS = ("second", "minute", "hour", "day", "week", "month", "quarter", "year")
 TIME_ZONES = (
     "UTC",
@@ -96,7 +97,7 @@ class QueryGenerator:
         choice = self.rng.random()
         if depth <= 0 or choice < 0.3:
             return self.generate_column(family)
-        is_canonical = family not in ("numeric", "float", "char")
+        is_canonical = family not in ("numeric", "float", "char", "interval")
         if self.rng.random() < 0.4 and (call := self.generate_call(family, depth - 1)):
             return Expression(call, is_canonical)
         if family == "bool":
@@ -230,6 +231,7 @@ class QueryGenerator:
             "integer": ["sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
             "numeric": ["sum", "sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
             "bool": ["bool_and", "bool_or"],
+            "interval": ["sum", "avg", "min", "max"],
             "uuid": [],
         }.get(family, ["min", "max"])
         function = self.rng.choice([*functions, "count"])
@@ -286,6 +288,9 @@ class QueryGenerator:
             conditions.append(self.generate_condition(1))
         return " AND ".join(conditions)
 
+    def generate_filters(self) -> list[str]:
+        return [self.generate_condition(2) for _ in range(self.rng.choice([0, 0, 1, 1, 2]))]
+
     def generate_source(self) -> str:
         source, conditions = self.add_table("t0"), []
         join_count = self.rng.choice([0, 0, 0, 1, 1, 2, 3])
@@ -303,7 +308,7 @@ class QueryGenerator:
                 self.columns = outer_columns
             else:
                 source += f" {kind} {table} ON {condition}"
-        conditions += [self.generate_condition(2) for _ in range(self.rng.choice([0, 0, 1, 1, 2]))]
+        conditions += self.generate_filters()
         self.query.has_fallible_condition = bool(self.query.possible_sqlstates)
         self.allows_errors = True
         return f"{source} WHERE {' AND '.join(conditions)}" if conditions else source

@@ -1,65 +1,14 @@
 //! The part of a query that one ColumnarScan evaluates, in PostgreSQL's own expressions.
 //!
 //! A fragment holds nothing that can differ between executions of a cached plan. Its `Var` nodes
-//! keep the range table indexes of the query level that was planned.
+//! keep the range table indexes of the query level that they come from.
 
-use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, List, Oid};
 use pgrx::{FromDatum, IntoDatum};
 use serde::{Deserialize, Serialize};
 
 use crate::nodes::{Expr, build_list, read_list};
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct TableSource {
-    pub range_index: i32,
-    pub relation_oid: Oid,
-    /// The tables that hold the rows: the relation itself, or its partitions or inheritance
-    /// children after pruning.
-    pub leaf_oids: Vec<Oid>,
-    /// In evaluation order.
-    pub predicates: Vec<Expr>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct JoinKey {
-    /// A binary operator expression.
-    pub clause: Expr,
-    pub is_probe_on_left: bool,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct JoinSource {
-    pub kind: JoinKind,
-    /// Makes a `Left` join also keep the build rows without a match.
-    pub is_full: bool,
-    pub probe: Source,
-    pub build: Source,
-    pub keys: Vec<JoinKey>,
-    /// Further conditions for a match.
-    pub conditions: Vec<Expr>,
-    /// Conditions on the output of an outer join.
-    pub predicates: Vec<Expr>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Source {
-    Table(TableSource),
-    Join(Box<JoinSource>),
-}
-
-impl Source {
-    pub fn contains_full_join(&self) -> bool {
-        matches!(self, Source::Join(join) if join.is_full || join.probe.contains_full_join() || join.build.contains_full_join())
-    }
-
-    pub fn list_tables(&self) -> Vec<&TableSource> {
-        match self {
-            Source::Table(table) => vec![table],
-            Source::Join(join) => [join.probe.list_tables(), join.build.list_tables()].concat(),
-        }
-    }
-}
+use crate::source::Source;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SortClause {
@@ -75,18 +24,45 @@ pub struct TopN {
     pub offset: Option<Expr>,
 }
 
+/// A call of `GROUPING`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GroupingCall {
+    pub call: Expr,
+    /// For each argument, its index in [`Grouping::keys`].
+    pub key_indexes: Vec<usize>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Grouping {
+    pub keys: Vec<Expr>,
+    /// `Aggref` nodes.
+    pub aggregates: Vec<Expr>,
+    /// The indexes of the keys in each grouping set. It is empty for a plain `GROUP BY`.
+    pub sets: Vec<Vec<usize>>,
+    pub calls: Vec<GroupingCall>,
+    /// The conditions of `HAVING`.
+    pub conditions: Vec<Expr>,
+}
+
+impl Grouping {
+    pub fn list_outputs(&self) -> Vec<Expr> {
+        let calls = self.calls.iter().map(|call| &call.call);
+        let outputs = self.keys.iter().chain(&self.aggregates).chain(calls);
+        outputs.copied().collect()
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fragment {
     pub source: Source,
-    /// The columns of the scan tuple. If `is_grouped`, these are group keys and `Aggref` nodes.
+    pub grouping: Option<Grouping>,
+    /// Expressions over the columns of `source`, or over the outputs of `grouping`.
     pub outputs: Vec<Expr>,
-    pub is_grouped: bool,
-    /// The conditions of `HAVING`, over `outputs`.
-    pub group_conditions: Vec<Expr>,
     pub top_n: Option<TopN>,
     /// The subexpressions that the executor evaluates before each scan. The plan node's
     /// `custom_exprs` lists their executable forms in the same order.
     pub runtime_constants: Vec<Expr>,
+    pub can_raise_error: bool,
     /// What was not pushed down, and why.
     pub notes: Vec<String>,
 }
@@ -95,13 +71,30 @@ impl Fragment {
     pub fn new(source: Source, outputs: Vec<Expr>) -> Fragment {
         Fragment {
             source,
+            grouping: None,
             outputs,
-            is_grouped: false,
-            group_conditions: Vec::new(),
             top_n: None,
             runtime_constants: Vec::new(),
+            can_raise_error: false,
             notes: Vec::new(),
         }
+    }
+
+    /// Returns the expressions that are evaluated on the rows of `source` to compute `outputs`.
+    pub fn list_row_expressions(&self, outputs: &[Expr]) -> Vec<Expr> {
+        let sort_clauses = self.top_n.iter().flat_map(|top_n| &top_n.clauses);
+        match &self.grouping {
+            Some(grouping) => grouping.list_outputs(),
+            None => (outputs.iter().copied())
+                .chain(sort_clauses.map(|clause| clause.key))
+                .collect(),
+        }
+    }
+
+    /// Returns how many tables and subqueries the plan contains. Grouping sets repeat their input.
+    pub fn count_relations(&self) -> usize {
+        let set_count = (self.grouping.as_ref()).map_or(0, |grouping| grouping.sets.len());
+        self.source.count_relations() * set_count.max(1)
     }
 
     /// Returns a `custom_private` list, which PostgreSQL can copy and serialize.

@@ -8,9 +8,11 @@
 mod client;
 mod executor;
 mod fragment;
+mod node_builders;
 mod nodes;
 mod planner;
 mod settings;
+mod source;
 mod translate;
 mod unguarded;
 

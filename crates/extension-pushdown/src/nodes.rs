@@ -71,12 +71,22 @@ impl<T> DerefMut for Pointer<T> {
 /// # Safety
 /// `list` must be empty or hold pointers to `T` that meet the invariant of [`Pointer`].
 pub unsafe fn read_list<T>(list: *mut List) -> Vec<Pointer<T>> {
-    // SAFETY: The caller guarantees the element type, and a list has `length` cells.
+    // SAFETY: The caller guarantees the element type.
     unsafe {
-        let length = list.as_ref().map_or(0, |list| list.length as usize);
-        (0..length)
-            .map(|index| Pointer::new((*(*list).elements.add(index)).ptr_value.cast()))
+        (read_cells(list).iter())
+            .map(|cell| Pointer::new(cell.ptr_value.cast()))
             .collect()
+    }
+}
+
+/// # Safety
+/// `list` must be null or a list that does not change while the result is used.
+pub unsafe fn read_cells<'a>(list: *mut List) -> &'a [pg_sys::ListCell] {
+    // SAFETY: A list has `length` cells.
+    unsafe {
+        list.as_ref().map_or(&[], |list| {
+            std::slice::from_raw_parts(list.elements, list.length as usize)
+        })
     }
 }
 
@@ -85,6 +95,13 @@ pub unsafe fn read_list<T>(list: *mut List) -> Vec<Pointer<T>> {
 pub unsafe fn read_expressions(list: *mut List) -> Vec<Expr> {
     // SAFETY: The caller guarantees the element type.
     unsafe { read_list(list).into_iter().map(Expr).collect() }
+}
+
+/// # Safety
+/// `list` must be empty or hold integers.
+pub unsafe fn read_integers(list: *mut List) -> Vec<i32> {
+    // SAFETY: The caller guarantees the element type.
+    unsafe { read_cells(list).iter().map(|cell| cell.int_value).collect() }
 }
 
 pub fn build_list<T>(elements: impl IntoIterator<Item = *mut T>) -> *mut List {
@@ -114,6 +131,7 @@ macro_rules! implement_tagged_node {
 
 implement_tagged_node! {
     Aggref = T_Aggref,
+    AlternativeSubPlan = T_AlternativeSubPlan,
     ArrayCoerceExpr = T_ArrayCoerceExpr,
     BoolExpr = T_BoolExpr,
     BooleanTest = T_BooleanTest,
@@ -122,12 +140,14 @@ implement_tagged_node! {
     CoerceViaIO = T_CoerceViaIO,
     Const = T_Const,
     FuncExpr = T_FuncExpr,
+    GroupingFunc = T_GroupingFunc,
     MinMaxExpr = T_MinMaxExpr,
     NullTest = T_NullTest,
     OpExpr = T_OpExpr,
     Param = T_Param,
     RelabelType = T_RelabelType,
     ScalarArrayOpExpr = T_ScalarArrayOpExpr,
+    SubPlan = T_SubPlan,
     Var = T_Var,
 }
 
@@ -216,6 +236,76 @@ impl Expr {
             !is_found
         });
         is_found
+    }
+
+    /// Returns the distinct nodes that satisfy `predicate`, without those below another one.
+    pub fn find_all(self, mut predicate: impl FnMut(Expr) -> bool) -> Vec<Expr> {
+        let mut nodes = Vec::new();
+        self.walk(|node| {
+            let is_match = predicate(node);
+            if is_match {
+                insert_unique(&mut nodes, node);
+            }
+            !is_match
+        });
+        nodes
+    }
+
+    pub fn list_vars(self) -> Vec<Expr> {
+        self.find_all(|node| node.get_tag() == NodeTag::T_Var)
+    }
+
+    /// Returns the range table indexes of the columns in the expression.
+    pub fn list_range_indexes(self) -> Vec<i32> {
+        let mut range_indexes = Vec::new();
+        self.walk(|node| {
+            if let Some(var) = node.downcast::<pg_sys::Var>() {
+                insert_unique(&mut range_indexes, var.varno);
+            }
+            true
+        });
+        range_indexes
+    }
+
+    /// Returns the ID of a parameter that the executor sets.
+    pub fn get_executor_parameter_id(self) -> Option<i32> {
+        let parameter = self.downcast::<pg_sys::Param>()?;
+        (parameter.paramkind == pg_sys::ParamKind::PARAM_EXEC).then_some(parameter.paramid)
+    }
+
+    pub fn contains_parameter(self, parameter_ids: &[i32]) -> bool {
+        let is_listed = |id| parameter_ids.contains(&id);
+        !parameter_ids.is_empty()
+            && self.contains(|node| node.get_executor_parameter_id().is_some_and(is_listed))
+    }
+
+    /// Returns a copy in which the second expression of each pair replaces the first one. The
+    /// replacements are not searched again.
+    pub fn substitute(self, mut pairs: &[(Expr, Expr)]) -> Expr {
+        #[pg_guard]
+        unsafe extern "C-unwind" fn mutate(
+            node: *mut pg_sys::Node,
+            context: *mut c_void,
+        ) -> *mut pg_sys::Node {
+            // SAFETY: `context` points to `pairs`, and `node` is null or part of the tree.
+            unsafe {
+                let pairs = *context.cast::<&[(Expr, Expr)]>();
+                let target = Pointer::from_nullable(node).map(Expr);
+                match pairs.iter().find(|(old, _)| Some(*old) == target) {
+                    Some((_, new)) => new.as_ptr(),
+                    None => pg_sys::expression_tree_mutator_impl(node, Some(mutate), context),
+                }
+            }
+        }
+        // SAFETY: `mutate` gets the context that it expects, and returns an expression.
+        unsafe { Expr::new(mutate(self.as_ptr(), (&raw mut pairs).cast())) }
+    }
+
+    /// Returns the operands of a binary operator.
+    pub fn get_operands(self) -> Option<[Expr; 2]> {
+        let operation = self.downcast::<pg_sys::OpExpr>()?;
+        // SAFETY: The arguments of an operator are expressions.
+        unsafe { read_expressions(operation.args) }.try_into().ok()
     }
 
     /// Returns whether the value is the same for all rows of one execution.

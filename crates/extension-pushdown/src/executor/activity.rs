@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys;
 
-use crate::fragment::Source;
+use crate::source::Source;
 use crate::translate::open_locked_relation;
 
 /// Adds `scan_count` to each table's `seq_scan`. Scan nodes report one `row_count` for all tables,

@@ -1,25 +1,25 @@
 //! The EXPLAIN output of a ColumnarScan.
 
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::ptr;
 
-use pgrx::pg_sys::{self, CustomScan, ExplainState, List, NodeTag};
+use pgrx::pg_sys::{self, CustomScan, ExplainState, List};
 
+use super::deparse::Deparser;
 use super::scan::ColumnarScan;
-use crate::fragment::{Fragment, Source, TableSource};
-use crate::nodes::{Expr, Pointer, get_relation_name, read_c_string, read_list};
+use crate::fragment::Fragment;
+use crate::node_builders::copy_string;
+use crate::nodes::{Pointer, get_relation_name};
+use crate::source::{Condition, Input, JoinSource, Source, SubquerySource, TableSource};
 
 struct Explainer {
     state: Pointer<ExplainState>,
-    deparse_context: *mut List,
-    /// The difference between the range table indexes of the whole plan and of the fragment.
-    range_offset: i32,
-    uses_table_prefix: bool,
+    plan: Pointer<CustomScan>,
+    ancestors: *mut List,
 }
 
-fn to_c_string(text: &str) -> CString {
-    CString::new(text.replace('\0', "")).expect("the text has no NUL")
-}
+/// A clause of a fragment: its EXPLAIN property, its SQL keyword and its text, which can be empty.
+type Clause = (&'static CStr, &'static str, String);
 
 /// # Safety
 /// `plan` must be the plan of `scan`, and `ancestors` the argument of the EXPLAIN callback.
@@ -29,50 +29,74 @@ pub unsafe fn explain_scan(
     ancestors: *mut List,
     state: Pointer<ExplainState>,
 ) {
-    let tables = scan.fragment.source.list_tables();
-    // SAFETY: The last entry of the scan's target list is a `Var` of the fragment's first table.
-    let explainer = unsafe {
-        let entries = read_list::<pg_sys::TargetEntry>(plan.custom_scan_tlist);
-        let marker = entries[entries.len() - 1].expr.cast::<pg_sys::Var>();
-        let plan = plan.as_ptr().cast();
-        Explainer {
-            state,
-            deparse_context: pg_sys::set_deparse_context_plan(state.deparse_cxt, plan, ancestors),
-            range_offset: (*marker).varno - tables[0].range_index,
-            uses_table_prefix: state.verbose || tables.len() > 1,
-        }
+    let explainer = Explainer {
+        state,
+        plan,
+        ancestors,
     };
-    explainer.explain_fragment(&scan.fragment);
+    let deparser = explainer.create_deparser(&scan.fragment);
+    for (label, _, text) in explainer.list_clauses(&scan.fragment, &deparser) {
+        explainer.add_text(label, &text);
+    }
+    explainer.add_text(c"Not Pushed Down", &scan.fragment.notes.join("; "));
     if state.analyze {
         explainer.explain_execution(scan);
     }
 }
 
 impl Explainer {
-    fn explain_fragment(&self, fragment: &Fragment) {
-        let tables = fragment.source.list_tables();
-        self.add_text(c"Relations", &self.describe_source(&fragment.source));
-        let filters = tables.iter().flat_map(|table| &table.predicates);
-        self.add_expressions(c"Pushed Filter", filters, " AND ");
-        if fragment.is_grouped {
-            let (aggregates, keys): (Vec<&Expr>, _) = fragment
-                .outputs
-                .iter()
-                .partition(|node| node.get_tag() == NodeTag::T_Aggref);
-            self.add_expressions(c"Pushed Group Key", keys, ", ");
-            self.add_expressions(c"Pushed Aggregates", aggregates, ", ");
-            self.add_expressions(c"Pushed Group Filter", &fragment.group_conditions, " AND ");
+    fn create_deparser(&self, fragment: &Fragment) -> Deparser {
+        // SAFETY: `explain_scan` requires these fields to be the arguments of the callback.
+        unsafe { Deparser::new(&fragment.source, self.state, self.plan, self.ancestors) }
+    }
+
+    fn list_clauses(&self, fragment: &Fragment, deparser: &Deparser) -> Vec<Clause> {
+        let mut filters = Vec::new();
+        fragment.source.walk(&mut |source| {
+            if !matches!(source.input, Input::Join(_)) {
+                filters.extend(&source.predicates);
+            }
+        });
+        let relations = self.describe_source(&fragment.source, deparser);
+        let mut clauses = vec![
+            (c"Relations", "FROM", relations),
+            (
+                c"Pushed Filter",
+                "WHERE",
+                describe_conditions(filters, deparser),
+            ),
+        ];
+        if let Some(grouping) = &fragment.grouping {
+            let describe_set = |set: &Vec<usize>| {
+                let keys = set.iter().map(|&index| &grouping.keys[index]);
+                format!("({})", deparser.deparse(keys, ", "))
+            };
+            let sets: Vec<_> = grouping.sets.iter().map(describe_set).collect();
+            let conditions = deparser.deparse(&grouping.conditions, " AND ");
+            clauses.extend([
+                (
+                    c"Pushed Group Key",
+                    "GROUP BY",
+                    deparser.deparse(&grouping.keys, ", "),
+                ),
+                (c"Pushed Grouping Sets", "SETS", sets.join(", ")),
+                (
+                    c"Pushed Aggregates",
+                    "",
+                    deparser.deparse(&grouping.aggregates, ", "),
+                ),
+                (c"Pushed Group Filter", "HAVING", conditions),
+            ]);
         }
         if let Some(top_n) = &fragment.top_n {
             let keys = top_n.clauses.iter().map(|clause| &clause.key);
-            self.add_expressions(c"Pushed Sort Key", keys, ", ");
-            self.add_expressions(
-                c"Pushed Limit",
-                [&top_n.limit].into_iter().chain(&top_n.offset),
-                " + ",
-            );
+            let limits = [&top_n.limit].into_iter().chain(&top_n.offset);
+            clauses.extend([
+                (c"Pushed Sort Key", "ORDER BY", deparser.deparse(keys, ", ")),
+                (c"Pushed Limit", "LIMIT", deparser.deparse(limits, " + ")),
+            ]);
         }
-        self.add_text(c"Not Pushed Down", &fragment.notes.join("; "));
+        clauses
     }
 
     fn explain_execution(&self, scan: &ColumnarScan) {
@@ -106,71 +130,70 @@ impl Explainer {
         }
     }
 
-    /// The right side of each join is its build side.
-    fn describe_source(&self, source: &Source) -> String {
-        let join = match source {
-            Source::Table(table) => return describe_table(table),
-            Source::Join(join) => join,
-        };
-        let keys = join.keys.iter().map(|key| &key.clause);
-        let mut description = format!(
-            "({} {} JOIN {} ON {}",
-            self.describe_source(&join.probe),
-            if join.is_full {
-                "FULL".to_owned()
-            } else {
-                format!("{:?}", join.kind).to_uppercase()
-            },
-            self.describe_source(&join.build),
-            self.deparse(keys.chain(&join.conditions), " AND "),
-        );
-        if !join.predicates.is_empty() {
-            description += &format!(" WHERE {}", self.deparse(&join.predicates, " AND "));
+    fn describe_source(&self, source: &Source, deparser: &Deparser) -> String {
+        match &source.input {
+            Input::Table(table) => describe_table(table),
+            Input::Subquery(subquery) => self.describe_subquery(subquery),
+            Input::Join(join) => self.describe_join(join, &source.predicates, deparser),
         }
-        description + ")"
     }
 
-    fn deparse<'a>(&self, nodes: impl IntoIterator<Item = &'a Expr>, separator: &str) -> String {
-        let deparse_node = |node: &Expr| {
-            let copy = node.copy_tree().as_ptr();
-            // SAFETY: After renumbering, the expression refers to the range table of the context.
-            unsafe {
-                pg_sys::OffsetVarNodes(copy, self.range_offset, 0);
-                let uses_prefix = self.uses_table_prefix;
-                read_c_string(pg_sys::deparse_expression(
-                    copy,
-                    self.deparse_context,
-                    uses_prefix,
-                    false,
-                ))
+    fn describe_subquery(&self, subquery: &SubquerySource) -> String {
+        let describe_branch = |branch: &Fragment| {
+            let deparser = self.create_deparser(branch);
+            let mut text = format!("SELECT {}", deparser.deparse(&branch.outputs, ", "));
+            for (_, keyword, clause) in self.list_clauses(branch, &deparser) {
+                if !keyword.is_empty() && !clause.is_empty() {
+                    text += &format!(" {keyword} {clause}");
+                }
             }
+            text
         };
-        nodes
-            .into_iter()
-            .map(deparse_node)
-            .collect::<Vec<_>>()
-            .join(separator)
+        let branches: Vec<_> = subquery.branches.iter().map(describe_branch).collect();
+        format!("({}) {}", branches.join(" UNION ALL "), subquery.alias)
     }
 
-    fn add_expressions<'a>(
+    /// The right side of a join is its build side.
+    fn describe_join(
         &self,
-        label: &CStr,
-        nodes: impl IntoIterator<Item = &'a Expr>,
-        separator: &str,
-    ) {
-        self.add_text(label, &self.deparse(nodes, separator));
+        join: &JoinSource,
+        filters: &[Condition],
+        deparser: &Deparser,
+    ) -> String {
+        let mut kind = String::new();
+        for letter in format!("{:?}", join.kind).chars() {
+            kind.extend(letter.is_uppercase().then_some(' '));
+            kind.push(letter.to_ascii_uppercase());
+        }
+        let mut text = format!(
+            "({}{kind} JOIN {}",
+            self.describe_source(&join.probe, deparser),
+            self.describe_source(&join.build, deparser),
+        );
+        for (keyword, conditions) in [("ON", &join.conditions[..]), ("WHERE", filters)] {
+            if !conditions.is_empty() {
+                text += &format!(" {keyword} {}", describe_conditions(conditions, deparser));
+            }
+        }
+        text + ")"
     }
 
     /// Omits an empty value.
     fn add_text(&self, label: &CStr, value: &str) {
         if !value.is_empty() {
-            let value = to_c_string(value);
+            let value = copy_string(value);
             // SAFETY: The label and the value are C strings.
-            unsafe {
-                pg_sys::ExplainPropertyText(label.as_ptr(), value.as_ptr(), self.state.as_ptr())
-            };
+            unsafe { pg_sys::ExplainPropertyText(label.as_ptr(), value, self.state.as_ptr()) };
         }
     }
+}
+
+fn describe_conditions<'a>(
+    conditions: impl IntoIterator<Item = &'a Condition>,
+    deparser: &Deparser,
+) -> String {
+    let clauses = conditions.into_iter().map(|condition| &condition.clause);
+    deparser.deparse(clauses, " AND ")
 }
 
 fn describe_table(table: &TableSource) -> String {

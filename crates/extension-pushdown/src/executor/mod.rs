@@ -2,6 +2,7 @@
 
 mod activity;
 mod constants;
+mod deparse;
 mod explain;
 mod rows;
 mod scan;

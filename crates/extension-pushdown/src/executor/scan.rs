@@ -5,7 +5,7 @@ use std::ptr;
 
 use lakeshared_plan::{Query, ResultBatch, ScanError, ScanStatistics};
 use lakeshared_types::Lsn;
-use pgrx::pg_sys::{CustomScanState, PlanState, TupleTableSlot};
+use pgrx::pg_sys::{CustomScanState, NodeTag, PlanState, TupleTableSlot};
 use pgrx::prelude::*;
 use pgrx::{PgMemoryContexts, PgTupleDesc};
 
@@ -15,9 +15,10 @@ use super::rows::{MalformedBatch, OutputLayout, Row};
 use super::snapshot::get_scan_lsn;
 use super::{raise_required_error, raise_scan_error};
 use crate::client::{RemoteScan, ScanEvent};
-use crate::fragment::{Fragment, Source};
+use crate::fragment::Fragment;
 use crate::nodes::{Pointer, read_list};
-use crate::settings::{ColumnarMode, MODE, record_freshness_wait};
+use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE, record_freshness_wait};
+use crate::source::Input;
 use crate::translate::translate_fragment;
 use crate::unguarded::{self, run_guarded};
 
@@ -35,7 +36,7 @@ struct RowStream {
 
 enum Phase {
     NotStarted,
-    Streaming(RowStream),
+    Streaming(Box<RowStream>),
     Finished,
     /// Rescans stay on the row path, because it shares subplans with the node's own expressions.
     RowPath {
@@ -73,7 +74,7 @@ impl ColumnarScan {
             let constants = pg_sys::ExecInitExprList(plan.custom_exprs, node.as_ptr().cast());
             let columns =
                 PgTupleDesc::from_pg_unchecked((*node.ss.ss_ScanTupleSlot).tts_tupleDescriptor);
-            let output_layouts = (columns.iter().take(fragment.outputs.len()))
+            let output_layouts = (columns.iter())
                 .map(|column| OutputLayout {
                     is_by_value: column.attbyval,
                     length: column.attlen,
@@ -165,10 +166,9 @@ impl ColumnarScan {
             Err(ScanError::Refused(reason)) => self.use_row_path(reason),
             // Scan nodes may evaluate an expression for rows that PostgreSQL never reaches, so the
             // row path decides whether the query fails.
-            Err(ScanError::Sql { message, .. })
-                if !is_required || !self.is_row_path_sequential() =>
-            {
-                self.use_row_path(format!("a scan node raised an error: {message}"));
+            Err(ScanError::Sql { message, .. }) if !is_required || !self.is_plain_table_scan() => {
+                let reason = format!("a scan node raised an error: {message}");
+                self.phase = Phase::RowPath { reason };
             }
             Err(ScanError::Unavailable(reason)) if !is_required => {
                 UNAVAILABLE_STATEMENT_TIME.set(statement_time);
@@ -195,7 +195,7 @@ impl ColumnarScan {
         let (mut remote_scan, mut event) = RemoteScan::start(Query {
             lsn,
             plan,
-            uses_aggregate_cache: crate::settings::AGGREGATE_CACHE.get(),
+            uses_aggregate_cache: AGGREGATE_CACHE.get(),
         })?;
         loop {
             match event {
@@ -203,11 +203,11 @@ impl ColumnarScan {
                     event = remote_scan.receive_event()?
                 }
                 ScanEvent::Batch(batch) => {
-                    self.phase = Phase::Streaming(RowStream {
+                    self.phase = Phase::Streaming(Box::new(RowStream {
                         remote_scan,
                         batch,
                         next_row_index: 0,
-                    });
+                    }));
                     return Ok(());
                 }
                 ScanEvent::Done(statistics) => {
@@ -231,10 +231,16 @@ impl ColumnarScan {
 
     /// In `require` mode, any other row path reads tables through indexes or further ColumnarScans.
     fn is_row_path_sequential(&self) -> bool {
-        let is_single_table = |source: &Source| matches!(source, Source::Table(table) if table.leaf_oids == [table.relation_oid]);
-        !self.fragment.is_grouped
-            && self.fragment.top_n.is_none()
-            && is_single_table(&self.fragment.source)
+        // A condition without columns is tested by a `Result` node above the scan.
+        // SAFETY: The pointer is null or an initialized plan.
+        let input = unsafe { Pointer::from_nullable(self.row_plan.lefttree) };
+        let scan = input.filter(|_| self.row_plan.type_ == NodeTag::T_ResultState);
+        scan.unwrap_or(self.row_plan).type_ == NodeTag::T_SeqScanState
+    }
+
+    /// Returns whether scan nodes evaluate exactly the expressions that the row path does.
+    fn is_plain_table_scan(&self) -> bool {
+        self.is_row_path_sequential() && matches!(self.fragment.source.input, Input::Table(_))
     }
 
     pub fn use_row_path(&mut self, reason: String) {
@@ -317,8 +323,7 @@ unsafe fn copy_values(
 
 /// Stores the next row of `stream` in the scan slot, in memory that `ExecScan` resets.
 ///
-/// It avoids calls into PostgreSQL, each of which costs a `sigsetjmp`. The slot never owns memory,
-/// because parent nodes only see its projection.
+/// It avoids calls into PostgreSQL, each of which costs a `sigsetjmp`.
 fn store_row(
     node: Pointer<CustomScanState>,
     stream: &mut RowStream,
@@ -329,10 +334,14 @@ fn store_row(
         index: stream.next_row_index,
     };
     stream.next_row_index += 1;
-    // SAFETY: The slot is virtual, and has a column for each layout and the `tableoid` marker. An
-    // error restores the memory context during abort.
+    // SAFETY: The slot is virtual, and has a column for each layout. An error restores
+    // the memory context during abort.
     unsafe {
         let slot = node.ss.ss_ScanTupleSlot;
+        // Without a projection, the parent node gets this slot and can materialize it.
+        if u32::from((*slot).tts_flags) & pg_sys::TTS_FLAG_SHOULDFREE != 0 {
+            pg_sys::ExecClearTuple(slot);
+        }
         let row_memory = (*node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory;
         let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
         for (index, &layout) in layouts.iter().enumerate() {
@@ -340,10 +349,9 @@ fn store_row(
             *(*slot).tts_values.add(index) = value.unwrap_or(pg_sys::Datum::null());
             *(*slot).tts_isnull.add(index) = value.is_none();
         }
-        *(*slot).tts_isnull.add(layouts.len()) = true;
         pg_sys::CurrentMemoryContext = outer_memory;
         (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
-        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber + 1;
+        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber;
     }
     Ok(())
 }

@@ -5,9 +5,9 @@ use std::ptr;
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, Oid, SnapshotData};
 
-use crate::fragment::Source;
 use crate::nodes::{Pointer, get_relation_name};
 use crate::settings::{ColumnarMode, MODE};
+use crate::source::Source;
 use crate::translate::open_locked_relation;
 
 /// Returns the LSN at which scan nodes see exactly the rows of `source` that `snapshot` sees, or

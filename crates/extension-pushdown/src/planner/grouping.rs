@@ -2,91 +2,85 @@
 
 use std::ptr::null_mut;
 
-use pgrx::pg_sys::{self, GroupPathExtraData, List, NodeTag};
+use pgrx::pg_sys::{self, NodeTag, Path};
 
-use super::candidate::{add_note, get_candidate, is_large};
+use super::describe::{describe_grouping, describe_input, lower_expression};
 use super::path::{
-    ScanSpecification, build_columnar_path, estimate_vectorized_cost, get_cheapest_path, offer_path,
+    ScanSpecification, build_columnar_path, get_cheapest_path, is_worthwhile, offer_path,
 };
+use super::state::add_note;
 use super::{Rel, Root};
-use crate::fragment::{Fragment, Source};
-use crate::nodes::{Expr, Pointer, build_list, insert_unique, read_expressions, read_list};
-use crate::translate::{Unsupported, check_fragment, check_grouping_operator};
+use crate::fragment::Fragment;
+use crate::nodes::{Expr, Pointer, build_list, read_expressions};
+use crate::translate::Unsupported;
 
-pub fn add_aggregation_path(
-    root: Root,
-    input_rel: Rel,
-    rel: Rel,
-    extra: Pointer<GroupPathExtraData>,
-) {
+/// `having` is `None` for `SELECT DISTINCT`.
+pub fn add_grouping_path(root: Root, input_rel: Rel, rel: Rel, having: Option<Vec<Expr>>) {
     // The hook also runs for each partition of a partitionwise aggregation.
-    if rel.reloptkind != pg_sys::RelOptKind::RELOPT_UPPER_REL || !is_large(input_rel) {
+    let row_path = get_cheapest_path(rel).filter(|path| {
+        rel.reloptkind == pg_sys::RelOptKind::RELOPT_UPPER_REL && is_worthwhile(path)
+    });
+    let Some(row_path) = row_path else {
         return;
-    }
-    // SAFETY: `parse` is the query, and a preprocessed HAVING clause is a list of conditions.
-    let (query, having) = unsafe { (&*root.parse, read_expressions(extra.havingQual.cast())) };
-    let result = if query.groupingSets.is_null() {
-        add_grouped_path(root, input_rel, rel, query.groupClause, having)
-    } else {
-        Err(Unsupported::new("grouping sets"))
     };
-    result.unwrap_or_else(|reason| add_note(input_rel, "aggregation", &reason));
-}
-
-pub fn add_distinct_path(root: Root, input_rel: Rel, rel: Rel) {
-    // SAFETY: `parse` is the query.
-    let query = unsafe { &*root.parse };
-    if is_large(input_rel) && !query.hasDistinctOn {
-        add_grouped_path(root, input_rel, rel, query.distinctClause, Vec::new())
-            .unwrap_or_else(|reason| add_note(input_rel, "DISTINCT", &reason));
+    let operation = if having.is_some() {
+        "aggregation"
+    } else {
+        "DISTINCT"
+    };
+    match specify_grouping(root, input_rel, rel, row_path, having) {
+        Ok(specification) => {
+            let row_count = specification.transferred_row_count;
+            if let Some(path) = build_columnar_path(rel, row_path, row_count, specification) {
+                offer_path(rel, path, row_path);
+            }
+        }
+        Err(reason) => add_note(input_rel, operation, &reason),
     }
 }
 
-fn add_grouped_path(
+fn specify_grouping(
     root: Root,
     input_rel: Rel,
     rel: Rel,
-    group_clauses: *mut List,
-    having: Vec<Expr>,
-) -> Result<(), Unsupported> {
-    let (Some(candidate), Some(row_path)) = (get_candidate(input_rel), get_cheapest_path(rel))
-    else {
-        return Ok(());
-    };
-    let candidate = candidate?;
+    row_path: Pointer<Path>,
+    having: Option<Vec<Expr>>,
+) -> Result<ScanSpecification, Unsupported> {
+    let mut source = describe_input(root, input_rel)?;
+    let (is_distinct, having) = (having.is_none(), having.unwrap_or_default());
     // SAFETY: Every path has a target, which lists expressions.
     let mut local_expressions = unsafe { read_expressions((*row_path.pathtarget).exprs) };
     local_expressions.extend(&having);
-    let keys = list_group_keys(root, group_clauses)?;
-    let group_count = estimate_group_count(root, &keys, input_rel.rows).min(row_path.rows);
-    let outputs = list_outputs(keys, &local_expressions, &candidate.source)?;
-    let remote_cost = candidate.cost + estimate_vectorized_cost(input_rel.rows, outputs.len());
-    let fragment = Fragment {
-        is_grouped: true,
-        ..Fragment::new(candidate.source.clone(), outputs)
-    };
-    let filtered_fragment = Fragment {
-        group_conditions: having.clone(),
-        ..fragment.clone()
-    };
-    let (fragment, residual_conditions) = match check_fragment(filtered_fragment) {
-        Ok(fragment) => (fragment, Vec::new()),
-        Err(reason) => {
-            let fragment = check_fragment(fragment)?;
-            add_note(rel, "HAVING", &reason);
-            (fragment, having)
-        }
-    };
-    let specification = ScanSpecification {
-        fragment,
-        residual_conditions,
-        remote_cost,
-        transferred_row_count: group_count,
-    };
-    if let Some(path) = build_columnar_path(rel, row_path, group_count, specification) {
-        offer_path(rel, path, row_path);
+    let mut grouping = describe_grouping(root, &source, is_distinct, &local_expressions)?;
+    let scan_columns = grouping.list_outputs();
+    let group_count = estimate_group_count(root, &grouping.keys, input_rel.rows).min(row_path.rows);
+    let mut replacements = Vec::new();
+    for output in grouping.keys.iter_mut().chain(&mut grouping.aggregates) {
+        let lowered = lower_expression(root, source, *output)?;
+        replacements.push((*output, lowered.expression));
+        (source, *output) = (lowered.source, lowered.expression);
     }
-    Ok(())
+    let specify = |conditions: &[Expr]| {
+        let mut grouping = grouping.clone();
+        grouping.conditions = conditions
+            .iter()
+            .map(|node| node.substitute(&replacements))
+            .collect();
+        let fragment = Fragment {
+            outputs: grouping.list_outputs(),
+            grouping: Some(grouping),
+            ..Fragment::new(source.clone(), Vec::new())
+        };
+        ScanSpecification::new(fragment, scan_columns.clone(), group_count)
+    };
+    specify(&having).or_else(|reason| {
+        let specification = specify(&[])?;
+        add_note(rel, "HAVING", &reason);
+        Ok(ScanSpecification {
+            residual_conditions: having,
+            ..specification
+        })
+    })
 }
 
 /// PostgreSQL assumes that a function has as many distinct values as its argument. For a function
@@ -115,66 +109,4 @@ fn estimate_group_count(root: Root, keys: &[Expr], input_row_count: f64) -> f64 
         )
     };
     other_count * f64::from(pg_sys::DEFAULT_NUM_DISTINCT).powi(period_keys.len() as i32)
-}
-
-/// Omits constant keys, which do not change the groups and which PostgreSQL evaluates itself.
-fn list_group_keys(root: Root, group_clauses: *mut List) -> Result<Vec<Expr>, Unsupported> {
-    let mut keys = Vec::new();
-    // SAFETY: The list holds sort clauses.
-    for clause in unsafe { read_list::<pg_sys::SortGroupClause>(group_clauses) } {
-        // SAFETY: Each clause refers to an expression of the target list.
-        let key = unsafe {
-            Expr::new(pg_sys::get_sortgroupclause_expr(
-                clause.as_ptr(),
-                root.processed_tlist,
-            ))
-        };
-        if !key.is_runtime_constant() {
-            check_grouping_operator(clause.eqop, key, key.get_collation())?;
-            insert_unique(&mut keys, key);
-        }
-    }
-    if keys.is_empty() && !group_clauses.is_null() {
-        return Err(Unsupported::new("grouping by constants only"));
-    }
-    Ok(keys)
-}
-
-/// Returns the keys and then the aggregates from which PostgreSQL can compute `expressions`.
-fn list_outputs(
-    mut keys: Vec<Expr>,
-    expressions: &[Expr],
-    source: &Source,
-) -> Result<Vec<Expr>, Unsupported> {
-    let declared_key_count = keys.len();
-    let mut aggregates = Vec::new();
-    for expression in expressions {
-        expression.walk(|node| {
-            match node.get_tag() {
-                _ if keys.contains(&node) => {}
-                NodeTag::T_Aggref => _ = insert_unique(&mut aggregates, node),
-                // An ungrouped column depends on a grouped primary key, so it can be a key too.
-                // Translation rejects the other two node types.
-                NodeTag::T_Var | NodeTag::T_PlaceHolderVar | NodeTag::T_GroupingFunc => {
-                    keys.push(node)
-                }
-                _ => return true,
-            }
-            false
-        });
-    }
-    // A primary key is not unique across inheritance children.
-    let has_children = source
-        .list_tables()
-        .iter()
-        .any(|table| table.leaf_oids.len() > 1);
-    if keys.len() > declared_key_count && has_children {
-        return Err(Unsupported::new(
-            "ungrouped columns of a table with children",
-        ));
-    }
-    if keys.is_empty() && aggregates.is_empty() {
-        return Err(Unsupported::new("aggregation without keys or aggregates"));
-    }
-    Ok([keys, aggregates].concat())
 }

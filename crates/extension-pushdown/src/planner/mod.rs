@@ -2,11 +2,15 @@
 //!
 //! The hooks follow the rules of [`crate::unguarded`].
 
-mod candidate;
+mod describe;
+mod distinct_on;
 mod grouping;
 mod join;
+mod join_order;
 mod path;
 mod path_tree;
+mod projection;
+mod state;
 mod table;
 mod top_n;
 
@@ -20,8 +24,10 @@ use pgrx::pg_sys::{
     UpperRelationKind,
 };
 
-use crate::nodes::{Pointer, read_list};
+use self::describe::JoinInputs;
+use crate::nodes::{Pointer, read_expressions};
 use crate::settings::{ColumnarMode, MODE};
+use crate::translate::Unsupported;
 use crate::unguarded::{self, run_guarded};
 
 type Root = Pointer<PlannerInfo>;
@@ -40,6 +46,8 @@ static PREVIOUS_HOOKS: OnceLock<PreviousHooks> = OnceLock::new();
 thread_local! {
     /// The query that is being planned for a cursor, if any.
     static CURSOR_QUERY: Cell<*mut pg_sys::Query> = const { Cell::new(ptr::null_mut()) };
+    /// Whether the statement has a base relation that is worth a columnar path.
+    static HAS_COSTLY_RELATION: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn install_planner_hooks() {
@@ -70,8 +78,25 @@ fn is_columnar_preferred() -> bool {
     matches!(MODE.get(), ColumnarMode::Prefer | ColumnarMode::Require)
 }
 
-fn is_cursor_query(root: Root) -> bool {
-    CURSOR_QUERY.get() == root.parse
+fn is_columnar_enabled() -> bool {
+    MODE.get() != ColumnarMode::Off
+}
+
+fn is_scan_or_join(rel: Rel) -> bool {
+    rel.reloptkind != pg_sys::RelOptKind::RELOPT_UPPER_REL
+}
+
+/// Returns whether the query must keep a row plan, because a later statement may name its cursor in
+/// WHERE CURRENT OF.
+fn is_updatable_cursor(root: Root) -> bool {
+    // SAFETY: The fields are planner structures.
+    let is_simple = || unsafe {
+        let query = &*root.parse;
+        pg_sys::bms_num_members(root.all_baserels) == 1
+            && !query.hasAggs
+            && query.groupClause.is_null()
+    };
+    CURSOR_QUERY.get() == root.parse && !is_columnar_required() && is_simple()
 }
 
 unsafe extern "C-unwind" fn plan_query(
@@ -83,6 +108,7 @@ unsafe extern "C-unwind" fn plan_query(
     let is_cursor = cursor_options & pg_sys::CURSOR_OPT_FAST_PLAN as c_int != 0;
     // A value that an error leaves behind is only compared, and the next call replaces it.
     let outer_query = CURSOR_QUERY.replace(if is_cursor { query } else { ptr::null_mut() });
+    let had_costly_relation = HAS_COSTLY_RELATION.replace(false);
     // SAFETY: The arguments are passed on unchanged.
     let statement = unsafe {
         match get_previous_hooks().planner {
@@ -91,6 +117,7 @@ unsafe extern "C-unwind" fn plan_query(
         }
     };
     CURSOR_QUERY.set(outer_query);
+    HAS_COSTLY_RELATION.set(had_costly_relation);
     statement
 }
 
@@ -105,7 +132,17 @@ unsafe extern "C-unwind" fn add_base_paths(
         if let Some(hook) = get_previous_hooks().set_rel_pathlist {
             hook(root, rel, range_index, entry);
         }
-        run_guarded(|| table::add_table_path(Pointer::new(root), Pointer::new(rel)));
+        if is_columnar_enabled() {
+            run_guarded(|| observe_base_relation(Pointer::new(root), Pointer::new(rel)));
+        }
+    }
+}
+
+fn observe_base_relation(root: Root, rel: Rel) {
+    let is_costly = path::get_cheapest_path(rel).is_some_and(|path| path::is_worthwhile(&path));
+    if is_costly || is_columnar_required() {
+        HAS_COSTLY_RELATION.set(true);
+        table::add_table_path(root, rel);
     }
 }
 
@@ -122,13 +159,22 @@ unsafe extern "C-unwind" fn observe_join(
         if let Some(hook) = get_previous_hooks().set_join_pathlist {
             hook(root, rel, outer_rel, inner_rel, join_type, extra);
         }
-        let inputs = join::JoinInputs {
-            outer_rel: Pointer::new(outer_rel),
-            inner_rel: Pointer::new(inner_rel),
-            join_type,
-            restrict_list: (*extra).restrictlist,
-        };
-        run_guarded(|| join::record_join_inputs(Pointer::new(rel), inputs));
+        // A subquery is planned before the tables of the enclosing level, which can be costly.
+        if let Some(kind) = JoinInputs::convert_join_type(join_type)
+            && (HAS_COSTLY_RELATION.get() || (*root).query_level > 1)
+            && (*rel).reloptkind == pg_sys::RelOptKind::RELOPT_JOINREL
+            && is_columnar_enabled()
+        {
+            run_guarded(|| {
+                let inputs = JoinInputs {
+                    outer_rel: Pointer::new(outer_rel),
+                    inner_rel: Pointer::new(inner_rel),
+                    kind,
+                    restrict_list: (*extra).restrictlist,
+                };
+                state::update_state(Pointer::new(rel), |state| state.join_inputs.push(inputs));
+            });
+        }
     }
 }
 
@@ -137,13 +183,17 @@ unsafe extern "C-unwind" fn search_joins(
     level_count: c_int,
     initial_rels: *mut List,
 ) -> *mut RelOptInfo {
-    // SAFETY: The arguments are planner structures, and `initial_rels` holds relations.
+    // SAFETY: The arguments are those of the hook.
     unsafe {
         if let Some(hook) = get_previous_hooks().join_search {
             hook(root, level_count, initial_rels)
         } else if pg_sys::enable_geqo && level_count >= pg_sys::geqo_threshold {
-            unguarded::geqo(root, level_count, initial_rels)
-        } else if read_list(initial_rels).into_iter().any(candidate::is_large) {
+            let rel = unguarded::geqo(root, level_count, initial_rels);
+            if HAS_COSTLY_RELATION.get() {
+                run_guarded(|| join::add_join_path(Pointer::new(root), Pointer::new(rel)));
+            }
+            rel
+        } else if HAS_COSTLY_RELATION.get() {
             run_guarded(|| join::search_joins(Pointer::new(root), initial_rels))
         } else {
             unguarded::standard_join_search(root, level_count, initial_rels)
@@ -163,17 +213,34 @@ unsafe extern "C-unwind" fn add_upper_paths(
         if let Some(hook) = get_previous_hooks().create_upper_paths {
             hook(root, stage, input_rel, rel, extra);
         }
+        let (true, Some(input_rel)) = (is_columnar_enabled(), Pointer::from_nullable(input_rel))
+        else {
+            return;
+        };
         let (root, rel) = (Pointer::new(root), Pointer::new(rel));
-        run_guarded(|| match (stage, Pointer::from_nullable(input_rel)) {
-            (UpperRelationKind::UPPERREL_GROUP_AGG, Some(input_rel)) => {
-                grouping::add_aggregation_path(root, input_rel, rel, Pointer::new(extra.cast()));
+        run_guarded(|| match stage {
+            UpperRelationKind::UPPERREL_GROUP_AGG => {
+                let having = (*extra.cast::<pg_sys::GroupPathExtraData>()).havingQual;
+                grouping::add_grouping_path(
+                    root,
+                    input_rel,
+                    rel,
+                    Some(read_expressions(having.cast())),
+                );
             }
-            (UpperRelationKind::UPPERREL_DISTINCT, Some(input_rel)) => {
-                grouping::add_distinct_path(root, input_rel, rel);
+            UpperRelationKind::UPPERREL_DISTINCT if !is_scan_or_join(input_rel) => {
+                let reason =
+                    Unsupported::new("an input that is aggregated or has window functions");
+                state::add_note(input_rel, "DISTINCT", &reason);
             }
-            (UpperRelationKind::UPPERREL_ORDERED, Some(input_rel)) => {
-                top_n::add_top_n_path(root, input_rel, rel);
+            UpperRelationKind::UPPERREL_DISTINCT if (*root.parse).hasDistinctOn => {
+                distinct_on::add_distinct_on_path(root, input_rel, rel);
             }
+            UpperRelationKind::UPPERREL_DISTINCT => {
+                grouping::add_grouping_path(root, input_rel, rel, None)
+            }
+            UpperRelationKind::UPPERREL_ORDERED => top_n::add_ordered_paths(root, input_rel, rel),
+            UpperRelationKind::UPPERREL_FINAL => top_n::add_final_path(root, input_rel, rel),
             _ => {}
         });
     }

@@ -6,17 +6,24 @@ use std::rc::Rc;
 use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInfo};
 use pgrx::prelude::*;
 
-use super::candidate::{Candidate, read_state, update_state};
+use super::describe::{Description, describe_relation};
+use super::join_order::{estimate_fragment_cost, optimize_fragment};
 use super::path_tree::{contains_custom_path, copy_path};
-use super::{Rel, is_columnar_preferred};
+use super::state::{read_state, update_state};
+use super::{Rel, Root, is_columnar_preferred, is_columnar_required};
 use crate::executor::{SCAN_METHODS, SCAN_NAME};
 use crate::fragment::Fragment;
-use crate::nodes::{Expr, Pointer, SyncWrapper, build_list, read_list};
-use crate::settings::STARTUP_COST;
-use crate::translate::Unsupported;
+use crate::node_builders::build_expression_list;
+use crate::nodes::{
+    Expr, Pointer, SyncWrapper, build_list, insert_unique, read_expressions, read_integers,
+    read_list,
+};
+use crate::settings::{MIN_TABLE_BLOCK_COUNT, STARTUP_COST};
+use crate::source::Input;
+use crate::translate::{Unsupported, check_fragment};
 
-/// The cost of one vectorized operation on one row, as a fraction of `cpu_operator_cost`.
-const VECTORIZED_COST_FRACTION: f64 = 0.1;
+/// The cost of one nanosecond on a scan node, as a fraction of `cpu_operator_cost`.
+const NANOSECOND_COST_FRACTION: f64 = 0.04;
 /// The planner treats costs within this ratio as equal.
 const COST_FUZZ_FACTOR: f64 = 1.01;
 
@@ -27,39 +34,82 @@ static PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
         ReparameterizeCustomPathByChild: None,
     });
 
+#[derive(Clone)]
 pub struct ScanSpecification {
     pub fragment: Fragment,
+    /// For each output of `fragment`, the expression of the query that it stands for.
+    pub scan_columns: Vec<Expr>,
     /// The conditions that PostgreSQL evaluates on the rows that scan nodes return.
     pub residual_conditions: Vec<Expr>,
-    /// The cost on the scan nodes, without start-up and transfer.
-    pub remote_cost: Cost,
+    /// The estimated CPU time on scan nodes, in nanoseconds.
+    pub remote_cost: f64,
     pub transferred_row_count: f64,
 }
 
 impl ScanSpecification {
-    /// Returns the scan of a table or a join as an input of a larger fragment.
-    pub fn to_candidate(&self) -> Result<Rc<Candidate>, Unsupported> {
-        if !self.residual_conditions.is_empty() {
-            return Err(Unsupported::new("an input that PostgreSQL filters"));
-        }
-        Ok(Rc::new(Candidate {
-            source: self.fragment.source.clone(),
-            cost: self.remote_cost,
-        }))
+    /// Optimizes and checks `fragment`, which is expected to return `row_count` rows.
+    pub fn new(
+        fragment: Fragment,
+        scan_columns: Vec<Expr>,
+        row_count: f64,
+    ) -> Result<ScanSpecification, Unsupported> {
+        let fragment = check_fragment(optimize_fragment(fragment))?;
+        Ok(ScanSpecification {
+            remote_cost: estimate_fragment_cost(&fragment, row_count),
+            fragment,
+            scan_columns,
+            residual_conditions: Vec::new(),
+            transferred_row_count: row_count,
+        })
     }
 }
 
-/// Returns the cost of `operation_count` vectorized operations on each of `row_count` rows.
-pub fn estimate_vectorized_cost(row_count: f64, operation_count: usize) -> Cost {
-    // SAFETY: Only this thread sets the variable.
-    let operator_cost = unsafe { pg_sys::cpu_operator_cost };
-    row_count * operation_count as f64 * operator_cost * VECTORIZED_COST_FRACTION
+/// Specifies a scan that returns the rows of the base relation or the join `rel`.
+pub fn specify_relation(root: Root, rel: Rel) -> Result<ScanSpecification, Unsupported> {
+    specify_description(rel, &*describe_relation(root, rel)?)
 }
 
-/// Returns the cost of sending `row_count` rows to another process and decoding them there.
-pub fn estimate_transfer_cost(row_count: f64, column_count: usize) -> Cost {
-    // SAFETY: Only this thread sets the variables.
-    row_count * unsafe { pg_sys::cpu_tuple_cost + column_count as f64 * pg_sys::cpu_operator_cost }
+pub fn specify_description(
+    rel: Rel,
+    description: &Description,
+) -> Result<ScanSpecification, Unsupported> {
+    let residuals = &description.residual_conditions;
+    let residual_conditions: Vec<_> = residuals.iter().map(|residual| residual.clause).collect();
+    // SAFETY: Every relation has a target, which lists expressions.
+    let mut local_expressions = unsafe { read_expressions((*rel.reltarget).exprs) };
+    local_expressions.extend(&residual_conditions);
+    let columns = list_scan_columns(rel, &local_expressions)?;
+    let operation = if rel.relid == 0 {
+        "join filter"
+    } else {
+        "filter"
+    };
+    let mut fragment = Fragment::new(description.source.clone(), columns.clone());
+    for residual in residuals {
+        insert_unique(
+            &mut fragment.notes,
+            format!("{operation}: {}", residual.reason),
+        );
+    }
+    let mut specification = ScanSpecification::new(fragment, columns, rel.rows)?;
+    if !residuals.is_empty() {
+        specification.transferred_row_count = specification.fragment.source.row_count;
+        specification.residual_conditions = residual_conditions;
+    }
+    Ok(specification)
+}
+
+/// Returns whether a columnar path may replace `row_path`. This is all that a point query pays for.
+pub fn is_worthwhile(row_path: &Path) -> bool {
+    // SAFETY: Only this thread sets the variable.
+    let is_enabled = unsafe { pg_sys::enable_seqscan };
+    is_columnar_required()
+        || (is_enabled && (is_columnar_preferred() || row_path.total_cost >= STARTUP_COST.get()))
+}
+
+fn has_large_table(fragment: &Fragment) -> bool {
+    let min_block_count = MIN_TABLE_BLOCK_COUNT.get() as u64;
+    (fragment.source.list_tables().iter()).any(|table| table.block_count >= min_block_count)
 }
 
 pub fn list_paths(paths: *mut List) -> Vec<Pointer<Path>> {
@@ -107,17 +157,21 @@ pub fn build_custom_path(
 /// Offers a ColumnarScan for `rel` that falls back to `row_path`.
 pub fn add_columnar_path(rel: Rel, row_path: Pointer<Path>, specification: ScanSpecification) {
     if let Some(path) = build_columnar_path(rel, row_path, row_path.rows, specification) {
-        offer_path(rel, path, row_path);
+        offer_path(rel, path, get_cheapest_path(rel).unwrap_or(row_path));
     }
 }
 
-/// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows.
+/// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows, unless its tables
+/// are too small.
 pub fn build_columnar_path(
     rel: Rel,
     row_path: Pointer<Path>,
     row_count: f64,
     specification: ScanSpecification,
 ) -> Option<Pointer<Path>> {
+    if !is_columnar_preferred() && !has_large_table(&specification.fragment) {
+        return None;
+    }
     let (row_path, _) = copy_path(row_path)?;
     let mut custom_path = build_custom_path(&row_path, &PATH_METHODS.0);
     custom_path.custom_paths = build_list([row_path.as_ptr()]);
@@ -131,8 +185,12 @@ pub fn build_columnar_path(
         path.total_cost = path.total_cost.min(row_path.total_cost);
         path.startup_cost = path.startup_cost.min(row_path.startup_cost);
     }
-    let specification = Some(Rc::new(specification));
-    update_state(rel, |state| state.specification = specification);
+    let index = update_state(rel, |state| {
+        state.specifications.push(Rc::new(specification));
+        state.specifications.len() - 1
+    });
+    // SAFETY: The function starts a new list.
+    custom_path.custom_private = unsafe { pg_sys::lappend_int(ptr::null_mut(), index as i32) };
     // SAFETY: A custom path starts with a path.
     Some(unsafe { Pointer::new(custom_path.as_ptr().cast()) })
 }
@@ -152,29 +210,51 @@ pub fn offer_path(mut rel: Rel, path: Pointer<Path>, cheapest_path: Pointer<Path
     unsafe { pg_sys::add_path(rel.as_ptr(), path.as_ptr()) };
 }
 
-/// Returns the start-up cost and the total cost.
-fn estimate_costs(specification: &ScanSpecification, row_path: &Path) -> (Cost, Cost) {
-    let conditions = build_expression_list(&specification.residual_conditions);
-    let mut residual_cost = pg_sys::QualCost::default();
-    // SAFETY: The list holds expressions, a null root is allowed, and every path has a target.
-    let target_cost = unsafe {
-        pg_sys::cost_qual_eval(&mut residual_cost, conditions, ptr::null_mut());
-        (*row_path.pathtarget).cost
+fn estimate_expression_cost(expressions: &[Expr]) -> pg_sys::QualCost {
+    let mut cost = pg_sys::QualCost::default();
+    // SAFETY: The list holds expressions, and a null root is allowed.
+    unsafe {
+        pg_sys::cost_qual_eval(
+            &mut cost,
+            build_expression_list(expressions),
+            ptr::null_mut(),
+        )
     };
-    let row_count = specification.transferred_row_count;
-    let mut startup_cost = STARTUP_COST.get() + residual_cost.startup + target_cost.startup;
-    let total_cost = startup_cost
-        + specification.remote_cost
-        + estimate_transfer_cost(row_count, specification.fragment.outputs.len())
-        + residual_cost.per_tuple * row_count
-        + target_cost.per_tuple * row_path.rows;
-    if specification.fragment.is_grouped || specification.fragment.top_n.is_some() {
-        startup_cost += specification.remote_cost;
-    }
-    (startup_cost, total_cost)
+    cost
 }
 
-fn build_expression_list(expressions: &[Expr]) -> *mut List {
+/// Returns the start-up cost and the total cost.
+fn estimate_costs(specification: &ScanSpecification, path: &Path) -> (Cost, Cost) {
+    // SAFETY: Only this thread sets the variables, and every path has a target.
+    let (operator_cost, tuple_cost, mut local_expressions) = unsafe {
+        (
+            pg_sys::cpu_operator_cost,
+            pg_sys::cpu_tuple_cost,
+            read_expressions((*path.pathtarget).exprs),
+        )
+    };
+    local_expressions.retain(|node| !specification.scan_columns.contains(node));
+    let target_cost = estimate_expression_cost(&local_expressions);
+    let residual_cost = estimate_expression_cost(&specification.residual_conditions);
+    let remote_cost = specification.remote_cost * operator_cost * NANOSECOND_COST_FRACTION;
+    let fragment = &specification.fragment;
+    let row_cost =
+        tuple_cost + fragment.outputs.len() as f64 * operator_cost + residual_cost.per_tuple;
+    let startup_cost = STARTUP_COST.get() + residual_cost.startup + target_cost.startup;
+    let total_cost = startup_cost
+        + remote_cost
+        + row_cost * specification.transferred_row_count
+        + target_cost.per_tuple * path.rows;
+    let is_streaming = matches!(fragment.source.input, Input::Table(_))
+        && fragment.grouping.is_none()
+        && fragment.top_n.is_none();
+    (
+        startup_cost + if is_streaming { 0.0 } else { remote_cost },
+        total_cost,
+    )
+}
+
+fn copy_expression_list(expressions: &[Expr]) -> *mut List {
     build_list(
         expressions
             .iter()
@@ -182,90 +262,91 @@ fn build_expression_list(expressions: &[Expr]) -> *mut List {
     )
 }
 
-/// Returns the columns of the scan tuple that a non-aggregating scan needs for `expressions`.
-pub fn list_scan_columns(expressions: &[Expr], is_join: bool) -> Result<Vec<Expr>, Unsupported> {
+/// Returns the columns of `rel` that PostgreSQL needs to compute `expressions`.
+pub fn list_scan_columns(rel: Rel, expressions: &[Expr]) -> Result<Vec<Expr>, Unsupported> {
     let mut columns = Vec::new();
     for expression in expressions {
         // In a join, an outer join may have replaced the placeholder's value with NULL.
-        if is_join && expression.contains(|node| node.get_tag() == NodeTag::T_PlaceHolderVar) {
+        if rel.relid == 0 && expression.contains(|node| node.get_tag() == NodeTag::T_PlaceHolderVar)
+        {
             return Err(Unsupported::new(
                 "a subquery's expression below an outer join",
             ));
         }
-        expression.walk(|node| {
-            if node.get_tag() == NodeTag::T_Var {
-                crate::nodes::insert_unique(&mut columns, node);
-            }
-            true
-        });
+        for var in expression.list_vars() {
+            insert_unique(&mut columns, var);
+        }
     }
     Ok(columns)
 }
 
-/// The list ends with a `tableoid` column that is always NULL. The planner renumbers it with the
-/// rest of the plan, which tells EXPLAIN how to renumber the fragment's expressions.
-fn build_scan_target_list(fragment: &Fragment) -> *mut List {
-    let range_index = fragment.source.list_tables()[0].range_index;
-    let attribute_number = pg_sys::TableOidAttributeNumber as pg_sys::AttrNumber;
-    // SAFETY: The arguments describe the `tableoid` column, and the entries hold expressions.
+fn build_scan_target_list(columns: &[Expr]) -> *mut List {
+    // SAFETY: The entries hold expressions.
+    build_list(columns.iter().zip(1..).map(|(column, number)| unsafe {
+        pg_sys::makeTargetEntry(column.copy_tree().as_ptr(), number, ptr::null_mut(), false)
+    }))
+}
+
+/// Returns `rel` and the relations that contain it as a partition, a branch or a subquery.
+fn list_enclosing_relations(root: Root, rel: Rel) -> Vec<Rel> {
+    // SAFETY: The fields are null or planner structures, and the array has the given size.
     unsafe {
-        let no_collation = pg_sys::InvalidOid;
-        let marker = pg_sys::makeVar(
-            range_index,
-            attribute_number,
-            pg_sys::OIDOID,
-            -1,
-            no_collation,
-            0,
-        );
-        let columns = fragment
-            .outputs
-            .iter()
-            .map(|node| node.copy_tree().as_ptr());
-        build_list(
-            columns
-                .chain([marker.cast()])
-                .zip(1..)
-                .map(|(column, number)| {
-                    pg_sys::makeTargetEntry(column, number, ptr::null_mut(), false)
-                }),
-        )
+        let mut rels = vec![rel];
+        rels.extend(Pointer::from_nullable(rel.top_parent));
+        if let Some(parent_root) = Pointer::from_nullable(root.parent_root) {
+            let subquery_rel = (0..parent_root.simple_rel_array_size as usize)
+                .filter_map(|index| {
+                    Pointer::from_nullable(*parent_root.simple_rel_array.add(index))
+                })
+                .find(|other| other.subroot == root.as_ptr());
+            rels.extend(
+                subquery_rel
+                    .iter()
+                    .flat_map(|&rel| list_enclosing_relations(parent_root, rel)),
+            );
+        }
+        rels
     }
 }
 
 #[pg_guard]
 unsafe extern "C-unwind" fn create_scan_plan(
-    _root: *mut PlannerInfo,
+    root: *mut PlannerInfo,
     rel: *mut RelOptInfo,
-    _path: *mut CustomPath,
+    path: *mut CustomPath,
     target_list: *mut List,
     _clauses: *mut List,
     row_plans: *mut List,
 ) -> *mut pg_sys::Plan {
-    // SAFETY: The argument and its `top_parent` are planner structures.
-    let (rel, parent_rel) =
-        unsafe { (Pointer::new(rel), Pointer::from_nullable((*rel).top_parent)) };
-    let specification = read_state(rel, |state| state.specification.clone()).flatten();
+    // SAFETY: The arguments are planner structures, and `build_columnar_path` made the path.
+    let (root, rel, index) = unsafe {
+        (
+            Pointer::new(root),
+            Pointer::new(rel),
+            read_integers((*path).custom_private)[0],
+        )
+    };
+    let specification = read_state(rel, |state| state.specifications[index as usize].clone());
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
-    for rel in [Some(rel), parent_rel].into_iter().flatten() {
-        fragment
-            .notes
-            .extend(read_state(rel, |state| state.notes.clone()).unwrap_or_default());
+    for rel in list_enclosing_relations(root, rel) {
+        for note in read_state(rel, |state| state.notes.clone()).unwrap_or_default() {
+            insert_unique(&mut fragment.notes, note);
+        }
     }
 
     // Without the projection flag, the planner leaves `target_list` equal to the row plan's. With
     // `scanrelid` 0, WHERE CURRENT OF reports an error instead of reading a tuple address.
     let mut scan = Pointer::allocate(pg_sys::CustomScan {
         custom_plans: row_plans,
-        custom_exprs: build_expression_list(&fragment.runtime_constants),
+        custom_exprs: copy_expression_list(&fragment.runtime_constants),
         custom_private: fragment.encode(),
-        custom_scan_tlist: build_scan_target_list(&fragment),
+        custom_scan_tlist: build_scan_target_list(&specification.scan_columns),
         methods: &SCAN_METHODS.0,
         ..pg_sys::CustomScan::default()
     });
     scan.scan.plan.type_ = NodeTag::T_CustomScan;
     scan.scan.plan.targetlist = target_list;
-    scan.scan.plan.qual = build_expression_list(&specification.residual_conditions);
+    scan.scan.plan.qual = copy_expression_list(&specification.residual_conditions);
     scan.as_ptr().cast()
 }

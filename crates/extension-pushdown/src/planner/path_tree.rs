@@ -41,6 +41,13 @@ pub fn copy_path(path: Pointer<Path>) -> Option<(Pointer<Path>, Vec<Pointer<Path
             NodeTag::T_GatherMergePath => copy!(GatherMergePath, |node| list_one(node.subpath)),
             NodeTag::T_ProjectionPath => copy!(ProjectionPath, |node| list_one(node.subpath)),
             NodeTag::T_SortPath => copy!(SortPath, |node| list_one(node.subpath)),
+            NodeTag::T_IncrementalSortPath => {
+                copy!(IncrementalSortPath, |node| list_one(node.spath.subpath))
+            }
+            NodeTag::T_MemoizePath => copy!(MemoizePath, |node| list_one(node.subpath)),
+            NodeTag::T_SubqueryScanPath => copy!(SubqueryScanPath, |node| list_one(node.subpath)),
+            NodeTag::T_LimitPath => copy!(LimitPath, |node| list_one(node.subpath)),
+            NodeTag::T_GroupingSetsPath => copy!(GroupingSetsPath, |node| list_one(node.subpath)),
             NodeTag::T_GroupPath => copy!(GroupPath, |node| list_one(node.subpath)),
             NodeTag::T_AggPath => copy!(AggPath, |node| list_one(node.subpath)),
             NodeTag::T_UpperUniquePath => copy!(UpperUniquePath, |node| list_one(node.subpath)),

@@ -1,46 +1,114 @@
-//! Columnar paths for `ORDER BY ... LIMIT`.
+//! Columnar paths for the last steps of a query: `ORDER BY ... LIMIT` and the select list.
 //!
 //! Scan nodes select the rows that the limit and the offset cover. PostgreSQL still sorts and limits
 //! them, so a row path, or an execution that does not push the limit down, needs nothing else.
 
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, Path};
 
-use super::candidate::{add_note, read_state};
+use super::describe::describe_top_n;
 use super::path::{
-    ScanSpecification, build_columnar_path, estimate_vectorized_cost, get_cheapest_path, offer_path,
+    ScanSpecification, build_columnar_path, get_cheapest_path, is_worthwhile, offer_path,
+    specify_relation,
 };
-use super::{Rel, Root};
-use crate::fragment::{Fragment, SortClause, TopN};
-use crate::nodes::{Expr, Pointer, read_list};
+use super::projection::specify_select_list;
+use super::state::{add_note, read_state};
+use super::{Rel, Root, is_scan_or_join, is_updatable_cursor};
+use crate::fragment::Fragment;
+use crate::nodes::Pointer;
 use crate::translate::{MAX_TOP_ROW_COUNT, Unsupported, check_fragment};
 
-pub fn add_top_n_path(root: Root, input_rel: Rel, rel: Rel) {
+/// Adds a path for a query without `ORDER BY` and `LIMIT`.
+pub fn add_final_path(root: Root, input_rel: Rel, rel: Rel) {
     // SAFETY: `parse` is the query.
-    let query = unsafe { &*root.parse };
-    let input = read_state(input_rel, |state| state.specification.clone()).flatten();
-    let (Some(input), Some(row_path), Some(sorted_path)) =
-        (input, get_cheapest_path(input_rel), get_cheapest_path(rel))
-    else {
-        return;
-    };
-    if query.limitCount.is_null() || root.sort_pathkeys.is_null() {
+    let has_limit =
+        unsafe { !(*root.parse).limitCount.is_null() || !(*root.parse).limitOffset.is_null() };
+    if !has_limit
+        && let Some((row_path, specification)) = specify_select_list(root, input_rel)
+        && !is_updatable_cursor(root)
+        && let Some(cheapest_path) = get_cheapest_path(rel)
+        && let Some(path) = build_columnar_path(rel, row_path, row_path.rows, specification)
+    {
+        offer_path(rel, path, cheapest_path);
+    }
+}
+
+pub fn add_ordered_paths(root: Root, input_rel: Rel, rel: Rel) {
+    if root.sort_pathkeys.is_null() || is_updatable_cursor(root) {
         return;
     }
-    let fragment = match describe_top_n(root, &input) {
-        Ok(fragment) => fragment,
-        Err(reason) => return add_note(input_rel, "LIMIT", &reason),
+    // SAFETY: `parse` is the query.
+    let has_limit = unsafe { !(*root.parse).limitCount.is_null() };
+    let row_path = get_cheapest_path(input_rel).filter(|path| has_limit && is_worthwhile(path));
+    if let Some((row_path, input)) =
+        row_path.and_then(|path| Some((path, specify_input(root, input_rel)?)))
+    {
+        match specify_top_n(root, &input) {
+            Ok(specification) => add_sorted_path(root, rel, row_path, specification),
+            Err(reason) => add_note(input_rel, "LIMIT", &reason),
+        }
+    }
+    if let Some((row_path, input)) = specify_select_list(root, input_rel) {
+        let top_n = has_limit
+            .then(|| specify_top_n(root, &input).ok())
+            .flatten();
+        add_sorted_path(root, rel, row_path, top_n.unwrap_or(input));
+    }
+}
+
+fn specify_input(root: Root, input_rel: Rel) -> Option<ScanSpecification> {
+    // SAFETY: `parse` is the query.
+    let has_distinct_on = unsafe { (*root.parse).hasDistinctOn };
+    let last_specification = read_state(input_rel, |state| state.specifications.last().cloned());
+    match last_specification.flatten() {
+        Some(specification) if !has_distinct_on => Some(ScanSpecification::clone(&specification)),
+        _ if is_scan_or_join(input_rel) => specify_relation(root, input_rel).ok(),
+        _ => None,
+    }
+}
+
+fn specify_top_n(root: Root, input: &ScanSpecification) -> Result<ScanSpecification, Unsupported> {
+    if !input.residual_conditions.is_empty() {
+        return Err(Unsupported::new("an input that PostgreSQL filters"));
+    }
+    let mut top_n = describe_top_n(root)?;
+    let outputs = input
+        .scan_columns
+        .iter()
+        .copied()
+        .zip(input.fragment.outputs.iter().copied());
+    let lowered_outputs: Vec<_> = outputs
+        .filter(|(column, output)| column != output)
+        .collect();
+    for clause in &mut top_n.clauses {
+        clause.key = clause.key.substitute(&lowered_outputs);
+    }
+    let limit = match root.limit_tuples {
+        ..0.0 => MAX_TOP_ROW_COUNT as f64,
+        limit => limit,
     };
-    let row_count = match root.limit_tuples {
-        ..0.0 => row_path.rows.min(MAX_TOP_ROW_COUNT as f64),
-        limit => row_path.rows.min(limit),
-    };
-    let specification = ScanSpecification {
-        fragment,
+    Ok(ScanSpecification {
+        fragment: check_fragment(Fragment {
+            top_n: Some(top_n),
+            ..input.fragment.clone()
+        })?,
+        scan_columns: input.scan_columns.clone(),
         residual_conditions: Vec::new(),
-        remote_cost: input.remote_cost + estimate_vectorized_cost(row_path.rows, 1),
-        transferred_row_count: row_count,
-    };
-    let Some(path) = build_columnar_path(rel, row_path, row_count, specification) else {
+        remote_cost: input.remote_cost + input.transferred_row_count,
+        transferred_row_count: input.transferred_row_count.min(limit),
+    })
+}
+
+fn add_sorted_path(
+    root: Root,
+    rel: Rel,
+    row_path: Pointer<Path>,
+    specification: ScanSpecification,
+) {
+    let row_count = specification.transferred_row_count.min(row_path.rows);
+    let (Some(sorted_path), Some(path)) = (
+        get_cheapest_path(rel),
+        build_columnar_path(rel, row_path, row_count, specification),
+    ) else {
         return;
     };
     let (root_pointer, rel_pointer) = (root.as_ptr(), rel.as_ptr());
@@ -68,40 +136,4 @@ pub fn add_top_n_path(root: Root, input_rel: Rel, rel: Rel) {
         Pointer::new(path)
     };
     offer_path(rel, path, sorted_path);
-}
-
-fn describe_top_n(root: Root, input: &ScanSpecification) -> Result<Fragment, Unsupported> {
-    // SAFETY: `parse` is the query.
-    let query = unsafe { &*root.parse };
-    if !input.residual_conditions.is_empty() {
-        return Err(Unsupported::new("an input that PostgreSQL filters"));
-    } else if query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_WITH_TIES {
-        return Err(Unsupported::new("WITH TIES"));
-    } else if query.hasTargetSRFs {
-        return Err(Unsupported::new("set-returning functions"));
-    }
-    // SAFETY: The list holds sort clauses, which refer to expressions of the target list, and the
-    // limit and the offset are expressions.
-    let top_n = unsafe {
-        let describe_key = |clause: Pointer<pg_sys::SortGroupClause>| SortClause {
-            key: Expr::new(pg_sys::get_sortgroupclause_expr(
-                clause.as_ptr(),
-                root.processed_tlist,
-            )),
-            operator_oid: clause.sortop,
-            has_nulls_first: clause.nulls_first,
-        };
-        TopN {
-            clauses: read_list(query.sortClause)
-                .into_iter()
-                .map(describe_key)
-                .collect(),
-            limit: Expr::new(query.limitCount),
-            offset: (!query.limitOffset.is_null()).then(|| Expr::new(query.limitOffset)),
-        }
-    };
-    check_fragment(Fragment {
-        top_n: Some(top_n),
-        ..input.fragment.clone()
-    })
 }

@@ -9,10 +9,12 @@ mod call;
 mod comparison;
 mod expression;
 mod function;
+mod grouping;
 mod locale;
 mod ordering;
 mod padded_text;
 mod pattern;
+mod pruning;
 mod regex;
 mod source;
 mod table;
@@ -24,12 +26,16 @@ use std::fmt;
 use lakeshared_plan::{Expression, Plan};
 use pgrx::pg_sys::{self, AttrNumber};
 
-pub use self::aggregate::{check_equality_operator, check_grouping_operator};
-use self::source::build_filter;
+use self::aggregate::check_equality_operator;
+pub use self::aggregate::check_grouping_operator;
+pub use self::source::check_join_key;
 pub use self::table::open_locked_relation;
-pub use self::top_n::MAX_TOP_ROW_COUNT;
+pub use self::top_n::{MAX_TOP_ROW_COUNT, check_sort_operator};
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, insert_unique};
+
+/// Bounds the size and the depth of a plan, which scan nodes decode recursively.
+const MAX_RELATION_COUNT: usize = 64;
 
 /// The construct that scan nodes cannot evaluate exactly.
 #[derive(Clone)]
@@ -103,18 +109,18 @@ impl Translator {
         }
     }
 
-    /// The plan outputs the fragment's outputs, and possibly further sort keys.
-    fn translate_fragment(&mut self, fragment: &Fragment) -> Result<Plan, Unsupported> {
-        let required_columns = list_columns(&fragment.outputs);
+    /// The plan returns `outputs`, which are outputs of `fragment`, and possibly further sort keys.
+    fn translate_fragment(
+        &mut self,
+        fragment: &Fragment,
+        outputs: &[Expr],
+    ) -> Result<Plan, Unsupported> {
+        let required_columns = list_columns(&fragment.list_row_expressions(outputs));
         let mut plan = self.translate_source(&fragment.source, &required_columns)?;
-        if fragment.is_grouped {
-            plan = self.translate_aggregation(plan, &fragment.outputs)?;
-            plan = build_filter(
-                plan,
-                self.translate_expressions(&fragment.group_conditions)?,
-            );
+        if let Some(grouping) = &fragment.grouping {
+            plan = self.translate_grouping(plan, grouping)?;
         }
-        let mut expressions = self.translate_expressions(&fragment.outputs)?;
+        let mut expressions = self.translate_expressions(outputs)?;
         let top_n = match &fragment.top_n {
             Some(top_n) => self.translate_top_n(top_n, &mut expressions)?,
             None => None,
@@ -169,10 +175,22 @@ pub fn check_predicate(predicate: Expr) -> Result<bool, Unsupported> {
     Ok(translator.can_raise_error)
 }
 
-/// Checks that scan nodes can evaluate `fragment`, and sets its run-time constants.
+pub fn check_relation_count(relation_count: usize) -> Result<(), Unsupported> {
+    match relation_count {
+        ..=MAX_RELATION_COUNT => Ok(()),
+        _ => Err(Unsupported::new(format!(
+            "plans with more than {MAX_RELATION_COUNT} tables and subqueries"
+        ))),
+    }
+}
+
+/// Checks that scan nodes can evaluate `fragment`, and sets `runtime_constants` and
+/// `can_raise_error`.
 pub fn check_fragment(mut fragment: Fragment) -> Result<Fragment, Unsupported> {
+    check_relation_count(fragment.count_relations())?;
     let mut translator = Translator::default();
-    translator.translate_fragment(&fragment)?;
+    translator.translate_fragment(&fragment, &fragment.outputs)?;
+    fragment.can_raise_error = translator.can_raise_error;
     fragment.runtime_constants = translator.runtime_constants;
     Ok(fragment)
 }
@@ -188,5 +206,5 @@ pub unsafe fn translate_fragment(
         runtime_values: Some(runtime_values),
         ..Translator::default()
     };
-    translator.translate_fragment(fragment)
+    translator.translate_fragment(fragment, &fragment.outputs)
 }

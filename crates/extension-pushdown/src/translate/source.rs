@@ -1,18 +1,39 @@
-//! Scans, filters and joins.
+//! Scans, subqueries, filters and joins.
 
-use std::mem::{swap, take};
+use std::mem::take;
 
 use lakeshared_plan::{Expression, JoinKind, Plan};
-use pgrx::pg_sys;
+use pgrx::pg_sys::{self, AttrNumber};
 
-use super::allowlist::get_data_type;
 use super::comparison::{Operand, unify_operand_types};
-use super::expression::build_null;
 use super::padded_text::{build_length_error, get_padded_length};
 use super::table::describe_table_scan;
 use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
-use crate::fragment::{JoinKey, JoinSource, Source, TableSource};
-use crate::nodes::{Expr, insert_unique, read_expressions};
+use crate::fragment::Fragment;
+use crate::nodes::{Expr, insert_unique};
+use crate::source::{Condition, Input, JoinSource, Source, SubquerySource, TableSource};
+
+/// Checks that a hash join can use `clause`, and returns its operands.
+pub fn check_join_key(clause: Expr) -> Result<[Expr; 2], Unsupported> {
+    let (Some(operation), Some(operands)) =
+        (clause.downcast::<pg_sys::OpExpr>(), clause.get_operands())
+    else {
+        return Err(Unsupported::new("a join without an equality condition"));
+    };
+    for operand in operands {
+        check_equality_operator(operation.opno, operand, operation.inputcollid)?;
+    }
+    if get_padded_length(operands[0])? != get_padded_length(operands[1])? {
+        return Err(build_length_error());
+    }
+    Ok(operands)
+}
+
+fn list_clauses<'a>(conditions: impl IntoIterator<Item = &'a Condition>) -> Vec<Expr> {
+    (conditions.into_iter())
+        .map(|condition| condition.clause)
+        .collect()
+}
 
 impl Translator {
     /// Returns a plan that outputs at least those `required_columns` that belong to `source`, and
@@ -22,40 +43,80 @@ impl Translator {
         source: &Source,
         required_columns: &[ColumnId],
     ) -> Result<Plan, Unsupported> {
-        match source {
-            Source::Table(table) => self.translate_table(table, required_columns),
-            Source::Join(join) => self.translate_join(join, required_columns),
-        }
+        let predicates = list_clauses(&source.predicates);
+        let required_columns = add_columns(required_columns, &predicates);
+        let plan = match &source.input {
+            Input::Table(table) => {
+                return self.translate_table(table, &predicates, required_columns);
+            }
+            Input::Subquery(subquery) => self.translate_subquery(subquery, required_columns)?,
+            Input::Join(join) => self.translate_join(join, &required_columns)?,
+        };
+        Ok(build_filter(plan, self.translate_expressions(&predicates)?))
     }
 
     fn translate_table(
         &mut self,
         table: &TableSource,
-        required_columns: &[ColumnId],
+        clauses: &[Expr],
+        mut columns: Vec<ColumnId>,
     ) -> Result<Plan, Unsupported> {
-        self.input_columns = add_columns(required_columns, &table.predicates);
-        self.input_columns
-            .retain(|column| column.range_index == table.range_index);
-        let attribute_numbers: Vec<_> = self
-            .input_columns
-            .iter()
+        columns.retain(|column| column.range_index == table.range_index);
+        // Scan nodes share equal subplans, so the order must not depend on the rest of the query.
+        columns.sort_by_key(|column| column.attribute_number);
+        let attribute_numbers: Vec<_> = (columns.iter())
             .map(|column| column.attribute_number)
             .collect();
-        let predicates = self.translate_expressions(&table.predicates)?;
+        self.input_columns = columns;
+        let predicates = self.translate_expressions(clauses)?;
         // The planner discards the plan, so it does not open the tables.
-        let leaf_oids = if self.is_planning() {
-            &[]
-        } else {
-            &table.leaf_oids[..]
+        let leaf_oids = match self.is_planning() {
+            true => Vec::new(),
+            false => self.prune_partitions(table, clauses),
         };
-        let mut inputs: Vec<Plan> = (leaf_oids.iter())
+        let inputs = (leaf_oids.iter())
             .map(|&leaf_oid| describe_table_scan(table.relation_oid, leaf_oid, &attribute_numbers))
-            .map(|scan| build_filter(Plan::Scan(scan), predicates.clone()))
+            .map(|scan| build_filter(Plan::Scan(scan), predicates.clone()));
+        Ok(build_append(inputs.collect()))
+    }
+
+    fn translate_subquery(
+        &mut self,
+        subquery: &SubquerySource,
+        mut columns: Vec<ColumnId>,
+    ) -> Result<Plan, Unsupported> {
+        let output_count = subquery.branches[0].outputs.len();
+        columns.retain(|column| {
+            column.range_index == subquery.range_index
+                && column.attribute_number as usize <= output_count
+        });
+        let null_range_indexes = take(&mut self.null_range_indexes);
+        let inputs = (subquery.branches.iter())
+            .map(|branch| self.translate_branch_query(branch, &columns))
+            .collect::<Result<_, _>>()?;
+        self.null_range_indexes = null_range_indexes;
+        self.input_columns = columns;
+        Ok(build_append(inputs))
+    }
+
+    fn translate_branch_query(
+        &mut self,
+        branch: &Fragment,
+        columns: &[ColumnId],
+    ) -> Result<Plan, Unsupported> {
+        let outputs: Vec<_> = (columns.iter())
+            .map(|column| branch.outputs[column.attribute_number as usize - 1])
             .collect();
-        Ok(if inputs.len() == 1 {
-            inputs.remove(0)
-        } else {
-            Plan::Append(inputs)
+        let plan = self.translate_fragment(branch, &outputs)?;
+        self.group_outputs.clear();
+        self.null_range_indexes.clear();
+        Ok(match (&branch.top_n, &plan) {
+            (None, _) => plan,
+            (_, Plan::TopN { .. }) => Plan::Project {
+                input: Box::new(plan),
+                expressions: (0..outputs.len()).map(Expression::Column).collect(),
+            },
+            _ => return Err(Unsupported::new("this limit in a subquery")),
         })
     }
 
@@ -64,91 +125,35 @@ impl Translator {
         join: &JoinSource,
         required_columns: &[ColumnId],
     ) -> Result<Plan, Unsupported> {
-        let key_clauses = join.keys.iter().map(|key| &key.clause);
-        let clauses = key_clauses.chain(&join.conditions).chain(&join.predicates);
-        let required_columns = add_columns(required_columns, clauses);
-
-        let mut plan = self.translate_hash_join(join, &required_columns)?;
-        if join.is_full {
-            plan = Plan::Append(vec![
-                plan,
-                self.translate_unmatched_rows(join, &required_columns)?,
-            ]);
+        let (probe_indexes, build_indexes) = (
+            join.probe.list_range_indexes(),
+            join.build.list_range_indexes(),
+        );
+        let (mut key_nodes, mut other_clauses) = (Vec::new(), Vec::new());
+        for condition in &join.conditions {
+            let probe_index = condition.find_probe_operand(&probe_indexes, &build_indexes);
+            match probe_index.zip(condition.clause.get_operands()) {
+                Some((index, operands)) => key_nodes.push([operands[index], operands[1 - index]]),
+                None => other_clauses.push(condition.clause),
+            }
         }
-        if join.kind == JoinKind::Anti {
-            let build_tables = join.build.list_tables();
-            self.null_range_indexes
-                .extend(build_tables.iter().map(|table| table.range_index));
-        }
-        Ok(build_filter(
-            plan,
-            self.translate_expressions(&join.predicates)?,
-        ))
-    }
+        let required_columns = add_columns(required_columns, &list_clauses(&join.conditions));
 
-    /// Returns the build rows of a full join that have no match, with NULL probe columns. No node
-    /// sees all probe rows, so this is an anti join in which the sides change roles.
-    fn translate_unmatched_rows(
-        &mut self,
-        join: &JoinSource,
-        required_columns: &[ColumnId],
-    ) -> Result<Plan, Unsupported> {
-        let output_columns = take(&mut self.input_columns);
-        let mut anti_join = JoinSource {
-            kind: JoinKind::Anti,
-            ..join.clone()
-        };
-        swap(&mut anti_join.probe, &mut anti_join.build);
-        anti_join
-            .keys
-            .iter_mut()
-            .for_each(|key| key.is_probe_on_left ^= true);
-        let input = Box::new(self.translate_hash_join(&anti_join, required_columns)?);
-        let probe_tables = join.probe.list_tables();
-        let translate_column = |column: &ColumnId| {
-            let Some(table) = probe_tables
-                .iter()
-                .find(|table| table.range_index == column.range_index)
-            else {
-                let index = self.input_columns.iter().position(|other| other == column);
-                return Expression::Column(index.expect("the build side has its required columns"));
-            };
-            // SAFETY: The functions read the system cache.
-            let type_oid = unsafe {
-                pg_sys::getBaseType(pg_sys::get_atttype(
-                    table.relation_oid,
-                    column.attribute_number,
-                ))
-            };
-            build_null(get_data_type(type_oid))
-        };
-        let expressions = output_columns.iter().map(translate_column).collect();
-        self.input_columns = output_columns;
-        Ok(Plan::Project { input, expressions })
-    }
-
-    fn translate_hash_join(
-        &mut self,
-        join: &JoinSource,
-        required_columns: &[ColumnId],
-    ) -> Result<Plan, Unsupported> {
-        let probe = self.translate_source(&join.probe, required_columns)?;
-        let probe_keys = self.translate_key_operands(&join.keys, true)?;
+        let probe = self.translate_source(&join.probe, &required_columns)?;
+        let probe_keys = self.translate_key_operands(&key_nodes, 0)?;
         let probe_columns = take(&mut self.input_columns);
 
-        let build = self.translate_source(&join.build, required_columns)?;
-        let build = self.retain_columns(build, required_columns);
-        let build_keys = self.translate_key_operands(&join.keys, false)?;
+        let build = self.translate_source(&join.build, &required_columns)?;
+        let build = self.retain_columns(build, &required_columns);
+        let build_keys = self.translate_key_operands(&key_nodes, 1)?;
         let keys = (probe_keys.into_iter().zip(build_keys))
             .map(|(probe_key, build_key)| unify_operand_types(probe_key, build_key))
             .collect::<Result<_, _>>()?;
 
-        self.input_columns
-            .splice(0..0, probe_columns.iter().copied());
-        let conditions = self.translate_expressions(&join.conditions)?;
-        if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
-            self.input_columns = probe_columns;
-        }
+        let probe_column_count = probe_columns.len();
+        self.input_columns.splice(0..0, probe_columns);
+        let conditions = self.translate_expressions(&other_clauses)?;
+        self.select_join_outputs(join, probe_column_count);
         Ok(Plan::HashJoin {
             kind: join.kind,
             probe: Box::new(probe),
@@ -158,24 +163,40 @@ impl Translator {
         })
     }
 
+    /// Reduces `input_columns`, which has the columns of both sides, to the output of `join`.
+    fn select_join_outputs(&mut self, join: &JoinSource, probe_column_count: usize) {
+        match join.kind {
+            JoinKind::Inner | JoinKind::Left | JoinKind::Right | JoinKind::Full => {}
+            JoinKind::RightSemi | JoinKind::RightAnti => {
+                self.input_columns.drain(..probe_column_count);
+            }
+            _ => self.input_columns.truncate(probe_column_count),
+        }
+        match (join.kind, &join.build.input) {
+            (JoinKind::Anti, _) => {
+                (self.null_range_indexes).extend(join.build.list_range_indexes())
+            }
+            (JoinKind::RightAnti, _) => {
+                (self.null_range_indexes).extend(join.probe.list_range_indexes());
+            }
+            (JoinKind::Mark | JoinKind::NullAwareMark, Input::Subquery(subquery)) => {
+                self.input_columns.push(ColumnId {
+                    range_index: subquery.range_index,
+                    attribute_number: subquery.column_names.len() as AttrNumber,
+                });
+            }
+            _ => {}
+        }
+    }
+
     fn translate_key_operands(
         &mut self,
-        keys: &[JoinKey],
-        is_probe: bool,
+        key_nodes: &[[Expr; 2]],
+        side_index: usize,
     ) -> Result<Vec<Operand>, Unsupported> {
-        let translate_key = |key: &JoinKey| {
-            let clause = key.clause.downcast::<pg_sys::OpExpr>();
-            let clause = clause.expect("a join key is an operator expression");
-            // SAFETY: The arguments of an operator are expressions.
-            let operands = unsafe { read_expressions(clause.args) };
-            let operand = operands[usize::from(key.is_probe_on_left != is_probe)];
-            check_equality_operator(clause.opno, operand, clause.inputcollid)?;
-            if get_padded_length(operands[0])? != get_padded_length(operands[1])? {
-                return Err(build_length_error());
-            }
-            self.translate_operand(operand)
-        };
-        keys.iter().map(translate_key).collect()
+        (key_nodes.iter())
+            .map(|operands| self.translate_operand(operands[side_index]))
+            .collect()
     }
 
     /// Removes the columns that only `input` itself needs, so that they are not broadcast.
@@ -196,15 +217,19 @@ impl Translator {
     }
 }
 
-fn add_columns<'a>(
-    columns: &[ColumnId],
-    expressions: impl IntoIterator<Item = &'a Expr>,
-) -> Vec<ColumnId> {
+fn add_columns(columns: &[ColumnId], expressions: &[Expr]) -> Vec<ColumnId> {
     let mut columns = columns.to_vec();
     for column in list_columns(expressions) {
         insert_unique(&mut columns, column);
     }
     columns
+}
+
+pub(super) fn build_append(mut inputs: Vec<Plan>) -> Plan {
+    match inputs.len() {
+        1 => inputs.remove(0),
+        _ => Plan::Append(inputs),
+    }
 }
 
 pub(super) fn build_filter(input: Plan, predicates: Vec<Expression>) -> Plan {

@@ -37,6 +37,11 @@ pub fn open_locked_relation(relation_oid: Oid) -> PgRelation {
     unsafe { PgRelation::open(relation_oid) }
 }
 
+pub fn get_leaf_attribute_number(parent_oid: Oid, leaf_oid: Oid, number: AttrNumber) -> AttrNumber {
+    // SAFETY: Both functions read the system cache. Inheritance matches columns by name.
+    unsafe { pg_sys::get_attnum(leaf_oid, pg_sys::get_attname(parent_oid, number, false)) }
+}
+
 /// Describes a scan of `leaf_oid` for the columns that have `attribute_numbers` in `parent_oid`.
 pub fn describe_table_scan(
     parent_oid: Oid,
@@ -47,13 +52,7 @@ pub fn describe_table_scan(
     // SAFETY: The relation is open and locked.
     let table = unsafe { build_descriptor(relation.as_ptr(), to_relation_id(relation.rd_locator)) };
     let describe_column = |&parent_number: &AttrNumber| {
-        // SAFETY: Both functions read the system cache. Inheritance matches columns by name.
-        let attribute_number = unsafe {
-            pg_sys::get_attnum(
-                leaf_oid,
-                pg_sys::get_attname(parent_oid, parent_number, false),
-            )
-        };
+        let attribute_number = get_leaf_attribute_number(parent_oid, leaf_oid, parent_number);
         let attribute_index = (attribute_number - 1) as usize;
         let descriptor = table.columns[attribute_index].clone();
         ScanColumn {

@@ -4,31 +4,21 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use pgrx::PgMemoryContexts;
 use pgrx::pg_sys::{self, RelOptInfo};
-use pgrx::{PgMemoryContexts, pg_sys::Cost};
 
 use super::Rel;
-use super::join::JoinInputs;
+use super::describe::{Description, JoinInputs};
 use super::path::ScanSpecification;
-use crate::fragment::Source;
 use crate::translate::Unsupported;
-
-/// A table or a join that scan nodes can evaluate with all of its conditions.
-pub struct Candidate {
-    pub source: Source,
-    /// The cost on the scan nodes, without start-up and transfer.
-    pub cost: Cost,
-}
 
 #[derive(Default)]
 pub struct RelationState {
-    pub candidate: Option<Result<Rc<Candidate>, Unsupported>>,
-    /// Whether the relation includes a table that is worth a columnar scan.
-    pub is_large: bool,
+    pub description: Option<Result<Rc<Description>, Unsupported>>,
     /// The ways in which the planner has built this join.
     pub join_inputs: Vec<JoinInputs>,
-    /// The contents of the relation's columnar path.
-    pub specification: Option<Rc<ScanSpecification>>,
+    /// The contents of the relation's columnar paths. Each path has its index.
+    pub specifications: Vec<Rc<ScanSpecification>>,
     /// Why operations on top of the relation were not pushed down.
     pub notes: Vec<String>,
 }
@@ -62,18 +52,18 @@ pub fn update_state<T>(rel: Rel, update: impl FnOnce(&mut RelationState) -> T) -
     RELATION_STATES.with_borrow_mut(|states| update(states.entry(rel.as_ptr()).or_default()))
 }
 
-pub fn get_candidate(rel: Rel) -> Option<Result<Rc<Candidate>, Unsupported>> {
-    read_state(rel, |state| state.candidate.clone()).flatten()
-}
-
-pub fn is_large(rel: Rel) -> bool {
-    read_state(rel, |state| state.is_large) == Some(true)
-}
-
 /// Makes the ColumnarScan of `rel` explain why `operation` runs on top of it, in PostgreSQL.
 pub fn add_note(rel: Rel, operation: &str, reason: &Unsupported) {
     let note = format!("{operation}: {reason}");
     update_state(rel, |state| {
         crate::nodes::insert_unique(&mut state.notes, note)
     });
+}
+
+/// Makes the ColumnarScans of the inputs of the join `rel` explain why it runs in PostgreSQL.
+pub fn add_join_note(rel: Rel, reason: &Unsupported) {
+    if let Some(inputs) = read_state(rel, |state| state.join_inputs.first().copied()).flatten() {
+        add_note(inputs.outer_rel, "join", reason);
+        add_note(inputs.inner_rel, "join", reason);
+    }
 }

@@ -1,0 +1,202 @@
+//! Conditions and their statistics.
+
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
+
+use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
+use super::{Description, ResidualCondition};
+use crate::nodes::{Expr, Pointer, read_list};
+use crate::planner::{Rel, Root};
+use crate::source::{Condition, Input, KeyOperand, Source};
+use crate::translate::{Unsupported, check_join_key, check_predicate};
+
+/// Keeps a product of selectivities positive.
+const MIN_SELECTIVITY: f64 = 1e-15;
+
+/// Sorts conditions as the executor does: by security level and then by cost. A cheap, leakproof
+/// condition can precede security conditions.
+///
+/// # Safety
+/// `list` must hold `RestrictInfo` nodes of `root`.
+pub unsafe fn list_sorted_conditions(root: Root, list: *mut List) -> Vec<Pointer<RestrictInfo>> {
+    // SAFETY: The caller guarantees the element type.
+    let mut conditions = unsafe { read_list::<RestrictInfo>(list) };
+    conditions.sort_by_cached_key(|condition| {
+        let mut cost = pg_sys::QualCost::default();
+        // SAFETY: The arguments are planner structures.
+        let cheap_cost = unsafe {
+            pg_sys::cost_qual_eval_node(&mut cost, condition.as_ptr().cast(), root.as_ptr());
+            10.0 * pg_sys::cpu_operator_cost
+        };
+        let is_harmless = condition.leakproof && cost.per_tuple < cheap_cost;
+        let security_level = if is_harmless {
+            0
+        } else {
+            condition.security_level
+        };
+        // The bits of a non-negative float sort like its value.
+        (
+            !condition.pseudoconstant,
+            security_level,
+            cost.per_tuple.to_bits(),
+        )
+    });
+    conditions
+}
+
+pub fn get_clause(condition: Pointer<RestrictInfo>) -> Expr {
+    // SAFETY: The clause is an expression.
+    unsafe { Expr::new(condition.clause) }
+}
+
+/// Returns PostgreSQL's estimate, which it has cached for a join condition.
+pub fn get_selectivity(root: Root, condition: Pointer<RestrictInfo>) -> f64 {
+    let cached_selectivity = [condition.norm_selec, condition.outer_selec]
+        .into_iter()
+        .find(|&selectivity| selectivity >= 0.0);
+    // SAFETY: Without join information, the function estimates any clause as a restriction.
+    let estimate = || unsafe {
+        let clause = condition.as_ptr().cast();
+        pg_sys::clause_selectivity(root.as_ptr(), clause, 0, JoinType::JOIN_INNER, null_mut())
+    };
+    (cached_selectivity.unwrap_or_else(estimate)).clamp(MIN_SELECTIVITY, 1.0)
+}
+
+/// Returns the number of distinct values before any filter. Without statistics, it assumes a key.
+pub fn estimate_distinct_count(root: Root, node: Expr) -> f64 {
+    if (node.list_range_indexes().into_iter()).any(is_synthetic_range_index) {
+        return pg_sys::DEFAULT_NUM_DISTINCT.into();
+    }
+    let (mut statistics, mut is_default) = (pg_sys::VariableStatData::default(), false);
+    // SAFETY: `node` is an expression of `root`. This ends with `ReleaseVariableStats`.
+    unsafe {
+        pg_sys::examine_variable(root.as_ptr(), node.as_ptr(), 0, &mut statistics);
+        let count = pg_sys::get_variable_numdistinct(&mut statistics, &mut is_default);
+        if let (false, Some(release)) = (statistics.statsTuple.is_null(), statistics.freefunc) {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| release(statistics.statsTuple));
+        }
+        match statistics.rel.as_ref() {
+            Some(rel) if is_default => rel.tuples.max(rel.rows).max(1.0),
+            _ => count,
+        }
+    }
+}
+
+/// `count_distinct` estimates the number of values of an operand of `clause`.
+pub fn build_condition(
+    clause: Expr,
+    selectivity: f64,
+    count_distinct: impl Fn(Expr) -> f64,
+) -> Result<Condition, Unsupported> {
+    let can_raise_error = check_predicate(clause)?;
+    let range_indexes = clause.list_range_indexes();
+    let describe_operand = |operand: Expr| KeyOperand {
+        range_indexes: operand.list_range_indexes(),
+        distinct_count: count_distinct(operand),
+    };
+    let key_operands = (range_indexes.len() > 1)
+        .then(|| check_join_key(clause).ok())
+        .flatten()
+        .map(|operands| operands.map(describe_operand))
+        .filter(|operands| {
+            operands
+                .iter()
+                .all(|operand| !operand.range_indexes.is_empty())
+        });
+    Ok(Condition {
+        clause,
+        range_indexes,
+        can_raise_error,
+        selectivity,
+        key_operands,
+    })
+}
+
+/// Returns `source` with `clause` as its last predicate, above a join for each of the subqueries in
+/// `scope`, and whether that can raise an error for a row of `source`.
+pub fn add_predicate(
+    root: Root,
+    source: &Source,
+    clause: Expr,
+    selectivity: f64,
+    scope: SubplanScope,
+) -> Result<(Source, bool), Unsupported> {
+    let lowered = lower_subplans(root, source.clone(), clause, scope)?;
+    let count_distinct = |operand| estimate_distinct_count(root, operand);
+    let condition = build_condition(lowered.expression, selectivity, count_distinct)?;
+    let can_raise_error = lowered.can_raise_error || condition.can_raise_error;
+    let mut source = lowered.source;
+    source.predicates.push(condition);
+    Ok((source, can_raise_error))
+}
+
+impl Description {
+    pub fn new(source: Source) -> Description {
+        Description {
+            source,
+            residual_conditions: Vec::new(),
+        }
+    }
+
+    /// A condition moves ahead of a residual one only if that has no visible effect: it raises no
+    /// error for a row that the residual condition hides, and changes no volatile function's call
+    /// count.
+    pub fn check_reordering(&self, can_raise_error: bool) -> Result<(), Unsupported> {
+        let blocks_reordering =
+            |earlier: &ResidualCondition| can_raise_error || earlier.clause.is_volatile();
+        match self.residual_conditions.iter().any(blocks_reordering) {
+            true => Err(Unsupported::new(
+                "a condition that must follow one in PostgreSQL",
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Adds `condition` to the source if possible, and otherwise to the residual conditions.
+    pub fn add_filter(
+        &mut self,
+        root: Root,
+        condition: Pointer<RestrictInfo>,
+        scope: SubplanScope,
+    ) {
+        let (clause, selectivity) = (get_clause(condition), get_selectivity(root, condition));
+        let result = add_predicate(root, &self.source, clause, selectivity, scope).and_then(
+            |(source, can_raise_error)| self.check_reordering(can_raise_error).map(|()| source),
+        );
+        match result {
+            Ok(source) => self.source = source,
+            Err(reason) => self
+                .residual_conditions
+                .push(ResidualCondition { clause, reason }),
+        }
+    }
+}
+
+/// Applies the conditions of the base relation `rel` to `source`, which has all of its rows.
+pub fn apply_restrictions(
+    root: Root,
+    rel: Rel,
+    source: Source,
+    scope: SubplanScope,
+) -> Description {
+    // SAFETY: The list holds `RestrictInfo` nodes.
+    let conditions = unsafe { list_sorted_conditions(root, rel.baserestrictinfo) };
+    let (input_row_count, input_cost) = (source.row_count, source.cost);
+    let mut description = Description::new(source);
+    let mut other_selectivity = 1.0;
+    for &condition in &conditions {
+        let predicate_count = description.source.predicates.len();
+        description.add_filter(root, condition, scope);
+        let source = &description.source;
+        if matches!(source.input, Input::Join(_)) || source.predicates.len() == predicate_count {
+            other_selectivity *= get_selectivity(root, condition);
+        }
+    }
+    // PostgreSQL's estimate accounts for ranges and partitions, but includes the conditions that
+    // are residual or above a join.
+    let input = description.source.get_first_input_mut();
+    input.row_count = (rel.rows / other_selectivity).min(input_row_count).max(1.0);
+    input.cost = input_cost + input_row_count * input.predicates.len() as f64;
+    description
+}

@@ -1,0 +1,127 @@
+//! Joins, from the pairs of inputs that PostgreSQL's join search has tried.
+
+use lakeshared_plan::JoinKind;
+use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
+
+use super::condition::{get_clause, get_selectivity, list_sorted_conditions};
+use super::subplan::SubplanScope;
+use super::{Description, build_condition, describe_input, estimate_distinct_count};
+use crate::nodes::Pointer;
+use crate::planner::state::{add_join_note, read_state};
+use crate::planner::{Rel, Root};
+use crate::source::{Condition, Source, is_subset};
+use crate::translate::{Unsupported, check_join_key};
+
+/// One way to build a join relation.
+#[derive(Clone, Copy)]
+pub struct JoinInputs {
+    pub outer_rel: Rel,
+    pub inner_rel: Rel,
+    pub kind: JoinKind,
+    pub restrict_list: *mut List,
+}
+
+impl JoinInputs {
+    /// PostgreSQL also tries each of the other join types as one of these.
+    pub fn convert_join_type(join_type: JoinType::Type) -> Option<JoinKind> {
+        match join_type {
+            JoinType::JOIN_INNER => Some(JoinKind::Inner),
+            JoinType::JOIN_LEFT => Some(JoinKind::Left),
+            JoinType::JOIN_FULL => Some(JoinKind::Full),
+            JoinType::JOIN_SEMI => Some(JoinKind::Semi),
+            JoinType::JOIN_ANTI => Some(JoinKind::Anti),
+            _ => None,
+        }
+    }
+}
+
+/// Describes `rel` by the first pair of inputs that scan nodes can join.
+pub fn describe_join(root: Root, rel: Rel) -> Result<Description, Unsupported> {
+    let pairs = read_state(rel, |state| state.join_inputs.clone()).unwrap_or_default();
+    let mut first_reason = None;
+    for inputs in &pairs {
+        match describe_pair(root, rel, inputs) {
+            Ok(description) => return Ok(description),
+            Err(reason) => _ = first_reason.get_or_insert(reason),
+        }
+    }
+    let reason = first_reason.unwrap_or(Unsupported::new("this kind of join"));
+    add_join_note(rel, &reason);
+    Err(reason)
+}
+
+fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Description, Unsupported> {
+    let probe = describe_input(root, inputs.outer_rel)?;
+    let build = describe_input(root, inputs.inner_rel)?;
+    let (probe_indexes, build_indexes) = (probe.list_range_indexes(), build.list_range_indexes());
+    let range_indexes = [&probe_indexes[..], &build_indexes].concat();
+    // SAFETY: The list holds `RestrictInfo` nodes.
+    let restrictions = unsafe { list_sorted_conditions(root, inputs.restrict_list) };
+    let is_key = |condition: &Condition| {
+        (condition.find_probe_operand(&probe_indexes, &build_indexes)).is_some()
+    };
+    let (mut conditions, mut filters) = (Vec::new(), Vec::new());
+    for &restriction in &restrictions {
+        if !is_subset(
+            &get_clause(restriction).list_range_indexes(),
+            &range_indexes,
+        ) {
+            return Err(Unsupported::new(
+                "a column of a semi join's inner side above the join",
+            ));
+        }
+        let condition = describe_condition(root, restriction);
+        match inputs.kind {
+            // Like PostgreSQL's hash join, this tests the keys first.
+            JoinKind::Inner => match condition {
+                Ok(condition) if filters.is_empty() || is_key(&condition) => {
+                    conditions.push(condition)
+                }
+                _ => filters.push(restriction),
+            },
+            JoinKind::Semi => conditions.push(condition?),
+            _ if is_where_condition(rel, restriction) => filters.push(restriction),
+            _ => conditions.push(condition?),
+        }
+    }
+    let has_key = conditions.iter().any(is_key);
+    let can_raise_error = conditions.iter().any(|condition| condition.can_raise_error);
+    let mut description = Description::new(Source::join(inputs.kind, probe, build, conditions));
+    for filter in filters {
+        description.add_filter(root, filter, SubplanScope::Subplans);
+    }
+    // A condition that PostgreSQL evaluates may hide a row from one that raises an error.
+    if let Some(residual) = description.residual_conditions.first()
+        && (!has_key || can_raise_error || inputs.kind != JoinKind::Inner)
+    {
+        return Err(residual.reason.clone());
+    }
+    if !has_key {
+        // Testing all pairs of rows would be far slower than PostgreSQL's hash join.
+        (restrictions.iter())
+            .filter(|restriction| {
+                restriction.can_join && restriction.hashjoinoperator != pg_sys::InvalidOid
+            })
+            .try_for_each(|&restriction| check_join_key(get_clause(restriction)).map(drop))?;
+    }
+    Ok(description)
+}
+
+fn describe_condition(
+    root: Root,
+    condition: Pointer<RestrictInfo>,
+) -> Result<Condition, Unsupported> {
+    let count_distinct = |operand| estimate_distinct_count(root, operand);
+    build_condition(
+        get_clause(condition),
+        get_selectivity(root, condition),
+        count_distinct,
+    )
+}
+
+/// `RINFO_IS_PUSHED_DOWN`: whether `condition` filters the output of the outer join `rel`.
+fn is_where_condition(rel: Rel, condition: Pointer<RestrictInfo>) -> bool {
+    // SAFETY: The fields are sets of relations.
+    condition.is_pushed_down
+        || !unsafe { pg_sys::bms_is_subset(condition.required_relids, rel.relids) }
+}

@@ -1,0 +1,215 @@
+//! Whole query levels, which become subqueries of a fragment.
+
+use std::rc::Rc;
+
+use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause, SubPlan, TargetEntry};
+
+use super::condition::add_predicate;
+use super::subplan::{SubplanScope, lower_subplans};
+use super::{describe_grouping, describe_input};
+use crate::fragment::{Fragment, SortClause, TopN};
+use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
+use crate::planner::join_order::optimize_fragment;
+use crate::planner::{Rel, Root};
+use crate::source::{Input, Source};
+use crate::translate::{Unsupported, check_fragment};
+
+pub fn get_sort_expression(root: Root, clause: Pointer<SortGroupClause>) -> Expr {
+    // SAFETY: A clause of the query refers to an expression of its target list.
+    unsafe {
+        Expr::new(pg_sys::get_sortgroupclause_expr(
+            clause.as_ptr(),
+            root.processed_tlist,
+        ))
+    }
+}
+
+pub fn list_sort_clauses(root: Root) -> Vec<Pointer<SortGroupClause>> {
+    // SAFETY: `parse` is the query.
+    unsafe { read_list((*root.parse).sortClause) }
+}
+
+/// The query must have a `LIMIT`.
+pub fn describe_top_n(root: Root) -> Result<TopN, Unsupported> {
+    // SAFETY: `parse` is the query.
+    let query = unsafe { &*root.parse };
+    if query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_WITH_TIES {
+        return Err(Unsupported::new("WITH TIES"));
+    } else if query.hasTargetSRFs {
+        return Err(Unsupported::new("set-returning functions"));
+    }
+    let describe_key = |clause: Pointer<SortGroupClause>| SortClause {
+        key: get_sort_expression(root, clause),
+        operator_oid: clause.sortop,
+        has_nulls_first: clause.nulls_first,
+    };
+    // SAFETY: The limit and the offset are expressions.
+    unsafe {
+        Ok(TopN {
+            clauses: list_sort_clauses(root)
+                .into_iter()
+                .map(describe_key)
+                .collect(),
+            limit: Expr::new(query.limitCount),
+            offset: (!query.limitOffset.is_null()).then(|| Expr::new(query.limitOffset)),
+        })
+    }
+}
+
+/// Returns the join of all relations in the `FROM` clause of a planned query level.
+pub fn find_top_relation(root: Root) -> Option<Rel> {
+    let mut range_index = 0;
+    // SAFETY: The arguments are planner structures.
+    unsafe {
+        Pointer::from_nullable(
+            match pg_sys::bms_get_singleton_member(root.all_baserels, &mut range_index) {
+                true => pg_sys::find_base_rel(root.as_ptr(), range_index),
+                false => pg_sys::find_join_rel(root.as_ptr(), root.all_query_rels),
+            },
+        )
+    }
+}
+
+/// Returns the parameters that the uncorrelated subqueries of `root` set.
+pub fn list_init_plan_parameters(root: Root) -> Vec<i32> {
+    // SAFETY: The list holds subplans, each with a list of parameter IDs.
+    unsafe {
+        (read_list::<SubPlan>(root.init_plans).iter())
+            .flat_map(|plan| read_integers(plan.setParam))
+            .collect()
+    }
+}
+
+/// Describes the `FROM` and `WHERE` clauses of a planned query level.
+pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
+    // SAFETY: `parse` is the query, and the target list is a node.
+    let (query, is_volatile) = unsafe {
+        (
+            &*root.parse,
+            pg_sys::contain_volatile_functions(root.processed_tlist.cast()),
+        )
+    };
+    let rejections = [
+        (
+            query.commandType != pg_sys::CmdType::CMD_SELECT,
+            "a data-modifying CTE",
+        ),
+        (
+            !query.setOperations.is_null(),
+            "UNION, INTERSECT and EXCEPT in a subquery",
+        ),
+        (query.hasWindowFuncs, "window functions in a subquery"),
+        (query.hasTargetSRFs, "set-returning functions"),
+        (query.hasDistinctOn, "DISTINCT ON in a subquery"),
+        (is_volatile, "volatile functions"),
+    ];
+    if let Some(&(_, construct)) = rejections.iter().find(|(is_present, _)| *is_present) {
+        return Err(Unsupported::new(construct));
+    }
+    let rel = find_top_relation(root).ok_or_else(|| Unsupported::new("this kind of subquery"))?;
+    describe_input(root, rel)
+}
+
+/// An enclosing level cannot read the parameters of this level's uncorrelated subqueries, so they
+/// become joins at the same positions.
+fn lower_init_plans(
+    root: Root,
+    mut source: Source,
+    parameter_ids: &[i32],
+) -> Result<Source, Unsupported> {
+    if let Input::Join(join) = &mut source.input {
+        let join = Rc::make_mut(join);
+        join.probe = lower_init_plans(root, join.probe.clone(), parameter_ids)?;
+        join.build = lower_init_plans(root, join.build.clone(), parameter_ids)?;
+    }
+    let first_index = (source.predicates.iter())
+        .position(|predicate| predicate.clause.contains_parameter(parameter_ids));
+    let predicates = source
+        .predicates
+        .split_off(first_index.unwrap_or(source.predicates.len()));
+    for predicate in predicates {
+        let (clause, selectivity) = (predicate.clause, predicate.selectivity);
+        (source, _) = add_predicate(root, &source, clause, selectivity, SubplanScope::InitPlans)?;
+    }
+    Ok(source)
+}
+
+/// # Safety
+/// `entries` must be a target list.
+unsafe fn list_target_expressions(entries: *mut List, includes_junk: bool) -> Vec<Expr> {
+    // SAFETY: Target entries hold expressions.
+    unsafe {
+        (read_list::<TargetEntry>(entries).iter())
+            .filter(|entry| includes_junk || !entry.resjunk)
+            .map(|entry| Expr::new(entry.expr))
+            .collect()
+    }
+}
+
+/// Describes the clauses of the planned query level `root` above `source`.
+pub fn describe_query_clauses(root: Root, source: Source) -> Result<Fragment, Unsupported> {
+    // SAFETY: `parse` is the query, and a preprocessed HAVING clause is a list of conditions.
+    let (query, outputs, mut expressions, having) = unsafe {
+        (
+            &*root.parse,
+            list_target_expressions(root.processed_tlist, false),
+            list_target_expressions(root.processed_tlist, true),
+            read_expressions((*root.parse).havingQual.cast()),
+        )
+    };
+    let parameter_ids = list_init_plan_parameters(root);
+    let mut fragment = Fragment::new(lower_init_plans(root, source, &parameter_ids)?, outputs);
+    let is_grouped = query.hasAggs
+        || root.hasHavingQual
+        || !query.groupClause.is_null()
+        || !query.groupingSets.is_null();
+    let is_distinct = !query.distinctClause.is_null();
+    if is_grouped && is_distinct {
+        return Err(Unsupported::new(
+            "DISTINCT above an aggregation in a subquery",
+        ));
+    } else if is_grouped || is_distinct {
+        expressions.extend(&having);
+        let mut grouping = describe_grouping(root, &fragment.source, is_distinct, &expressions)?;
+        grouping.conditions = having;
+        fragment.grouping = Some(grouping);
+    } else {
+        for output in &mut fragment.outputs {
+            let lowered = lower_subplans(root, fragment.source, *output, SubplanScope::InitPlans)?;
+            (fragment.source, *output) = (lowered.source, lowered.expression);
+        }
+    }
+    // SAFETY: `parse` is the query.
+    if unsafe { pg_sys::limit_needed(root.parse) } {
+        let is_top_n = !query.limitCount.is_null() && !query.sortClause.is_null();
+        let top_n = is_top_n.then(|| describe_top_n(root)).transpose()?;
+        let top_n = top_n
+            .filter(|top_n| top_n.offset.is_none() && top_n.limit.get_tag() == NodeTag::T_Const);
+        let reason = "a subquery with OFFSET, a variable LIMIT, or LIMIT without ORDER BY";
+        fragment.top_n = Some(top_n.ok_or_else(|| Unsupported::new(reason))?);
+    }
+    Ok(fragment)
+}
+
+/// Optimizes and checks the fragment of the query level `root`, for use in an enclosing level,
+/// where neither the level's own parameters nor `correlation_ids` have values.
+pub fn finish_query(
+    root: Root,
+    fragment: Fragment,
+    correlation_ids: &[i32],
+) -> Result<Fragment, Unsupported> {
+    let mut fragment = check_fragment(optimize_fragment(fragment))?;
+    let init_plan_ids = list_init_plan_parameters(root);
+    for constant in std::mem::take(&mut fragment.runtime_constants) {
+        if constant.contains_parameter(correlation_ids) {
+            return Err(Unsupported::new(
+                "this position of an outer reference in a subquery",
+            ));
+        } else if constant.contains_parameter(&init_plan_ids) {
+            return Err(Unsupported::new(
+                "this position of a subquery in another subquery",
+            ));
+        }
+    }
+    Ok(fragment)
+}

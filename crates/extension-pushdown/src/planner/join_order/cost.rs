@@ -1,0 +1,142 @@
+//! The cost model of scan nodes. Costs are CPU time in nanoseconds.
+
+use lakeshared_plan::JoinKind;
+
+use crate::fragment::Fragment;
+
+/// Materializing a row, sending it to every node and indexing it.
+const BUILD_ROW_COST: f64 = 20.0;
+/// Materializing and sending one value of a row.
+const BUILD_COLUMN_COST: f64 = 6.0;
+/// A lookup in a table that fits in the CPU cache, and in one that does not.
+const CACHED_PROBE_COST: f64 = 1.5;
+const UNCACHED_PROBE_COST: f64 = 5.0;
+const MAX_CACHED_ROW_COUNT: f64 = 100_000.0;
+/// Producing a joined row, and fetching one value of its build side.
+const OUTPUT_ROW_COST: f64 = 2.0;
+const OUTPUT_COLUMN_COST: f64 = 0.5;
+/// Creating a group, sending it and merging it.
+const GROUP_COST: f64 = 50.0;
+/// A join that keeps build rows merges their match flags and outputs them afterwards.
+const PRESERVED_ROW_COST: f64 = 10.0;
+
+#[derive(Clone, Copy)]
+pub struct Estimate {
+    pub row_count: f64,
+    /// The number of columns that later operators read.
+    pub width: f64,
+    pub cost: f64,
+}
+
+/// What the conditions of a join mean for its size and cost.
+#[derive(Clone, Copy)]
+pub struct Matching {
+    pub key_count: usize,
+    /// The fraction of pairs of rows whose keys are equal.
+    pub key_selectivity: f64,
+    /// The fraction of those pairs that satisfy the other conditions.
+    pub selectivity: f64,
+    /// The fraction of the left rows whose keys occur on the right.
+    pub coverage: f64,
+}
+
+impl Matching {
+    pub const ALL_PAIRS: Matching = Matching {
+        key_count: 0,
+        key_selectivity: 1.0,
+        selectivity: 1.0,
+        coverage: 1.0,
+    };
+
+    /// The counts are the distinct values of each side before filters. Joins usually follow foreign
+    /// keys, so the side with fewer values is assumed to have a subset of the other's.
+    pub fn add_key(&mut self, left_count: f64, right_count: f64, right_row_count: f64) {
+        self.key_count += 1;
+        self.key_selectivity /= left_count.max(right_count).max(1.0);
+        let present_count = right_count.min(right_row_count);
+        self.coverage = self.coverage.min(present_count / left_count.max(1.0));
+    }
+}
+
+/// Returns the kind that gives the same rows when probe side and build side change roles.
+pub fn get_mirror_kind(kind: JoinKind) -> Option<JoinKind> {
+    match kind {
+        JoinKind::Inner | JoinKind::Full => Some(kind),
+        JoinKind::Left => Some(JoinKind::Right),
+        JoinKind::Semi => Some(JoinKind::RightSemi),
+        JoinKind::Anti => Some(JoinKind::RightAnti),
+        _ => None,
+    }
+}
+
+fn estimate_row_count(
+    kind: JoinKind,
+    left: &Estimate,
+    right: &Estimate,
+    matching: &Matching,
+) -> f64 {
+    /// An anti join is rarely written if it is expected to return nothing.
+    const MIN_UNMATCHED_FRACTION: f64 = 0.1;
+    let match_count = right.row_count * matching.key_selectivity * matching.selectivity;
+    let matched_fraction = matching.coverage.min(match_count).min(1.0);
+    let pair_count = left.row_count * match_count;
+    match kind {
+        JoinKind::Inner => pair_count,
+        JoinKind::Left => pair_count.max(left.row_count),
+        JoinKind::Full => pair_count.max(left.row_count).max(right.row_count),
+        JoinKind::Semi => left.row_count * matched_fraction,
+        JoinKind::Anti => left.row_count * (1.0 - matched_fraction).max(MIN_UNMATCHED_FRACTION),
+        _ => left.row_count,
+    }
+}
+
+fn estimate_hash_join_cost(probe: &Estimate, build: &Estimate, matching: &Matching) -> f64 {
+    let lookup_cost = match build.row_count <= MAX_CACHED_ROW_COUNT {
+        true => CACHED_PROBE_COST,
+        false => UNCACHED_PROBE_COST,
+    };
+    let key_count = matching.key_count as f64;
+    let pair_count = probe.row_count * build.row_count * matching.key_selectivity;
+    build.row_count * (BUILD_ROW_COST + BUILD_COLUMN_COST * (build.width + key_count))
+        + probe.row_count * lookup_cost * key_count
+        + pair_count * (OUTPUT_ROW_COST + OUTPUT_COLUMN_COST * build.width)
+}
+
+/// Returns the estimate for a join of `left` and `right`, and whether `left` is its build side.
+pub fn estimate_join(
+    kind: JoinKind,
+    left: &Estimate,
+    right: &Estimate,
+    matching: &Matching,
+) -> (Estimate, bool) {
+    let cost = estimate_hash_join_cost(left, right, matching);
+    let mirror_cost = match get_mirror_kind(kind) {
+        None => f64::INFINITY,
+        Some(mirror_kind) if mirror_kind == kind => estimate_hash_join_cost(right, left, matching),
+        Some(_) => {
+            estimate_hash_join_cost(right, left, matching) + left.row_count * PRESERVED_ROW_COST
+        }
+    };
+    let estimate = Estimate {
+        row_count: estimate_row_count(kind, left, right, matching).max(1.0),
+        width: left.width + right.width,
+        cost: left.cost + right.cost + cost.min(mirror_cost),
+    };
+    (estimate, mirror_cost < cost)
+}
+
+/// `group_count` is ignored if the fragment has no grouping. Its joins must be optimized.
+pub fn estimate_fragment_cost(fragment: &Fragment, group_count: f64) -> f64 {
+    let source = &fragment.source;
+    let (row_count, grouping_cost) = match &fragment.grouping {
+        Some(grouping) => {
+            let output_count = (grouping.keys.len() + grouping.aggregates.len()) as f64;
+            (
+                group_count,
+                source.row_count * output_count + group_count * GROUP_COST,
+            )
+        }
+        None => (source.row_count, 0.0),
+    };
+    source.cost + grouping_cost + fragment.top_n.as_ref().map_or(0.0, |_| row_count)
+}

@@ -1,0 +1,165 @@
+//! Chooses the order and the build sides of a fragment's joins, by the costs of scan nodes.
+
+mod cost;
+mod graph;
+mod search;
+
+use lakeshared_plan::JoinKind;
+use pgrx::pg_sys;
+
+pub use self::cost::estimate_fragment_cost;
+use self::cost::{Estimate, Matching, estimate_join, get_mirror_kind};
+use self::graph::{JoinGraph, NodeSet};
+use crate::fragment::Fragment;
+use crate::nodes::insert_unique;
+use crate::source::{Condition, Input, Source, is_subset};
+
+/// A text value counts as this many columns.
+const TEXT_COLUMN_WIDTH: f64 = 3.0;
+
+struct Optimizer {
+    /// The range index and the width of each column that is read above the joins.
+    output_columns: Vec<(i32, f64)>,
+}
+
+/// The fragment's own joins must not be optimized yet.
+pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
+    if !matches!(fragment.source.input, Input::Join(_)) {
+        return fragment;
+    }
+    let mut vars = Vec::new();
+    for var in
+        (fragment.list_row_expressions(&fragment.outputs).iter()).flat_map(|node| node.list_vars())
+    {
+        insert_unique(&mut vars, var);
+    }
+    let text_types = [pg_sys::TEXTOID, pg_sys::VARCHAROID, pg_sys::BPCHAROID];
+    let output_columns = (vars.iter().filter_map(|var| var.downcast::<pg_sys::Var>()))
+        .map(|var| {
+            (
+                var.varno,
+                if text_types.contains(&var.vartype) {
+                    TEXT_COLUMN_WIDTH
+                } else {
+                    1.0
+                },
+            )
+        })
+        .collect();
+    fragment.source = Optimizer { output_columns }.optimize_source(&fragment.source);
+    fragment
+}
+
+/// Returns whether the inputs of the join `source` can be reordered with the joins around it. The
+/// predicates above a join, such as a row security policy with a subquery, must not move behind a
+/// join condition that can raise an error.
+fn is_reorderable(source: &Source, has_fallible_condition: bool) -> bool {
+    matches!(&source.input, Input::Join(join) if join.kind != JoinKind::Full)
+        && (source.predicates.is_empty() || !has_fallible_condition)
+}
+
+impl Optimizer {
+    fn optimize_source(&self, source: &Source) -> Source {
+        let (mut has_fallible_condition, mut input_count) = (false, 0);
+        source.walk(&mut |source| match &source.input {
+            Input::Join(join) => {
+                has_fallible_condition |= join
+                    .conditions
+                    .iter()
+                    .any(|condition| condition.can_raise_error)
+            }
+            _ => input_count += 1,
+        });
+        match is_reorderable(source, has_fallible_condition) && input_count <= NodeSet::BITS {
+            true => search::search_join_order(
+                &JoinGraph::new(source, self, has_fallible_condition),
+                self,
+            ),
+            false => self.optimize_inputs(source),
+        }
+    }
+
+    /// Keeps a join at the root of `source` in its position.
+    fn optimize_inputs(&self, source: &Source) -> Source {
+        let Input::Join(join) = &source.input else {
+            return source.clone();
+        };
+        let inputs = [&join.probe, &join.build].map(|input| self.optimize_source(input));
+        let [left, right] = inputs.each_ref().map(|input| self.get_estimate(input));
+        let matching = match_conditions(
+            &join.conditions,
+            &inputs[1].list_range_indexes(),
+            right.row_count,
+        );
+        let choice = estimate_join(join.kind, &left, &right, &matching);
+        apply_predicates(
+            build_join(join.kind, inputs, join.conditions.clone(), choice),
+            &source.predicates,
+        )
+    }
+
+    fn get_estimate(&self, source: &Source) -> Estimate {
+        let range_indexes = source.list_range_indexes();
+        let columns =
+            (self.output_columns.iter()).filter(|(index, _)| range_indexes.contains(index));
+        Estimate {
+            row_count: source.row_count,
+            width: columns.map(|(_, width)| width).sum(),
+            cost: source.cost,
+        }
+    }
+}
+
+fn match_conditions(
+    conditions: &[Condition],
+    right_indexes: &[i32],
+    right_row_count: f64,
+) -> Matching {
+    let mut matching = Matching::ALL_PAIRS;
+    let is_left = |indexes: &[i32]| !indexes.iter().any(|index| right_indexes.contains(index));
+    for condition in conditions {
+        let sides = (condition.key_operands.iter())
+            .flat_map(|[first, second]| [(first, second), (second, first)])
+            .find(|(left, right)| {
+                is_left(&left.range_indexes) && is_subset(&right.range_indexes, right_indexes)
+            });
+        match sides {
+            Some((left, right)) => {
+                matching.add_key(left.distinct_count, right.distinct_count, right_row_count)
+            }
+            None => matching.selectivity *= condition.selectivity,
+        }
+    }
+    matching
+}
+
+/// `choice` is a result of `estimate_join` for `kind` and the two inputs.
+fn build_join(
+    kind: JoinKind,
+    [left, right]: [Source; 2],
+    conditions: Vec<Condition>,
+    choice: (Estimate, bool),
+) -> Source {
+    let (estimate, is_mirrored) = choice;
+    let join = match get_mirror_kind(kind).filter(|_| is_mirrored) {
+        Some(mirror_kind) => Source::join(mirror_kind, right, left, conditions),
+        None => Source::join(kind, left, right, conditions),
+    };
+    Source {
+        row_count: estimate.row_count,
+        cost: estimate.cost,
+        ..join
+    }
+}
+
+fn apply_predicates<'a>(
+    mut source: Source,
+    predicates: impl IntoIterator<Item = &'a Condition>,
+) -> Source {
+    for predicate in predicates {
+        source.cost += source.row_count;
+        source.row_count = (source.row_count * predicate.selectivity).max(1.0);
+        source.predicates.push(predicate.clone());
+    }
+    source
+}

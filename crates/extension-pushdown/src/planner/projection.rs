@@ -1,0 +1,72 @@
+//! Columnar paths that also compute the subqueries of the select list.
+
+use pgrx::pg_sys::{self, Path, PathTarget};
+
+use super::describe::{describe_input, is_subplan, lower_expression};
+use super::path::{ScanSpecification, get_cheapest_path, is_worthwhile, list_scan_columns};
+use super::path_tree::copy_path;
+use super::state::add_note;
+use super::{Rel, Root, is_scan_or_join};
+use crate::fragment::Fragment;
+use crate::nodes::{Expr, Pointer, insert_unique, read_expressions};
+use crate::translate::Unsupported;
+
+/// If the select list is evaluated directly on the rows of `input_rel` and has subqueries that can
+/// be joins, returns a row path for it and the specification of the equivalent scan.
+pub fn specify_select_list(
+    root: Root,
+    input_rel: Rel,
+) -> Option<(Pointer<Path>, ScanSpecification)> {
+    // SAFETY: `parse` is the query, and `glob` its global state.
+    let (query, has_subplans) = unsafe { (&*root.parse, !(*root.glob).subplans.is_null()) };
+    if !has_subplans
+        || query.hasTargetSRFs
+        || query.commandType != pg_sys::CmdType::CMD_SELECT
+        || !is_scan_or_join(input_rel)
+    {
+        return None;
+    }
+    let target: *mut PathTarget =
+        root.upper_targets[pg_sys::UpperRelationKind::UPPERREL_FINAL as usize];
+    // SAFETY: The final target lists expressions.
+    let expressions = unsafe { read_expressions((*target).exprs) };
+    if !expressions.iter().any(|node| node.contains(is_subplan))
+        || expressions.iter().any(|node| node.is_volatile())
+    {
+        return None;
+    }
+    let input_path = copy_path(get_cheapest_path(input_rel)?)?.0.as_ptr();
+    // SAFETY: The arguments are planner structures.
+    let row_path: Pointer<Path> = unsafe {
+        Pointer::new(
+            pg_sys::create_projection_path(root.as_ptr(), input_rel.as_ptr(), input_path, target)
+                .cast(),
+        )
+    };
+    if !is_worthwhile(&row_path) {
+        return None;
+    }
+    let specification = specify_subplans(root, input_rel, &expressions);
+    let specification =
+        specification.inspect_err(|reason| add_note(input_rel, "select list", reason));
+    Some((row_path, specification.ok()?))
+}
+
+fn specify_subplans(
+    root: Root,
+    input_rel: Rel,
+    expressions: &[Expr],
+) -> Result<ScanSpecification, Unsupported> {
+    let mut source = describe_input(root, input_rel)?;
+    let mut scan_columns = list_scan_columns(input_rel, expressions)?;
+    let mut outputs = scan_columns.clone();
+    for &expression in expressions.iter().filter(|node| node.contains(is_subplan)) {
+        // Scan nodes compute all of an expression, so that a subquery's errors stay conditional.
+        if insert_unique(&mut scan_columns, expression) == outputs.len() {
+            let lowered = lower_expression(root, source, expression)?;
+            source = lowered.source;
+            outputs.push(lowered.expression);
+        }
+    }
+    ScanSpecification::new(Fragment::new(source, outputs), scan_columns, input_rel.rows)
+}

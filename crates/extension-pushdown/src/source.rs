@@ -1,0 +1,185 @@
+//! The tables, subqueries and joins that a fragment reads.
+
+use std::rc::Rc;
+
+use lakeshared_plan::JoinKind;
+use pgrx::pg_sys::Oid;
+use serde::{Deserialize, Serialize};
+
+use crate::fragment::Fragment;
+use crate::nodes::Expr;
+
+/// One side of an equality that a hash join can use.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyOperand {
+    pub range_indexes: Vec<i32>,
+    /// The estimated number of distinct values before any filter.
+    pub distinct_count: f64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Condition {
+    pub clause: Expr,
+    /// The tables and subqueries that `clause` reads.
+    pub range_indexes: Vec<i32>,
+    pub can_raise_error: bool,
+    pub selectivity: f64,
+    /// It is set if `clause` is an equality operator that a hash join can use.
+    pub key_operands: Option<[KeyOperand; 2]>,
+}
+
+impl Condition {
+    /// If the condition is a key for a join of sources with these range indexes, returns the index
+    /// of its operand on the probe side.
+    pub fn find_probe_operand(&self, probe: &[i32], build: &[i32]) -> Option<usize> {
+        let operands = self.key_operands.as_ref()?;
+        (0..2).find(|&index| {
+            is_subset(&operands[index].range_indexes, probe)
+                && is_subset(&operands[1 - index].range_indexes, build)
+        })
+    }
+}
+
+pub fn is_subset(left: &[i32], right: &[i32]) -> bool {
+    left.iter().all(|index| right.contains(index))
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TableSource {
+    pub range_index: i32,
+    pub alias: String,
+    pub relation_oid: Oid,
+    /// The tables that hold the rows: the relation itself, or its partitions or inheritance
+    /// children after pruning.
+    pub leaf_oids: Vec<Oid>,
+    pub block_count: u64,
+    pub tuple_count: f64,
+}
+
+/// A subquery, a CTE or a `UNION ALL`. Each branch has range indexes of its own.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SubquerySource {
+    pub range_index: i32,
+    pub alias: String,
+    /// One name for each output. On the build side of a mark join, one more names the mark.
+    pub column_names: Vec<String>,
+    pub branches: Vec<Fragment>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct JoinSource {
+    pub kind: JoinKind,
+    pub probe: Source,
+    pub build: Source,
+    /// The conditions for a match, in evaluation order, keys included.
+    pub conditions: Vec<Condition>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Input {
+    Table(Rc<TableSource>),
+    Subquery(Rc<SubquerySource>),
+    Join(Rc<JoinSource>),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Source {
+    pub input: Input,
+    /// Conditions on the rows of `input`, in evaluation order.
+    pub predicates: Vec<Condition>,
+    /// The estimate after `predicates`. A join has it only after `optimize_joins`.
+    pub row_count: f64,
+    /// The estimated CPU time on scan nodes, in nanoseconds. It is set like `row_count`.
+    pub cost: f64,
+}
+
+impl Source {
+    pub fn join(
+        kind: JoinKind,
+        probe: Source,
+        build: Source,
+        conditions: Vec<Condition>,
+    ) -> Source {
+        let join = JoinSource {
+            kind,
+            probe,
+            build,
+            conditions,
+        };
+        Source {
+            input: Input::Join(Rc::new(join)),
+            predicates: Vec::new(),
+            row_count: 0.0,
+            cost: 0.0,
+        }
+    }
+
+    /// Visits this source and the inputs of its joins, but not the inside of subqueries.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Source)) {
+        visit(self);
+        if let Input::Join(join) = &self.input {
+            join.probe.walk(visit);
+            join.build.walk(visit);
+        }
+    }
+
+    /// Returns the table or subquery at the bottom of the probe sides.
+    pub fn get_first_input_mut(&mut self) -> &mut Source {
+        match self.input {
+            Input::Join(ref mut join) => Rc::make_mut(join).probe.get_first_input_mut(),
+            _ => self,
+        }
+    }
+
+    /// Returns the branches of the subqueries at this level.
+    pub fn list_branches(&self) -> Vec<&Fragment> {
+        let mut branches = Vec::new();
+        self.walk(&mut |source| {
+            if let Input::Subquery(subquery) = &source.input {
+                branches.extend(&subquery.branches);
+            }
+        });
+        branches
+    }
+
+    /// Includes the tables in subqueries.
+    pub fn list_tables(&self) -> Vec<&TableSource> {
+        let mut tables = Vec::new();
+        self.walk(&mut |source| match &source.input {
+            Input::Table(table) => tables.push(table.as_ref()),
+            Input::Subquery(subquery) => {
+                let branches = subquery.branches.iter();
+                tables.extend(branches.flat_map(|branch| branch.source.list_tables()));
+            }
+            Input::Join(_) => {}
+        });
+        tables
+    }
+
+    /// Returns how many tables and subqueries the plan for this source contains.
+    pub fn count_relations(&self) -> usize {
+        match &self.input {
+            Input::Table(_) => 1,
+            Input::Subquery(subquery) => {
+                let branches = subquery.branches.iter();
+                1 + branches.map(Fragment::count_relations).sum::<usize>()
+            }
+            Input::Join(join) => join.probe.count_relations() + join.build.count_relations(),
+        }
+    }
+
+    /// Returns the tables and subqueries that an expression above this source can read.
+    pub fn list_range_indexes(&self) -> Vec<i32> {
+        match &self.input {
+            Input::Table(table) => vec![table.range_index],
+            Input::Subquery(subquery) => vec![subquery.range_index],
+            Input::Join(join) => match join.kind {
+                JoinKind::Semi => join.probe.list_range_indexes(),
+                JoinKind::RightSemi => join.build.list_range_indexes(),
+                _ => [&join.probe, &join.build]
+                    .map(Source::list_range_indexes)
+                    .concat(),
+            },
+        }
+    }
+}
