@@ -47,12 +47,17 @@ impl<'a> BatchColumn<'a> {
     }
 
     pub fn append_to(&self, builder: &mut ColumnBuilder, selection: &Bitmap) {
-        let positions = selection.iter_ones();
         match self {
-            BatchColumn::Stored { column, rows, .. } => {
-                builder.append_rows(column, positions.map(|position| rows.get(position)));
+            BatchColumn::Stored { column, rows, .. } if is_sparse(selection) => {
+                let rows = compose_rows(rows, &Rc::new(collect_indexes(selection)));
+                let vector = Vector::from_column(column, &rows);
+                builder.append_slice(
+                    &vector.interpretation,
+                    &vector.values,
+                    vector.validity.as_ref(),
+                );
             }
-            BatchColumn::Computed(vector) => vector.append_rows_to(builder, positions),
+            _ => self.get_vector().append_selection_to(builder, selection),
         }
     }
 }

@@ -190,10 +190,17 @@ impl<'p> CompiledPlan<'p> {
         conditions: &[Expression],
     ) -> Result<Vec<DataType>> {
         use JoinKind::*;
-        if kind == NullAwareMark && (keys.len() != 1 || !conditions.is_empty()) {
-            return Err(create_invalid_plan_error(
-                "NullAwareMark needs one pair of keys and no conditions",
-            ));
+        let is_valid = match kind {
+            NullAwareMark => keys.len() == 1 && conditions.is_empty(),
+            InnerFirstMark => conditions.is_empty(),
+            _ => true,
+        };
+        if !is_valid {
+            return Err(create_invalid_plan_error(format!(
+                "{kind:?} with {} keys and {} conditions",
+                keys.len(),
+                conditions.len()
+            )));
         }
         let build_types = CompiledPlan::compile_at_depth(build, self.depth)?.output_types;
         let (mut probe_keys, mut build_keys) = (Vec::new(), Vec::new());
@@ -220,6 +227,7 @@ impl<'p> CompiledPlan<'p> {
         }
         let output_types = match kind {
             Inner | Left | Right | Full => pair_types,
+            InnerFirstMark => [pair_types, vec![DataType::Bool]].concat(),
             Semi | Anti => probe_types,
             RightSemi | RightAnti => build_types.clone(),
             Mark | NullAwareMark => [probe_types, vec![DataType::Bool]].concat(),
@@ -263,7 +271,7 @@ impl SourcePipeline<'_> {
     }
 
     fn add_key_filter(&mut self, probe: &JoinProbe) {
-        if !matches!(probe.kind, JoinKind::Inner | JoinKind::Semi) {
+        if !probe.is_inner() && probe.kind != JoinKind::Semi {
             return;
         }
         let column_index = match probe.keys.as_slice() {

@@ -2,7 +2,9 @@
 
 use lakeshared_plan::ScanError;
 
-use crate::aggregate::{AggregationPlan, PartialMerger, stream_partial_results, take_cached_results};
+use crate::aggregate::{
+    AggregationPlan, PartialMerger, stream_partial_results, take_cached_results,
+};
 use crate::chunk::{Chunk, check_columns};
 use crate::context::Reservation;
 use crate::error::{create_invalid_data_error, create_invalid_plan_error};
@@ -65,9 +67,12 @@ pub fn execute_fragment(
         (Mode::Execute, None, Some(top_n)) => send_chunk(select_top_rows(top_n, types, &morsels)?),
         (Mode::Execute, Some(aggregation), None) => {
             let cached = take_cached_results(&fragment.plan, &plan, &mut morsels)?;
-            stream_partial_results(aggregation, &morsels, cached, &mut |grouping_index, chunk| {
-                send_part(grouping_index, Part::from_chunk(chunk, 0))
-            })
+            stream_partial_results(
+                aggregation,
+                &morsels,
+                cached,
+                &mut |grouping_index, chunk| send_part(grouping_index, Part::from_chunk(chunk, 0)),
+            )
         }
         (mode, ..) => Err(create_invalid_plan_error(format!(
             "the root does not fit {mode:?}"
@@ -93,10 +98,8 @@ fn merge_inputs(
     sink: &mut dyn FnMut(Chunk) -> Result<()>,
 ) -> Result<()> {
     let mut merger = PartialMerger::new(aggregation, context);
-    for (index, grouping) in aggregation.partial_groupings.iter().enumerate() {
-        let types = grouping.list_output_types();
+    for index in 0..aggregation.partial_groupings.len() {
         for chunk in list_chunks(fragment.find_input(Some(index))?)? {
-            chunk.check_types(&types)?;
             merger.add_chunk(index, chunk)?;
         }
     }

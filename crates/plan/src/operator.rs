@@ -47,6 +47,9 @@ pub enum JoinKind {
     /// Outputs each probe row and the three-valued result of `probe key IN (build keys)`. It has
     /// exactly one pair of keys and no conditions.
     NullAwareMark,
+    /// Like `Inner`, followed by a `Bool` that is true in exactly one pair of each probe row. It has
+    /// no conditions.
+    InnerFirstMark,
 }
 
 /// A projection above the aggregation computes `avg` and variances from sums and counts.

@@ -55,16 +55,14 @@ impl Join<'_> {
     fn find_used_columns(self, used_columns: &[bool]) -> Result<JoinColumns> {
         use JoinKind::*;
         let build_width = list_plan_types(self.build)?.len();
+        let has_mark = matches!(self.kind, InnerFirstMark | Mark | NullAwareMark);
+        let used_columns = &used_columns[..used_columns.len() - usize::from(has_mark)];
         let (probe, build) = match self.kind {
-            Inner | Left | Right | Full => {
+            Inner | InnerFirstMark | Left | Right | Full => {
                 let (probe, build) = used_columns.split_at(used_columns.len() - build_width);
                 (probe.to_vec(), build.to_vec())
             }
-            Semi | Anti => (used_columns.to_vec(), vec![false; build_width]),
-            Mark | NullAwareMark => {
-                let probe = &used_columns[..used_columns.len() - 1];
-                (probe.to_vec(), vec![false; build_width])
-            }
+            Semi | Anti | Mark | NullAwareMark => (used_columns.to_vec(), vec![false; build_width]),
             RightSemi | RightAnti => {
                 let probe_width = list_plan_types(self.probe)?.len();
                 (vec![false; probe_width], used_columns.to_vec())

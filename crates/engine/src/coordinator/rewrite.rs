@@ -24,7 +24,10 @@ impl Coordinator<'_> {
         build_rows: &Rc<Relation>,
     ) -> Result<Option<Plan>> {
         use JoinKind::*;
-        if matches!(join.kind, Inner | Left | Semi | Anti | Mark) {
+        if matches!(
+            join.kind,
+            Inner | InnerFirstMark | Left | Semi | Anti | Mark
+        ) {
             return Ok(None);
         }
         let build = &self.read_relation(build_rows.clone()).plan;

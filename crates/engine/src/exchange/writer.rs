@@ -14,16 +14,15 @@ use crate::batch::Batch;
 use crate::chunk::{Chunk, ChunkBuilder};
 use crate::context::Reservation;
 use crate::error::create_invalid_plan_error;
-use crate::expression::{ExpressionCompiler, Scalar, evaluate_scalars};
-use crate::kernels::{collect_indexes, map_values, zip_values};
-use crate::keys::hash_values;
+use crate::expression::{ExpressionCompiler, Scalar};
+use crate::kernels::{collect_indexes, map_values};
+use crate::keys::hash_keys;
 use crate::pipeline::MorselList;
 use crate::scheduler::{Worker, run_workers};
 use crate::value::get_storage_class;
 
-/// It differs from the multipliers of hash tables and merges, whose keys would otherwise collide
-/// within a partition.
-const PARTITION_MULTIPLIER: u64 = 0xe703_7ed1_a0b4_28db;
+/// It differs from the seed of merges, whose keys would otherwise collide within a partition.
+const PARTITION_SEED: u64 = 0xe703_7ed1_a0b4_28db;
 
 /// The builders of all threads and partitions get this share of the available memory.
 const BUILDER_MEMORY_DIVISOR: usize = 4;
@@ -126,7 +125,11 @@ impl RowWriter<'_> {
             let builder = &mut self.builders[partition_index];
             builder.row_count += end - start;
             for (column, vector) in builder.columns.iter_mut().zip(&vectors) {
-                vector.append_rows_to(column, start..end);
+                if vector.validity.is_none() && vector.display_scales.is_none() {
+                    column.append_slice(&vector.interpretation, &vector.values[start..end], None);
+                } else {
+                    vector.append_rows_to(column, start..end);
+                }
             }
             start = end;
             self.finish_full_chunk(partition_index)?;
@@ -136,14 +139,7 @@ impl RowWriter<'_> {
 
     /// Returns the rows of `batch` in the order of partitions, and the end of each partition.
     fn partition_rows(&self, batch: &Batch<'_>) -> Result<(Vec<u32>, Vec<usize>)> {
-        let mut hashes = vec![0u64; batch.selection.len()];
-        for (key, vector) in self.keys.iter().zip(evaluate_scalars(self.keys, batch)?) {
-            let words = hash_values(key.data_type, &vector)?;
-            hashes = zip_values(&hashes, &words.values, |hash, word| {
-                let product = (hash ^ word as u64).wrapping_mul(PARTITION_MULTIPLIER);
-                (product ^ product >> 32).wrapping_mul(PARTITION_MULTIPLIER)
-            });
-        }
+        let hashes = hash_keys(self.keys, batch, PARTITION_SEED)?;
         let partition_count = self.builders.len();
         let partitions = map_values(&hashes, move |hash| {
             ((hash >> 32) as usize * partition_count) >> 32

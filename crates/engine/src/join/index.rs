@@ -2,7 +2,7 @@
 
 use lakeshared_columnar::{Bitmap, Bounds};
 
-use crate::batch::is_sparse;
+use super::blocks::{Block, GROUP_LEN, test_blocks};
 use crate::kernels::{build_mask, collect_indexes, fill_masked, map_values, prefetch};
 
 /// A ranked block covers `2^RANKED_BLOCK_SHIFT` consecutive key values.
@@ -21,9 +21,6 @@ pub enum Layout {
     /// Bloom filter over them. The slot of a key is the number of smaller hashes.
     Hashed { block_shift: u32 },
 }
-
-/// 32 presence bits, and above them the number of keys in the preceding blocks. One load gives both.
-pub type Block = u64;
 
 pub struct KeyIndex {
     pub layout: Layout,
@@ -50,7 +47,16 @@ pub fn get_bloom_bits(hash: u64) -> Block {
 /// Returns the number of keys in a ranked index whose offset is below `offset`.
 #[inline(always)]
 pub fn get_rank(blocks: &[Block], offset: u64) -> u32 {
-    let block = get_block(blocks, offset >> RANKED_BLOCK_SHIFT);
+    rank_in_block(offset, get_block(blocks, offset >> RANKED_BLOCK_SHIFT))
+}
+
+#[inline(always)]
+fn has_offset(offset: u64, block: Block) -> bool {
+    block >> (offset & 31) & 1 != 0
+}
+
+#[inline(always)]
+fn rank_in_block(offset: u64, block: Block) -> u32 {
     (block >> 32) as u32 + (block as u32 & !(u32::MAX << (offset & 31))).count_ones()
 }
 
@@ -95,14 +101,20 @@ impl KeyIndex {
                 let key_count = self.key_count as u64;
                 build_mask(values, move |value| get_offset(value) < key_count)
             }
-            Layout::Ranked => build_mask(values, move |value| {
-                let offset = get_offset(value);
-                get_block(blocks, offset >> RANKED_BLOCK_SHIFT) >> (offset & 31) & 1 != 0
-            }),
-            Layout::Hashed { block_shift } => build_mask(values, move |value| {
-                let hash = hash_key(get_key(value));
-                get_bloom_bits(hash) & !get_block(blocks, hash >> block_shift) == 0
-            }),
+            Layout::Ranked => test_blocks(
+                (blocks, RANKED_BLOCK_SHIFT),
+                values,
+                get_offset,
+                has_offset,
+                |_, _| {},
+            ),
+            Layout::Hashed { block_shift } => test_blocks(
+                (blocks, block_shift),
+                values,
+                move |value| hash_key(get_key(value)),
+                |hash, block| get_bloom_bits(hash) & !block == 0,
+                |_, _| {},
+            ),
         }
     }
 
@@ -116,23 +128,37 @@ impl KeyIndex {
 
     /// Like `retain_matches`, and returns the slot of each remaining row. Other rows get zero.
     pub fn find_slots(&self, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
-        rows.intersect(&self.test_keys(keys, |key| key));
-        let (blocks, min) = (self.blocks.as_slice(), self.bounds.min);
-        let get_slot = move |key: i64| get_rank(blocks, key.wrapping_sub(min) as u64);
+        let min = self.bounds.min;
+        if self.layout != Layout::Ranked {
+            rows.intersect(&self.test_keys(keys, |key| key));
+        }
         let mut slots = match self.layout {
             Layout::Hashed { block_shift } => return self.search_buckets(block_shift, keys, rows),
             Layout::Consecutive => map_values(keys, move |key| key.wrapping_sub(min) as u32),
-            Layout::Ranked if is_sparse(rows) => {
-                let (positions, mut slots) = (collect_indexes(rows), vec![0; keys.len()]);
-                let found = map_values(&positions, move |row| get_slot(keys[row as usize]));
-                for (row, slot) in positions.into_iter().zip(found) {
-                    slots[row as usize] = slot;
-                }
-                return slots;
-            }
-            Layout::Ranked => map_values(keys, get_slot),
+            Layout::Ranked => self.rank_keys(keys, rows),
         };
         fill_masked(&mut slots, rows, false, 0);
+        slots
+    }
+
+    fn rank_keys(&self, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
+        let min = self.bounds.min;
+        let mut slots = Vec::with_capacity(keys.len() + GROUP_LEN);
+        rows.intersect(&test_blocks(
+            (&self.blocks, RANKED_BLOCK_SHIFT),
+            keys,
+            move |key| key.wrapping_sub(min) as u64,
+            has_offset,
+            #[inline(always)]
+            |offsets, blocks| {
+                let mut ranks = [0; GROUP_LEN];
+                for index in 0..GROUP_LEN {
+                    ranks[index] = rank_in_block(offsets[index], blocks[index]);
+                }
+                slots.extend_from_slice(&ranks);
+            },
+        ));
+        slots.truncate(keys.len());
         slots
     }
 

@@ -1,5 +1,6 @@
 //! Joins of one node's rows with a materialized build side.
 
+mod blocks;
 mod index;
 mod key_packer;
 mod parallel;

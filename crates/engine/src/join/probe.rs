@@ -1,5 +1,6 @@
 //! Joins batches with a [`JoinTable`].
 
+use std::mem::replace;
 use std::rc::Rc;
 
 use lakeshared_columnar::{Bitmap, Bounds};
@@ -8,7 +9,9 @@ use lakeshared_plan::JoinKind;
 use super::JoinTable;
 use crate::batch::{BATCH_ROW_COUNT, Batch, BatchColumn, is_sparse};
 use crate::expression::{Predicate, Scalar, apply_predicates, evaluate_scalars};
-use crate::kernels::{collect_indexes, fill_masked, gather_values, map_values, subtract_rows};
+use crate::kernels::{
+    collect_indexes, fill_masked, gather_values, map_values, subtract_rows, zip_values,
+};
 use crate::vector::{Rows, Vector};
 use crate::{ExecutionContext, Result};
 
@@ -21,7 +24,7 @@ const PAIR_STEP: usize = 8;
 
 #[derive(Debug)]
 pub struct JoinProbe {
-    /// `Inner`, `Left`, `Semi`, `Anti` or `Mark`. The coordinator rewrites the other kinds.
+    /// The coordinator rewrites `NullAwareMark` and the kinds that preserve build rows.
     pub kind: JoinKind,
     pub keys: Vec<Scalar>,
     /// Over the probe columns and then the build columns.
@@ -38,6 +41,14 @@ struct PendingPairs {
     probe_row: u32,
     next_row: u32,
     end_row: u32,
+}
+
+/// One non-empty batch of pairs. In an inner join, those of one probe row are adjacent.
+struct Pairs {
+    probe_rows: Vec<u32>,
+    build_rows: Vec<u32>,
+    /// The probe row of the last pair in the previous batch.
+    preceding_probe_row: Option<u32>,
 }
 
 impl JoinProbe {
@@ -87,8 +98,7 @@ impl JoinProbe {
             JoinKind::Mark => {
                 let mut marks = vec![0; row_count];
                 fill_masked(&mut marks, &matched_rows, true, 1);
-                let marks = Vector::from_bounded_words(marks, Bounds::new(0, 1), None);
-                batch.columns.push(BatchColumn::Computed(Rc::new(marks)));
+                append_marks(&mut batch, marks);
             }
             _ => return Ok(()),
         }
@@ -100,7 +110,11 @@ impl JoinProbe {
     }
 
     fn outputs_pairs(&self) -> bool {
-        matches!(self.kind, JoinKind::Inner | JoinKind::Left)
+        self.is_inner() || self.kind == JoinKind::Left
+    }
+
+    pub fn is_inner(&self) -> bool {
+        matches!(self.kind, JoinKind::Inner | JoinKind::InnerFirstMark)
     }
 
     /// Pairs each of `candidates` with the only row of its slot. Returns the probe rows that have a
@@ -117,7 +131,11 @@ impl JoinProbe {
             let probe_rows = collect_indexes(&candidates);
             let build_rows = gather_values(&slots, &probe_rows);
             let mut matched_rows = Bitmap::new(candidates.len(), false);
-            let pairs = (probe_rows, build_rows);
+            let pairs = Pairs {
+                probe_rows,
+                build_rows,
+                preceding_probe_row: None,
+            };
             self.gather_pairs(table, batch, pairs, &mut matched_rows, consume)?;
             return Ok(matched_rows);
         }
@@ -126,6 +144,9 @@ impl JoinProbe {
             selection: candidates,
         };
         append_build_columns(&mut pairs, table, slots);
+        if self.kind == JoinKind::InnerFirstMark {
+            append_marks(&mut pairs, vec![1; batch.selection.len()]);
+        }
         self.process_pairs(pairs, consume)
     }
 
@@ -144,10 +165,18 @@ impl JoinProbe {
             false => MAX_EXISTENCE_PAIR_COUNT,
         };
         while !pending.is_empty() {
-            let mut position = 0;
+            let (mut position, mut preceding_probe_row) = (0, None);
             while position < pending.len() {
                 context.check_cancellation()?;
-                let pairs = take_pairs(&mut pending, &mut position, max_run_len);
+                let (probe_rows, build_rows) = take_pairs(&mut pending, &mut position, max_run_len);
+                let pairs = Pairs {
+                    preceding_probe_row: replace(
+                        &mut preceding_probe_row,
+                        probe_rows.last().copied(),
+                    ),
+                    probe_rows,
+                    build_rows,
+                };
                 self.gather_pairs(table, batch, pairs, &mut matched_rows, consume)?;
             }
             pending.retain(|run| {
@@ -161,15 +190,27 @@ impl JoinProbe {
         &self,
         table: &'a JoinTable,
         batch: &Batch<'a>,
-        (probe_rows, build_rows): (Vec<u32>, Vec<u32>),
+        Pairs {
+            probe_rows,
+            build_rows,
+            preceding_probe_row,
+        }: Pairs,
         matched_rows: &mut Bitmap,
         consume: Consumer<'_, 'a>,
     ) -> Result<()> {
         let probe_rows = Rc::new(probe_rows);
         let mut pairs = batch.gather(&probe_rows);
         append_build_columns(&mut pairs, table, build_rows);
+        if self.kind == JoinKind::InnerFirstMark {
+            let mut marks = vec![i64::from(preceding_probe_row != Some(probe_rows[0]))];
+            let (left, right) = (&probe_rows[..probe_rows.len() - 1], &probe_rows[1..]);
+            marks.extend(zip_values(left, right, |left, right| {
+                i64::from(left != right)
+            }));
+            append_marks(&mut pairs, marks);
+        }
         let passing_pairs = self.process_pairs(pairs, consume)?;
-        if self.kind != JoinKind::Inner {
+        if !self.is_inner() {
             for pair in passing_pairs.iter_ones() {
                 matched_rows.set(probe_rows[pair] as usize, true);
             }
@@ -216,6 +257,11 @@ fn take_pairs(
     probe_rows.truncate(pair_count);
     build_rows.truncate(pair_count);
     (probe_rows, build_rows)
+}
+
+fn append_marks(batch: &mut Batch<'_>, marks: Vec<i64>) {
+    let marks = Vector::from_bounded_words(marks, Bounds::new(0, 1), None);
+    batch.columns.push(BatchColumn::Computed(Rc::new(marks)));
 }
 
 fn append_build_columns<'a>(batch: &mut Batch<'a>, table: &'a JoinTable, build_rows: Vec<u32>) {

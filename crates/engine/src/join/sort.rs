@@ -5,9 +5,8 @@
 
 use lakeshared_columnar::Bounds;
 
-use super::index::{
-    Block, KeyIndex, Layout, RANKED_BLOCK_SHIFT, get_bloom_bits, get_rank, hash_key,
-};
+use super::blocks::Block;
+use super::index::{KeyIndex, Layout, RANKED_BLOCK_SHIFT, get_bloom_bits, get_rank, hash_key};
 use super::parallel::{compute_offsets, concatenate_slices};
 use crate::kernels::{map_values, run_vectorized};
 use crate::scheduler::map_items;

@@ -139,7 +139,7 @@ fn join_and_distinct_count_larger_than_memory_spill() {
     const ROW_COUNT: i64 = 400_000;
     const MEMORY_BYTES: usize = 4 << 20;
     let rows = create_triples(ROW_COUNT, |index| {
-        [index * 7919 % ROW_COUNT << 20, index, 1]
+        [(index * 7919 % ROW_COUNT) << 20, index, 1]
     });
     let tables = [split_rows(&rows)];
     let distinct_count = Aggregate {
