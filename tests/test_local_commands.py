@@ -1,11 +1,17 @@
 """The `lakeshared local` commands."""
 
+import os
+import re
 import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import (
     Cluster,
+    get_program,
     is_process_running,
     list_process_tree,
     reserve_port_range,
@@ -72,3 +78,56 @@ def test_unknown_directory_and_node_are_reported(cluster, tmp_path):
         Cluster(tmp_path).get_status()
     with pytest.raises(RuntimeError, match='no node named "log9"'):
         cluster.start_node("log9")
+
+
+def list_listening_hosts(pids):
+    """Returns the hexadecimal addresses of the TCP listeners of the processes `pids`."""
+    links = set()
+    for path in (path for pid in pids for path in Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(FileNotFoundError):
+            links.add(str(path.readlink()))
+    tables = "".join(path.read_text() for path in Path("/proc/net").glob("tcp*"))
+    return [
+        fields[1].partition(":")[0]
+        for fields in map(str.split, tables.splitlines())
+        if fields[3] == "0A" and f"socket:[{fields[9]}]" in links
+    ]
+
+
+def test_defaults_are_loopback_a_password_and_private_files(cluster):
+    with cluster.connect() as connection:
+        assert len(connection.info.password) >= 32
+        [(user, backend_pid)] = connection.execute("SELECT system_user, pg_backend_pid()")
+        assert user == "scram-sha-256:postgres"
+        backend_status = Path(f"/proc/{backend_pid}/stat").read_text()
+    postmaster_pid = backend_status.rpartition(") ")[2].split()[1]
+    hosts = list_listening_hosts([postmaster_pid, *(node.pid for node in cluster.list_nodes())])
+    assert set(hosts) == {"0100007F"}
+    for path in [*cluster.directory.iterdir(), *(cluster.directory / "logs").iterdir()]:
+        assert path.stat().st_mode & 0o077 == 0, path
+
+
+def test_mistyped_option_is_reported(cluster):
+    with pytest.raises(RuntimeError, match=r"(?s)--scan-node.*similar argument.*--scan-nodes"):
+        cluster.start("--scan-node", 3)
+    assert cluster.query("SELECT 1") == [(1,)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_full_disk_is_reported_and_creation_can_be_repeated(tmp_path):
+    script = """
+        mount -t tmpfs -o size=8m tmpfs "$1"
+        trap '"$0" local down --data-dir "$1/cluster"' EXIT
+        "$0" local up --data-dir "$1/cluster" "${@:2}" && exit 1
+        cat /dev/zero > "$1/filler" 2> /dev/null
+        "$0" node log1 --config "$1/cluster/cluster.toml" --data-dir "$1/log1" && exit 1
+        mount -o remount,size=2g "$1"
+        "$0" local up --data-dir "$1/cluster" "${@:2}"
+    """
+    with reserve_port_range() as base_port:
+        options = [f"--base-port={base_port}", "--readers=0", "--set=shared_buffers=16MB"]
+        command = ["unshare", "--mount", "bash", "-c", script, get_program("lakeshared"), tmp_path]
+        result = subprocess.run([*command, *options], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert re.search(r"(?s)cannot create the cluster.*No space left on device", result.stderr)
+    assert re.search(r"for node log1 .*No space left on device", result.stderr)
