@@ -11,7 +11,7 @@ import pytest
 
 from harness.differential.compare import describe_difference, get_outcome
 from harness.differential.queries import Query
-from harness.differential.runner import Report, Round
+from harness.differential.runner import SHAPE_PATTERNS, Report, Round
 
 ROUND_COUNT = int(os.environ.get("DIFFERENTIAL_ROUND_COUNT", 36))
 FIRST_SEED = int(os.environ.get("DIFFERENTIAL_FIRST_SEED", 1))
@@ -24,6 +24,7 @@ MIN_FRACTIONS = {
     "image": 0.1,
     "tail": 0.1,
     "top-N": 0.05,
+    **dict.fromkeys(SHAPE_PATTERNS, 0.005),
 }
 
 

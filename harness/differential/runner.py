@@ -18,11 +18,22 @@ from harness.differential.compare import (
     get_outcome,
     list_columnar_scans,
 )
-from harness.differential.queries import TIME_ZONES, Query, QueryGenerator
+from harness.differential.queries import TIME_ZONES, Query
 from harness.differential.schema import CREATE_TYPES_SQL, DATABASE_LOCALES, Table
+from harness.differential.shapes import generate_query
 
 STEP_COUNT = 12
 QUERIES_PER_STEP = int(os.environ.get("DIFFERENTIAL_QUERIES_PER_STEP", 12))
+# How EXPLAIN shows each kind of plan.
+SHAPE_PATTERNS = {
+    "subquery in FROM": r"\) t\d",
+    "subquery in an expression": r"\) subplan_",
+    "NOT IN": "NULL AWARE MARK",
+    "right join": "RIGHT",
+    "UNION ALL": "UNION ALL",
+    "grouping sets": "Pushed Grouping Sets",
+    "DISTINCT ON": r"\) groups",
+}
 
 
 def create_database(cluster: Cluster, name: str) -> None:
@@ -86,9 +97,7 @@ class Round:
                 self.change_storage(writer, reader)
                 with self.write_concurrently(writer, reader):
                     for _ in range(QUERIES_PER_STEP):
-                        self.check_query(
-                            reader, QueryGenerator(self.rng, self.tables).generate_query()
-                        )
+                        self.check_query(reader, generate_query(self.rng, self.tables))
             writer.execute(f"DROP SCHEMA {schema} CASCADE")
 
     def change_storage(self, writer: Connection, reader: Connection) -> None:
@@ -173,5 +182,7 @@ class Round:
         self.report.counts["aggregation"] += any("Pushed Aggregates" in scan for scan in scans)
         self.report.counts["join"] += any("JOIN" in scan["Relations"] for scan in scans)
         self.report.counts["top-N"] += any("Pushed Limit" in scan for scan in scans)
+        for shape, pattern in SHAPE_PATTERNS.items():
+            self.report.counts[shape] += bool(re.search(pattern, str(scans)))
         self.report.counts["image"] += any(scan.get("Image Rows") for scan in scans)
         self.report.counts["tail"] += any(scan.get("Tail Rows") for scan in scans)
