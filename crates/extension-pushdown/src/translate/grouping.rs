@@ -2,10 +2,10 @@
 
 use std::mem::take;
 
-use lakeshared_plan::{Aggregate, AggregateFunction, DataType, Expression, Plan};
+use lakeshared_plan::{Aggregate, AggregateFunction, DataType, Expression, Plan, ScalarFunction};
 use pgrx::pg_sys;
 
-use super::expression::{build_null, build_word, get_expression_type};
+use super::expression::{build_boolean, build_null, build_word, get_expression_type};
 use super::source::{build_append, build_filter};
 use super::{Translator, Unsupported};
 use crate::fragment::Grouping;
@@ -31,6 +31,20 @@ fn cast_to_int8(operand: Expression) -> Expression {
         operand: Box::new(operand),
         target_type: DataType::Int8,
     }
+}
+
+/// Returns a true condition that evaluates `output`, if that is a sum or an average of intervals.
+/// PostgreSQL raises its overflow also for a group that `HAVING` or a limit then discards.
+fn build_overflow_check(output: &Expression) -> Option<Expression> {
+    let Expression::Call {
+        function: ScalarFunction::IntervalTotal(_),
+        ..
+    } = output
+    else {
+        return None;
+    };
+    let is_null = Expression::IsNull(Box::new(output.clone()));
+    Some(Expression::Or(vec![is_null, build_boolean(true)]))
 }
 
 /// What each grouping set aggregates.
@@ -120,7 +134,9 @@ impl Translator {
         if !grouping.sets.is_empty() {
             plan = self.translate_grouping_sets(plan, grouping)?;
         }
-        let conditions = self.translate_expressions(&grouping.conditions)?;
+        let outputs = self.group_outputs.iter().map(|(_, output)| output);
+        let mut conditions: Vec<_> = outputs.filter_map(build_overflow_check).collect();
+        conditions.extend(self.translate_expressions(&grouping.conditions)?);
         Ok(build_filter(plan, conditions))
     }
 
