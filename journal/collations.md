@@ -39,7 +39,8 @@ point. Classes other than `\d` differ by provider and stay in PostgreSQL.
 ## Intervals and float variances
 
 PostgreSQL raises an error if a partial sum of intervals overflows, which depends on the row order. Scan
-nodes also sum the magnitudes, and refuse if any order could overflow.
+nodes also sum the magnitudes, and refuse if any order could overflow. One of 69,120 generated queries
+showed that this check was skipped for a group that `HAVING` discards. It is now a filter on all groups.
 
 A variance from sums of squares loses digits, and one from exact sums (not built) would give digits that
 no plan of PostgreSQL gives. So scan nodes use its transition and combine functions.

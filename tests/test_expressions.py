@@ -184,6 +184,7 @@ def test_interval_aggregates(sessions):
     for sql in (
         "SELECT floor(sqrt(n * 99)), sum(a), avg(a), min(a), max(a) FROM t GROUP BY 1",
         "SELECT sum(a), avg(a), min(a) FROM t WHERE n < 0",
+        "SELECT n % 3, sum(a), avg(a), max(a) FROM t GROUP BY ROLLUP (1)",
         "SELECT a, count(*) FROM t GROUP BY a",
         "SELECT n FROM t ORDER BY a LIMIT 10",
         "SELECT count(*) FROM equal_lengths GROUP BY a",
@@ -197,7 +198,8 @@ def test_interval_aggregates(sessions):
 )
 def test_an_extreme_interval_sum_uses_the_row_path(sessions, values):
     sessions.pages.execute(f"CREATE TABLE t AS SELECT unnest('{{{values}}}'::interval[]) a")
-    assert not sessions.compare_query("SELECT sum(a) FROM t")
+    for suffix in ("", "HAVING count(*) > 9"):
+        assert not sessions.compare_query(f"SELECT sum(a) FROM t {suffix}")
 
 
 @pytest.mark.parametrize("type_name", ["float4", "float8"])
