@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use lakeshared_plan::JoinKind;
-use pgrx::pg_sys::Oid;
+use pgrx::pg_sys::{AttrNumber, Oid};
 use serde::{Deserialize, Serialize};
 
 use crate::fragment::Fragment;
@@ -44,6 +44,15 @@ pub fn is_subset(left: &[i32], right: &[i32]) -> bool {
     left.iter().all(|index| right.contains(index))
 }
 
+/// A unique index that covers all rows of a table and its partitions, and is checked immediately.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UniqueIndex {
+    pub oid: Oid,
+    /// Its only key, if that is a column with the default equality.
+    pub attribute_number: Option<AttrNumber>,
+    pub is_not_null: bool,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TableSource {
     pub range_index: i32,
@@ -52,8 +61,15 @@ pub struct TableSource {
     /// The tables that hold the rows: the relation itself, or its partitions or inheritance
     /// children after pruning.
     pub leaf_oids: Vec<Oid>,
+    pub unique_indexes: Vec<UniqueIndex>,
     pub block_count: u64,
     pub tuple_count: f64,
+}
+
+impl TableSource {
+    pub fn find_unique_index(&self, attribute_number: AttrNumber) -> Option<&UniqueIndex> {
+        (self.unique_indexes.iter()).find(|index| index.attribute_number == Some(attribute_number))
+    }
 }
 
 /// A subquery, a CTE or a `UNION ALL`. Each branch has range indexes of its own.

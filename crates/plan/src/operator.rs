@@ -16,6 +16,8 @@ pub struct ScanColumn {
     /// The column as the query's catalog snapshot defines it. The logged descriptor can be older,
     /// so the missing value comes from here.
     pub descriptor: ColumnDescriptor,
+    /// Whether a unique index guarantees that no two visible rows have equal, non-NULL values.
+    pub is_unique: bool,
 }
 
 /// The rows of one relation that are visible at the query's LSN.
@@ -63,6 +65,8 @@ pub enum AggregateFunction {
     /// The `OpaqueBytes` argument of `NumberFunction::Variance`, from `Float8` values that have
     /// passed `NumberFunction::CheckAverageInput`.
     FloatMoments,
+    /// Any input that is not NULL, of any type. Its content is not read, so it can be a TOAST pointer.
+    AnyValue,
     /// On `Bool`, this is `bool_and`.
     Min,
     /// On `Bool`, this is `bool_or`.

@@ -106,6 +106,7 @@ pub fn create_scan(
         missing_value: Datum::Null,
     };
     let create_column = |(attribute_index, data_type)| ScanColumn {
+        is_unique: false,
         attribute_index,
         data_type,
         descriptor: descriptor.clone(),

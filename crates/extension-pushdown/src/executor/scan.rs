@@ -81,7 +81,7 @@ impl ColumnarScan {
                 })
                 .collect();
             let lsn = match Pointer::from_nullable((*executor).es_snapshot) {
-                Some(snapshot) => get_scan_lsn(&fragment.source, snapshot),
+                Some(snapshot) => get_scan_lsn(&fragment, snapshot),
                 None => Err("the query has no snapshot".to_owned()),
             };
             let runtime_constants = (fragment.runtime_constants.iter().zip(read_list(constants)))

@@ -5,14 +5,15 @@ use std::ptr;
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, Oid, SnapshotData};
 
+use crate::fragment::Fragment;
 use crate::nodes::{Pointer, get_relation_name};
 use crate::settings::{ColumnarMode, MODE};
-use crate::source::Source;
+use crate::source::Input;
 use crate::translate::open_locked_relation;
 
-/// Returns the LSN at which scan nodes see exactly the rows of `source` that `snapshot` sees, or
+/// Returns the LSN at which scan nodes see exactly the rows of `fragment` that `snapshot` sees, or
 /// the reason why there is none.
-pub fn get_scan_lsn(source: &Source, snapshot: Pointer<SnapshotData>) -> Result<Lsn, String> {
+pub fn get_scan_lsn(fragment: &Fragment, snapshot: Pointer<SnapshotData>) -> Result<Lsn, String> {
     if MODE.get() == ColumnarMode::Off {
         return Err("lakeshared.columnar is off".to_owned());
     }
@@ -23,7 +24,8 @@ pub fn get_scan_lsn(source: &Source, snapshot: Pointer<SnapshotData>) -> Result<
     if snapshot.snapshot_type != pg_sys::SnapshotType::SNAPSHOT_MVCC || snapshot.lsn == 0 {
         return Err("the snapshot has no log position".to_owned());
     }
-    for &leaf_oid in source
+    for &leaf_oid in fragment
+        .source
         .list_tables()
         .iter()
         .flat_map(|table| &table.leaf_oids)
@@ -42,7 +44,27 @@ pub fn get_scan_lsn(source: &Source, snapshot: Pointer<SnapshotData>) -> Result<
             ));
         }
     }
+    check_unique_indexes(fragment, snapshot)?;
     Ok(Lsn(snapshot.lsn))
+}
+
+/// Joins and aggregations rely on unique indexes, but an older snapshot can still see duplicates.
+fn check_unique_indexes(
+    fragment: &Fragment,
+    snapshot: Pointer<SnapshotData>,
+) -> Result<(), String> {
+    if fragment.grouping.is_none() && matches!(fragment.source.input, Input::Table(_)) {
+        return Ok(());
+    }
+    let tables = fragment.source.list_tables();
+    let mut indexes = tables.iter().flat_map(|table| &table.unique_indexes);
+    match indexes.find(|index| read_storage_in_snapshot(index.oid, snapshot).is_none()) {
+        Some(index) => Err(format!(
+            "\"{}\" was created after the snapshot",
+            get_relation_name(index.oid)
+        )),
+        None => Ok(()),
+    }
 }
 
 /// A write needs a transaction ID and at least `RowExclusiveLock`, which is held until the

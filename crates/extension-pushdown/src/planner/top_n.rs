@@ -14,8 +14,11 @@ use super::projection::specify_select_list;
 use super::state::{add_note, read_state};
 use super::{Rel, Root, is_scan_or_join, is_updatable_cursor};
 use crate::fragment::Fragment;
-use crate::nodes::Pointer;
-use crate::translate::{MAX_TOP_ROW_COUNT, Unsupported, check_fragment};
+use crate::nodes::{Expr, Pointer};
+use crate::translate::{Unsupported, check_fragment};
+
+/// The estimate for a limit or an offset that is a parameter.
+const DEFAULT_LIMIT: f64 = 1000.0;
 
 /// Adds a path for a query without `ORDER BY` and `LIMIT`.
 pub fn add_final_path(root: Root, input_rel: Rel, rel: Rel) {
@@ -82,10 +85,7 @@ fn specify_top_n(root: Root, input: &ScanSpecification) -> Result<ScanSpecificat
     for clause in &mut top_n.clauses {
         clause.key = clause.key.substitute(&lowered_outputs);
     }
-    let limit = match root.limit_tuples {
-        ..0.0 => MAX_TOP_ROW_COUNT as f64,
-        limit => limit,
-    };
+    let limit = estimate_count(top_n.limit) + top_n.offset.map_or(0.0, estimate_count);
     Ok(ScanSpecification {
         fragment: check_fragment(Fragment {
             top_n: Some(top_n),
@@ -96,6 +96,14 @@ fn specify_top_n(root: Root, input: &ScanSpecification) -> Result<ScanSpecificat
         remote_cost: input.remote_cost + input.transferred_row_count,
         transferred_row_count: input.transferred_row_count.min(limit),
     })
+}
+
+/// Estimates a limit or an offset. `limit_tuples` is unknown above an aggregation.
+fn estimate_count(node: Expr) -> f64 {
+    match node.downcast::<pg_sys::Const>() {
+        Some(constant) if !constant.constisnull => constant.constvalue.value() as f64,
+        _ => DEFAULT_LIMIT,
+    }
 }
 
 fn add_sorted_path(

@@ -28,9 +28,10 @@ use pgrx::pg_sys::{self, AttrNumber};
 
 use self::aggregate::check_equality_operator;
 pub use self::aggregate::check_grouping_operator;
+pub use self::allowlist::get_comparison_operator;
 pub use self::source::check_join_key;
 pub use self::table::open_locked_relation;
-pub use self::top_n::{MAX_TOP_ROW_COUNT, check_sort_operator};
+pub use self::top_n::check_sort_operator;
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, insert_unique};
 

@@ -75,7 +75,7 @@ impl Translator {
             false => self.prune_partitions(table, clauses),
         };
         let inputs = (leaf_oids.iter())
-            .map(|&leaf_oid| describe_table_scan(table.relation_oid, leaf_oid, &attribute_numbers))
+            .map(|&leaf_oid| describe_table_scan(table, leaf_oid, &attribute_numbers))
             .map(|scan| build_filter(Plan::Scan(scan), predicates.clone()));
         Ok(build_append(inputs.collect()))
     }

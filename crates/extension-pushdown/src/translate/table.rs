@@ -7,6 +7,7 @@ use pgrx::PgRelation;
 use pgrx::pg_sys::{self, AttrNumber, Oid};
 
 use super::allowlist::get_data_type;
+use crate::source::TableSource;
 
 /// Copies `value`. A varlena is detoasted.
 ///
@@ -42,9 +43,9 @@ pub fn get_leaf_attribute_number(parent_oid: Oid, leaf_oid: Oid, number: AttrNum
     unsafe { pg_sys::get_attnum(leaf_oid, pg_sys::get_attname(parent_oid, number, false)) }
 }
 
-/// Describes a scan of `leaf_oid` for the columns that have `attribute_numbers` in `parent_oid`.
+/// Describes a scan of `leaf_oid` for the columns that have `attribute_numbers` in `parent`.
 pub fn describe_table_scan(
-    parent_oid: Oid,
+    parent: &TableSource,
     leaf_oid: Oid,
     attribute_numbers: &[AttrNumber],
 ) -> TableScan {
@@ -52,13 +53,15 @@ pub fn describe_table_scan(
     // SAFETY: The relation is open and locked.
     let table = unsafe { build_descriptor(relation.as_ptr(), to_relation_id(relation.rd_locator)) };
     let describe_column = |&parent_number: &AttrNumber| {
-        let attribute_number = get_leaf_attribute_number(parent_oid, leaf_oid, parent_number);
+        let attribute_number =
+            get_leaf_attribute_number(parent.relation_oid, leaf_oid, parent_number);
         let attribute_index = (attribute_number - 1) as usize;
         let descriptor = table.columns[attribute_index].clone();
         ScanColumn {
             attribute_index,
             data_type: get_data_type(descriptor.type_oid.into()),
             descriptor,
+            is_unique: parent.find_unique_index(parent_number).is_some(),
         }
     };
     TableScan {

@@ -88,6 +88,7 @@ fn read_column(
     descriptor: ColumnDescriptor,
 ) -> Result<Vec<i64>, ScanError> {
     let scan_column = ScanColumn {
+        is_unique: false,
         attribute_index,
         data_type: DataType::Int8,
         descriptor,

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use lakeshared_plan::ComparisonOperator;
 use pgrx::pg_sys::{self, AppendRelInfo};
 
 use super::condition::apply_restrictions;
@@ -9,8 +10,8 @@ use super::subplan::SubplanScope;
 use super::{Description, get_range_entry};
 use crate::nodes::{Pointer, read_c_string, read_list};
 use crate::planner::{Rel, Root};
-use crate::source::{Input, Source, TableSource};
-use crate::translate::Unsupported;
+use crate::source::{Input, Source, TableSource, UniqueIndex};
+use crate::translate::{Unsupported, get_comparison_operator};
 
 pub fn is_user_table(root: Root, rel: Rel) -> bool {
     if rel.relid == 0 || rel.rtekind != pg_sys::RTEKind::RTE_RELATION {
@@ -79,6 +80,32 @@ fn check_storage(relation_oid: pg_sys::Oid) -> Result<pg_sys::Oid, Unsupported> 
     }
 }
 
+fn list_unique_indexes(rel: Rel) -> Vec<UniqueIndex> {
+    // SAFETY: The list holds indexes, whose arrays have an element for each of at least one key.
+    unsafe {
+        let describe_index = |index: Pointer<pg_sys::IndexOptInfo>| {
+            let (number, type_oid) = (*index.indexkeys, *index.opcintype);
+            let strategy = pg_sys::BTEqualStrategyNumber as i16;
+            let operator_oid =
+                pg_sys::get_opfamily_member(*index.opfamily, type_oid, type_oid, strategy);
+            let is_column = index.nkeycolumns == 1
+                && number > 0
+                && get_comparison_operator(operator_oid) == Some(ComparisonOperator::Equal);
+            UniqueIndex {
+                oid: index.indexoid,
+                attribute_number: is_column.then_some(number as pg_sys::AttrNumber),
+                is_not_null: is_column && pg_sys::bms_is_member(number, rel.notnullattnums),
+            }
+        };
+        (read_list::<pg_sys::IndexOptInfo>(rel.indexlist).into_iter())
+            .filter(|index| {
+                index.unique && index.immediate && index.indpred.is_null() && !index.hypothetical
+            })
+            .map(describe_index)
+            .collect()
+    }
+}
+
 /// Without `lowers_subplans`, PostgreSQL evaluates the conditions that contain a subquery.
 pub fn describe_table(
     root: Root,
@@ -92,6 +119,7 @@ pub fn describe_table(
         alias: get_alias(root, rel),
         relation_oid: get_range_entry(root, rel).relid,
         leaf_oids: leaf_oids.collect::<Result<_, _>>()?,
+        unique_indexes: list_unique_indexes(rel),
         block_count: leaves.iter().map(|leaf| u64::from(leaf.pages)).sum(),
         tuple_count: leaves.iter().map(|leaf| leaf.tuples).sum(),
     };

@@ -2,6 +2,7 @@
 
 mod cost;
 mod graph;
+mod reduction;
 mod search;
 
 use lakeshared_plan::JoinKind;
@@ -10,6 +11,7 @@ use pgrx::pg_sys;
 pub use self::cost::estimate_fragment_cost;
 use self::cost::{Estimate, Matching, estimate_join, get_mirror_kind};
 use self::graph::{JoinGraph, NodeSet};
+use self::reduction::reduce_subquery;
 use crate::fragment::Fragment;
 use crate::nodes::insert_unique;
 use crate::source::{Condition, Input, Source, is_subset};
@@ -85,17 +87,47 @@ impl Optimizer {
             return source.clone();
         };
         let inputs = [&join.probe, &join.build].map(|input| self.optimize_source(input));
-        let [left, right] = inputs.each_ref().map(|input| self.get_estimate(input));
-        let matching = match_conditions(
-            &join.conditions,
-            &inputs[1].list_range_indexes(),
-            right.row_count,
-        );
-        let choice = estimate_join(join.kind, &left, &right, &matching);
-        apply_predicates(
-            build_join(join.kind, inputs, join.conditions.clone(), choice),
-            &source.predicates,
-        )
+        let joined = self.build_join(join.kind, inputs, join.conditions.clone());
+        apply_predicates(joined, &source.predicates)
+    }
+
+    /// Joins two optimized inputs, with the cheaper one as the build side.
+    fn build_join(
+        &self,
+        kind: JoinKind,
+        [mut left, mut right]: [Source; 2],
+        conditions: Vec<Condition>,
+    ) -> Source {
+        let estimate = |left: &Source, right: &Source| {
+            let matching =
+                match_conditions(&conditions, &right.list_range_indexes(), right.row_count);
+            estimate_join(
+                kind,
+                &self.get_estimate(left),
+                &self.get_estimate(right),
+                &matching,
+            )
+        };
+        let row_count = estimate(&left, &right).0.row_count;
+        if !matches!(kind, JoinKind::Full | JoinKind::NullAwareMark)
+            && let Some(reduced) = reduce_subquery(&right, &left, &conditions)
+        {
+            right = reduced;
+        } else if matches!(kind, JoinKind::Inner | JoinKind::Semi)
+            && let Some(reduced) = reduce_subquery(&left, &right, &conditions)
+        {
+            left = reduced;
+        }
+        let (Estimate { cost, .. }, is_mirrored) = estimate(&left, &right);
+        let join = match get_mirror_kind(kind).filter(|_| is_mirrored) {
+            Some(mirror_kind) => Source::join(mirror_kind, right, left, conditions),
+            None => Source::join(kind, left, right, conditions),
+        };
+        Source {
+            row_count,
+            cost,
+            ..join
+        }
     }
 
     fn get_estimate(&self, source: &Source) -> Estimate {
@@ -131,25 +163,6 @@ fn match_conditions(
         }
     }
     matching
-}
-
-/// `choice` is a result of `estimate_join` for `kind` and the two inputs.
-fn build_join(
-    kind: JoinKind,
-    [left, right]: [Source; 2],
-    conditions: Vec<Condition>,
-    choice: (Estimate, bool),
-) -> Source {
-    let (estimate, is_mirrored) = choice;
-    let join = match get_mirror_kind(kind).filter(|_| is_mirrored) {
-        Some(mirror_kind) => Source::join(mirror_kind, right, left, conditions),
-        None => Source::join(kind, left, right, conditions),
-    };
-    Source {
-        row_count: estimate.row_count,
-        cost: estimate.cost,
-        ..join
-    }
 }
 
 fn apply_predicates<'a>(

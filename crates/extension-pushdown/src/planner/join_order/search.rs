@@ -7,7 +7,7 @@ use pgrx::pg_sys;
 
 use super::cost::{Estimate, Matching, estimate_join};
 use super::graph::{Dependency, Edge, EquivalenceClass, JoinGraph, Member, NodeSet, iterate_nodes};
-use super::{Optimizer, apply_predicates, build_join, match_conditions};
+use super::{Optimizer, apply_predicates, match_conditions};
 use crate::node_builders::build_comparison;
 use crate::source::{Condition, Input, KeyOperand, Source};
 
@@ -18,8 +18,7 @@ const MAX_EXHAUSTIVE_NODE_COUNT: usize = 10;
 struct Tree {
     nodes: NodeSet,
     estimate: Estimate,
-    /// The left and right inputs, and whether the left one is the build side.
-    inputs: Option<(Rc<Tree>, Rc<Tree>, bool)>,
+    inputs: Option<[Rc<Tree>; 2]>,
 }
 
 /// Returns the cheapest join tree that the search finds.
@@ -36,7 +35,10 @@ pub fn search_join_order(graph: &JoinGraph, optimizer: &Optimizer) -> Source {
     let tree = (leaves.len() <= MAX_EXHAUSTIVE_NODE_COUNT)
         .then(|| graph.search_exhaustively(&leaves))
         .flatten();
-    graph.build_source(&tree.unwrap_or_else(|| graph.search_greedily(leaves)))
+    graph.build_source(
+        &tree.unwrap_or_else(|| graph.search_greedily(leaves)),
+        optimizer,
+    )
 }
 
 /// Returns the member in `nodes` with the fewest values, to which a join has limited the others.
@@ -74,10 +76,7 @@ impl JoinGraph {
     /// Repeatedly makes the join that adds the fewest rows to its larger input.
     fn search_greedily(&self, mut trees: Vec<Rc<Tree>>) -> Rc<Tree> {
         let get_growth = |tree: &Tree| {
-            let inputs = tree
-                .inputs
-                .iter()
-                .flat_map(|(left, right, _)| [left, right]);
+            let inputs = tree.inputs.iter().flatten();
             tree.estimate.row_count
                 / inputs
                     .map(|input| input.estimate.row_count)
@@ -124,7 +123,7 @@ impl JoinGraph {
             return None;
         }
         let edges = self.list_edges(left.nodes, right.nodes);
-        let (estimate, is_mirrored) = match self.get_dependency(right.nodes) {
+        let estimate = match self.get_dependency(right.nodes) {
             Some(dependency) if dependency.required_nodes & !left.nodes == 0 => {
                 let right_indexes =
                     &self.nodes[right.nodes.trailing_zeros() as usize].range_indexes;
@@ -133,25 +132,25 @@ impl JoinGraph {
                     right_indexes,
                     right.estimate.row_count,
                 );
-                let (mut estimate, is_mirrored) =
+                let (mut estimate, _) =
                     estimate_join(dependency.kind, &left.estimate, &right.estimate, &matching);
                 edges.for_each(|edge| estimate.row_count *= edge.condition.selectivity);
                 estimate.row_count = estimate.row_count.max(1.0);
-                (estimate, is_mirrored)
+                estimate
             }
             None if left.nodes < right.nodes => {
                 let matching = self.match_inner_join(left.nodes, right.nodes);
                 if !allows_cross_join && matching.key_count == 0 && edges.count() == 0 {
                     return None;
                 }
-                estimate_join(JoinKind::Inner, &left.estimate, &right.estimate, &matching)
+                estimate_join(JoinKind::Inner, &left.estimate, &right.estimate, &matching).0
             }
             _ => return None,
         };
         Some(Tree {
             nodes: left.nodes | right.nodes,
             estimate,
-            inputs: Some((left.clone(), right.clone(), is_mirrored)),
+            inputs: Some([left.clone(), right.clone()]),
         })
     }
 
@@ -199,8 +198,8 @@ impl JoinGraph {
         }
     }
 
-    fn build_source(&self, tree: &Tree) -> Source {
-        let Some((left, right, is_mirrored)) = &tree.inputs else {
+    fn build_source(&self, tree: &Tree, optimizer: &Optimizer) -> Source {
+        let Some([left, right]) = &tree.inputs else {
             let source = self.nodes[tree.nodes.trailing_zeros() as usize]
                 .source
                 .clone();
@@ -209,7 +208,7 @@ impl JoinGraph {
             });
             return apply_predicates(source, edges.map(|edge| &edge.condition));
         };
-        let inputs = [self.build_source(left), self.build_source(right)];
+        let inputs = [left, right].map(|input| self.build_source(input, optimizer));
         let edges = (self.list_edges(left.nodes, right.nodes)).map(|edge| edge.condition.clone());
         let (kind, conditions, predicates) = match self.get_dependency(right.nodes) {
             Some(dependency) => (
@@ -225,7 +224,8 @@ impl JoinGraph {
         };
         Source {
             predicates,
-            ..build_join(kind, inputs, conditions, (tree.estimate, *is_mirrored))
+            row_count: tree.estimate.row_count,
+            ..optimizer.build_join(kind, inputs, conditions)
         }
     }
 }
