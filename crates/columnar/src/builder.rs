@@ -88,6 +88,20 @@ impl ColumnBuilder {
         self.integers.len()
     }
 
+    /// `row` is not NULL.
+    #[inline]
+    pub fn get_value(&self, row: usize) -> Value<'_> {
+        let integer = self.integers[row];
+        match &self.state {
+            State::Words => Value::Word(integer),
+            State::Scaled { scale } => Value::Scaled {
+                mantissa: integer,
+                scale: scale.unwrap_or(0),
+            },
+            State::Datums { datums, .. } => Value::Bytes(datums.as_list().get(integer as usize)),
+        }
+    }
+
     pub fn get_byte_size(&self) -> usize {
         let datum_size = match &self.state {
             State::Datums { datums, .. } => datums.get_byte_size(),

@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use lakeshared_columnar::Bitmap;
 
+const STREAM_PREFETCH_BYTES: usize = 2048;
+
 /// `kernel` must be marked `#[inline(always)]`, or it is compiled only for the baseline.
 #[multiversion::multiversion(targets(
     "x86_64+avx512f+avx512bw+avx512dq+avx512vl+avx2+bmi1+bmi2+popcnt",
@@ -86,6 +88,22 @@ pub fn prefetch<T>(value: &T) {
     }
 }
 
+/// Starts loading the memory that a sequential loop reaches `STREAM_PREFETCH_BYTES` after `chunk`.
+#[inline(always)]
+fn prefetch_ahead<T>(chunk: &[T; 64]) {
+    #[cfg(target_arch = "x86_64")]
+    for offset in (0..size_of_val(chunk)).step_by(64) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        let address = chunk
+            .as_ptr()
+            .wrapping_byte_add(STREAM_PREFETCH_BYTES + offset);
+        // SAFETY: Every x86-64 processor has SSE, and a prefetch accepts any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (chunk, STREAM_PREFETCH_BYTES);
+}
+
 pub fn gather_values<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
     map_values(indexes, move |index| values[index as usize])
 }
@@ -95,10 +113,10 @@ pub fn build_mask<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> Bitma
     build_zipped_mask(values, values, move |value, _| predicate(value))
 }
 
-pub fn build_zipped_mask<T: Copy>(
+pub fn build_zipped_mask<T: Copy, U: Copy>(
     left: &[T],
-    right: &[T],
-    predicate: impl Fn(T, T) -> bool,
+    right: &[U],
+    predicate: impl Fn(T, U) -> bool,
 ) -> Bitmap {
     assert_eq!(left.len(), right.len());
     let (left_chunks, left_rest) = left.as_chunks::<64>();
@@ -109,6 +127,7 @@ pub fn build_zipped_mask<T: Copy>(
         #[inline(always)]
         move || {
             for ((word, left), right) in output.iter_mut().zip(left_chunks).zip(right_chunks) {
+                prefetch_ahead(left);
                 *word = build_mask_word(left, right, &predicate);
             }
             if let Some(word) = output.get_mut(left_chunks.len()) {
@@ -120,7 +139,11 @@ pub fn build_zipped_mask<T: Copy>(
 }
 
 #[inline(always)]
-fn build_mask_word<T: Copy>(left: &[T], right: &[T], predicate: &impl Fn(T, T) -> bool) -> u64 {
+fn build_mask_word<T: Copy, U: Copy>(
+    left: &[T],
+    right: &[U],
+    predicate: &impl Fn(T, U) -> bool,
+) -> u64 {
     let mut flags = [0u8; 64];
     for ((flag, &left), &right) in flags.iter_mut().zip(left).zip(right) {
         *flag = if predicate(left, right) { 0xff } else { 0 };
@@ -229,6 +252,7 @@ pub fn sum_masked<T: Copy + Into<u64>>(codes: &[T], mask: &Bitmap) -> i64 {
         move || {
             let (mut sums, (chunks, rest)) = ([0; 64], codes.as_chunks::<64>());
             for (chunk, &word) in chunks.iter().zip(mask.as_words()) {
+                prefetch_ahead(chunk);
                 add_chunk(&mut sums, chunk, word);
             }
             let (mut rest_sums, last_word) = ([0; 64], mask.as_words().last().copied());

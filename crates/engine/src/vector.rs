@@ -32,14 +32,6 @@ impl Rows {
         }
     }
 
-    #[inline]
-    pub fn get(&self, position: usize) -> usize {
-        match self {
-            Rows::Range { start, .. } => start + position,
-            Rows::Indexes(indexes) => indexes[position] as usize,
-        }
-    }
-
     pub fn select_bits(&self, bitmap: &Bitmap) -> Bitmap {
         match self {
             &Rows::Range { start, len } => bitmap.copy_range(start..start + len),

@@ -15,6 +15,9 @@ pub struct ScanNodeStatus {
     pub table_memory_limit_bytes: u64,
     pub query_memory_bytes: u64,
     pub query_memory_limit_bytes: u64,
+    pub aggregate_cache_bytes: u64,
+    /// The rows that this node has not scanned because of its aggregate cache.
+    pub cached_row_count: u64,
     /// Local disk space of cached files, evicted columns and spilled queries.
     pub disk_bytes: u64,
 }

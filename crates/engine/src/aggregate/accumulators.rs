@@ -7,6 +7,7 @@ use std::rc::Rc;
 use lakeshared_columnar::{Bitmap, Column};
 use lakeshared_plan::{ArithmeticOperator, DataType};
 
+use super::any_value::AnyValues;
 use super::extremum::Extremum;
 use super::grouper::GroupIds;
 use super::moments::Moments;
@@ -33,6 +34,7 @@ struct ArgumentState<'a> {
     exact_sum: Option<ExactSum>,
     float_sums: Option<Vec<f64>>,
     moments: Option<Vec<Moments>>,
+    any_values: Option<AnyValues>,
     min: Option<Extremum>,
     max: Option<Extremum>,
 }
@@ -54,6 +56,7 @@ impl<'a> Accumulators<'a> {
                 exact_sum: has_exact_sum.then(|| ExactSum::new(sum_count)),
                 float_sums: has(Function::SumFloat).then(Vec::new),
                 moments: has(Function::Moments).then(Vec::new),
+                any_values: has(Function::AnyValue).then(|| AnyValues::new(data_type)),
                 min: has(Function::Min).then(|| Extremum::new(data_type, Ordering::Less)),
                 max: has(Function::Max).then(|| Extremum::new(data_type, Ordering::Greater)),
             }
@@ -116,6 +119,7 @@ impl ArgumentState<'_> {
         (self.null_counts.capacity() + self.float_sums.as_ref().map_or(0, Vec::capacity)) * 8
             + self.moments.as_ref().map_or(0, Vec::capacity) * size_of::<Moments>()
             + self.exact_sum.as_ref().map_or(0, ExactSum::get_byte_size)
+            + self.any_values.as_ref().map_or(0, AnyValues::get_byte_size)
             + extrema.map(Extremum::get_byte_size).sum::<usize>()
     }
 
@@ -154,6 +158,9 @@ impl ArgumentState<'_> {
             for row in valid_rows.iter_ones() {
                 moments[groups.get(row)].add_value(vector.get_value(row))?;
             }
+        }
+        if let Some(any_values) = &mut self.any_values {
+            any_values.add_rows(group_count, groups, &valid_rows, vector);
         }
         for extremum in self.min.iter_mut().chain(&mut self.max) {
             extremum.add_rows(group_count, groups, &valid_rows, vector)?;
@@ -201,6 +208,11 @@ impl ArgumentState<'_> {
                 builder.push_word(encode_float(data_type, sums[groups.start + row]));
                 Ok(())
             }),
+            Function::AnyValue => Ok(self
+                .any_values
+                .as_ref()
+                .expect(MISSING_STATE)
+                .build_column(groups)),
             Function::Moments => build_column(DataType::OpaqueBytes, &validity, |row, builder| {
                 self.moments.as_ref().expect(MISSING_STATE)[groups.start + row].append_to(builder);
                 Ok(())

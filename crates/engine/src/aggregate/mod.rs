@@ -6,6 +6,7 @@
 
 mod accumulators;
 mod aggregator;
+mod any_value;
 mod cache;
 mod dense;
 mod extremum;

@@ -21,6 +21,7 @@ pub enum Function {
     Moments,
     Min,
     Max,
+    AnyValue,
 }
 
 /// One grouped aggregation. Its output columns are the keys and then the results.
@@ -106,7 +107,8 @@ impl AggregationPlan {
             let (argument, filter) = (aggregate.argument.as_ref(), aggregate.filter.as_ref());
             let percentile = get_percentile(aggregate.function);
             let needs_pairs = percentile.is_some()
-                || (aggregate.is_distinct && !matches!(function, Function::Min | Function::Max));
+                || (aggregate.is_distinct
+                    && !matches!(function, Function::Min | Function::Max | Function::AnyValue));
             match argument.filter(|_| needs_pairs) {
                 None => {
                     plain_calls.push(Call {
@@ -292,7 +294,9 @@ impl Function {
             Function::Count | Function::SumInteger | Function::SumCounts => DataType::Int8,
             Function::SumNumeric => DataType::Numeric,
             Function::Moments => DataType::OpaqueBytes,
-            Function::SumFloat | Function::Min | Function::Max => argument_type,
+            Function::SumFloat | Function::Min | Function::Max | Function::AnyValue => {
+                argument_type
+            }
         }
     }
 
@@ -320,6 +324,7 @@ fn resolve_function(
         (AggregateFunction::Sum, Some(DataType::Int8 | DataType::Numeric)) => Function::SumNumeric,
         (AggregateFunction::Sum, Some(data_type)) if is_integer(data_type) => Function::SumInteger,
         (AggregateFunction::Sum, Some(data_type)) if is_float(data_type) => Function::SumFloat,
+        (AggregateFunction::AnyValue, Some(_)) => Function::AnyValue,
         (AggregateFunction::FloatMoments, Some(DataType::Float8)) => Function::Moments,
         (AggregateFunction::Min, Some(data_type)) if is_comparable(data_type) => Function::Min,
         (AggregateFunction::Max, Some(data_type)) if is_comparable(data_type) => Function::Max,

@@ -134,7 +134,7 @@ fn apply_checked(operator: ArithmeticOperator, left: i64, right: i64) -> Option<
 }
 
 /// Returns `None` if some operands within the bounds overflow an `i64` or divide by zero.
-fn compute_result_bounds(
+pub fn compute_result_bounds(
     operator: ArithmeticOperator,
     left: Bounds,
     right: Bounds,

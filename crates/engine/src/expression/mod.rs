@@ -10,6 +10,7 @@ mod compile;
 mod conditional;
 pub mod datetime;
 mod like;
+mod linear;
 mod operand;
 mod predicate;
 mod time_zone;
@@ -102,17 +103,9 @@ impl Scalar {
             ScalarKind::Column(index) => return Ok(batch.columns[*index].get_vector()),
             ScalarKind::Constant(constant) => constant.repeat(active.len()),
             ScalarKind::Predicate(predicate) => predicate.evaluate(batch, active)?.into_vector(),
-            ScalarKind::Arithmetic {
-                operator,
-                left,
-                right,
-            } => arithmetic::apply_operator(
-                *operator,
-                data_type,
-                &evaluate(left)?,
-                &evaluate(right)?,
-                active,
-            )?,
+            ScalarKind::Arithmetic { .. } => {
+                return linear::evaluate_arithmetic(self, batch, active);
+            }
             ScalarKind::Negate(operand) => {
                 arithmetic::negate_vector(data_type, &evaluate(operand)?, active)?
             }

@@ -14,6 +14,7 @@ use crate::vector::{Rows, Vector};
 /// With more ranges than this, one table lookup is cheaper than one pass for each range.
 pub const MAX_RANGE_COUNT: usize = 8;
 
+#[derive(Clone)]
 pub enum Operand<'a> {
     Encoded {
         column: &'a Column,

@@ -7,14 +7,14 @@ use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::{ComparisonOperator, DataType};
 
 use super::Scalar;
-use super::operand::Operand;
+use super::operand::{CodeSlice, Operand};
 use super::value_test::ValueTest;
 use crate::Result;
 use crate::batch::Batch;
 use crate::kernels::{
     build_zipped_mask, fill_masked, intersect_validity, subtract_rows, try_filter_rows,
 };
-use crate::value::compare_values;
+use crate::value::{compare_values, is_float};
 use crate::vector::{Vector, align_scales, combine_validity};
 
 #[derive(Debug)]
@@ -74,11 +74,22 @@ impl Predicate {
                 left,
                 right,
             } => {
-                let vectors = (
-                    left.evaluate(batch, active)?,
-                    right.evaluate(batch, active)?,
+                let operands = (
+                    Operand::new(left, batch, active)?,
+                    Operand::new(right, batch, active)?,
                 );
-                compare_vectors(*operator, left.data_type, vectors, active)
+                match compare_narrow_codes(*operator, left.data_type, &operands, active) {
+                    Some(truth) => Ok(truth),
+                    None => {
+                        // The batch keeps a decoded column for later expressions.
+                        let decode = |scalar: &Scalar, operand: Operand<'_>| match operand {
+                            Operand::Encoded { .. } => scalar.evaluate(batch, active),
+                            Operand::Decoded(vector) => Ok(vector),
+                        };
+                        let vectors = (decode(left, operands.0)?, decode(right, operands.1)?);
+                        compare_vectors(*operator, left.data_type, vectors, active)
+                    }
+                }
             }
             Predicate::And(operands) => evaluate_conjunction(operands, active, |operand, rows| {
                 operand.evaluate(batch, rows)
@@ -164,6 +175,41 @@ fn evaluate_conjunction(
     Ok(Truth {
         true_rows,
         null_rows: Some(undecided_rows).filter(Bitmap::has_ones),
+    })
+}
+
+/// Compares stored 16-bit codes, such as those of two dates, in 32-bit lanes.
+fn compare_narrow_codes(
+    operator: ComparisonOperator,
+    data_type: DataType,
+    (left, right): &(Operand<'_>, Operand<'_>),
+    active: &Bitmap,
+) -> Option<Truth> {
+    let has_validity = left.get_validity().is_some() || right.get_validity().is_some();
+    if !data_type.is_by_value() || is_float(data_type) || has_validity {
+        return None;
+    }
+    let ((CodeSlice::U16(left), left_base), (CodeSlice::U16(right), right_base)) =
+        (left.get_codes(), right.get_codes())
+    else {
+        return None;
+    };
+    // The operands are equal if the codes differ by this much. No codes differ by 2^17.
+    let equal_difference = right_base
+        .saturating_sub(left_base)
+        .clamp(-1 << 17, 1 << 17) as i32;
+    let [if_less, if_equal, if_greater] = [Ordering::Less, Ordering::Equal, Ordering::Greater]
+        .map(|ordering| is_satisfied(operator, ordering));
+    let mut true_rows = build_zipped_mask(left, right, move |left, right| {
+        let difference = i32::from(left) - i32::from(right);
+        (if_less & (difference < equal_difference))
+            | (if_equal & (difference == equal_difference))
+            | (if_greater & (difference > equal_difference))
+    });
+    true_rows.intersect(active);
+    Some(Truth {
+        true_rows,
+        null_rows: None,
     })
 }
 

@@ -96,7 +96,7 @@ pub fn hash_keys(keys: &[Scalar], batch: &Batch<'_>, seed: u64) -> Result<Vec<u6
 }
 
 /// Returns a word for each row. Equal values give equal words in every vector. NULL gives zero.
-pub fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
+fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     let rows = Bitmap::new(vector.values.len(), true);
     if data_type == DataType::Numeric {
         return Ok(Rc::new(hash_numerics(vector, &rows)?).replace_nulls_with_zero());

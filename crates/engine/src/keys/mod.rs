@@ -3,5 +3,5 @@
 mod encoder;
 mod table;
 
-pub use encoder::{DictionaryCache, KeyEncoder, hash_keys, hash_values};
+pub use encoder::{DictionaryCache, KeyEncoder, hash_keys};
 pub use table::{HASH_MULTIPLIER, KeyList, KeyTable};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Value};
-use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
+use lakeshared_plan::AggregateFunction::{AnyValue, Count, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{Aggregate, ArithmeticOperator, ComparisonOperator, DataType, Plan};
 use lakeshared_types::Datum;
@@ -295,9 +295,15 @@ fn groupings_larger_than_memory_spill() {
         is_distinct: true,
         ..create_call(Count, Some(Column(2)))
     };
+    // The text depends on the key, unless either is NULL.
+    let any_text = Aggregate {
+        filter: Some(Expression::Not(Expression::IsNull(Column(0).into()).into())),
+        ..create_call(AnyValue, Some(Column(1)))
+    };
     let other_aggregates = vec![
         create_call(Min, Some(Column(1))),
         create_call(Max, Some(Column(2))),
+        any_text,
         distinct_count,
     ];
     // The steps select partitioning by range and by hash.

@@ -244,6 +244,7 @@ fn compute_aggregate(aggregate: &Aggregate, types: &[DataType], rows: &[Row]) ->
     let result = match aggregate.function {
         AggregateFunction::Count => return Ok(Datum::Word(values.len() as i64)),
         AggregateFunction::FloatMoments => unreachable!("its result depends on the row order"),
+        AggregateFunction::AnyValue => values.pop(),
         AggregateFunction::Min => values.into_iter().min_by(compare_typed),
         AggregateFunction::Max => values.into_iter().max_by(compare_typed),
         AggregateFunction::Percentile {

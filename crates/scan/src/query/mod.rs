@@ -108,6 +108,8 @@ impl QueryServer {
             table_memory_limit_bytes: store.get_limits().memory_bytes as u64,
             query_memory_bytes: self.admission.get_memory_bytes() as u64,
             query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
+            aggregate_cache_bytes: self.query_resources.get_aggregate_cache_bytes() as u64,
+            cached_row_count: self.query_resources.get_cached_row_count(),
             disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
         }
     }

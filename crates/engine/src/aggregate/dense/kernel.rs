@@ -161,9 +161,16 @@ impl<'a> KeyTerm<'a> {
             }),
             Some(table) if table.len() <= 8 && table.iter().all(|&integer| integer < 16) => {
                 // A table of 4-bit entries fits in one lane, and a shift is faster than a gather.
-                let packed = (table.iter().rev()).fold(0, |packed, &integer| packed << 4 | integer);
+                let packed = pack_table(table) as u32;
                 self.add_positions(slots, rows, move |code| {
                     (packed.wrapping_shr(code.wrapping_add(base) << 2) & 15).wrapping_sub(min)
+                })
+            }
+            Some(table) if table.len() <= 16 && table.iter().all(|&integer| integer < 16) => {
+                let packed = pack_table(table);
+                self.add_positions(slots, rows, move |code| {
+                    (packed.wrapping_shr(code.wrapping_add(base) << 2) as u32 & 15)
+                        .wrapping_sub(min)
                 })
             }
             Some(table) => self.add_positions(slots, rows, move |code| {
@@ -192,6 +199,11 @@ impl<'a> KeyTerm<'a> {
             });
         })
     }
+}
+
+/// Returns up to 16 entries of 4 bits each.
+fn pack_table(table: &[u32]) -> u64 {
+    (table.iter().rev()).fold(0, |packed, &integer| packed << 4 | u64::from(integer))
 }
 
 /// The part of a row's increments that one argument contributes.
