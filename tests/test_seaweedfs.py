@@ -20,6 +20,7 @@ def server():
 def deployment(server, monkeypatch):
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", server.access_key_id)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", server.secret_access_key)
+    monkeypatch.delenv("AWS_SESSION_TOKEN", raising=False)
     with prepare_deployment() as deployment:
         yield deployment
 

@@ -126,6 +126,10 @@ impl InitArguments {
                 anyhow!("set the environment variable {name}, or pass --instance-role")
             }),
         };
+        ensure!(
+            self.instance_role || std::env::var_os("AWS_SESSION_TOKEN").is_none(),
+            "AWS_SESSION_TOKEN is set, but nodes need a long-term key or --instance-role"
+        );
         let default_endpoint = format!("https://s3.{}.amazonaws.com", self.region);
         Ok(ObjectStoreConfig {
             endpoint: self.endpoint.clone().unwrap_or(default_endpoint),

@@ -31,9 +31,17 @@ pub enum ConfigError {
 }
 
 /// A string that `Debug` does not print.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Secret(pub String);
+
+impl<'de> Deserialize<'de> for Secret {
+    /// Replaces the standard error, which would quote a secret that is written as a number.
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Secret, D::Error> {
+        let result = String::deserialize(deserializer).map(Secret);
+        result.map_err(|_| serde::de::Error::custom("a secret must be a quoted string"))
+    }
+}
 
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -74,3 +74,56 @@ fn validate_name(subject: &str, name: &str) -> Result<(), String> {
          digits, '-', '_' and '.', not {name:?}"
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALID_TEXT: &str = r#"
+        format_version = 1
+        cluster_id = "test"
+        cluster_secret = "0123456789abcdefghijklmn"
+        retention = "5m"
+        shard_map = { shard_count = 4, blocks_per_stripe = 64 }
+        nodes = [
+            { name = "writer1", role = "writer", address = "db:1", metrics_address = "db:2" },
+            { name = "log1", role = "log", address = "db:3" },
+            { name = "storage1", role = "storage", address = "10.0.0.1:1" },
+            { name = "scan1", role = "scan", address = "[::1]:1" },
+        ]
+        [object_store]
+        endpoint = "https://store.example"
+        region = "eu-west-1"
+        bucket = "ledger"
+        prefix = "a/b/"
+        access_key_id = "id"
+        secret_access_key = "hidden"
+    "#;
+
+    #[test]
+    fn invalid_value_is_named_without_quoting_a_secret() {
+        ClusterConfig::parse(VALID_TEXT).unwrap();
+        for (old_text, new_text, expected_text) in [
+            ("0123456789", "hidden", "cluster_secret must have at least"),
+            ("\"log1\"", "\"../log1\"", "a node's name must be"),
+            ("\"log1\"", "\"scan1\"", "two nodes are named"),
+            ("db:3", "db", "must be HOST:PORT"),
+            ("db:3", "db:0", "must be HOST:PORT"),
+            ("db:3", "db:2", "writer1 and log1 both use db:2"),
+            ("[::1]", "::1", "must be HOST:PORT"),
+            ("\"log\"", "\"reader\"", "must have the role log"),
+            ("https://", "https://id:hidden@", "object_store.endpoint"),
+            ("ledger", "s3://ledger", "object_store.bucket"),
+            ("a/b/", "a/../b", "object_store.prefix"),
+            ("access_key_id = \"id\"", "", "use_instance_role"),
+            ("region", "use_instance_role = true\nregion", "be absent"),
+            ("\"hidden\"", "hidden", "line 19"),
+            ("\"hidden\"", "4242", "line 19"),
+        ] {
+            let text = VALID_TEXT.replace(old_text, new_text);
+            let message = ClusterConfig::parse(&text).unwrap_err();
+            assert!(message.contains(expected_text), "{new_text}: {message}");
+            assert!(!message.contains("hidden") && !message.contains("4242"));
+        }
+    }
+}

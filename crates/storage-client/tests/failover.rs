@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use lakeshared_config::{ClusterConfig, NodeConfig, ObjectStoreConfig, Role, Secret};
+use lakeshared_config::{ClusterConfig, NodeConfig, ObjectStoreConfig, Placement, Role, Secret};
 use lakeshared_net::{Connection, NetError, bind_listener, serve_connections};
 use lakeshared_storage_client::{
     ClientError, ReadPosition, Request, RequestFrame, Response, ResponseFrame, STORAGE_SERVICE,
@@ -59,6 +59,10 @@ fn start_node(get_behavior: impl Fn() -> Behavior + Send + Sync + 'static) -> St
 }
 
 fn create_client(addresses: &[String]) -> StorageClient {
+    StorageClient::new(&build_config(addresses))
+}
+
+fn build_config(addresses: &[String]) -> ClusterConfig {
     let unused_store = ObjectStoreConfig {
         endpoint: String::new(),
         region: String::new(),
@@ -79,7 +83,7 @@ fn create_client(addresses: &[String]) -> StorageClient {
             metrics_address: None,
         });
     }
-    StorageClient::new(&config)
+    config
 }
 
 fn get_page_id(block: u32) -> PageId {
@@ -168,4 +172,27 @@ fn client_is_usable_after_an_interrupt_unwinds() {
     assert_eq!(page[..], [200; PAGE_SIZE]);
     let second_result = client.wait_for_pages(prefetch, &mut || {});
     assert!(matches!(second_result, Err(ClientError::UnknownTicket)));
+}
+
+#[test]
+fn pending_requests_move_to_the_followers_of_a_new_placement() {
+    let refuse = || Behavior::Fail(StorageError::NotReady("not a follower".to_owned()));
+    let config = build_config(&[start_node(refuse)]);
+    let mut placement = Placement::build_initial(&config);
+    let new_node = NodeConfig {
+        name: "replacement".to_owned(),
+        address: start_node(|| Behavior::Answer),
+        ..config.nodes[0].clone()
+    };
+    placement.begin_change(&[new_node]);
+    config.set_placement(placement.clone());
+
+    let mut client = StorageClient::new(&config);
+    client.set_timeout(Duration::from_millis(100));
+    let result = read_pages(&mut client, &mut || {});
+    assert!(matches!(result, Err(ClientError::Timeout { .. })));
+
+    placement.switch_followers();
+    client.set_timeout(Duration::from_secs(120));
+    read_pages(&mut client, &mut || config.set_placement(placement.clone())).unwrap();
 }
