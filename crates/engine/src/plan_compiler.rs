@@ -224,6 +224,9 @@ impl<'p> CompiledPlan<'p> {
         };
         for pipeline in &mut self.pipelines[first_pipeline..] {
             pipeline.add_key_filter(&probe);
+            if kind == RightSemi {
+                pipeline.source_columns.clear();
+            }
         }
         let output_types = match kind {
             Inner | Left | Right | Full => pair_types,
@@ -241,6 +244,7 @@ impl<'p> CompiledPlan<'p> {
             keys: build_keys,
             needs_rows: probe.needs_build_rows(),
             has_null_row: kind == Left,
+            tracks_matches: kind == RightSemi,
         });
         self.push_operator(first_pipeline, Operator::Join(probe));
         Ok(output_types)
@@ -271,7 +275,7 @@ impl SourcePipeline<'_> {
     }
 
     fn add_key_filter(&mut self, probe: &JoinProbe) {
-        if !probe.is_inner() && probe.kind != JoinKind::Semi {
+        if !probe.is_inner() && !matches!(probe.kind, JoinKind::Semi | JoinKind::RightSemi) {
             return;
         }
         let column_index = match probe.keys.as_slice() {

@@ -140,7 +140,11 @@ fn plan_collections_by_dealer() -> Plan {
         vec![is_recent],
     );
     let payments = add_projection(payments, vec![Column(0), Column(1)]);
-    let joined = add_inner_join(LOANS.create_scan(&["loan_id", "dealer_id"]), payments);
+    let mut loans = LOANS.create_scan(&["loan_id", "dealer_id"]);
+    if let Plan::Scan(scan) = &mut loans {
+        scan.columns[0].is_unique = true;
+    }
+    let joined = add_inner_join(loans, payments);
     let loan_count = Aggregate {
         is_distinct: true,
         ..create_call(Count, Some(Column(2)))

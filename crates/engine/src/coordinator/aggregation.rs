@@ -7,6 +7,7 @@ use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
 use lakeshared_plan::Expression::Column;
 use lakeshared_plan::{Aggregate, DataType, Expression, Plan};
 
+use super::distinct::simplify_distinct_counts;
 use super::lowering::{Coordinator, list_plan_types, mark_columns};
 use super::stage::{Relation, create_input, group_parts};
 use super::{Task, TaskNode};
@@ -32,6 +33,9 @@ impl Coordinator<'_> {
         keys: &[Expression],
         aggregates: &[Aggregate],
     ) -> Result<Rc<Relation>> {
+        if let Some((input, aggregates)) = simplify_distinct_counts(input, keys, aggregates)? {
+            return self.run_aggregation(&input, keys, &aggregates);
+        }
         let input_types = list_plan_types(input)?;
         let aggregation = AggregationPlan::compile(&input_types, keys, aggregates)?;
         let mut input_columns = vec![false; input_types.len()];

@@ -110,6 +110,19 @@ impl Coordinator<'_> {
         self.attach_build_side(join, &columns, build_rows, branches)
     }
 
+    /// Lowers `join` without a rewrite. A `RightSemi` join then outputs a build row at least once if
+    /// it has a match, instead of exactly once.
+    pub fn lower_local_join(
+        &mut self,
+        join: Join<'_>,
+        used_columns: &[bool],
+    ) -> Result<Vec<Branch>> {
+        let columns = join.find_used_columns(used_columns)?;
+        let build_rows = self.materialize_plan(join.build, &columns.build)?;
+        let branches = self.lower_plan(join.probe, &columns.probe)?;
+        self.attach_build_side(join, &columns, build_rows, branches)
+    }
+
     fn attach_build_side(
         &mut self,
         join: Join<'_>,

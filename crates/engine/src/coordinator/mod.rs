@@ -4,6 +4,7 @@
 //! stage's output before it chooses how to distribute the next one, so it needs no estimates.
 
 mod aggregation;
+mod distinct;
 mod joins;
 mod lowering;
 mod rewrite;

@@ -1,7 +1,7 @@
 //! Expresses the joins that need facts from all nodes through those that one node can decide.
 //!
-//! Whether a build row has a match, and whether `NOT IN` meets a NULL, then come from ordinary
-//! aggregations, which are already distributed and recover from the loss of a node.
+//! Each node reports the IDs of the build rows that it matched, and an aggregation tells whether
+//! `NOT IN` meets a NULL. Both are ordinary stages, which can be partitioned, hedged and repeated.
 
 use std::rc::Rc;
 
@@ -13,7 +13,7 @@ use lakeshared_types::Datum;
 
 use super::joins::Join;
 use super::lowering::{Coordinator, list_plan_types};
-use super::stage::Relation;
+use super::stage::{Branch, Relation};
 use crate::Result;
 
 impl Coordinator<'_> {
@@ -61,24 +61,32 @@ impl Coordinator<'_> {
         kind: JoinKind,
         build_rows: &Relation,
     ) -> Result<Plan> {
-        if join.conditions.is_empty() {
-            return Ok(select_by_matched_keys(join, kind));
-        }
         let build_width = build_rows.types.len();
         let numbered_rows = &self.read_relation(Rc::new(add_row_ids(build_rows))).plan;
-        let pairs = Join {
-            kind: JoinKind::Inner,
+        let matching = Join {
+            kind: JoinKind::RightSemi,
             build: numbered_rows,
             ..join
         };
-        let matched_ids = Plan::Project {
-            input: Box::new(pairs.to_plan()),
-            expressions: vec![Column(list_plan_types(join.probe)?.len() + build_width)],
+        let id_column: Vec<bool> = (0..=build_width)
+            .map(|index| index == build_width)
+            .collect();
+        let keep_id = |branch: Branch| {
+            branch.add_operator(|input| Plan::Project {
+                input,
+                expressions: vec![Column(build_width)],
+            })
         };
+        let branches = self
+            .lower_local_join(matching, &id_column)?
+            .into_iter()
+            .map(keep_id);
+        let matched_ids =
+            self.materialize_branches(branches.collect(), &[DataType::Int8], &[true])?;
         let selected_rows = Plan::HashJoin {
             kind,
             probe: Box::new(numbered_rows.clone()),
-            build: Box::new(remove_duplicates(matched_ids, vec![Column(0)])),
+            build: Box::new(self.read_relation(matched_ids).plan),
             keys: vec![(Column(build_width), Column(0))],
             conditions: Vec::new(),
         };
@@ -86,25 +94,6 @@ impl Coordinator<'_> {
             input: Box::new(selected_rows),
             expressions: (0..build_width).map(Column).collect(),
         })
-    }
-}
-
-fn select_by_matched_keys(join: Join<'_>, kind: JoinKind) -> Plan {
-    let (mut probe_keys, build_keys) = join.split_keys();
-    if probe_keys.is_empty() {
-        // An aggregation without keys would output a row even without input.
-        probe_keys.push(create_bool(true));
-    }
-    let matched_rows = Join {
-        kind: JoinKind::Semi,
-        ..join
-    };
-    Plan::HashJoin {
-        kind,
-        probe: Box::new(join.build.clone()),
-        build: Box::new(remove_duplicates(matched_rows.to_plan(), probe_keys)),
-        keys: build_keys.into_iter().zip((0..).map(Column)).collect(),
-        conditions: Vec::new(),
     }
 }
 
@@ -159,14 +148,6 @@ fn add_row_ids(relation: &Relation) -> Relation {
     relation
 }
 
-fn remove_duplicates(input: Plan, keys: Vec<Expression>) -> Plan {
-    Plan::Aggregate {
-        input: Box::new(input),
-        keys,
-        aggregates: Vec::new(),
-    }
-}
-
 pub fn create_count(argument: Option<Expression>) -> Aggregate {
     Aggregate {
         function: AggregateFunction::Count,
@@ -178,8 +159,4 @@ pub fn create_count(argument: Option<Expression>) -> Aggregate {
 
 fn create_constant(data_type: DataType, value: Datum) -> Expression {
     Expression::Constant { data_type, value }
-}
-
-fn create_bool(value: bool) -> Expression {
-    create_constant(DataType::Bool, Datum::Word(value.into()))
 }

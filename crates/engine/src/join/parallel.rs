@@ -5,6 +5,25 @@ use parking_lot::Mutex;
 use crate::scheduler::map_items;
 use crate::{ExecutionContext, Result};
 
+/// A pass of the build does about this many times less for a row than a scan does, so it needs as
+/// many more rows to be worth waking a thread.
+const ROWS_PER_WORK_UNIT: usize = 4;
+
+/// Like [`map_items`], for a pass that spends about a nanosecond on each row.
+pub fn map_runs<T: Send>(
+    context: &ExecutionContext,
+    item_count: usize,
+    row_count: usize,
+    function: impl Fn(usize) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    map_items(
+        context,
+        item_count,
+        row_count / ROWS_PER_WORK_UNIT,
+        function,
+    )
+}
+
 /// Returns the concatenation of slices with the given `lengths`, followed by `padding_len` default
 /// values. `fill_slice` receives the index of a slice, and the slice with default values.
 pub fn concatenate_slices<T: Copy + Default + Send>(
@@ -20,7 +39,7 @@ pub fn concatenate_slices<T: Copy + Default + Send>(
         .map(|len| remainder.split_off_mut(..len).expect("len is in the total"))
         .map(Mutex::new)
         .collect();
-    map_items(context, slices.len(), total_len, |index| {
+    map_runs(context, slices.len(), total_len, |index| {
         fill_slice(index, &mut slices[index].lock());
         Ok(())
     })?;

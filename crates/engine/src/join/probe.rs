@@ -2,6 +2,7 @@
 
 use std::mem::replace;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_plan::JoinKind;
@@ -24,7 +25,8 @@ const PAIR_STEP: usize = 8;
 
 #[derive(Debug)]
 pub struct JoinProbe {
-    /// The coordinator rewrites `NullAwareMark` and the kinds that preserve build rows.
+    /// The coordinator rewrites `NullAwareMark` and the kinds that preserve build rows. It uses a
+    /// `RightSemi` that can output a matched build row more than once.
     pub kind: JoinKind,
     pub keys: Vec<Scalar>,
     /// Over the probe columns and then the build columns.
@@ -66,6 +68,16 @@ impl JoinProbe {
             table.retain_matches(&keys, &mut matched_rows)?;
         } else {
             let mut slots = table.find_slots(&keys, &mut matched_rows)?;
+            if self.kind == JoinKind::RightSemi {
+                return self.output_build_rows(
+                    table,
+                    &batch,
+                    &matched_rows,
+                    &slots,
+                    context,
+                    consume,
+                );
+            }
             matched_rows = match &table.slot_starts {
                 None if self.kind == JoinKind::Left && self.conditions.is_empty() => {
                     fill_masked(&mut slots, &matched_rows, false, table.null_row);
@@ -75,14 +87,7 @@ impl JoinProbe {
                 _ if !matched_rows.has_ones() => matched_rows,
                 None => self.join_unique(table, &batch, matched_rows, slots, consume)?,
                 Some(starts) => {
-                    let pending = map_values(&collect_indexes(&matched_rows), |probe_row| {
-                        let slot = slots[probe_row as usize] as usize;
-                        PendingPairs {
-                            probe_row,
-                            next_row: starts[slot],
-                            end_row: starts[slot + 1],
-                        }
-                    });
+                    let pending = list_pending_pairs(starts, &slots, &matched_rows);
                     self.join_repeated(table, &batch, pending, context, consume)?
                 }
             };
@@ -106,7 +111,7 @@ impl JoinProbe {
     }
 
     pub fn needs_build_rows(&self) -> bool {
-        self.outputs_pairs() || !self.conditions.is_empty()
+        self.outputs_pairs() || self.kind == JoinKind::RightSemi || !self.conditions.is_empty()
     }
 
     fn outputs_pairs(&self) -> bool {
@@ -115,6 +120,60 @@ impl JoinProbe {
 
     pub fn is_inner(&self) -> bool {
         matches!(self.kind, JoinKind::Inner | JoinKind::InnerFirstMark)
+    }
+
+    /// Outputs the build rows that `candidates` match and that no earlier batch has matched.
+    fn output_build_rows<'a>(
+        &self,
+        table: &'a JoinTable,
+        batch: &Batch<'a>,
+        candidates: &Bitmap,
+        slots: &[u32],
+        context: &ExecutionContext,
+        consume: Consumer<'_, 'a>,
+    ) -> Result<()> {
+        let flags = table.match_flags.as_slice();
+        let mut output_pairs = |probe_rows: Vec<u32>, mut build_rows: Vec<u32>| {
+            if !self.conditions.is_empty() {
+                let mut pairs = batch.gather(&Rc::new(probe_rows));
+                append_build_columns(&mut pairs, table, build_rows.clone());
+                apply_predicates(&self.conditions, &mut pairs)?;
+                build_rows = gather_values(&build_rows, &collect_indexes(&pairs.selection));
+            }
+            // Two threads can both find a flag unset, which only repeats the row.
+            build_rows.retain(|&row| {
+                let is_new = !flags[row as usize].load(Relaxed);
+                if is_new {
+                    flags[row as usize].store(true, Relaxed);
+                }
+                is_new
+            });
+            let mut rows = Batch {
+                columns: Vec::new(),
+                selection: Bitmap::new(build_rows.len(), true),
+            };
+            append_build_columns(&mut rows, table, build_rows);
+            consume(rows)
+        };
+        let Some(starts) = &table.slot_starts else {
+            let probe_rows = collect_indexes(candidates);
+            let build_rows = gather_values(slots, &probe_rows);
+            return output_pairs(probe_rows, build_rows);
+        };
+        let mut pending = list_pending_pairs(starts, slots, candidates);
+        if self.conditions.is_empty() {
+            // The first probe row of a slot outputs all its rows, which ends with the last one.
+            pending.retain(|run| !flags[run.end_row as usize - 1].load(Relaxed));
+            pending.sort_unstable_by_key(|run| run.next_row);
+            pending.dedup_by_key(|run| run.next_row);
+        }
+        let mut position = 0;
+        while position < pending.len() {
+            context.check_cancellation()?;
+            let (probe_rows, build_rows) = take_pairs(&mut pending, &mut position, u32::MAX);
+            output_pairs(probe_rows, build_rows)?;
+        }
+        Ok(())
     }
 
     /// Pairs each of `candidates` with the only row of its slot. Returns the probe rows that have a
@@ -227,6 +286,21 @@ impl JoinProbe {
         }
         Ok(selection)
     }
+}
+
+fn list_pending_pairs(
+    slot_starts: &[u32],
+    slots: &[u32],
+    probe_rows: &Bitmap,
+) -> Vec<PendingPairs> {
+    map_values(&collect_indexes(probe_rows), |probe_row| {
+        let slot = slots[probe_row as usize] as usize;
+        PendingPairs {
+            probe_row,
+            next_row: slot_starts[slot],
+            end_row: slot_starts[slot + 1],
+        }
+    })
 }
 
 /// Returns the probe rows and the build rows of at most one batch of pairs, starting at

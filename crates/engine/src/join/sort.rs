@@ -7,7 +7,7 @@ use lakeshared_columnar::Bounds;
 
 use super::blocks::Block;
 use super::index::{KeyIndex, Layout, RANKED_BLOCK_SHIFT, get_bloom_bits, get_rank, hash_key};
-use super::parallel::{compute_offsets, concatenate_slices};
+use super::parallel::{compute_offsets, concatenate_slices, map_runs};
 use crate::kernels::{map_values, run_vectorized};
 use crate::scheduler::map_items;
 use crate::{ExecutionContext, Result};
@@ -66,7 +66,7 @@ struct Partition {
 
 pub fn compute_key_bounds(runs: &[KeyRun<'_>], context: &ExecutionContext) -> Result<Bounds> {
     let row_count = runs.iter().map(|run| run.keys.len()).sum();
-    let run_bounds = map_items(context, runs.len(), row_count, |index| {
+    let run_bounds = map_runs(context, runs.len(), row_count, |index| {
         let keys = runs[index].keys;
         Ok((!keys.is_empty()).then(|| Bounds::from_values(keys)))
     })?;
@@ -84,7 +84,7 @@ pub fn build_index(
     let geometry = Geometry::choose(compute_key_bounds(runs, context)?, row_count, context);
     let mut reservation = context.create_reservation();
     reservation.grow(geometry.block_count * 2 * size_of::<Block>())?;
-    let runs = map_items(context, runs.len(), row_count, |index| {
+    let runs = map_runs(context, runs.len(), row_count, |index| {
         Ok(geometry.partition_run(&runs[index]))
     })?;
     let work_count = row_count + geometry.block_count / 4;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use lakeshared_columnar::{Bitmap, Codes, Column};
 use lakeshared_plan::{DataType, ScanError};
@@ -10,7 +11,7 @@ use lakeshared_types::Datum;
 
 use super::index::KeyIndex;
 use super::key_packer::KeyPacker;
-use super::parallel::compute_offsets;
+use super::parallel::{compute_offsets, map_runs};
 use super::payload::RowOrder;
 use super::sort::{KeyRun, build_index};
 use crate::batch::{is_sparse, split_into_batches};
@@ -19,7 +20,6 @@ use crate::context::Reservation;
 use crate::expression::{Scalar, evaluate_scalars};
 use crate::kernels::{collect_indexes, gather_values};
 use crate::keys::{DictionaryCache, KeyEncoder};
-use crate::scheduler::map_items;
 use crate::value::get_storage_class;
 use crate::vector::{Rows, Vector};
 use crate::{ExecutionContext, Result};
@@ -40,6 +40,7 @@ pub struct BuildSide {
     pub needs_rows: bool,
     /// Whether a row of NULLs follows the indexed rows.
     pub has_null_row: bool,
+    pub tracks_matches: bool,
 }
 
 pub struct JoinTable {
@@ -49,6 +50,8 @@ pub struct JoinTable {
     pub null_row: u32,
     /// The first row of each slot, and then `null_row`. It is `None` if each slot is its only row.
     pub slot_starts: Option<Vec<u32>>,
+    /// For `RightSemi`, whether each row has been output.
+    pub match_flags: Vec<AtomicBool>,
     encoders: Vec<KeyEncoder>,
     /// One for each key after the first.
     packers: Vec<KeyPacker>,
@@ -118,7 +121,14 @@ impl JoinTable {
             reservation.grow(column.get_byte_size())?;
             columns.push(Arc::new(column));
         }
+        let flag_count = if build_side.tracks_matches {
+            sorted.rows.len()
+        } else {
+            0
+        };
+        reservation.grow(flag_count)?;
         Ok(JoinTable {
+            match_flags: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),
             columns,
             null_row: sorted.rows.len() as u32,
             slot_starts: sorted.slot_starts,
@@ -213,7 +223,7 @@ fn encode_keys(
     let mut encoders = create_encoders();
     let chunk_keys = if keys.iter().all(|key| key.data_type.is_by_value()) {
         let row_count = first_rows[chunks.len()] as usize;
-        map_items(context, chunks.len(), row_count, |index| {
+        map_runs(context, chunks.len(), row_count, |index| {
             encode(index, &mut create_encoders())
         })?
     } else {
@@ -274,7 +284,7 @@ fn pack_keys(
     for key_index in 1..key_count {
         let (left, right) = (list_runs(chunk_keys, 0), list_runs(chunk_keys, key_index));
         let packer = KeyPacker::build([&left, &right], context)?;
-        let packed_words = map_items(context, left.len(), row_count, |index| {
+        let packed_words = map_runs(context, left.len(), row_count, |index| {
             let rows = &mut Bitmap::new(left[index].keys.len(), true);
             Ok(packer.pack_words(left[index].keys, right[index].keys, rows))
         })?;

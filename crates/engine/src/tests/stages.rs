@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lakeshared_plan::AggregateFunction::{Count, Sum};
+use lakeshared_plan::ComparisonOperator::Greater;
 use lakeshared_plan::DataType::{self, Int8};
 use lakeshared_plan::Expression::Column;
 use lakeshared_plan::{Aggregate, JoinKind, Plan};
@@ -159,6 +160,66 @@ fn join_and_distinct_count_larger_than_memory_spill() {
         assert_eq!(rows, [[ROW_COUNT; 2].map(Datum::Word)]);
         assert!(spilled_bytes > 0 && cluster.partitioned_join_count > 0);
     }
+}
+
+#[test]
+fn distinct_counts_of_a_unique_probe_column_need_no_pairs() {
+    let parents = create_triples(3000, |index| [index, index * 3, index % 7]);
+    // The children of one parent exceed a batch, and some parents have one child or none.
+    let children = create_triples(15_000, |index| {
+        [(index % 2 * index * index / 40_000) % 2900, index % 11, 0]
+    });
+    let unique_children = create_triples(2000, |index| [index, index % 11, 0]);
+    let mut probe = scan_triples(0);
+    if let Plan::Scan(scan) = &mut probe {
+        scan.columns[..2]
+            .iter_mut()
+            .for_each(|column| column.is_unique = true);
+    }
+    let create_plan = |key_index, argument_index, filter_index: Option<usize>| {
+        let create_filter = |index| {
+            create_comparison(
+                Greater,
+                Column(index),
+                create_constant(Int8, Datum::Word(2)),
+            )
+        };
+        let count = Aggregate {
+            is_distinct: true,
+            filter: filter_index.map(create_filter),
+            ..create_call(Count, Some(Column(argument_index)))
+        };
+        let join = add_inner_join(probe.clone(), scan_triples(1));
+        let input = add_projection(join, [2, 0, 1, 3, 4].map(Column).into());
+        add_aggregation(
+            input,
+            vec![Column(key_index)],
+            vec![count, create_call(Sum, Some(Column(4)))],
+        )
+    };
+    for children in [children, unique_children] {
+        let rows = [parents.clone(), children];
+        let tables = rows.each_ref().map(|rows| split_rows(rows));
+        for (key_index, filter_index) in [(0, None), (0, Some(0)), (0, Some(4)), (4, None)] {
+            for argument_index in 0..5 {
+                let plan = create_plan(key_index, argument_index, filter_index);
+                let results = [run_plan(&plan, &tables, 2), interpret_plan(&plan, &rows)];
+                let [actual, expected] = results.map(|rows| sort_rows(&[Int8; 3], rows.unwrap()));
+                assert_eq!(
+                    actual,
+                    expected,
+                    "{:?}",
+                    (key_index, argument_index, filter_index)
+                );
+            }
+        }
+    }
+    // Only the simplified plan counts a repeated parent twice.
+    let tables = [2, 1].map(|row_count| split_rows(&create_triples(row_count, |_| [0; 3])));
+    assert_eq!(
+        run_plan(&create_plan(0, 3, None), &tables, 1).unwrap()[0][1],
+        Datum::Word(2)
+    );
 }
 
 #[test]
