@@ -31,13 +31,12 @@ RELATIVE_TOLERANCE = 1e-9
 @dataclass(frozen=True)
 class Suite:
     name: str
-    # The table that `load_cluster` creates last, which shows that a kept cluster is loaded.
+    # The relation that `load_cluster` creates last, which shows that a kept cluster is loaded.
     last_relation: str
     queries: Mapping[str, str]
-    # Writes the files for a scale factor into a directory, from which the other two read.
-    generate_data: Callable[[Path, float], None]
+    # Fills DuckDB for a scale factor, and leaves CSV files in the directory for `load_cluster`.
+    load_duckdb: Callable[[duckdb.DuckDBPyConnection, Path, float], None]
     load_cluster: Callable[[Connection, Path], None]
-    load_duckdb: Callable[[duckdb.DuckDBPyConnection, Path], None]
 
 
 @dataclass(frozen=True)
@@ -83,8 +82,7 @@ def load_suite(
 ) -> None:
     """Leaves the cluster's rows in Parquet images, from which its scan nodes will read them."""
     with tempfile.TemporaryDirectory() as directory:
-        suite.generate_data(Path(directory), scale_factor)
-        suite.load_duckdb(peer, Path(directory))
+        suite.load_duckdb(peer, Path(directory), scale_factor)
         if cluster.query("SELECT to_regclass(%s)", [suite.last_relation]) != [(None,)]:
             return
         with cluster.connect() as connection:
@@ -192,6 +190,7 @@ def run_suite(suite: Suite) -> int:
     settings = {"threads": len(cpus), "autoinstall_known_extensions": False}
     with ExitStack() as stack:
         peer = stack.enter_context(duckdb.connect(":memory:", config=dict(settings)))
+        peer.execute("SET TimeZone = 'UTC'")
         cluster = start_cluster(stack, arguments.data_dir, arguments.cluster_options)
         load_suite(suite, arguments.scale_factor, cluster, peer)
         for node in cluster.list_nodes("writer", "scan"):

@@ -9,7 +9,8 @@ from bench.query_suite import Suite, run_suite
 from harness.tpch import SQL_DIRECTORY, TABLES, generate_data, load_data, read_queries
 
 
-def load_duckdb(peer: duckdb.DuckDBPyConnection, directory: Path) -> None:
+def load_duckdb(peer: duckdb.DuckDBPyConnection, directory: Path, scale_factor: float) -> None:
+    generate_data(directory, scale_factor)
     peer.execute((SQL_DIRECTORY / "schema.sql").read_text())
     for table in TABLES:
         peer.execute(f"COPY {table} FROM ? (FORMAT csv, HEADER)", [str(directory / f"{table}.csv")])
@@ -17,5 +18,5 @@ def load_duckdb(peer: duckdb.DuckDBPyConnection, directory: Path) -> None:
 
 if __name__ == "__main__":
     last_index = "lineitem_l_partkey_l_suppkey_idx"
-    suite = Suite("TPC-H", last_index, read_queries(), generate_data, load_data, load_duckdb)
+    suite = Suite("TPC-H", last_index, read_queries(), load_duckdb, load_data)
     sys.exit(run_suite(suite))

@@ -12,9 +12,14 @@ TABLES = ["region", "nation", "supplier", "customer", "part", "partsupp", "order
 COPY_CHUNK_BYTES = 1 << 20
 
 
-def read_queries() -> dict[str, str]:
-    parts = re.split(r"^-- (Q\d+)\n", (SQL_DIRECTORY / "queries.sql").read_text(), flags=re.M)
+def read_named_queries(path: Path) -> dict[str, str]:
+    """Each query of the file follows a comment line with only its name."""
+    parts = re.split(r"^-- (\w+)\n", path.read_text(), flags=re.M)
     return dict(zip(parts[1::2], parts[2::2], strict=True))
+
+
+def read_queries() -> dict[str, str]:
+    return read_named_queries(SQL_DIRECTORY / "queries.sql")
 
 
 def generate_data(directory: Path, scale_factor: float) -> None:
@@ -23,10 +28,8 @@ def generate_data(directory: Path, scale_factor: float) -> None:
     subprocess.run([generator, "csv", *options], check=True)
 
 
-def load_data(connection: Connection, directory: Path) -> None:
-    """Creates and fills the tables from the files of `generate_data`."""
-    connection.execute((SQL_DIRECTORY / "schema.sql").read_bytes())
-    for table in TABLES:
+def copy_csv_files(connection: Connection, directory: Path, tables: list[str]) -> None:
+    for table in tables:
         statement = f"COPY {table} FROM STDIN (FORMAT csv, HEADER match)".encode()
         with (
             connection.cursor().copy(statement) as copy,
@@ -34,5 +37,11 @@ def load_data(connection: Connection, directory: Path) -> None:
         ):
             while chunk := file.read(COPY_CHUNK_BYTES):
                 copy.write(chunk)
+
+
+def load_data(connection: Connection, directory: Path) -> None:
+    """Creates and fills the tables from the files of `generate_data`."""
+    connection.execute((SQL_DIRECTORY / "schema.sql").read_bytes())
+    copy_csv_files(connection, directory, TABLES)
     connection.execute((SQL_DIRECTORY / "keys.sql").read_bytes())
     connection.execute("VACUUM ANALYZE")
