@@ -140,25 +140,3 @@ def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
         assert not all(result.done() for result in results)
         assert [result.result() for result in results] == [expected_row] * 4
     cluster.start()
-
-
-def test_tables_beyond_the_memory_limit_are_evicted_or_use_pages(start_cluster):
-    # Each of the four shards gets 2 MiB, and a row takes about 20 bytes.
-    cluster = start_cluster(
-        "--config=scan.table_memory_mib=8", "--config=shard_map.blocks_per_stripe=16"
-    )
-    row_counts = {"first": 250_000, "second": 250_000, "third": 250_000, "large": 1_000_000}
-    for name, row_count in row_counts.items():
-        cluster.query(f"CREATE TABLE {name} AS SELECT generate_series(1, {row_count}) AS id")
-    wait_until(lambda: "evicting a table" in cluster.read_log("scan1"), "a table is evicted")
-
-    with cluster.connect(columnar="require") as connection:
-        for name in ["first", "second", "third"] * 3:
-            cluster.query(f"INSERT INTO {name} VALUES (0)")
-            row_counts[name] += 1
-            assert connection.execute(f"SELECT count(*) FROM {name}").fetchone() == (
-                row_counts[name],
-            )
-        with pytest.raises(psycopg.Error, match=r"exceeds scan\.table_memory_mib"):
-            connection.execute("SELECT count(*) FROM large")
-    assert cluster.query("SELECT count(*) FROM large") == [(1_000_000,)]

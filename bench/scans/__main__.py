@@ -27,6 +27,7 @@ CLUSTER_OPTIONS = [
     "--readers=0",
     "--retention=10s",
     "--config=storage.disk_cache_mib=4096",
+    "--config=storage.background_threads=8",
     "--set=max_connections=600",
 ]
 
@@ -76,7 +77,6 @@ def main() -> int:
     arguments = parse_arguments()
     cpus = sorted(os.sched_getaffinity(0))
     scan_cpus = cpus[-arguments.scan_cores :]
-    os.sched_setaffinity(0, cpus[: -arguments.scan_cores] or cpus)
     with ExitStack() as stack:
         cluster = None
         if not arguments.dsn:
@@ -86,6 +86,9 @@ def main() -> int:
         setup = Setup(stack, arguments, cluster, scan_cpus)
         for name in arguments.scenarios:
             print(f"{name}: {setup.loan_count:,} loans, {len(scan_cpus)} scan cores", flush=True)
+            # Only `clients` can continue with a copy in DuckDB that has had updates.
+            if name != "clients":
+                setup.close_oracle()
             SCENARIOS[name](setup)
     return 1 if setup.wrong_count else 0
 

@@ -101,21 +101,21 @@ def warm_columns(setup: Setup) -> None:
 
 def measure_clients(setup: Setup) -> None:
     pool = ClientPool(setup)
-    with setup.create_oracle() as oracle:
-        warm_columns(setup)
-        with setup.run_writes():
-            start_cpu_milliseconds = setup.read_scan_cpu_milliseconds()
-            pool.run_clients()
-            cpu_seconds = (setup.read_scan_cpu_milliseconds() - start_cpu_milliseconds) / 1000
-        checked_answers: list[Answer] = []
-        waits: list[float] = []
-        for query_class in CLASS_WEIGHTS:
-            answers = pool.answers[query_class]
-            latencies = format_latencies(answer.milliseconds for answer in answers)
-            print(f"  {len(answers)} {query_class}: {latencies}")
-            checked_answers += random.sample(answers, min(CHECKED_ANSWERS_PER_CLASS, len(answers)))
-            waits += (answer.freshness_wait_milliseconds for answer in answers)
-        print(f"  freshness wait: {format_latencies(waits)}")
-        core_count = cpu_seconds / setup.arguments.seconds
-        print(f"  {len(pool.refused_classes)} refused; scan nodes used {core_count:.1f} cores")
-        setup.report_checks(len(checked_answers), oracle.count_wrong_answers(checked_answers))
+    oracle = setup.get_oracle()
+    warm_columns(setup)
+    with setup.run_writes():
+        start_cpu_milliseconds = setup.read_scan_cpu_milliseconds()
+        pool.run_clients()
+        cpu_seconds = (setup.read_scan_cpu_milliseconds() - start_cpu_milliseconds) / 1000
+    checked_answers: list[Answer] = []
+    waits: list[float] = []
+    for query_class in CLASS_WEIGHTS:
+        answers = pool.answers[query_class]
+        latencies = format_latencies(answer.milliseconds for answer in answers)
+        print(f"  {len(answers)} {query_class}: {latencies}")
+        checked_answers += random.sample(answers, min(CHECKED_ANSWERS_PER_CLASS, len(answers)))
+        waits += (answer.freshness_wait_milliseconds for answer in answers)
+    print(f"  freshness wait: {format_latencies(waits)}")
+    core_count = cpu_seconds / setup.arguments.seconds
+    print(f"  {len(pool.refused_classes)} refused; scan nodes used {core_count:.1f} cores")
+    setup.report_checks(len(checked_answers), oracle.count_wrong_answers(checked_answers))

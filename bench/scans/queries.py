@@ -36,12 +36,10 @@ def time_query(setup: Setup, name: str, answers: list[Answer]) -> tuple[float, f
 
 def compare_queries(setup: Setup) -> None:
     answers: list[Answer] = []
-    with setup.create_oracle() as oracle:
-        print(f"  {'ms':22} median    max  DuckDB          CPU DuckDB cached")
-        with setup.run_writes():
-            speedups = [time_query(setup, name, answers) for name in QUERIES]
-        over_peer, from_cache = map(statistics.geometric_mean, zip(*speedups, strict=True))
-        print(
-            f"  geometric mean: {over_peer:.2f}x DuckDB, and {from_cache:.1f}x more with the cache"
-        )
-        setup.report_checks(len(answers), oracle.count_wrong_answers(answers))
+    oracle = setup.get_oracle()
+    print(f"  {'ms':22} median    max  DuckDB          CPU DuckDB cached")
+    with setup.run_writes():
+        speedups = [time_query(setup, name, answers) for name in QUERIES]
+    over_peer, from_cache = map(statistics.geometric_mean, zip(*speedups, strict=True))
+    print(f"  geometric mean: {over_peer:.2f}x DuckDB, and {from_cache:.1f}x more with the cache")
+    setup.report_checks(len(answers), oracle.count_wrong_answers(answers))

@@ -1,11 +1,13 @@
 """The cluster that the scenarios run on, and what they share."""
 
 import argparse
+import os
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from functools import cached_property
 
+from bench.commits.fixed_rate import pin_roles
 from bench.duckdb_peer import DuckdbPeer
 from bench.load import Load
 from bench.measurement import pin_process, read_cpu_seconds
@@ -36,8 +38,14 @@ class Setup:
         self.dsn: str = cluster.dsn if cluster else arguments.dsn
         self.scan_pids: list[int] = []
         self.wrong_count = 0
+        self.oracle: Oracle | None = None
+        stack.callback(self.close_oracle)
         self.load_missing_ledger()
         [(self.loan_count,)] = self.query("SELECT max(loan_id) FROM loans")
+        other_cpus = sorted(os.sched_getaffinity(0) - set(scan_cpus)) or scan_cpus
+        os.sched_setaffinity(0, other_cpus)
+        if cluster:
+            pin_roles(cluster, [], other_cpus)
         self.pin_scan_nodes()
 
     def connect(self, columnar: str = "require", aggregate_cache: str = "off") -> Connection:
@@ -107,11 +115,16 @@ class Setup:
     def peer(self) -> DuckdbPeer:
         return self.stack.enter_context(closing(DuckdbPeer(self.scan_cpus)))
 
-    @contextmanager
-    def create_oracle(self) -> Iterator[Oracle]:
-        warm_buffers(self.dsn)
-        with closing(Oracle(self.dsn, self.peer)) as oracle:
-            yield oracle
+    def get_oracle(self) -> Oracle:
+        if self.oracle is None:
+            warm_buffers(self.dsn)
+            self.oracle = Oracle(self.dsn, self.peer)
+        return self.oracle
+
+    def close_oracle(self) -> None:
+        if self.oracle:
+            self.oracle.close()
+            self.oracle = None
 
     @contextmanager
     def run_writes(self) -> Iterator[None]:

@@ -20,8 +20,9 @@ use crate::schema::{FileColumn, Hidden, list_file_columns};
 use crate::visibility::{Visibility, resolve_visibility};
 use crate::{ImageError, ImageMetadata, TransactionResolver};
 
-/// A row group ends with the page that reaches one of these limits.
-const ROW_GROUP_ROW_COUNT: usize = 32_768;
+/// A row group ends with the page that reaches one of these limits. With that page, it still fits in
+/// one of a scan node's segments of 65,536 rows.
+const ROW_GROUP_ROW_COUNT: usize = 63_488;
 const ROW_GROUP_BYTE_COUNT: usize = 32 << 20;
 
 /// Consecutive heap pages exactly at `lsn`. Pages can be all zero, and there can be none.

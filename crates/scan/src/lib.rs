@@ -31,6 +31,7 @@ pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
     let resources = ShardResources {
+        node_name: node.name.clone(),
         config: node.config.clone(),
         cache: FileCache::open(
             bucket.clone(),

@@ -60,7 +60,7 @@ fn random_tables_round_trip() {
 
 #[test]
 fn large_table_spans_row_groups() {
-    assert!(check_generated_table(1, 3000) > 1);
+    assert!(check_generated_table(1, 5000) > 1);
 }
 
 #[test]

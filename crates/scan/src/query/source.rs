@@ -56,11 +56,14 @@ impl TableSource for ShardSource<'_> {
         predicates: &[Expression],
     ) -> Result<Vec<Morsel>, ScanError> {
         let filter = SegmentFilter::new(&scan.columns, predicates);
-        let mut has_lost_column = false;
-        let mut result = self.load_inputs(scan, &filter, &mut has_lost_column);
-        if has_lost_column {
-            result = self.load_inputs(scan, &filter, &mut has_lost_column);
-        }
+        let mut reloaded_shards = Vec::new();
+        let result = loop {
+            let reload_count = reloaded_shards.len();
+            let result = self.load_inputs(scan, &filter, &mut reloaded_shards);
+            if reloaded_shards.len() == reload_count {
+                break result;
+            }
+        };
         let inputs =
             result.inspect_err(|error| *self.node_error.borrow_mut() = Some(error.clone()))?;
         let count_rows = |origin| {
@@ -116,13 +119,14 @@ impl<'a> ShardSource<'a> {
         self.node_error.take()
     }
 
-    /// Brings as many of the scan's columns into memory as fit. If one is lost, it unloads the table
-    /// and sets `has_lost_column`, so that another call loads the table from its newest images.
+    /// Brings as many of the scan's columns into memory as fit. If one is lost, it unloads the
+    /// table, so that another call loads it from its newest images, and adds the shard's index to
+    /// `reloaded_shards` unless it is there.
     fn load_inputs(
         &self,
         scan: &TableScan,
         filter: &SegmentFilter<'_>,
-        has_lost_column: &mut bool,
+        reloaded_shards: &mut Vec<usize>,
     ) -> Result<Vec<SegmentInput>, ScanError> {
         let mut inputs = self.list_inputs(scan, filter)?;
         let mut incomplete_inputs: Vec<_> = (inputs.iter_mut())
@@ -138,7 +142,9 @@ impl<'a> ShardSource<'a> {
                 if let LoadError::Lost(_) = error {
                     tracing::warn!(relation = %scan.relation, %error, "loading a table again");
                     self.shards[input.shard_index].unload_table(scan.relation);
-                    *has_lost_column = true;
+                    if !reloaded_shards.contains(&input.shard_index) {
+                        reloaded_shards.push(input.shard_index);
+                    }
                 }
                 return Err(error.into());
             }
@@ -151,13 +157,19 @@ impl<'a> ShardSource<'a> {
         scan: &TableScan,
         filter: &SegmentFilter<'_>,
     ) -> Result<Vec<SegmentInput>, ScanError> {
-        let now = Instant::now();
+        let (relation, lsn, limit) = (scan.relation, self.lsn, self.wait_limit);
+        let is_needed = |rows: &_| filter.may_match(rows);
+        // All shards start their loads before this waits for one.
+        let ready_snapshots = (self.shards.iter())
+            .map(|shard| shard.try_snapshot(relation, lsn, &is_needed, limit))
+            .collect::<Result<Vec<_>, _>>()?;
         let mut inputs = Vec::new();
-        for (shard_index, shard) in self.shards.iter().enumerate() {
-            let is_needed = |rows: &_| filter.may_match(rows);
-            for snapshot in
-                shard.take_snapshot(scan.relation, self.lsn, &is_needed, self.wait_limit)?
-            {
+        for (shard_index, snapshots) in ready_snapshots.into_iter().enumerate() {
+            let shard = &self.shards[shard_index];
+            let wait = || shard.wait_for_snapshot(relation, lsn, &is_needed, limit);
+            let snapshots = snapshots.map_or_else(wait, Ok)?;
+            let now = Instant::now();
+            for snapshot in snapshots {
                 let get_column = |column: &ScanColumn| {
                     if !snapshot.rows.stores_column(column) {
                         return Ok(Some(Arc::new(snapshot.convert_column(column)?)));

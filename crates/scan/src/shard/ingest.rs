@@ -75,6 +75,7 @@ fn follow_log(shard: &Shard) -> anyhow::Result<()> {
         state.applied_lsn = manifest.covered_lsn;
     }
     drop(catalog);
+    shard.load_requested.notify_one();
     shard.state_changed.notify_all();
     tracing::info!(shard = %shard.id, lsn = %manifest.covered_lsn, "following the log");
 

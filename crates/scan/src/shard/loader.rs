@@ -16,7 +16,6 @@ use super::table_load::load_table;
 use super::wal_cursor::WalCursor;
 use super::{Shard, ShardState};
 
-const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The last step of a replay blocks ingest and scans for at most about this long.
 const LOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_millis(5);
@@ -27,7 +26,9 @@ const CONCURRENT_TABLE_COUNT: usize = 16;
 
 pub fn run_loader(shard: &Shard) {
     let mut manifest_time = Instant::now();
-    while shard.sleep_unless_stopped(REQUEST_POLL_INTERVAL) {
+    while !shard.is_stopped() {
+        // A waiting scan repeats its signal.
+        (shard.load_requested).wait_for(&mut shard.state.lock(), MANIFEST_POLL_INTERVAL);
         let includes_blocked = manifest_time.elapsed() >= MANIFEST_POLL_INTERVAL;
         if list_requests(shard, includes_blocked.then_some(Lsn::MAX)).is_empty() {
             continue;

@@ -91,6 +91,8 @@ pub fn run_accounting(shard: &Shard) {
     let resources = &shard.resources;
     let mut charge = resources.store.charge_overhead(0);
     while shard.sleep_unless_stopped(ACCOUNTING_INTERVAL) {
+        // Only sealed segments can be evicted.
+        let is_over_limit = resources.store.is_over_memory_limit();
         let mut overhead_bytes = 0;
         let mut candidates = Vec::new();
         for (id, relation) in shard.state.lock().catalog.list_relations() {
@@ -100,6 +102,9 @@ pub fn run_accounting(shard: &Shard) {
                 last_use,
             } = relation
             {
+                if is_over_limit {
+                    table.seal_open_segment();
+                }
                 let size = table.measure_size();
                 overhead_bytes += size.overhead_bytes;
                 let is_reducible = last_use.elapsed() >= MIN_RESIDENCE_TIME

@@ -12,13 +12,13 @@ mod stripe;
 mod table_load;
 mod wal_cursor;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_lake::FileCache;
 use lakeshared_log_client::LsnRequester;
 use lakeshared_plan::ScanError;
@@ -38,6 +38,7 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What the shards of a node share.
 pub struct ShardResources {
+    pub node_name: String,
     pub config: ClusterConfig,
     pub bucket: Bucket,
     pub cache: FileCache,
@@ -62,6 +63,8 @@ pub struct Shard {
     state: Mutex<ShardState>,
     /// Signalled when `applied_lsn` advances or a load ends.
     state_changed: Condvar,
+    load_requested: Condvar,
+    loaded_stripe_count: AtomicU64,
     requester: Mutex<LsnRequester>,
     /// The size of the images that the shard may load before any scan asks for them.
     preload_limit_bytes: u64,
@@ -120,6 +123,8 @@ impl Shard {
             resources,
             state: Mutex::new(state),
             state_changed: Condvar::new(),
+            load_requested: Condvar::new(),
+            loaded_stripe_count: AtomicU64::new(0),
             requester: Mutex::default(),
             image_files: Mutex::default(),
             is_stopped: Mutex::new(false),
@@ -181,23 +186,61 @@ impl Shard {
     }
 
     /// Returns the shard's rows of `relation` that are visible at `lsn`, in the segments that pass
-    /// `is_needed`.
-    pub fn take_snapshot(
+    /// `is_needed`. If the table must be loaded first, it starts the load and returns `None`.
+    pub fn try_snapshot(
         &self,
         relation: RelationId,
         lsn: Lsn,
         is_needed: &dyn Fn(&SealedRows) -> bool,
         limit: WaitLimit<'_>,
-    ) -> Result<Vec<SegmentSnapshot>, ScanError> {
+    ) -> Result<Option<Vec<SegmentSnapshot>>, ScanError> {
         let mut state = self.lock_at_lsn(lsn, limit)?;
+        if let Some(snapshots) = state.take_snapshot(relation, lsn, is_needed)? {
+            return Ok(Some(snapshots));
+        }
+        // A load on both followers would halve the bandwidth of the one that answers.
+        if !self.is_last_resort(limit) && !self.is_preferred_follower() {
+            let message = format!("shard {}: relation {relation} is not loaded", self.id);
+            return Err(ScanError::Unavailable(message));
+        }
+        state.request_load(relation, lsn)?;
+        self.load_requested.notify_one();
+        Ok(None)
+    }
+
+    /// Like `try_snapshot`, but waits for the load.
+    pub fn wait_for_snapshot(
+        &self,
+        relation: RelationId,
+        lsn: Lsn,
+        is_needed: &dyn Fn(&SealedRows) -> bool,
+        mut limit: WaitLimit<'_>,
+    ) -> Result<Vec<SegmentSnapshot>, ScanError> {
+        let mut known_stripe_count = None;
         loop {
-            if let Some(snapshots) = state.take_or_request_snapshot(relation, lsn, is_needed)? {
+            if let Some(snapshots) = self.try_snapshot(relation, lsn, is_needed, limit)? {
                 return Ok(snapshots);
             }
-            self.wait_for_change(&mut state, limit, |_| {
+            // A load that makes progress is faster than the row path, however long it takes.
+            let stripe_count = Some(self.loaded_stripe_count.load(Ordering::Relaxed));
+            if self.is_last_resort(limit) && stripe_count != known_stripe_count {
+                (limit, known_stripe_count) = (limit.restart(), stripe_count);
+            }
+            self.wait_for_change(&mut self.state.lock(), limit, |_| {
                 format!("relation {relation} is still loading")
             })?;
         }
+    }
+
+    /// A coordinator first gives each follower a short time, and then a share of the whole timeout.
+    fn is_last_resort(&self, limit: WaitLimit<'_>) -> bool {
+        limit.timeout * 4 >= self.resources.config.scan.freshness_timeout
+    }
+
+    fn is_preferred_follower(&self) -> bool {
+        let placement = self.resources.config.get_placement();
+        let followers = placement.list_shard_followers(Role::Scan, self.id);
+        (followers.first()).is_some_and(|node| node.name == self.resources.node_name)
     }
 
     fn lock_at_lsn(
@@ -236,25 +279,21 @@ impl Shard {
 }
 
 impl ShardState {
-    /// Returns `None` if the caller must wait for the loader.
-    fn take_or_request_snapshot(
+    /// Returns `None` if the table must be loaded first.
+    fn take_snapshot(
         &mut self,
         id: RelationId,
         lsn: Lsn,
         is_needed: &dyn Fn(&SealedRows) -> bool,
     ) -> Result<Option<Vec<SegmentSnapshot>>, ScanError> {
-        let refuse = |reason: String| Err(ScanError::Refused(reason));
-        let refuse_below = |floor: Lsn| {
-            refuse(format!(
-                "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
-            ))
-        };
         match self.catalog.get_relation(id) {
-            None => return refuse(format!("relation {id} has no table descriptor in the log")),
+            None => Err(ScanError::Refused(format!(
+                "relation {id} has no table descriptor in the log"
+            ))),
             Some(Relation::Empty { creation_lsn }) if lsn < *creation_lsn => {
-                return refuse_below(*creation_lsn);
+                Err(refuse_old_snapshot(lsn, *creation_lsn))
             }
-            Some(Relation::Empty { .. }) => return Ok(Some(Vec::new())),
+            Some(Relation::Empty { .. }) => Ok(Some(Vec::new())),
             Some(Relation::Loaded {
                 table, last_use, ..
             }) if lsn >= table.get_floor() => {
@@ -264,17 +303,28 @@ impl ShardState {
                 {
                     demand.last_use = *last_use;
                 }
-                return Ok(Some(table.take_snapshot(lsn, is_needed)));
+                Ok(Some(table.take_snapshot(lsn, is_needed)))
             }
-            Some(Relation::Loaded { .. }) => {}
-            Some(Relation::Unloaded(LoadState::Blocked { error, .. })) => return Err(error.clone()),
-            Some(Relation::Unloaded(load_state)) => *load_state = LoadState::Requested,
+            Some(Relation::Unloaded(LoadState::Blocked { error, .. })) => Err(error.clone()),
+            Some(Relation::Loaded { .. } | Relation::Unloaded(_)) => Ok(None),
+        }
+    }
+
+    fn request_load(&mut self, id: RelationId, lsn: Lsn) -> Result<(), ScanError> {
+        if let Some(Relation::Unloaded(load_state)) = self.catalog.get_relation(id) {
+            *load_state = LoadState::Requested;
         }
         let demand = self.history_demands.entry(id).or_default();
         if lsn < demand.unavailable_below {
-            return refuse_below(demand.unavailable_below);
+            return Err(refuse_old_snapshot(lsn, demand.unavailable_below));
         }
         demand.request_lsn(lsn);
-        Ok(None)
+        Ok(())
     }
+}
+
+fn refuse_old_snapshot(lsn: Lsn, floor: Lsn) -> ScanError {
+    ScanError::Refused(format!(
+        "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
+    ))
 }

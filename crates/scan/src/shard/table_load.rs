@@ -1,6 +1,7 @@
 //! Builds a table from the files of one manifest.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_lake::{LakeError, ShardReader, TableEntry, map_concurrently};
@@ -59,6 +60,7 @@ pub fn load_table(
                 _ => LoadState::report_failure(&error),
             })?;
         let table = load_stripe(shard, &descriptor, stripe, history);
+        shard.loaded_stripe_count.fetch_add(1, Ordering::Relaxed);
         shard.resources.store.apply_backpressure();
         table.map_err(|error| LoadState::report_failure(&error))
     };

@@ -120,12 +120,15 @@ impl ColumnStore {
         self.directory.get_byte_count()
     }
 
+    pub fn is_over_memory_limit(&self) -> bool {
+        self.get_memory_bytes() > self.limits.memory_bytes
+    }
+
     /// Tells whether evicting columns is not enough to stay within the limits.
     pub fn is_exhausted(&self) -> bool {
         self.overhead_bytes.load(Ordering::Relaxed) > self.get_load_limit()
             || self.get_disk_bytes() > self.limits.disk_bytes
-            || (self.has_write_failed.load(Ordering::Relaxed)
-                && self.get_memory_bytes() > self.limits.memory_bytes)
+            || (self.has_write_failed.load(Ordering::Relaxed) && self.is_over_memory_limit())
     }
 
     /// Counts memory that is in use whether or not it fits. Eviction then makes room for it.
@@ -167,7 +170,7 @@ impl ColumnStore {
     }
 
     pub fn enforce_limits(&self) {
-        if self.get_memory_bytes() > self.limits.memory_bytes {
+        if self.is_over_memory_limit() {
             self.evict_columns(self.get_load_limit(), Duration::ZERO);
         }
         if self.get_disk_bytes() > self.get_disk_cache_limit() {

@@ -1,0 +1,168 @@
+"""Scan nodes with less memory and disk than their tables need, and with too many queries."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.cluster import wait_until
+from harness.ledger import compare_scan_paths
+
+ROW_COUNT = 400_000
+TABLE_MEMORY_MIB = 4
+# The table's columns take about 20 MiB.
+QUERIES = {
+    "totals": "SELECT count(*), sum(id), sum(amount), max(created_at), min(due_on) FROM entries",
+    "groups": """SELECT left(label, 2), count(*), sum(amount), count(DISTINCT id % 7) FROM entries
+                 GROUP BY 1 ORDER BY 1""",
+    "rows": "SELECT * FROM entries WHERE label LIKE 'abc%' ORDER BY id",
+    "join": """SELECT count(*), sum(a.amount - b.amount)
+               FROM entries a JOIN entries b ON a.id = b.id + 1 WHERE b.label < '8'""",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(
+        "--scan-nodes=1",
+        "--retention=2s",
+        f"--config=scan.table_memory_mib={TABLE_MEMORY_MIB}",
+        "--config=scan.max_queued_queries=1",
+        "--config=scan.queue_timeout=5m",
+        "--config=scan.worker_threads=2",
+    )
+
+
+@pytest.fixture
+def connection(cluster):
+    cluster.query(
+        f"""DROP TABLE IF EXISTS entries;
+            CREATE TABLE entries AS
+            SELECT id, md5(id::text) COLLATE "C" AS label,
+                   (id % 9973 / 100.0)::numeric(10, 2) AS amount,
+                   timestamptz '2020-01-01 00:00+00' + id * interval '1 minute' AS created_at,
+                   CASE WHEN id = 7 THEN 'infinity' WHEN id % 3 > 0
+                        THEN date '2020-01-01' + id / 100 END AS due_on
+            FROM generate_series(1, {ROW_COUNT}) id;
+            ANALYZE entries"""
+    )
+    with cluster.connect(columnar="require") as connection:
+        yield connection
+
+
+def restart_from_images(cluster, **settings):
+    defaults = {"file_cache_mib": 8192, "column_cache_mib": 8192, "total_query_memory_mib": 0}
+    cluster.flush(image_all_stripes=True)
+    cluster.kill_nodes("scan1", empty_disks=True)
+    cluster.start(*(f"--config=scan.{key}={value}" for key, value in (defaults | settings).items()))
+
+
+def get_scan_status(cluster):
+    return cluster.get_node_reports()["scan1"]["scan"]
+
+
+def wait_for_eviction(cluster):
+    def is_within_limit():
+        status = get_scan_status(cluster)
+        return status["table_memory_bytes"] <= TABLE_MEMORY_MIB << 20 and status["disk_bytes"] > 0
+
+    wait_until(is_within_limit, "the tables are within their memory limit")
+
+
+def change_rows(cluster):
+    cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 11 = 0")
+    cluster.query("DELETE FROM entries WHERE id % 13 = 0 OR id BETWEEN 100000 AND 120000")
+
+
+@pytest.mark.parametrize("cache_mib", [0, 8192])
+def test_table_beyond_the_memory_is_scanned_with_its_tail(cluster, connection, cache_mib):
+    restart_from_images(cluster, file_cache_mib=cache_mib, column_cache_mib=cache_mib)
+    assert compare_scan_paths(connection, QUERIES) == []
+    change_rows(cluster)
+    assert compare_scan_paths(connection, QUERIES) == []
+    wait_for_eviction(cluster)
+
+
+def test_update_of_every_row_is_exact_and_within_the_memory(cluster, connection):
+    old_totals = connection.execute(QUERIES["totals"]).fetchall()
+    with cluster.connect() as writer:
+        writer.execute("BEGIN; UPDATE entries SET amount = amount + 1, label = md5(label)")
+        # A later commit makes the scan wait for the whole update.
+        cluster.query("SELECT pg_logical_emit_message(true, 'test', '')")
+        assert connection.execute(QUERIES["totals"]).fetchall() == old_totals
+        wait_for_eviction(cluster)
+        writer.execute("COMMIT")
+    assert connection.execute(QUERIES["totals"]).fetchall() != old_totals
+    assert compare_scan_paths(connection, QUERIES) == []
+
+
+def test_images_stay_readable_after_garbage_collection(cluster, connection):
+    restart_from_images(cluster, file_cache_mib=0)
+    assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(ROW_COUNT,)]
+    old_paths = cluster.list_parquet_files("entries")
+    cluster.query("UPDATE entries SET amount = 0 WHERE id % 50 = 0")
+
+    def are_old_images_deleted():
+        cluster.query("SELECT pg_logical_emit_message(true, 'test', '')")
+        cluster.flush(image_all_stripes=True)
+        return not any(path.exists() for path in old_paths)
+
+    wait_until(are_old_images_deleted, "the images that the node loaded are deleted")
+    assert compare_scan_paths(connection, QUERIES) == []
+
+
+def test_corrupt_evicted_columns_are_loaded_again(cluster, connection):
+    assert compare_scan_paths(connection, QUERIES) == []
+    wait_for_eviction(cluster)
+    for path in (cluster.get_node("scan1").data_directory / "columns").iterdir():
+        path.write_bytes(b"corrupt")
+
+    def is_scannable():
+        try:
+            assert compare_scan_paths(connection, QUERIES) == []
+        except psycopg.errors.SystemError:
+            return False
+        return True
+
+    wait_until(is_scannable, "the table is loaded again")
+    assert "loading a table again" in cluster.read_log("scan1")
+
+
+def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):
+    conditions = [
+        "id BETWEEN 200000 AND 200100",
+        "id IN (5, 399999) OR created_at = '2020-03-01 00:00+00'",
+        "label <> '' AND due_on = '2025-01-01'",
+        "due_on > '2040-01-01'",
+    ]
+    queries = {text: f"SELECT count(*), sum(id) FROM entries WHERE {text}" for text in conditions}
+    for _ in range(2):
+        assert compare_scan_paths(connection, queries) == []
+        for sql in queries.values():
+            row_count = get_scan_status(cluster)["counters"]["scanned_row_count"]
+            connection.execute(sql)
+            row_count = get_scan_status(cluster)["counters"]["scanned_row_count"] - row_count
+            assert 0 < row_count < ROW_COUNT * 3 // 4, sql
+        restart_from_images(cluster)
+
+
+def test_overload_queues_then_fails_without_the_row_path(cluster, connection):
+    def list_states():
+        return [query["state"] for query in get_scan_status(cluster)["queries"]]
+
+    def count_rows(columnar):
+        with cluster.connect(columnar=columnar) as client:
+            return client.execute("SELECT count(*) FROM entries").fetchall()
+
+    # Each query is charged 16 MiB and a quarter stays free, so only one is admitted at a time.
+    restart_from_images(cluster, total_query_memory_mib=42)
+    with ThreadPoolExecutor() as executor:
+        with connection.transaction():
+            connection.execute("DECLARE all_rows CURSOR FOR SELECT *, label, label FROM entries")
+            connection.execute("FETCH 1 FROM all_rows")
+            queued_result = executor.submit(count_rows, "require")
+            wait_until(lambda: list_states() == ["Sending", "Queued"], "a query is queued")
+            with pytest.raises(psycopg.errors.InsufficientResources, match="max_queued_queries"):
+                count_rows("prefer")
+        assert queued_result.result() == [(ROW_COUNT,)]
+    assert get_scan_status(cluster)["counters"]["overload_count"] == 1
