@@ -68,6 +68,14 @@ def clerk(cluster):
         "SELECT id FROM accounts ORDER BY pin LIMIT 1",
         "SELECT count(*) FROM accounts a JOIN accounts b ON a.id = b.pin",
         "SELECT count(*) FROM accounts JOIN private USING (id)",
+        "SELECT count(*) FROM accounts WHERE id NOT IN (SELECT id FROM private)",
+        "SELECT (SELECT max(pin) FROM accounts b WHERE b.id = a.id) FROM accounts a",
+        "SELECT count(*) FROM accounts a WHERE id = 2 OR EXISTS (TABLE private)",
+        "SELECT count(*) FROM (SELECT pin FROM accounts GROUP BY 1) pins",
+        "WITH a AS MATERIALIZED (SELECT id FROM private) SELECT count(*) FROM a",
+        "SELECT count(*) FROM (SELECT id FROM accounts UNION ALL SELECT id FROM private) a",
+        "SELECT count(*) FROM accounts GROUP BY ROLLUP (pin)",
+        "SELECT DISTINCT ON (owner) id FROM accounts ORDER BY owner, pin",
         "SET row_security = off; SELECT count(*) FROM accounts",
     ],
 )
@@ -84,10 +92,28 @@ def test_missing_privileges_are_errors(clerk, sql):
         ("SELECT count(*) FROM accounts a FULL JOIN accounts b ON a.id = b.id + 1", 90),
         ("SELECT id FROM shared ORDER BY id LIMIT 1", 2),
         ("SELECT count(*) FROM parts", 50),
+        ("SELECT count(*) FROM shared WHERE id NOT IN (SELECT id FROM accounts)", 5),
+        ("SELECT sum((SELECT count(*) FROM accounts a WHERE a.id = s.id + 1)) FROM shared s", 0),
+        ("SELECT max(total) FROM (SELECT count(*) AS total FROM parts GROUP BY owner) a", 50),
+        ("SELECT count(*) FROM (SELECT id FROM accounts UNION ALL SELECT id FROM parts) a", 95),
+        ("SELECT count(*) FROM accounts GROUP BY ROLLUP (owner) HAVING owner IS NULL", 45),
+        ("SELECT DISTINCT ON (owner) id FROM accounts ORDER BY owner, id DESC", 90),
         # The hidden rows would raise errors that show their values.
         *(
             (f"SELECT count(*) FROM {name} WHERE note::int = 4 AND 1 / (id % 2 - 1) < 0", 1)
             for name in ("accounts", "shared", "parts")
+        ),
+        *(
+            (template.format(name), 2)
+            for name in ("accounts", "shared", "parts")
+            for template in (
+                "SELECT count(*) FROM {} a JOIN accounts b ON a.note::int = b.id WHERE b.id < 5",
+                "SELECT count(*) FROM {} a JOIN accounts b ON b.id = 2 AND a.note::int <= b.id * 2",
+                "SELECT count(*) FROM {}"
+                " WHERE note::int NOT IN (SELECT id FROM shared WHERE id > 4)",
+                "SELECT (SELECT min(note::int) FROM {} a WHERE a.id = b.id)"
+                " FROM shared b WHERE id = 2",
+            )
         ),
     ],
 )

@@ -6,7 +6,7 @@ import re
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 
 import psycopg
@@ -20,7 +20,7 @@ from harness.differential.compare import (
 )
 from harness.differential.queries import TIME_ZONES, Query
 from harness.differential.schema import CREATE_TYPES_SQL, DATABASE_LOCALES, Table
-from harness.differential.shapes import generate_query
+from harness.differential.shapes import KEYED_TABLE_NAME, generate_query
 
 STEP_COUNT = 12
 QUERIES_PER_STEP = int(os.environ.get("DIFFERENTIAL_QUERIES_PER_STEP", 12))
@@ -32,6 +32,8 @@ SHAPE_PATTERNS = {
     "right join": "RIGHT",
     "UNION ALL": "UNION ALL",
     "grouping sets": "Pushed Grouping Sets",
+    "semi-join reduction": r"\) keys",
+    "partial aggregation": "PARTIALLY AGGREGATED",
     "DISTINCT ON": r"\) groups",
 }
 
@@ -40,6 +42,14 @@ def create_database(cluster: Cluster, name: str) -> None:
     """Creates one of DATABASE_LOCALES, unless it exists."""
     if not cluster.query("SELECT 1 FROM pg_database WHERE datname = %s", [name]):
         cluster.query(f"CREATE DATABASE {name} TEMPLATE template0 {DATABASE_LOCALES[name]}")
+
+
+def create_keyed_table(connection: Connection, model: Table) -> Table:
+    """Creates a copy of some rows of `model` with a primary key. Nothing changes it afterwards."""
+    name = KEYED_TABLE_NAME
+    connection.execute(f"CREATE TABLE {name} AS SELECT * FROM {model.name} WHERE id < 200".encode())
+    connection.execute(f"ALTER TABLE {name} ADD PRIMARY KEY (id); ANALYZE {name}".encode())
+    return replace(model, name=name, columns=dict(model.columns))
 
 
 def has_limit_node(connection: Connection, sql: str) -> bool:
@@ -93,11 +103,12 @@ class Round:
             for table in self.tables:
                 writer.execute(table.generate_create().encode())
                 writer.execute(table.generate_insert(self.rng.choice([0, 30, 300, 3000])).encode())
+            query_tables = [*self.tables, create_keyed_table(writer, self.tables[0])]
             for _ in range(STEP_COUNT):
                 self.change_storage(writer, reader)
                 with self.write_concurrently(writer, reader):
                     for _ in range(QUERIES_PER_STEP):
-                        self.check_query(reader, generate_query(self.rng, self.tables))
+                        self.check_query(reader, generate_query(self.rng, query_tables))
             writer.execute(f"DROP SCHEMA {schema} CASCADE")
 
     def change_storage(self, writer: Connection, reader: Connection) -> None:

@@ -9,6 +9,8 @@ from harness.differential.schema import TYPES_BY_NAME, ColumnType, Table
 
 # The page path runs a correlated subquery, or a join without an equality, for each pair of rows.
 SMALL_TABLE_CONDITION = "id < 45"
+# The table whose column `id` is a primary key.
+KEYED_TABLE_NAME = "keyed_table"
 COMPARISON_OPERATORS = ("=", "<>", "<", ">=")
 
 
@@ -196,6 +198,13 @@ class ShapeGenerator(QueryGenerator):
         return filters
 
     def generate_subquery_value(self) -> Expression:
+        if self.rng.random() < 0.2:
+            key = self.rng.choice(self.list_columns("integer"))
+            table = next(table for table in self.tables if table.name == KEYED_TABLE_NAME)
+            with self.open_subquery(table) as (source, alias):
+                value = self.rng.choice(self.list_canonical_columns())
+                conditions = f"{alias}.id = {key} AND {self.generate_condition(0)}"
+            return Expression(f"(SELECT {value} FROM {source} WHERE {conditions})")
         if self.rng.random() < 0.6:
             return Expression(self.generate_scalar_subquery())
         return Expression(f"({self.generate_subquery_condition()})")
@@ -220,7 +229,8 @@ class ShapeGenerator(QueryGenerator):
         outputs.append(Expression(f"GROUPING({', '.join(self.rng.sample(keys, len(keys)))})"))
         outputs += [self.generate_aggregate() for _ in range(self.rng.randint(1, 3))]
         having = self.rng.choice(["", "", "HAVING count(*) > 1", f"HAVING {keys[0]} IS NULL"])
-        self.finish_query("SELECT", outputs, f"{source} GROUP BY {sets} {having}")
+        # PostgreSQL 17 does not sort by a key that the WHERE clause makes redundant, so no LIMIT.
+        self.set_query(outputs, f"{source} GROUP BY {sets} {having}")
 
     def generate_distinct_on(self, source: str) -> None:
         """Sorts by all outputs, so that rows which tie are equal."""
@@ -233,10 +243,27 @@ class ShapeGenerator(QueryGenerator):
             f"SELECT DISTINCT ON ({distinct_keys}) {', '.join(keys)} FROM {source} ORDER BY {order}"
         )
 
-    def finish_query(self, prefix: str, outputs: list[Expression], source: str) -> None:
-        self.query.sql = f"{prefix} {', '.join(output.sql for output in outputs)} FROM {source}"
-        self.mark_ambiguous_columns(outputs)
+    def generate_star_aggregation(self) -> None:
+        """Aggregates one table by columns of the table that it refers to."""
+        self.has_small_tables = False
+        source = self.add_table("t0")
+        column = self.rng.choice(self.list_columns("integer"))
+        if self.rng.random() < 0.5:
+            outputs = [self.generate_aggregate() for _ in range(self.rng.randint(1, 2))]
+        else:
+            functions = self.rng.sample(["count", "sum", "avg", "max", "stddev"], 2)
+            outputs = [Expression(f"{function}({column})") for function in functions]
+        self.columns = {}
+        kind = self.rng.choice(["JOIN", "JOIN", "LEFT JOIN", "RIGHT JOIN"])
+        source += f" {kind} {self.add_table('t1')} ON {column} = t1.id"
+        keys = self.rng.choices(["t1.id", *self.list_canonical_columns()], k=self.rng.randint(1, 3))
+        outputs += [Expression(key) for key in keys]
+        self.set_query(outputs, f"{source} GROUP BY {', '.join(keys)}")
         self.add_limit(outputs)
+
+    def set_query(self, outputs: list[Expression], source: str) -> None:
+        self.query.sql = f"SELECT {', '.join(output.sql for output in outputs)} FROM {source}"
+        self.mark_ambiguous_columns(outputs)
 
     def generate_query(self) -> Query:
         choice = self.rng.random()
@@ -248,7 +275,10 @@ class ShapeGenerator(QueryGenerator):
             source = self.generate_source()
             outputs = [Expression(self.rng.choice(self.list_canonical_columns()))]
             outputs += [self.generate_subquery_value() for _ in range(self.rng.randint(1, 2))]
-            self.finish_query("SELECT", outputs, source)
+            self.set_query(outputs, source)
+            self.add_limit(outputs)
+        elif choice < 0.55:
+            self.generate_star_aggregation()
         else:
             super().generate_query()
         definitions = [

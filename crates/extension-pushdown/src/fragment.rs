@@ -35,6 +35,8 @@ pub struct GroupingCall {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Grouping {
     pub keys: Vec<Expr>,
+    /// Those of `keys` that have one value in each group of the others.
+    pub dependent_keys: Vec<Expr>,
     /// `Aggref` nodes.
     pub aggregates: Vec<Expr>,
     /// The indexes of the keys in each grouping set. It is empty for a plain `GROUP BY`.

@@ -103,6 +103,9 @@ pub struct Source {
     pub input: Input,
     /// Conditions on the rows of `input`, in evaluation order.
     pub predicates: Vec<Condition>,
+    /// If it is set, the rows are grouped by this column, and the fragment's aggregates are computed
+    /// for each group. The fragment's own aggregation then combines those results.
+    pub partial_group_key: Option<Expr>,
     /// The estimate after `predicates`. A join has it only after `optimize_joins`.
     pub row_count: f64,
     /// The estimated CPU time on scan nodes, in nanoseconds. It is set like `row_count`.
@@ -125,6 +128,7 @@ impl Source {
         Source {
             input: Input::Join(Rc::new(join)),
             predicates: Vec::new(),
+            partial_group_key: None,
             row_count: 0.0,
             cost: 0.0,
         }

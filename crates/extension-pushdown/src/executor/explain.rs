@@ -131,10 +131,17 @@ impl Explainer {
     }
 
     fn describe_source(&self, source: &Source, deparser: &Deparser) -> String {
-        match &source.input {
+        let text = match &source.input {
             Input::Table(table) => describe_table(table),
             Input::Subquery(subquery) => self.describe_subquery(subquery),
             Input::Join(join) => self.describe_join(join, &source.predicates, deparser),
+        };
+        match &source.partial_group_key {
+            Some(key) => format!(
+                "({text} PARTIALLY AGGREGATED BY {})",
+                deparser.deparse([key], "")
+            ),
+            None => text,
         }
     }
 

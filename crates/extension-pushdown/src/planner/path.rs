@@ -92,10 +92,9 @@ pub fn specify_description(
         );
     }
     let mut specification = ScanSpecification::new(fragment, columns, rel.rows)?;
-    if !residuals.is_empty() {
-        specification.transferred_row_count = specification.fragment.source.row_count;
-        specification.residual_conditions = residual_conditions;
-    }
+    // PostgreSQL's estimate lacks the residual rows, and is too low for composite join keys.
+    specification.transferred_row_count = specification.fragment.source.row_count.max(rel.rows);
+    specification.residual_conditions = residual_conditions;
     Ok(specification)
 }
 

@@ -3,35 +3,16 @@
 use std::mem::take;
 
 use lakeshared_plan::{Aggregate, AggregateFunction, DataType, Expression, Plan, ScalarFunction};
-use pgrx::pg_sys;
 
 use super::expression::{build_boolean, build_null, build_word, get_expression_type};
+use super::partial_aggregation::{
+    build_combining_aggregate, is_combinable, read_combined_result, restore_int8_outputs,
+};
 use super::source::{build_append, build_filter};
-use super::{Translator, Unsupported};
+use super::{Translator, Unsupported, list_columns};
 use crate::fragment::Grouping;
-
-/// Returns the aggregate that combines results of `aggregate`, which are in `column_index`.
-fn build_combining_aggregate(aggregate: &Aggregate, column_index: usize) -> Option<Aggregate> {
-    let function = match aggregate.function {
-        _ if aggregate.is_distinct => return None,
-        AggregateFunction::Count | AggregateFunction::Sum => AggregateFunction::Sum,
-        function @ (AggregateFunction::Min | AggregateFunction::Max) => function,
-        _ => return None,
-    };
-    Some(Aggregate {
-        function,
-        argument: Some(Expression::Column(column_index)),
-        is_distinct: false,
-        filter: None,
-    })
-}
-
-fn cast_to_int8(operand: Expression) -> Expression {
-    Expression::Cast {
-        operand: Box::new(operand),
-        target_type: DataType::Int8,
-    }
-}
+use crate::nodes::Expr;
+use crate::source::Source;
 
 /// Returns a true condition that evaluates `output`, if that is a sum or an average of intervals.
 /// PostgreSQL raises its overflow also for a group that `HAVING` or a limit then discards.
@@ -52,8 +33,8 @@ struct SetInput {
     plan: Plan,
     keys: Vec<Expression>,
     aggregates: Vec<Aggregate>,
-    /// For each aggregate, whether it is a sum of counts.
-    sums_counts: Vec<bool>,
+    /// If `aggregates` combine the results of a finer aggregation, its aggregates.
+    partial_aggregates: Vec<Aggregate>,
 }
 
 impl SetInput {
@@ -70,22 +51,18 @@ impl SetInput {
         let combining_aggregates = (aggregates.iter().zip(keys.len()..))
             .map(|(aggregate, index)| build_combining_aggregate(aggregate, index))
             .collect::<Option<_>>();
-        let is_count = |aggregate: &Aggregate| aggregate.function == AggregateFunction::Count;
-        // The final function of intervals needs sums of the original types.
-        let has_intervals =
-            (grouping.aggregates.iter()).any(|node| node.get_base_type() == pg_sys::INTERVALOID);
-        match combining_aggregates.filter(|_| !has_intervals) {
+        match combining_aggregates.filter(|_| is_combinable(grouping)) {
             Some(combining_aggregates) => SetInput {
                 plan: aggregation,
                 keys: (0..keys.len()).map(Expression::Column).collect(),
                 aggregates: combining_aggregates,
-                sums_counts: aggregates.iter().map(is_count).collect(),
+                partial_aggregates: aggregates,
             },
             None => SetInput {
                 plan: *input,
                 keys,
-                sums_counts: vec![false; aggregates.len()],
                 aggregates,
+                partial_aggregates: Vec::new(),
             },
         }
     }
@@ -98,15 +75,11 @@ impl SetInput {
                 None => build_null(get_expression_type(key)),
             }
         });
-        let aggregates = (self.sums_counts.iter().zip(set.len()..)).map(|(&sums_counts, index)| {
-            let column = Expression::Column(index);
-            match sums_counts {
-                true => {
-                    Expression::Coalesce(vec![cast_to_int8(column), build_word(DataType::Int8, 0)])
-                }
-                false => column,
-            }
-        });
+        let aggregates =
+            (0..self.aggregates.len()).map(|index| match self.partial_aggregates.get(index) {
+                Some(aggregate) => read_combined_result(aggregate, set.len() + index),
+                None => Expression::Column(set.len() + index),
+            });
         let calls = grouping.calls.iter().map(|call| {
             let add_bit = |bits, index| bits << 1 | i64::from(!set.contains(index));
             build_word(DataType::Int4, call.key_indexes.iter().fold(0, add_bit))
@@ -126,11 +99,19 @@ impl Translator {
     /// Sets `group_outputs` to the outputs of `grouping`.
     pub(super) fn translate_grouping(
         &mut self,
-        input: Plan,
+        source: &Source,
         grouping: &Grouping,
     ) -> Result<Plan, Unsupported> {
-        let nodes = [&grouping.keys[..], &grouping.aggregates].concat();
-        let mut plan = self.translate_aggregation(input, &nodes)?;
+        let mut has_partial_aggregation = false;
+        source.walk(&mut |input| has_partial_aggregation |= input.partial_group_key.is_some());
+        let mut plan = if has_partial_aggregation {
+            self.partial_aggregation.calls = grouping.aggregates.clone();
+            let input = self.translate_source(source, &list_columns(&grouping.keys))?;
+            self.translate_combination(input, grouping)?
+        } else {
+            let input = self.translate_source(source, &list_columns(&grouping.list_outputs()))?;
+            self.translate_keys(input, grouping, &grouping.aggregates)?
+        };
         if !grouping.sets.is_empty() {
             plan = self.translate_grouping_sets(plan, grouping)?;
         }
@@ -140,22 +121,48 @@ impl Translator {
         Ok(build_filter(plan, conditions))
     }
 
+    /// Returns an aggregation by the keys of `grouping` that computes the `Aggref` nodes `calls`.
+    pub(super) fn translate_keys(
+        &mut self,
+        input: Plan,
+        grouping: &Grouping,
+        calls: &[Expr],
+    ) -> Result<Plan, Unsupported> {
+        let dependent_values = self.translate_expressions(&grouping.dependent_keys)?;
+        let independent_keys =
+            (grouping.keys.iter()).filter(|key| !grouping.dependent_keys.contains(key));
+        let nodes: Vec<_> = independent_keys.chain(calls).copied().collect();
+        let mut plan = self.translate_aggregation(input, &nodes)?;
+        let Plan::Aggregate {
+            keys, aggregates, ..
+        } = &mut plan
+        else {
+            unreachable!("translate_aggregation returns an aggregation")
+        };
+        for (&key, value) in grouping.dependent_keys.iter().zip(dependent_values) {
+            self.group_outputs
+                .push((key, Expression::Column(keys.len() + aggregates.len())));
+            aggregates.push(Aggregate {
+                function: AggregateFunction::AnyValue,
+                argument: Some(value),
+                is_distinct: false,
+                filter: None,
+            });
+        }
+        Ok(plan)
+    }
+
     fn translate_grouping_sets(
         &mut self,
         aggregation: Plan,
         grouping: &Grouping,
     ) -> Result<Plan, Unsupported> {
         let key_count = grouping.keys.len();
-        let mut outputs = take(&mut self.group_outputs);
-        if (0..key_count).any(|index| outputs[index].1 != Expression::Column(index)) {
+        if !self.has_plain_keys(key_count) {
             return Err(Unsupported::new("grouping sets with a key of this type"));
         }
-        // A sum of `int8` sums is a `numeric`.
-        for (node, output) in &mut outputs[key_count..] {
-            if get_expression_type(*node) == DataType::Int8 {
-                *output = cast_to_int8(output.clone());
-            }
-        }
+        let mut outputs = take(&mut self.group_outputs);
+        restore_int8_outputs(&mut outputs[key_count..]);
         let input = SetInput::new(aggregation, grouping);
         let call_columns = (key_count + input.aggregates.len()..).map(Expression::Column);
         outputs.extend(

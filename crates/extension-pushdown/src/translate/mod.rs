@@ -13,6 +13,7 @@ mod grouping;
 mod locale;
 mod ordering;
 mod padded_text;
+mod partial_aggregation;
 mod pattern;
 mod pruning;
 mod regex;
@@ -29,6 +30,8 @@ use pgrx::pg_sys::{self, AttrNumber};
 use self::aggregate::check_equality_operator;
 pub use self::aggregate::check_grouping_operator;
 pub use self::allowlist::get_comparison_operator;
+use self::partial_aggregation::PartialAggregation;
+pub use self::partial_aggregation::is_combinable;
 pub use self::source::check_join_key;
 pub use self::table::open_locked_relation;
 pub use self::top_n::check_sort_operator;
@@ -69,6 +72,7 @@ struct Translator {
     input_columns: Vec<ColumnId>,
     /// Above an aggregation, its keys and aggregates, each with its value in the aggregation's rows.
     group_outputs: Vec<(Expr, Expression)>,
+    partial_aggregation: PartialAggregation,
     /// The build-side tables of anti joins. Above the join, their columns are NULL.
     null_range_indexes: Vec<i32>,
     /// The operand of the innermost `CASE operand WHEN`.
@@ -116,11 +120,13 @@ impl Translator {
         fragment: &Fragment,
         outputs: &[Expr],
     ) -> Result<Plan, Unsupported> {
-        let required_columns = list_columns(&fragment.list_row_expressions(outputs));
-        let mut plan = self.translate_source(&fragment.source, &required_columns)?;
-        if let Some(grouping) = &fragment.grouping {
-            plan = self.translate_grouping(plan, grouping)?;
-        }
+        let mut plan = match &fragment.grouping {
+            Some(grouping) => self.translate_grouping(&fragment.source, grouping)?,
+            None => {
+                let required_columns = list_columns(&fragment.list_row_expressions(outputs));
+                self.translate_source(&fragment.source, &required_columns)?
+            }
+        };
         let mut expressions = self.translate_expressions(outputs)?;
         let top_n = match &fragment.top_n {
             Some(top_n) => self.translate_top_n(top_n, &mut expressions)?,

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, AttrNumber};
 
 use super::comparison::{Operand, unify_operand_types};
 use super::padded_text::{build_length_error, get_padded_length};
+use super::partial_aggregation::PARTIAL_RANGE_INDEX;
 use super::table::describe_table_scan;
 use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
 use crate::fragment::Fragment;
@@ -39,6 +40,17 @@ impl Translator {
     /// Returns a plan that outputs at least those `required_columns` that belong to `source`, and
     /// sets `input_columns` to its output.
     pub(super) fn translate_source(
+        &mut self,
+        source: &Source,
+        required_columns: &[ColumnId],
+    ) -> Result<Plan, Unsupported> {
+        match source.partial_group_key {
+            Some(key) => self.translate_partial_aggregation(source, key),
+            None => self.translate_filtered_input(source, required_columns),
+        }
+    }
+
+    pub(super) fn translate_filtered_input(
         &mut self,
         source: &Source,
         required_columns: &[ColumnId],
@@ -90,11 +102,14 @@ impl Translator {
             column.range_index == subquery.range_index
                 && column.attribute_number as usize <= output_count
         });
-        let null_range_indexes = take(&mut self.null_range_indexes);
+        let level_state = (
+            take(&mut self.null_range_indexes),
+            take(&mut self.partial_aggregation),
+        );
         let inputs = (subquery.branches.iter())
             .map(|branch| self.translate_branch_query(branch, &columns))
             .collect::<Result<_, _>>()?;
-        self.null_range_indexes = null_range_indexes;
+        (self.null_range_indexes, self.partial_aggregation) = level_state;
         self.input_columns = columns;
         Ok(build_append(inputs))
     }
@@ -203,7 +218,9 @@ impl Translator {
     fn retain_columns(&mut self, input: Plan, required_columns: &[ColumnId]) -> Plan {
         let input_column_count = self.input_columns.len();
         let (expressions, columns): (Vec<_>, _) = (self.input_columns.iter().enumerate())
-            .filter(|(_, column)| required_columns.contains(column))
+            .filter(|(_, column)| {
+                column.range_index == PARTIAL_RANGE_INDEX || required_columns.contains(column)
+            })
             .map(|(index, &column)| (Expression::Column(index), column))
             .unzip();
         self.input_columns = columns;

@@ -11,7 +11,7 @@ use crate::fragment::TopN;
 use crate::nodes::insert_unique;
 
 /// Each thread of each scan node holds up to twice this many rows.
-pub const MAX_TOP_ROW_COUNT: usize = 100_000;
+const MAX_TOP_ROW_COUNT: usize = 100_000;
 /// Scan nodes compare with a threshold row by an expression that is nested twice for each key.
 const MAX_SORT_KEY_COUNT: usize = 32;
 

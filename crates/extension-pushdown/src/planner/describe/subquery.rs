@@ -25,6 +25,7 @@ pub fn build_subquery_source(subquery: SubquerySource, row_count: f64) -> Source
         cost: subquery.branches.iter().map(estimate_cost).sum(),
         input: Input::Subquery(Rc::new(subquery)),
         predicates: Vec::new(),
+        partial_group_key: None,
         row_count: row_count.max(1.0),
     }
 }

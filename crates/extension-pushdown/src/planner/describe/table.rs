@@ -128,6 +128,7 @@ pub fn describe_table(
         cost: table.tuple_count,
         input: Input::Table(Rc::new(table)),
         predicates: Vec::new(),
+        partial_group_key: None,
     };
     let scope = match lowers_subplans {
         true => SubplanScope::Subplans,

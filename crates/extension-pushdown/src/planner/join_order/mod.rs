@@ -1,5 +1,6 @@
 //! Chooses the order and the build sides of a fragment's joins, by the costs of scan nodes.
 
+mod aggregation;
 mod cost;
 mod graph;
 mod reduction;
@@ -8,6 +9,7 @@ mod search;
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys;
 
+use self::aggregation::{add_partial_aggregation, list_dependent_keys};
 pub use self::cost::estimate_fragment_cost;
 use self::cost::{Estimate, Matching, estimate_join, get_mirror_kind};
 use self::graph::{JoinGraph, NodeSet};
@@ -26,9 +28,18 @@ struct Optimizer {
 
 /// The fragment's own joins must not be optimized yet.
 pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
-    if !matches!(fragment.source.input, Input::Join(_)) {
-        return fragment;
+    if matches!(fragment.source.input, Input::Join(_)) {
+        fragment.source = create_optimizer(&fragment).optimize_source(&fragment.source);
     }
+    if let Some(grouping) = (fragment.grouping.as_mut()).filter(|grouping| grouping.sets.is_empty())
+    {
+        grouping.dependent_keys = list_dependent_keys(&fragment.source, &grouping.keys);
+        add_partial_aggregation(&mut fragment.source, grouping);
+    }
+    fragment
+}
+
+fn create_optimizer(fragment: &Fragment) -> Optimizer {
     let mut vars = Vec::new();
     for var in
         (fragment.list_row_expressions(&fragment.outputs).iter()).flat_map(|node| node.list_vars())
@@ -48,8 +59,7 @@ pub fn optimize_fragment(mut fragment: Fragment) -> Fragment {
             )
         })
         .collect();
-    fragment.source = Optimizer { output_columns }.optimize_source(&fragment.source);
-    fragment
+    Optimizer { output_columns }
 }
 
 /// Returns whether the inputs of the join `source` can be reordered with the joins around it. The

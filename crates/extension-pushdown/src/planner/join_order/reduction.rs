@@ -111,9 +111,10 @@ fn apply_reducer(
     };
     Some(Source {
         input: Input::Subquery(Rc::new(subquery)),
-        predicates: input.predicates.clone(),
+
         row_count: (input.row_count * fraction).max(1.0),
         cost: scan_cost + filter_cost + (input.cost - scan_cost) * fraction,
+        ..input.clone()
     })
 }
 
