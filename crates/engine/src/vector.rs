@@ -222,16 +222,20 @@ impl Vector {
 
     /// Like `append_rows_to`, for the rows in `selection`.
     pub fn append_selection_to(&self, builder: &mut ColumnBuilder, selection: &Bitmap) {
-        if self.display_scales.is_some() {
-            self.append_rows_to(builder, selection.iter_ones());
-        } else if selection.has_zeros() {
-            let rows = collect_indexes(selection);
-            let validity = self.validity.as_ref().map(|valid| valid.gather(&rows));
-            let values = gather_values(&self.values, &rows);
-            builder.append_slice(&self.interpretation, &values, validity.as_ref());
-        } else {
-            builder.append_slice(&self.interpretation, &self.values, self.validity.as_ref());
+        if self.display_scales.is_some() || selection.has_zeros() {
+            return self.append_indexes_to(builder, &collect_indexes(selection));
         }
+        builder.append_slice(&self.interpretation, &self.values, self.validity.as_ref());
+    }
+
+    /// Like `append_rows_to`, in vector passes.
+    pub fn append_indexes_to(&self, builder: &mut ColumnBuilder, rows: &[u32]) {
+        if self.display_scales.is_some() {
+            return self.append_rows_to(builder, rows.iter().map(|&row| row as usize));
+        }
+        let validity = self.validity.as_ref().map(|valid| valid.gather(rows));
+        let values = gather_values(&self.values, rows);
+        builder.append_slice(&self.interpretation, &values, validity.as_ref());
     }
 
     pub fn get_scale(&self) -> Option<u16> {

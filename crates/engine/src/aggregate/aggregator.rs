@@ -34,6 +34,11 @@ impl<'a> Aggregator<'a> {
         }
     }
 
+    /// Avoids growing the hash table up to `group_count` groups.
+    pub fn reserve(&mut self, group_count: usize) {
+        self.grouper.reserve(group_count);
+    }
+
     pub fn get_group_count(&self) -> usize {
         self.grouper.get_slot_count() - 1
     }

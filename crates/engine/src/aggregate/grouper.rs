@@ -3,6 +3,7 @@
 //! A hash table defines the groups. When the keys have few possible values, a dense array in front
 //! of it answers all but the first lookup of each key.
 
+use std::borrow::Cow;
 use std::rc::Rc;
 
 use lakeshared_columnar::{Bitmap, Bounds};
@@ -13,7 +14,7 @@ use crate::chunk::{Chunk, ChunkBuilder};
 use crate::kernels::{
     build_mask, collect_indexes, fill_masked, gather_values, map_values, subtract_rows, zip_values,
 };
-use crate::keys::{DictionaryCache, KeyEncoder, KeyList, KeyTable};
+use crate::keys::{DictionaryCache, KeyEncoder, KeyTable};
 use crate::vector::{Vector, list_values};
 
 /// Real groups start at 1. Unselected rows go to this one, so that kernels need no mask.
@@ -73,9 +74,8 @@ struct Dimension {
 
 impl Grouper {
     pub fn new(key_types: &[DataType]) -> Grouper {
-        let width = key_types.len() + key_types.len().div_ceil(64);
         let mut table = GroupTable {
-            keys: KeyTable::new(width),
+            keys: KeyTable::new(),
             key_chunks: Vec::new(),
             key_chunk_bytes: 0,
             key_builder: ChunkBuilder::new(key_types),
@@ -91,6 +91,11 @@ impl Grouper {
             dense_array: None,
             row_count: 0,
         }
+    }
+
+    /// Avoids growing the hash table up to `group_count` groups.
+    pub fn reserve(&mut self, group_count: usize) {
+        self.table.keys.reserve(group_count);
     }
 
     /// Returns the number of groups, including `DISCARD_GROUP`.
@@ -216,26 +221,27 @@ impl Grouper {
 }
 
 impl GroupTable {
-    /// Returns the group of each of `rows`, and creates the missing groups.
+    /// Returns the group of each of `rows`, which ascend, and creates the missing groups.
     fn find_groups(&mut self, keys: &[Rc<Vector>], words: &[Rc<Vector>], rows: &[u32]) -> Vec<u32> {
-        let mut key_list = KeyList::default();
         let mut key_columns: Vec<Rc<Vector>> =
             words.iter().map(Vector::replace_nulls_with_zero).collect();
         key_columns.extend(words.chunks(64).map(collect_null_bits));
-        key_list.append_rows(&list_values(&key_columns), rows);
-
-        let mut next_index = self.keys.get_len() as u32;
-        let indexes = self.keys.insert_keys(&key_list);
-        let mut new_rows = Vec::with_capacity(self.keys.get_len() - next_index as usize);
-        for (&row, &index) in rows.iter().zip(&indexes) {
-            if index == next_index {
-                new_rows.push(row as usize);
-                next_index += 1;
+        let select_rows = |values| match rows.len() == <[i64]>::len(values) {
+            true => Cow::Borrowed(values),
+            false => Cow::Owned(gather_values(values, rows)),
+        };
+        let columns: Vec<Cow<[i64]>> = list_values(&key_columns)
+            .into_iter()
+            .map(select_rows)
+            .collect();
+        let columns: Vec<&[i64]> = columns.iter().map(Cow::as_ref).collect();
+        let (indexes, new_positions) = self.keys.insert_keys(&columns, rows.len());
+        if !new_positions.is_empty() {
+            let new_rows = gather_values(rows, &new_positions);
+            self.key_builder.row_count += new_rows.len();
+            for (builder, key) in self.key_builder.columns.iter_mut().zip(keys) {
+                key.append_indexes_to(builder, &new_rows);
             }
-        }
-        self.key_builder.row_count += new_rows.len();
-        for (builder, key) in self.key_builder.columns.iter_mut().zip(keys) {
-            key.append_rows_to(builder, new_rows.iter().copied());
         }
         map_values(&indexes, |index| index + 1)
     }

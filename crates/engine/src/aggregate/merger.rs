@@ -217,7 +217,10 @@ pub fn merge_chunks(
                 let is_added = dense.as_mut().map(|dense| dense.try_add_batch(&batch));
                 match is_added.transpose()? {
                     Some(true) => Ok(()),
-                    _ => table.add_batch(&batch),
+                    _ => {
+                        table.reserve(row_count.min(2 * MAX_SERIAL_CHUNK_ROW_COUNT));
+                        table.add_batch(&batch)
+                    }
                 }
             },
         )?;

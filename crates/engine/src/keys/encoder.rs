@@ -8,11 +8,11 @@ use foldhash::quality::FixedState;
 use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, MAX_SCALE, Value};
 use lakeshared_plan::DataType;
 
-use super::HASH_MULTIPLIER;
+use super::table::mix_words;
 use crate::Result;
 use crate::batch::Batch;
 use crate::expression::{Scalar, evaluate_scalars};
-use crate::kernels::{map_values, zip_values};
+use crate::kernels::map_values;
 use crate::numeric::Numeric;
 use crate::value::{get_content, get_power_of_ten};
 use crate::vector::Vector;
@@ -86,11 +86,7 @@ impl KeyEncoder {
 pub fn hash_keys(keys: &[Scalar], batch: &Batch<'_>, seed: u64) -> Result<Vec<u64>> {
     let mut hashes = vec![seed; batch.selection.len()];
     for (key, vector) in keys.iter().zip(evaluate_scalars(keys, batch)?) {
-        let words = hash_values(key.data_type, &vector)?;
-        hashes = zip_values(&hashes, &words.values, |hash, word| {
-            let product = (hash ^ word as u64).wrapping_mul(HASH_MULTIPLIER);
-            (product ^ product >> 32).wrapping_mul(HASH_MULTIPLIER)
-        });
+        hashes = mix_words(&hashes, &hash_values(key.data_type, &vector)?.values);
     }
     Ok(hashes)
 }

@@ -4,4 +4,4 @@ mod encoder;
 mod table;
 
 pub use encoder::{DictionaryCache, KeyEncoder, hash_keys};
-pub use table::{HASH_MULTIPLIER, KeyList, KeyTable};
+pub use table::KeyTable;

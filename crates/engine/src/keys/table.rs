@@ -1,28 +1,35 @@
 //! A hash table from fixed-width keys to consecutive indexes.
 //!
-//! It is not a library table because it works on batches: it hashes all keys first, and then
-//! prefetches the slots of later keys while it probes.
+//! It is not a library table because it works on batches: it hashes all keys in vector passes, and
+//! then prefetches the slots of later keys while it probes.
 
 use std::hash::BuildHasher;
 
 use foldhash::quality::RandomState;
 
-use crate::kernels::prefetch;
+use crate::kernels::{prefetch, zip_values};
 
 /// Marks an empty slot.
 const NO_INDEX: u32 = u32::MAX;
 
 /// 2^64 divided by the golden ratio, which spreads any arithmetic sequence over the high bits.
-pub const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 const PREFETCH_DISTANCE: usize = 16;
+
+/// Mixes each of `words` into its hash. The high bits are the best.
+pub fn mix_words(hashes: &[u64], words: &[i64]) -> Vec<u64> {
+    zip_values(hashes, words, |hash, word| {
+        let product = (hash ^ word as u64).wrapping_mul(HASH_MULTIPLIER);
+        (product ^ product >> 32).wrapping_mul(HASH_MULTIPLIER)
+    })
+}
 
 /// Uses linear probing, and is at most half full.
 #[derive(Debug)]
 pub struct KeyTable {
-    width: usize,
     len: usize,
-    /// The keys in index order, each `width` words long.
+    /// The keys in index order, with the words of each key adjacent.
     words: Vec<i64>,
     /// The length is a power of two.
     slots: Vec<Slot>,
@@ -42,38 +49,13 @@ const EMPTY_SLOT: Slot = Slot {
     index: NO_INDEX,
 };
 
-/// Some keys, with the words of each key adjacent.
-#[derive(Debug, Default)]
-pub struct KeyList {
-    pub len: usize,
-    pub words: Vec<i64>,
-}
-
-impl KeyList {
-    /// Appends a key for each of `rows`, taking one word from each of `columns`.
-    pub fn append_rows(&mut self, columns: &[&[i64]], rows: &[u32]) {
-        let start = self.words.len();
-        self.len += rows.len();
-        self.words.resize(start + rows.len() * columns.len(), 0);
-        for (offset, column) in columns.iter().enumerate() {
-            for (key, &row) in self.words[start..]
-                .chunks_exact_mut(columns.len())
-                .zip(rows)
-            {
-                key[offset] = column[row as usize];
-            }
-        }
-    }
-}
-
 impl KeyTable {
-    pub fn new(width: usize) -> KeyTable {
+    pub fn new() -> KeyTable {
         KeyTable {
-            width,
             len: 0,
             words: Vec::new(),
             slots: vec![EMPTY_SLOT],
-            seed: RandomState::default().hash_one(width),
+            seed: RandomState::default().hash_one(0),
         }
     }
 
@@ -85,66 +67,22 @@ impl KeyTable {
         self.words.capacity() * 8 + self.slots.len() * size_of::<Slot>()
     }
 
-    /// Returns the index of each key. Each new key gets the next index.
-    pub fn insert_keys(&mut self, keys: &KeyList) -> Vec<u32> {
-        self.reserve(self.len + keys.len);
-        let hashes = self.hash_keys(keys);
-        let insert_key = |position: usize| {
-            let (slot_index, key) = self.probe(keys, &hashes, position);
-            let slot = &mut self.slots[slot_index];
-            if slot.index == NO_INDEX {
-                *slot = Slot {
-                    hash: hashes[position],
-                    index: self.len as u32,
-                };
-                self.len += 1;
-                key.iter().for_each(|&word| self.words.push(word));
-            }
-            slot.index
-        };
-        (0..keys.len).map(insert_key).collect()
-    }
-
-    /// Returns the slot that holds or would hold the key at `position`, and that key.
-    #[inline(always)]
-    fn probe<'k>(&self, keys: &'k KeyList, hashes: &[u32], position: usize) -> (usize, &'k [i64]) {
-        let (width, mask) = (self.width, self.slots.len() - 1);
-        if let Some(&later_hash) = hashes.get(position + PREFETCH_DISTANCE) {
-            prefetch(&self.slots[later_hash as usize & mask]);
-        }
-        let (hash, key) = (hashes[position], &keys.words[position * width..][..width]);
-        let mut slot_index = hash as usize & mask;
-        loop {
-            let slot = self.slots[slot_index];
-            let get_stored_key = || &self.words[slot.index as usize * width..];
-            if slot.index == NO_INDEX
-                || (slot.hash == hash
-                    && get_stored_key()
-                        .iter()
-                        .zip(key)
-                        .all(|(left, right)| left == right))
-            {
-                return (slot_index, key);
-            }
-            slot_index = (slot_index + 1) & mask;
+    /// Each of `columns` has one word of each of `key_count` keys, and every call has as many
+    /// columns. Returns the index of each key, and the positions of the keys that got new indexes.
+    pub fn insert_keys(&mut self, columns: &[&[i64]], key_count: usize) -> (Vec<u32>, Vec<u32>) {
+        self.reserve(self.len + key_count);
+        let seeds = vec![self.seed; key_count];
+        let hashes = (columns.iter()).fold(seeds, |hashes, words| mix_words(&hashes, words));
+        // Each arm unrolls the loops over the columns.
+        match *columns {
+            [first, second] => self.probe_keys(&[first, second], &hashes),
+            [first, second, third] => self.probe_keys(&[first, second, third], &hashes),
+            _ => self.probe_keys(columns, &hashes),
         }
     }
 
-    fn hash_keys(&self, keys: &KeyList) -> Vec<u32> {
-        let mix = |hash: u64, &word: &i64| {
-            let product = u128::from(hash ^ word as u64) * u128::from(HASH_MULTIPLIER);
-            product as u64 ^ (product >> 64) as u64
-        };
-        let hash_key = |position: usize| {
-            let hash = keys.words[position * self.width..][..self.width]
-                .iter()
-                .fold(self.seed, mix);
-            (hash.wrapping_mul(HASH_MULTIPLIER) >> 32) as u32
-        };
-        (0..keys.len).map(hash_key).collect()
-    }
-
-    fn reserve(&mut self, key_count: usize) {
+    /// Makes room for `key_count` keys in total.
+    pub fn reserve(&mut self, key_count: usize) {
         let slot_count = (key_count * 2).next_power_of_two();
         if slot_count <= self.slots.len() {
             return;
@@ -164,5 +102,50 @@ impl KeyTable {
             }
             self.slots[slot_index] = slot;
         }
+    }
+
+    #[inline(always)]
+    fn probe_keys(&mut self, columns: &[&[i64]], hashes: &[u64]) -> (Vec<u32>, Vec<u32>) {
+        let (width, key_count, first_index) = (columns.len(), hashes.len(), self.len);
+        self.words.resize((first_index + key_count) * width, 0);
+        let (words, slots) = (self.words.as_mut_slice(), self.slots.as_mut_slice());
+        let (mask, mut len) = (slots.len() - 1, first_index);
+        let (mut indexes, mut new_positions) = (vec![0; key_count], vec![0; key_count]);
+        for (position, index) in indexes.iter_mut().enumerate() {
+            if let Some(&later_hash) = hashes.get(position + PREFETCH_DISTANCE) {
+                prefetch(&slots[(later_hash >> 32) as usize & mask]);
+            }
+            // The key is stored as if it were new, which saves a branch that is hard to predict.
+            for (word, column) in words[len * width..][..width].iter_mut().zip(columns) {
+                *word = column[position];
+            }
+            new_positions[len - first_index] = position as u32;
+            let hash = (hashes[position] >> 32) as u32;
+            let mut slot_index = hash as usize & mask;
+            *index = loop {
+                let slot = slots[slot_index];
+                let is_empty = slot.index == NO_INDEX;
+                if is_empty | (slot.hash == hash) {
+                    let candidate =
+                        std::hint::select_unpredictable(is_empty, len as u32, slot.index);
+                    let stored_key = &words[candidate as usize * width..][..width];
+                    if (stored_key.iter().zip(columns))
+                        .all(|(&word, column)| word == column[position])
+                    {
+                        slots[slot_index] = Slot {
+                            hash,
+                            index: candidate,
+                        };
+                        len += usize::from(is_empty);
+                        break candidate;
+                    }
+                }
+                slot_index = (slot_index + 1) & mask;
+            };
+        }
+        self.len = len;
+        self.words.truncate(len * width);
+        new_positions.truncate(len - first_index);
+        (indexes, new_positions)
     }
 }

@@ -6,7 +6,9 @@
 use lakeshared_columnar::{Bitmap, Interpretation};
 
 use crate::expression::Operand;
-use crate::kernels::{build_mask, collect_indexes, run_vectorized, subtract_rows};
+use crate::kernels::{
+    build_mask, collect_indexes, map_values, run_vectorized, subtract_rows, zip_values,
+};
 
 /// With few slots, adjacent rows would wait for each other's update of the same word. So each slot
 /// gets this many copies, which rows use in turn.
@@ -246,16 +248,17 @@ impl Totals {
     /// of their slots if it is 0.
     fn sum_slots(&self, field_index: usize, groups: &[u32], filter_bit: usize) -> Vec<i64> {
         let totals = self.fields[field_index].totals.as_slice();
-        let mut sums = vec![0; groups.len()];
         let filter_count = self.filter_count;
-        for bits in (0..1 << filter_count).filter(|bits| bits & filter_bit == filter_bit) {
-            if !totals.is_empty() {
-                for (sum, &group) in sums.iter_mut().zip(groups) {
-                    *sum += totals[(group as usize) << filter_count | bits];
-                }
-            }
-        }
-        sums
+        let gather_totals = |bits: usize| {
+            map_values(groups, move |group| {
+                totals[(group as usize) << filter_count | bits]
+            })
+        };
+        (0..1 << filter_count)
+            .filter(|bits| !totals.is_empty() && bits & filter_bit == filter_bit)
+            .map(gather_totals)
+            .reduce(|left, right| zip_values(&left, &right, i64::wrapping_add))
+            .unwrap_or_else(|| vec![0; groups.len()])
     }
 
     /// Chooses the fewest words that have the desired capacity, and then the largest capacity. The
