@@ -37,6 +37,10 @@ placement. Before, a storage node with another cluster's bucket would have taken
 record is written first as incomplete and last as complete, which tells an interrupted creation, whose
 objects may be deleted, from a cluster.
 
+Each data directory has a file that names its node and cluster. Its first version had no checksum, and
+the fault test found a log node that refused its own disk after three flipped bits. A damaged file is
+now written again.
+
 The check of conditional PUT at start uses an object with constant content, and expects refusals only,
 so nodes cannot disturb each other. A node waits three seconds for it and then serves while the check
 continues, because reads must work while uploads fail.

@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use lakeshared_config::NodeContext;
 
 const IDENTITY_FILE_NAME: &str = "lakeshared.node";
+const FORMAT_LINE: &str = "Lakeshared data directory, format 1";
 /// A new file system has this directory.
 const RECOVERY_DIRECTORY_NAME: &str = "lost+found";
 
@@ -27,23 +28,39 @@ pub fn claim_data_directory(node: &NodeContext) -> anyhow::Result<File> {
         .with_context(|| format!("cannot use {} for {identity}", directory.display()))
 }
 
+fn encode_identity(identity: &str) -> String {
+    let text = format!("{FORMAT_LINE}\n{identity}\n");
+    format!("{text}{:08x}\n", crc32c::crc32c(text.as_bytes()))
+}
+
+/// Returns `None` if `content` is damaged or incomplete.
+fn decode_identity(content: &[u8]) -> Option<&str> {
+    let identity = str::from_utf8(content).ok()?.lines().nth(1)?;
+    (encode_identity(identity).as_bytes() == content).then_some(identity)
+}
+
+/// A damaged file is written again, so that it does not keep a node from repairing its disk. A log
+/// node also checks the log's ID in its own files, and the other roles keep only caches.
 fn lock_identity_file(directory: &Path, identity: &str) -> anyhow::Result<File> {
     let path = directory.join(IDENTITY_FILE_NAME);
-    let stored_identity = match std::fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+    let content = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            check_empty(directory)?;
+            Vec::new()
+        }
         result => result?,
     };
-    if stored_identity.is_empty() {
-        check_empty(directory)?;
-    } else {
-        let owner = stored_identity.trim_end();
+    let owner = decode_identity(&content);
+    if let Some(owner) = owner {
         ensure!(owner == identity, "it belongs to {owner}");
     }
-    let mut file = File::options().create(true).append(true).open(path)?;
+    let mut file = (File::options().create(true).write(true).truncate(false)).open(path)?;
     file.try_lock().ok().context("another process uses it")?;
-    if stored_identity.is_empty() {
+    if owner.is_none() {
         std::fs::set_permissions(directory, Permissions::from_mode(0o700))?;
-        file.write_all(format!("{identity}\n").as_bytes())?;
+        let text = encode_identity(identity);
+        file.write_all(text.as_bytes())?;
+        file.set_len(text.len() as u64)?;
         file.sync_all()?;
         File::open(directory)?.sync_all()?;
     }
@@ -59,4 +76,28 @@ fn check_empty(directory: &Path) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damaged_identity_is_rewritten_and_an_intact_one_is_enforced() {
+        let directory = tempfile::tempdir().unwrap();
+        let (directory, identity) = (directory.path(), "node log1 of cluster a");
+        lock_identity_file(directory, identity).unwrap();
+        std::fs::write(directory.join("segment"), "data").unwrap();
+        let path = directory.join(IDENTITY_FILE_NAME);
+        let content = std::fs::read(&path).unwrap();
+        let mut flipped = content.clone();
+        flipped[FORMAT_LINE.len() + 3] ^= 1;
+        for damaged in [flipped, Vec::new(), vec![0xff; 200]] {
+            std::fs::write(&path, damaged).unwrap();
+            lock_identity_file(directory, identity).unwrap();
+            assert_eq!(std::fs::read(&path).unwrap(), content);
+        }
+        let error = lock_identity_file(directory, "node log1 of cluster b").unwrap_err();
+        assert_eq!(error.to_string(), format!("it belongs to {identity}"));
+    }
 }
