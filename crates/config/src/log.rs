@@ -19,6 +19,12 @@ pub struct LogSettings {
     /// Limits the space that a log node reports as available, to which the writer responds by
     /// slowing and then refusing writes. Without it, the file system's free space is reported.
     pub max_bytes: Option<u64>,
+    /// How long the streamer and each log node poll without sleeping after a batch. `1ms` shortens
+    /// a lone client's commit by about a fifth. It is off because it occupies up to one core in
+    /// each of these processes. Turn it on where they have cores to spare. See
+    /// journal/commit-throughput.md.
+    #[serde(with = "humantime_serde")]
+    pub busy_poll: Duration,
     /// Lets any majority elect a writer. Turn it on only for one election, when a log node is lost
     /// for good and the others have restarted. Commits are lost if those have old or empty disks.
     /// See journal/log-restarts.md.
@@ -32,6 +38,7 @@ impl Default for LogSettings {
             segment_bytes: 16 << 20,
             tail_bytes: 64 << 20,
             max_bytes: None,
+            busy_poll: Duration::ZERO,
             trust_unverified_nodes: false,
         }
     }

@@ -33,6 +33,7 @@ pub(crate) struct ClientMethods {
 // None of these functions raises an error.
 unsafe extern "C" {
     pub(crate) static mut commit_hooks: *const CommitHooks;
+    pub(crate) static mut lwlock_spin_count: c_int;
     pub(crate) static PqCommMethods: *const ClientMethods;
 
     pub(crate) fn XLogWaitForInsertions(end_lsn: XLogRecPtr);

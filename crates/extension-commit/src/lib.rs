@@ -1,6 +1,7 @@
 //! WAL streaming and commit visibility in LSN order. `docs/writer.md` describes the protocol.
 
 mod ffi;
+mod huge_pages;
 mod lease;
 mod limits;
 mod publisher;
@@ -22,6 +23,9 @@ use pgrx::prelude::*;
 use crate::ffi::CommitHooks;
 pub use crate::lease::read_leased_visible_lsn;
 use crate::shared::Shared;
+
+/// About 10 µs, which is less than a sleep and a wake-up cost. See journal/commit-throughput.md.
+const LOCK_SPIN_COUNT: i32 = 500;
 
 static COMMIT_HOOKS: CommitHooks = CommitHooks {
     get_flushed_lsn: wait::get_flushed_lsn,
@@ -95,6 +99,7 @@ extern "C-unwind" fn initialize_shared_memory() {
     // SAFETY: the postmaster has not forked yet, and the hooks' shared state now exists.
     unsafe {
         ffi::commit_hooks = &COMMIT_HOOKS;
+        ffi::lwlock_spin_count = LOCK_SPIN_COUNT;
         if let Some(hook) = get_installation().previous_startup_hook {
             pg_sys::ffi::pg_guard_ffi_boundary(|| hook());
         }

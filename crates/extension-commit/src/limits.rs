@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lakeshared_config::ClusterConfig;
+use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::StorageClient;
-use nix::sys::signal::{SigSet, SigmaskHow};
 
 use crate::shared::Shared;
 
@@ -39,11 +39,9 @@ impl WriteLimits {
             .map(create_progress)
             .collect();
         let thread_shards = shards.clone();
-        // The thread inherits the mask, which keeps PostgreSQL's signal handlers off it.
-        let previous_mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
-        let thread = std::thread::Builder::new().name("storage-monitor".to_owned());
-        thread.spawn(move || monitor_storage(shared.config, &thread_shards))?;
-        previous_mask.thread_set_mask()?;
+        spawn_without_signals("storage-monitor", move || {
+            monitor_storage(shared.config, &thread_shards)
+        })?;
         Ok(WriteLimits { shared, shards })
     }
 

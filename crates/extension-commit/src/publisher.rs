@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use crate::ffi::{ProcArrayEndTransactionLocked, with_proc_array_lock};
 use crate::shared::Shared;
-use crate::slot::{Commit, MAX_GROUP_SIZE, SlotState, WaitSlot};
+use crate::slot::{Commit, MAX_DELEGATED_COUNT, SlotState, WaitSlot};
+
+const MAX_DIRECT_WAKE_COUNT: usize = 4;
 
 struct Waiter {
     slot: &'static WaitSlot,
@@ -55,13 +57,16 @@ impl Publisher {
     }
 
     /// Wake-ups are the streamer's largest cost, so it delegates most of them to the processes that
-    /// it wakes. See journal/commit-order.md.
+    /// it wakes, in a tree. See journal/commit-order.md.
     pub(crate) fn wake_waiters(&mut self) {
-        let group_size = self.waiters.len().isqrt().clamp(1, MAX_GROUP_SIZE);
-        for group in self.waiters.chunks(group_size) {
-            group[0]
-                .slot
-                .release_group(group[1..].iter().map(|waiter| waiter.slot));
+        let (waiters, root_count) = (&self.waiters, MAX_DIRECT_WAKE_COUNT);
+        // Children first, because a process can see its release without being woken.
+        for (index, waiter) in waiters.iter().enumerate().rev() {
+            let children = (waiters.iter()).skip(root_count + index * MAX_DELEGATED_COUNT);
+            waiter.slot.release(children.map(|child| child.slot));
+        }
+        for waiter in waiters.iter().take(root_count) {
+            waiter.slot.wake_owner();
         }
         self.waiters.clear();
     }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use nix::sys::time::TimeSpec;
 use pgrx::pg_sys::{PGPROC, TransactionId};
 
-/// The publisher wakes one process of a group, and that process wakes the others.
-pub(crate) const MAX_GROUP_SIZE: usize = 5;
+/// How many other processes a released process can wake for the publisher.
+pub(crate) const MAX_DELEGATED_COUNT: usize = 4;
 
 const IDLE: u32 = 0;
 const INSERTING: u32 = 1;
@@ -47,7 +47,7 @@ pub(crate) struct WaitSlot {
     lsn: AtomicU64,
     process: AtomicPtr<PGPROC>,
     /// Released slots whose owners this slot's owner must wake. Unused entries are null.
-    delegated_slots: [AtomicPtr<WaitSlot>; MAX_GROUP_SIZE - 1],
+    delegated_slots: [AtomicPtr<WaitSlot>; MAX_DELEGATED_COUNT],
 }
 
 impl WaitSlot {
@@ -91,15 +91,13 @@ impl WaitSlot {
         self.state.load(SeqCst) == IDLE
     }
 
-    /// Releases `self` and `others`, but wakes only the owner of `self`. If that process stalls, the
-    /// other owners notice their release at their next timeout.
-    pub(crate) fn release_group(&self, others: impl Iterator<Item = &'static WaitSlot>) {
-        for (entry, slot) in self.delegated_slots.iter().zip(others) {
-            slot.state.store(IDLE, SeqCst);
+    /// Ends the wait without waking the owner, who must then wake the owners of `released_slots`.
+    /// If that process stalls, they notice their release at their next timeout.
+    pub(crate) fn release(&self, released_slots: impl Iterator<Item = &'static WaitSlot>) {
+        for (entry, slot) in self.delegated_slots.iter().zip(released_slots) {
             entry.store(std::ptr::from_ref(slot).cast_mut(), Relaxed);
         }
         self.state.store(IDLE, SeqCst);
-        self.wake_owner();
     }
 
     /// The owner calls this after its release. A needless wake-up is harmless.
@@ -113,7 +111,7 @@ impl WaitSlot {
         }
     }
 
-    fn wake_owner(&self) {
+    pub(crate) fn wake_owner(&self) {
         self.call_futex(libc::FUTEX_WAKE, 1, Duration::ZERO);
     }
 

@@ -14,12 +14,15 @@ use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
 use crate::snapshot::find_oldest_snapshot_lsn;
-use crate::wal_reader;
+use crate::{huge_pages, wal_reader};
 
 /// WAL that no process waits for is sent this often.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
-/// While this many batches are unacknowledged, commits accumulate into the next one.
-const MAX_BATCHES_IN_FLIGHT: usize = 2;
+/// While a batch is unacknowledged, commits accumulate for this long before the next one is sent.
+/// A commit thus never waits for an earlier batch's round trip.
+const BATCH_INTERVAL: Duration = Duration::from_micros(100);
+/// Bounds `batch_ends` while the log does not answer.
+const MAX_BATCHES_IN_FLIGHT: usize = 256;
 
 /// The server cannot continue without this worker, and a term cannot be resumed twice. So every
 /// exit is reported to the postmaster as a crash, after which the launcher campaigns again.
@@ -48,6 +51,7 @@ struct Streamer {
     write_limits: WriteLimits,
     /// The end of each unacknowledged batch.
     batch_ends: VecDeque<Lsn>,
+    batch_time: Instant,
     /// Set while WAL is waiting only because the proposer's queue is full.
     has_backlog: bool,
     oldest_snapshot_lsn: u64,
@@ -56,6 +60,7 @@ struct Streamer {
 
 impl Streamer {
     fn start(shared: &'static Shared) -> anyhow::Result<Streamer> {
+        huge_pages::start_collapsing()?;
         Ok(Streamer {
             shared,
             proposer: Proposer::resume(shared.config, shared.handover.clone())?,
@@ -63,6 +68,7 @@ impl Streamer {
             publisher: Publisher::default(),
             write_limits: WriteLimits::start(shared)?,
             batch_ends: VecDeque::new(),
+            batch_time: Instant::now(),
             has_backlog: true,
             oldest_snapshot_lsn: shared.get_visible_lsn(),
             tick_time: Instant::now(),
@@ -77,11 +83,15 @@ impl Streamer {
             }
             let flushed_lsn = self.proposer.get_flushed_lsn();
             self.batch_ends.retain(|&end_lsn| end_lsn > flushed_lsn);
-            let is_requested = self.can_start_batch() && self.shared.take_request();
+            let is_requested = self.get_batch_delay().is_zero() && self.shared.take_request();
             let is_batch_due = is_requested || is_tick || self.has_backlog;
             let has_appended = is_batch_due && self.append_batch()?;
             if is_requested || flushed_lsn.0 > self.shared.get_visible_lsn() {
-                self.publish(flushed_lsn);
+                self.publisher.publish(self.shared, flushed_lsn.0);
+            }
+            // While more acknowledgements are due, an announcement waits to share a message.
+            if has_appended || self.batch_ends.is_empty() {
+                self.announce();
             }
             if has_appended {
                 // The log nodes sync this batch while the committers of the last one are woken.
@@ -94,8 +104,12 @@ impl Streamer {
         }
     }
 
-    fn can_start_batch(&self) -> bool {
-        self.batch_ends.len() < MAX_BATCHES_IN_FLIGHT
+    fn get_batch_delay(&self) -> Duration {
+        match self.batch_ends.len() {
+            0 => Duration::ZERO,
+            MAX_BATCHES_IN_FLIGHT.. => TICK_INTERVAL,
+            _ => BATCH_INTERVAL.saturating_sub(self.batch_time.elapsed()),
+        }
     }
 
     fn run_periodic_work(&mut self) {
@@ -123,13 +137,9 @@ impl Streamer {
         if end_lsn > start_lsn {
             self.shared.positions.streamed_lsn.store(end_lsn.0, SeqCst);
             self.batch_ends.push_back(end_lsn);
+            self.batch_time = Instant::now();
         }
         Ok(end_lsn > start_lsn)
-    }
-
-    fn publish(&mut self, flushed_lsn: Lsn) {
-        self.publisher.publish(self.shared, flushed_lsn.0);
-        self.announce();
     }
 
     fn announce(&mut self) {
@@ -138,14 +148,14 @@ impl Streamer {
             .announce(visible_lsn, Lsn(self.oldest_snapshot_lsn));
     }
 
-    /// With the pipeline full, requests stay pending until the next acknowledgement.
+    /// Until the next batch can start, requests stay pending and wake nobody.
     fn wait_for_work(&mut self) -> Result<(), ProposerError> {
-        let can_sleep = !self.can_start_batch() || self.shared.begin_sleep();
-        self.poll(if can_sleep {
-            TICK_INTERVAL
-        } else {
-            Duration::ZERO
-        })
+        let timeout = match self.get_batch_delay() {
+            _ if self.batch_time.elapsed() < self.shared.config.log.busy_poll => Duration::ZERO,
+            Duration::ZERO if self.shared.begin_sleep() => TICK_INTERVAL,
+            delay => delay,
+        };
+        self.poll(timeout)
     }
 
     fn poll(&mut self, timeout: Duration) -> Result<(), ProposerError> {

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_consensus::{LogExcerpt, Reply, Request};
@@ -53,7 +53,7 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
 /// Requests that arrive during a sync share the next one.
 fn serve_proposer(node: &Node, mut connection: Connection) -> Result<(), NetError> {
     loop {
-        let requests = receive_group(&mut connection)?;
+        let requests = receive_group(&mut connection, node.config.log.busy_poll)?;
         match apply_requests(node, requests) {
             Ok(replies) => {
                 for reply in &replies {
@@ -70,12 +70,20 @@ fn serve_proposer(node: &Node, mut connection: Connection) -> Result<(), NetErro
     }
 }
 
-fn receive_group(connection: &mut Connection) -> Result<Vec<Request>, NetError> {
+fn receive_group(
+    connection: &mut Connection,
+    busy_poll: Duration,
+) -> Result<Vec<Request>, NetError> {
     let (mut requests, mut byte_count) = (Vec::new(), 0);
     while requests.len() < MAX_GROUP_LENGTH && byte_count < MAX_GROUP_BYTES {
         let request = match connection.receiver.take_buffered()? {
             Some(request) => request,
-            None if requests.is_empty() || is_readable(connection) => {
+            None if requests.is_empty() => {
+                let start_time = Instant::now();
+                while start_time.elapsed() < busy_poll && !is_readable(connection) {}
+                connection.receiver.receive_within(CLIENT_TIMEOUT)?
+            }
+            None if is_readable(connection) => {
                 connection.receiver.receive_within(CLIENT_TIMEOUT)?
             }
             None => break,
