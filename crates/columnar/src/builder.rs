@@ -15,6 +15,9 @@ use crate::{
 /// more than half of the rows.
 const DICTIONARY_PROBE_SIZE: usize = 8192;
 
+/// The corresponding limit for short-lived columns, whose dictionaries have less time to pay off.
+const TEMPORARY_PROBE_SIZE: usize = 512;
+
 /// Accepts values of its [`StorageClass`]. A pass-by-value datum for a pass-by-reference class, or
 /// the reverse, is a bug in the caller and panics.
 #[derive(Clone, Debug)]
@@ -24,6 +27,7 @@ pub struct ColumnBuilder {
     /// Ascending. The integers of these rows are placeholders.
     null_rows: Vec<u32>,
     state: State,
+    probe_size: usize,
     has_external_datums: bool,
 }
 
@@ -65,7 +69,16 @@ impl ColumnBuilder {
             integers: Vec::with_capacity(row_count),
             null_rows: Vec::new(),
             state,
+            probe_size: DICTIONARY_PROBE_SIZE,
             has_external_datums: false,
+        }
+    }
+
+    /// Creates a builder for intermediate rows.
+    pub fn new_temporary(class: StorageClass) -> ColumnBuilder {
+        ColumnBuilder {
+            probe_size: TEMPORARY_PROBE_SIZE,
+            ..ColumnBuilder::new(class)
         }
     }
 
@@ -368,7 +381,7 @@ impl ColumnBuilder {
             datums.push_unindexed(datum)
         };
         self.integers.push(index as i64);
-        *is_deduplicating &= index < DICTIONARY_PROBE_SIZE || index * 2 < self.integers.len();
+        *is_deduplicating &= index < self.probe_size || index * 2 < self.integers.len();
         self.has_external_datums |= self.class != StorageClass::FixedBytes && is_external(datum);
     }
 

@@ -75,7 +75,8 @@ impl DatumList {
 #[derive(Clone, Debug, Default)]
 pub struct Interner {
     list: DatumList,
-    indexes: HashTable<u32>,
+    /// Each index with the short hash of its entry, so that growth reads no entry.
+    indexes: HashTable<(u32, u32)>,
     hasher: RandomState,
 }
 
@@ -88,22 +89,23 @@ impl Interner {
             indexes,
             hasher,
         } = self;
+        let hash = hasher.hash_one(bytes) as u32;
         let entry = indexes.entry(
-            hasher.hash_one(bytes),
-            |&index| list.get(index as usize) == bytes,
-            |&index| hasher.hash_one(list.get(index as usize)),
+            widen_hash(hash),
+            |&(index, _)| list.get(index as usize) == bytes,
+            |&(_, hash)| widen_hash(hash),
         );
         match entry {
-            Entry::Occupied(entry) => *entry.get() as usize,
-            Entry::Vacant(entry) => *entry.insert(list.push(bytes) as u32).get() as usize,
+            Entry::Occupied(entry) => entry.get().0 as usize,
+            Entry::Vacant(entry) => entry.insert((list.push(bytes) as u32, hash)).get().0 as usize,
         }
     }
 
     #[inline]
     pub fn find_index(&self, bytes: &[u8]) -> Option<usize> {
-        let is_match = |&index: &u32| self.list.get(index as usize) == bytes;
-        let index = self.indexes.find(self.hasher.hash_one(bytes), is_match)?;
-        Some(*index as usize)
+        let is_match = |&(index, _): &(u32, u32)| self.list.get(index as usize) == bytes;
+        let hash = widen_hash(self.hasher.hash_one(bytes) as u32);
+        Some(self.indexes.find(hash, is_match)?.0 as usize)
     }
 
     pub fn get_byte_size(&self) -> usize {
@@ -122,4 +124,10 @@ impl Interner {
     pub(crate) fn into_list(self) -> DatumList {
         self.list
     }
+}
+
+/// The table takes its buckets from the low bits and its tags from the high bits.
+#[inline]
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }

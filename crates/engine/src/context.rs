@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use lakeshared_plan::ScanError;
-use rayon::ThreadPool;
 
 use crate::Result;
 use crate::aggregate::AggregateCache;
-use crate::scheduler::{QueryUsage, RunQueue};
+use crate::scheduler::{QueryUsage, WorkerPool};
 
 /// The limits that all queries on a node share.
 #[derive(Clone, Debug)]
@@ -37,7 +36,6 @@ impl Default for NodeLimits {
 /// The state that all queries on a node share.
 #[derive(Debug)]
 pub struct NodeResources {
-    run_queue: Arc<RunQueue>,
     memory: Arc<Budget>,
     spill_directory: Option<PathBuf>,
     spill_space: Arc<Budget>,
@@ -47,7 +45,6 @@ pub struct NodeResources {
 impl NodeResources {
     pub fn new(limits: NodeLimits) -> NodeResources {
         NodeResources {
-            run_queue: Arc::default(),
             memory: Budget::new(Resource::NodeMemory, limits.memory_limit_bytes, None),
             aggregate_cache: AggregateCache::new(limits.aggregate_cache_bytes),
             spill_directory: limits.spill_directory,
@@ -78,7 +75,7 @@ impl NodeResources {
 /// The thread pool, cancel flag and memory budget of one query. Clones share all three.
 #[derive(Clone, Debug)]
 pub struct ExecutionContext {
-    pool: Arc<ThreadPool>,
+    pool: Arc<WorkerPool>,
     node: Arc<NodeResources>,
     is_cancelled: Arc<AtomicBool>,
     memory: Arc<Budget>,
@@ -90,7 +87,7 @@ impl ExecutionContext {
     /// The query fails with `Cancelled` soon after `is_cancelled` is set, and with `Refused` if the
     /// hash tables and intermediate results that it cannot spill exceed `memory_limit_bytes`.
     pub fn new(
-        pool: Arc<ThreadPool>,
+        pool: Arc<WorkerPool>,
         is_cancelled: Arc<AtomicBool>,
         memory_limit_bytes: usize,
     ) -> ExecutionContext {
@@ -127,16 +124,12 @@ impl ExecutionContext {
         self.memory.get_reserved_bytes()
     }
 
-    pub(crate) fn get_pool(&self) -> &ThreadPool {
+    pub(crate) fn get_pool(&self) -> &WorkerPool {
         &self.pool
     }
 
     pub(crate) fn get_thread_count(&self) -> usize {
-        self.pool.current_num_threads()
-    }
-
-    pub(crate) fn get_run_queue(&self) -> &Arc<RunQueue> {
-        &self.node.run_queue
+        self.pool.get_thread_count()
     }
 
     /// Returns `None` if the query does not use the cache.

@@ -38,6 +38,7 @@ pub use context::{ExecutionContext, NodeLimits, NodeResources};
 pub use coordinator::{FragmentRunner, StageLimits, Task, TaskNode, execute_query};
 pub use exchange::{ChunkAddress, ChunkExchange, DuplicateFilter, OutputStore, StreamLog};
 pub use fragment::{Fragment, FragmentOutput};
+pub use scheduler::WorkerPool;
 pub use source::{DeferredColumns, Morsel, TableSource};
 pub use worker::execute_fragment;
 

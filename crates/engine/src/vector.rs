@@ -334,7 +334,7 @@ pub fn build_column(
     rows: &Bitmap,
     mut push_row: impl FnMut(usize, &mut ColumnBuilder) -> Result<()>,
 ) -> Result<Column> {
-    let mut builder = ColumnBuilder::with_capacity(get_storage_class(data_type), rows.len());
+    let mut builder = ColumnBuilder::new_temporary(get_storage_class(data_type));
     for row in 0..rows.len() {
         if rows.get(row) {
             push_row(row, &mut builder)?

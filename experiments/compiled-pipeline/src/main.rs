@@ -21,7 +21,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use compiler::{ColumnArguments, ColumnShape, Key, Query, RowLoop, compile_loop};
 use lakeshared_columnar::{Bitmap, Bounds, Column, Interner, Interpretation, Value};
-use lakeshared_engine::{ExecutionContext, Morsel, execute_query};
+use lakeshared_engine::{ExecutionContext, Morsel, WorkerPool, execute_query};
 use lakeshared_plan::{Expression, Plan};
 use rayon::prelude::*;
 
@@ -46,7 +46,7 @@ fn main() -> Result<()> {
             .num_threads(thread_count)
             .build()?,
     );
-    let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX);
+    let context = ExecutionContext::new(Arc::new(WorkerPool::start(thread_count)?), Arc::default(), usize::MAX);
     println!(
         "{:24}{:>12}{:>12}{:>12}{:>12}",
         "median ms", "engine", "branching", "branch-free", "compilation"

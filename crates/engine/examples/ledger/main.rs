@@ -16,7 +16,9 @@ mod tables;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lakeshared_engine::{ExecutionContext, Morsel, NodeLimits, NodeResources, execute_query};
+use lakeshared_engine::{
+    ExecutionContext, Morsel, NodeLimits, NodeResources, WorkerPool, execute_query,
+};
 use lakeshared_plan::Plan;
 use nix::time::{ClockId, clock_gettime};
 
@@ -43,17 +45,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let name_filter = arguments.next().unwrap_or_default();
 
     let tables = tables::generate_tables(row_count);
-    let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(|_| "worker".into())
-        .build()?;
-    let pool = Arc::new(pool);
+    let pool = Arc::new(WorkerPool::start(thread_count)?);
     let node = NodeResources::new(NodeLimits {
         aggregate_cache_bytes: 256 << 20,
         ..NodeLimits::default()
     });
-    let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX)
-        .with_node_resources(Arc::new(node));
+    let context =
+        ExecutionContext::new(pool, Arc::default(), usize::MAX).with_node_resources(Arc::new(node));
     println!("{row_count} loans and payments, {thread_count} threads");
     println!(
         "{:24} {:>7} {:>7} {:>7} {:>10} {:>7}",
@@ -64,6 +62,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         filter => filter.split(',').any(|part| name.contains(part)),
     };
     if is_selected("delinquency_roofline") {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()?;
         let loans = &tables[tables::LOANS.index];
         measure_query("delinquency_roofline", row_count, || {
             Ok(pool.install(|| roofline::count_delinquent_dealers(loans)))

@@ -205,8 +205,7 @@ pub fn merge_chunks(
     let has_integer_keys = !grouping.keys.is_empty()
         && (grouping.keys.iter())
             .all(|key| key.data_type.is_by_value() && !is_float(key.data_type));
-    let mut dense =
-        DenseAggregator::new(grouping, context, row_count * 2).filter(|_| has_integer_keys);
+    let mut dense = DenseAggregator::new(grouping, context, row_count).filter(|_| has_integer_keys);
     let mut table = Aggregator::new(grouping, context);
     for chunk in chunks {
         context.check_cancellation()?;

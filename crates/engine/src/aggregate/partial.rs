@@ -27,7 +27,7 @@ const TABLE_MEMORY_DIVISOR: usize = 8;
 const BYPASS_FACTOR: usize = 16;
 
 /// A thread is expected to get this many rows, which pay for its first dense table.
-const EXPECTED_ROW_COUNT: usize = 4 * BATCH_ROW_COUNT;
+const EXPECTED_ROW_COUNT: usize = 2 * BATCH_ROW_COUNT;
 
 /// The output can have several rows for one group.
 pub struct PartialAggregator<'a> {

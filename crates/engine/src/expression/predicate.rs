@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_columnar::{Bitmap, Bounds, Interpretation};
 use lakeshared_plan::{ComparisonOperator, DataType};
 
 use super::Scalar;
@@ -219,6 +219,15 @@ fn compare_vectors(
     (left, right): (Rc<Vector>, Rc<Vector>),
     active: &Bitmap,
 ) -> Result<Truth> {
+    // The result of a scalar subquery is one value, and can have a type without integers.
+    if matches!(right.interpretation, Interpretation::Datums(_))
+        && right.bounds.get_span() == 0
+        && right.validity.is_none()
+    {
+        let constant = right.interpretation.get_value(right.bounds.min).to_datum();
+        let test = ValueTest::Compare { operator, constant };
+        return test.evaluate(data_type, &Operand::Decoded(left), active);
+    }
     let validity = combine_validity(&left, &right);
     let valid_rows = intersect_validity(active, validity.as_ref());
     let integers = match data_type {

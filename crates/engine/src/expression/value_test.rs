@@ -14,6 +14,7 @@ use super::operand::{MAX_RANGE_COUNT, Operand};
 use super::predicate::{Truth, is_satisfied};
 use crate::Result;
 use crate::kernels::{intersect_validity, subtract_rows, try_filter_rows};
+use crate::numeric::Numeric;
 use crate::value::{compare_values, get_payload, get_power_of_ten, get_sort_key, is_float};
 
 /// Testing one row separately costs about as much as testing this many in a vectorized pass.
@@ -201,7 +202,17 @@ fn select_floats(
 
 /// Returns the floor and the ceiling of `constant * 10^scale`.
 fn locate_numeric(constant: Value<'_>, scale: u16) -> Option<(i128, i128)> {
-    let (mantissa, constant_scale) = constant.to_scaled()?;
+    let Some((mantissa, constant_scale)) = constant.to_scaled() else {
+        // An average has too many digits for 64 bits.
+        let constant = Numeric::from_value(constant).ok()?;
+        let rounded = constant.clone().round(scale.into());
+        let (mantissa, _) = rounded.to_scaled().filter(|scaled| scaled.1 == scale)?;
+        let ordering = rounded.compare(&constant);
+        return Some((
+            i128::from(mantissa) - i128::from(ordering.is_gt()),
+            i128::from(mantissa) + i128::from(ordering.is_lt()),
+        ));
+    };
     let dividend = i128::from(mantissa) * i128::from(get_power_of_ten(scale));
     let divisor = i128::from(get_power_of_ten(constant_scale));
     Some((

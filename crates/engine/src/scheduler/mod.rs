@@ -1,17 +1,17 @@
 //! Runs work items on the thread pool in time slices.
 //!
-//! After each slice, the node's [`RunQueue`] chooses the worker that continues. A worker with output
+//! After each slice, the node's [`WorkerPool`] chooses the worker that continues. A worker with output
 //! returns to the calling thread, so a query that is blocked on a slow client occupies no thread.
 
-mod run_queue;
+mod pool;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use run_queue::Task;
-pub use run_queue::{QueryUsage, RunQueue};
+use pool::Task;
+pub use pool::{QueryUsage, WorkerPool};
 
 use crate::{ExecutionContext, Result};
 
@@ -111,13 +111,11 @@ impl<'a, W: Worker + 'a> PoolJob<'a, W> {
         // SAFETY: Only the lifetime changes. The task drops the closure before `_completion`, and
         // the job, which lives within 'a and is never leaked, waits for that when it is dropped.
         let run_slice: Box<dyn FnMut() -> bool + Send> = unsafe { std::mem::transmute(run_slice) };
-        let run_queue = items.context.get_run_queue().clone();
-        run_queue.push_task(Task {
+        items.context.get_pool().submit_task(Task {
             run_slice,
             usage: items.context.get_usage().clone(),
             _completion: self.completion_sender.clone().expect("the job is alive"),
         });
-        (items.context.get_pool()).spawn(move || run_queue.run_until_task_ends());
     }
 }
 

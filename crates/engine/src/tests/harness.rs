@@ -7,19 +7,18 @@ use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::{DataType, Plan, ResultBatch};
 use lakeshared_types::Datum;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::cluster::{Cluster, create_scan};
 use crate::numeric::Numeric;
 use crate::plan_compiler::CompiledPlan;
 use crate::value::get_storage_class;
-use crate::{ExecutionContext, Morsel, Result, execute_query};
+use crate::{ExecutionContext, Morsel, Result, WorkerPool, execute_query};
 
 pub type Row = Vec<Datum>;
 
-pub fn get_pool() -> Arc<ThreadPool> {
-    static POOL: LazyLock<Arc<ThreadPool>> =
-        LazyLock::new(|| Arc::new(ThreadPoolBuilder::new().num_threads(4).build().unwrap()));
+pub fn get_pool() -> Arc<WorkerPool> {
+    static POOL: LazyLock<Arc<WorkerPool>> =
+        LazyLock::new(|| Arc::new(WorkerPool::start(4).unwrap()));
     POOL.clone()
 }
 

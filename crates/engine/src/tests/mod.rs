@@ -4,6 +4,7 @@ mod access_paths;
 mod aggregation;
 mod builders;
 mod cluster;
+mod comparisons;
 mod exchange_cluster;
 mod generator;
 pub mod harness;

@@ -39,9 +39,9 @@ fn count_rows(
     tables: &[Vec<Morsel>],
     context: &ExecutionContext,
 ) -> (usize, Result<()>) {
-    let mut row_count = 0;
+    let (mut row_count, calling_thread) = (0, std::thread::current().id());
     let result = run_with_sink(plan, tables, 2, context, &mut |batch| {
-        assert!(rayon::current_thread_index().is_none());
+        assert_eq!(std::thread::current().id(), calling_thread);
         row_count += batch.row_count;
         Ok(())
     });

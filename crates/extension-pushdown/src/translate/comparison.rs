@@ -61,8 +61,10 @@ pub(super) fn unify_operand_types(
         }
         (left_type, right_type) if left_type == right_type && !is_opaque(left_type) => left_type,
         (Float4, Float8) | (Float8, Float4) => Float8,
-        (Date, Timestamp) => return Ok((widen_date(left)?, right.expression)),
-        (Timestamp, Date) => return Ok((left.expression, widen_date(right)?)),
+        (Date, Timestamp) => return unify_date_and_timestamp(left, right),
+        (Timestamp, Date) => {
+            return unify_date_and_timestamp(right, left).map(|(right, left)| (left, right));
+        }
         (Date | Timestamp, TimestampTz) => {
             return Ok((convert_constant(left, TimestampTz)?, right.expression));
         }
@@ -83,6 +85,25 @@ pub(super) fn to_sort_key(node: Expr, operand: Operand) -> Operand {
     Operand {
         expression: build_call(function, vec![operand.expression]),
         data_type: DataType::Numeric,
+    }
+}
+
+/// A constant midnight, such as `date '2026-01-01' + interval '1 year'`, becomes a date, so that scan
+/// nodes test the stored dates and their zone maps.
+fn unify_date_and_timestamp(
+    date: Operand,
+    timestamp: Operand,
+) -> Result<(Expression, Expression), Unsupported> {
+    const MICROS_PER_DAY: i64 = 86_400_000_000;
+    match timestamp.expression {
+        Expression::Constant {
+            value: Datum::Word(micros),
+            ..
+        } if micros % MICROS_PER_DAY == 0 && matches!(date.expression, Expression::Column(_)) => {
+            let day = build_word(DataType::Date, micros / MICROS_PER_DAY);
+            Ok((date.expression, day))
+        }
+        expression => Ok((widen_date(date)?, expression)),
     }
 }
 

@@ -17,10 +17,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use lakeshared_config::NodeContext;
-use lakeshared_engine::{ChunkExchange, ExecutionContext, NodeLimits, NodeResources};
+use lakeshared_engine::{ChunkExchange, ExecutionContext, NodeLimits, NodeResources, WorkerPool};
 use lakeshared_net::Service;
 use lakeshared_plan::{SCAN_PROTOCOL_NAME, SCAN_PROTOCOL_VERSION, ScanNodeStatus};
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use self::admission::{Admission, AdmissionLimits};
 use self::peer::PeerPool;
@@ -42,17 +41,14 @@ pub struct QueryServer {
     shards: Arc<ShardSet>,
     peers: PeerPool,
     exchange: Arc<ChunkExchange>,
-    pool: Arc<ThreadPool>,
+    pool: Arc<WorkerPool>,
     query_resources: Arc<NodeResources>,
     admission: Admission,
 }
 
 impl QueryServer {
     pub fn new(node: &NodeContext, shards: Arc<ShardSet>) -> anyhow::Result<Self> {
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(node.config.scan.worker_threads)
-            .thread_name(|index| format!("scan-worker-{index}"))
-            .build()?;
+        let pool = WorkerPool::start(node.config.scan.worker_threads)?;
         let settings = &node.config.scan;
         let memory_limit_bytes = get_memory_limit(settings.total_query_memory_mib)?;
         let spill_directory = node.data_directory.join("spill");
@@ -65,7 +61,7 @@ impl QueryServer {
         }));
         let admission_limits = AdmissionLimits {
             max_running_count: match settings.max_running_queries {
-                0 => pool.current_num_threads() * DEFAULT_RUNNING_QUERIES_PER_THREAD,
+                0 => pool.get_thread_count() * DEFAULT_RUNNING_QUERIES_PER_THREAD,
                 count => count,
             },
             max_queued_count: settings.max_queued_queries,

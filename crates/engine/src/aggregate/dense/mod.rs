@@ -27,7 +27,7 @@ const MAX_FILTER_COUNT: usize = 6;
 const MAX_SLOT_COUNT: usize = 1 << 21;
 
 /// Each row pays for creating and later reading this many slots.
-const SLOTS_PER_ROW: usize = 4;
+const SLOTS_PER_ROW: usize = 8;
 
 /// After repeated misses, at most this many batches are declined without a look at them.
 const MAX_SKIPPED_BATCH_COUNT: usize = 31;

@@ -1,15 +1,15 @@
-//! The order in which the queries of a node get pool threads.
+//! The worker threads of a node, and the order in which its queries get them.
 //!
 //! A query's level rises with the thread time that it has used, and lower levels run first. Within
 //! a level the oldest query runs first, so that similar queries finish one after another instead of
-//! all at the end.
+//! all at the end. Idle threads sleep at once: a pool that spins takes CPU time from short queries.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// A query leaves level 0 after this much thread time, and each later level after 4 times as much.
 const FIRST_LEVEL_TIME: Duration = Duration::from_millis(32);
@@ -57,32 +57,76 @@ struct Priority {
     sequence_number: u64,
 }
 
-/// Holds at most one task for each pool thread and running query.
-#[derive(Default)]
-pub struct RunQueue {
-    state: Mutex<QueueState>,
+/// Dropping the pool stops its threads.
+pub struct WorkerPool {
+    queue: Arc<RunQueue>,
+    thread_count: usize,
 }
 
+#[derive(Default)]
+struct RunQueue {
+    state: Mutex<QueueState>,
+    /// Signals a new task, or that the queue is closed.
+    changed: Condvar,
+}
+
+/// Holds at most one task for each thread and running query.
 #[derive(Default)]
 struct QueueState {
     tasks: BTreeMap<Priority, Task>,
     push_count: u64,
     pop_count: u64,
+    is_closed: bool,
+}
+
+impl WorkerPool {
+    /// Starts `thread_count` threads, or one for each available core if it is 0.
+    pub fn start(thread_count: usize) -> std::io::Result<WorkerPool> {
+        let pool = WorkerPool {
+            queue: Arc::default(),
+            thread_count: match thread_count {
+                0 => std::thread::available_parallelism()?.get(),
+                _ => thread_count,
+            },
+        };
+        for index in 0..pool.thread_count {
+            let queue = pool.queue.clone();
+            let builder = std::thread::Builder::new().name(format!("scan-worker-{index}"));
+            builder.spawn(move || queue.run_tasks())?;
+        }
+        Ok(pool)
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count
+    }
+
+    pub(super) fn submit_task(&self, task: Task) {
+        self.queue.state.lock().push_task(task);
+        self.queue.changed.notify_one();
+    }
+}
+
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        self.queue.state.lock().is_closed = true;
+        self.queue.changed.notify_all();
+    }
 }
 
 impl RunQueue {
-    /// The caller must arrange one call of `run_until_task_ends` for each task.
-    pub fn push_task(&self, task: Task) {
-        self.state.lock().push_task(task);
-    }
-
-    /// Runs slices of the most urgent tasks until one of them ends.
-    pub fn run_until_task_ends(&self) {
-        let mut task = self.state.lock().pop_task();
-        while (task.run_slice)() {
-            let mut state = self.state.lock();
-            state.push_task(task);
-            task = state.pop_task();
+    /// Runs slices of the most urgent tasks until the queue is empty and closed.
+    fn run_tasks(&self) {
+        let mut state = self.state.lock();
+        while !(state.is_closed && state.tasks.is_empty()) {
+            let Some(mut task) = state.pop_task() else {
+                self.changed.wait(&mut state);
+                continue;
+            };
+            let run_slice = move || (task.run_slice)().then_some(task);
+            if let Some(unfinished_task) = MutexGuard::unlocked(&mut state, run_slice) {
+                state.push_task(unfinished_task);
+            }
         }
     }
 }
@@ -98,22 +142,20 @@ impl QueueState {
         self.tasks.insert(priority, task);
     }
 
-    fn pop_task(&mut self) -> Task {
-        self.pop_count += 1;
+    fn pop_task(&mut self) -> Option<Task> {
         let mut priorities = self.tasks.keys().copied();
-        let priority = match self.pop_count % STARVATION_INTERVAL {
-            0 => priorities.min_by_key(|priority| priority.sequence_number),
-            _ => priorities.next(),
+        let priority = match (self.pop_count + 1) % STARVATION_INTERVAL {
+            0 => priorities.min_by_key(|priority| priority.sequence_number)?,
+            _ => priorities.next()?,
         };
-        priority
-            .and_then(|priority| self.tasks.remove(&priority))
-            .expect("each caller of run_until_task_ends has a task")
+        self.pop_count += 1;
+        self.tasks.remove(&priority)
     }
 }
 
-impl std::fmt::Debug for RunQueue {
+impl std::fmt::Debug for WorkerPool {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("RunQueue").finish_non_exhaustive()
+        formatter.debug_struct("WorkerPool").finish_non_exhaustive()
     }
 }
 
@@ -128,7 +170,7 @@ mod tests {
         let start_time = Instant::now();
         for (index, &(name, used_millis, mut slice_count)) in queries.iter().enumerate() {
             let names = names.clone();
-            queue.push_task(Task {
+            queue.state.lock().push_task(Task {
                 run_slice: Box::new(move || {
                     names.lock().push(name);
                     slice_count -= 1;
@@ -141,7 +183,8 @@ mod tests {
                 _completion: mpsc::channel().0,
             });
         }
-        queries.iter().for_each(|_| queue.run_until_task_ends());
+        queue.state.lock().is_closed = true;
+        queue.run_tasks();
         names.lock().clone()
     }
 
