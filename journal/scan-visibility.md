@@ -55,3 +55,33 @@ A cold table is its files up to the manifest's LSN, plus the log after it.
 - A crashed writer logs no aborts. Treating the shutdown checkpoint as "abort everything unprepared"
   needs the set of prepared transactions from before the node started. `oldestRunningXid` in
   PostgreSQL's periodic running-transactions record gives the same clean-up without that state.
+
+## Large transactions and large tails
+
+The first version kept a transaction's rows as runs, and flipped them bit by bit. Scattered rows cost 16 bytes
+each while pending, and 24 in the undo log. Both now hold 64-bit masks: a sparse bitmap for each transaction, and
+one undo entry for each changed word. With one transaction that updates 10 million loans, on a busy machine:
+
+| | Runs and bits, whole tables in memory | Masks, columns evicted beyond 256 MiB |
+|---|---|---|
+| Longest freshness wait after the commit | 83 ms | 3 ms (11 ms in another run) |
+| Longest freshness wait during the update | 154 ms | 216 ms (239 ms in another run) |
+| Peak resident memory of a node | 2,916 MiB | 898 MiB |
+
+A tail of random updates covers the whole key range in every segment, so its zone maps prune nothing. Sorting
+it by block would give runs of one row to the column builders. Partitioning 16 segments into 16 block ranges
+gives the same zone maps and copies rows in bulk. Its gain by itself was not timed; in the unit test, a
+lookup reads 2 segments instead of 17.
+
+A rewrite used to repoint the address index under the shard's lock, one row at a time. It now leaves a table of
+row moves that lookups consult, and repoints 2,048 blocks for each hold of the lock. Merges take neighbors in
+scan order instead of similar sizes, because the order of rows had depended on a timer.
+
+## Ingest
+
+Each shard used to subscribe to the whole WAL with a 1 ms interval. It now gets only its own records, every
+10 ms or when a scan asks. On the ledger's write mix with four shards, a node's CPU did not change measurably: 105 µs
+for each commit at 1,000 commits a second in both versions, and 21 µs at 7,800 before against 20 µs at 11,400 after, with a load
+average of 35 to 100. The guess that decoding dominated was wrong. At 11,400 commits a second the profile has the
+index lookup of the deleted row at 11%, context switches at 10%, the commit at 7%, and WAL decoding with its
+checksums at 5%. The rest is flat, and mostly cache misses.

@@ -28,6 +28,7 @@ CLUSTER_OPTIONS = [
     "--retention=10s",
     "--config=storage.disk_cache_mib=4096",
     "--config=storage.background_threads=8",
+    "--config=storage.request_timeout=15m",
     "--set=max_connections=600",
 ]
 
