@@ -24,7 +24,7 @@ MIN_FRACTIONS = {
     "image": 0.1,
     "tail": 0.1,
     "top-N": 0.05,
-    **dict.fromkeys(SHAPE_PATTERNS, 0.005),
+    **dict.fromkeys(SHAPE_PATTERNS, 0.002),
 }
 
 

@@ -142,6 +142,8 @@ def compare_and_list_scans(columnar, pages, sql):
             " GROUP BY ROLLUP (1)",
             "Pushed Grouping Sets",
         ),
+        ("SELECT value + 1 FROM events WHERE value > 3", "old_events, new_events"),
+        ("SELECT day FROM events ORDER BY -value", "old_events, new_events"),
         (
             "SELECT DISTINCT ON (quantity) quantity, order_id FROM orders"
             " ORDER BY quantity, buyer_id DESC, order_id",

@@ -30,11 +30,9 @@ class ShapeGenerator(QueryGenerator):
         outer_state = self.columns, self.allows_errors
         self.subquery_count += 1
         alias, table = f"s{self.subquery_count}", table or self.rng.choice(self.tables)
-        self.columns = {f"{alias}.id": TYPES_BY_NAME["int4"]}
-        self.columns |= {f"{alias}.{name}": kind for name, kind in table.columns.items()}
         # Which rows of a subquery are evaluated depends on the plan.
-        self.allows_errors = False
-        yield f"{self.limit_table(table.name)} {alias}", alias
+        self.columns, self.allows_errors = {}, False
+        yield self.add_named_table(table, alias), alias
         self.columns, self.allows_errors = outer_state
 
     def limit_table(self, name: str) -> str:
@@ -92,15 +90,19 @@ class ShapeGenerator(QueryGenerator):
             )
             return f"SELECT {select_list} FROM {source} GROUP BY {keys} {having}", columns
 
+    def get_keyed_table(self) -> Table:
+        return next(table for table in self.tables if table.name == KEYED_TABLE_NAME)
+
+    def add_named_table(self, table: Table, alias: str) -> str:
+        self.columns[f"{alias}.id"] = TYPES_BY_NAME["int4"]
+        self.columns |= {f"{alias}.{name}": kind for name, kind in table.columns.items()}
+        return f"{self.limit_table(table.name)} {alias}"
+
     def add_table(self, alias: str) -> str:
         choice = self.rng.random()
         if choice < 0.7:
-            table = self.rng.choice(self.tables)
-            source, columns = (
-                self.limit_table(table.name),
-                {"id": TYPES_BY_NAME["int4"], **table.columns},
-            )
-        elif choice < 0.87:
+            return self.add_named_table(self.rng.choice(self.tables), alias)
+        if choice < 0.87:
             sql, columns = self.generate_derived_table()
             source = f"({sql})"
         else:
@@ -200,7 +202,7 @@ class ShapeGenerator(QueryGenerator):
     def generate_subquery_value(self) -> Expression:
         if self.rng.random() < 0.2:
             key = self.rng.choice(self.list_columns("integer"))
-            table = next(table for table in self.tables if table.name == KEYED_TABLE_NAME)
+            table = self.get_keyed_table()
             with self.open_subquery(table) as (source, alias):
                 value = self.rng.choice(self.list_canonical_columns())
                 conditions = f"{alias}.id = {key} AND {self.generate_condition(0)}"
@@ -246,8 +248,9 @@ class ShapeGenerator(QueryGenerator):
     def generate_star_aggregation(self) -> None:
         """Aggregates one table by columns of the table that it refers to."""
         self.has_small_tables = False
-        source = self.add_table("t0")
-        column = self.rng.choice(self.list_columns("integer"))
+        # Its statistics tell the planner that a column other than `id` has few values.
+        source = self.add_named_table(self.get_keyed_table(), "t0")
+        column = self.rng.choice(self.list_columns("integer")[1:] or ["t0.id"])
         if self.rng.random() < 0.5:
             outputs = [self.generate_aggregate() for _ in range(self.rng.randint(1, 2))]
         else:

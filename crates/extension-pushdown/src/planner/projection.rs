@@ -1,9 +1,11 @@
-//! Columnar paths that also compute the subqueries of the select list.
+//! Columnar paths for the select list of a query without aggregation.
 
 use pgrx::pg_sys::{self, Path, PathTarget};
 
 use super::describe::{describe_input, is_subplan, lower_expression};
-use super::path::{ScanSpecification, get_cheapest_path, is_worthwhile, list_scan_columns};
+use super::path::{
+    ScanSpecification, get_cheapest_path, is_worthwhile, list_scan_columns, specify_relation,
+};
 use super::path_tree::copy_path;
 use super::state::add_note;
 use super::{Rel, Root, is_scan_or_join};
@@ -11,15 +13,17 @@ use crate::fragment::Fragment;
 use crate::nodes::{Expr, Pointer, insert_unique, read_expressions};
 use crate::translate::Unsupported;
 
-/// If the select list is evaluated directly on the rows of `input_rel` and has subqueries that can
-/// be joins, returns a row path for it and the specification of the equivalent scan.
+/// If the select list is evaluated directly on the rows of `input_rel`, and the paths of that
+/// relation do not already cover it, returns a row path for it and the equivalent scan. That is so
+/// for a list with subqueries, and for a partitioned table, whose own paths PostgreSQL discards.
 pub fn specify_select_list(
     root: Root,
     input_rel: Rel,
 ) -> Option<(Pointer<Path>, ScanSpecification)> {
     // SAFETY: `parse` is the query, and `glob` its global state.
     let (query, has_subplans) = unsafe { (&*root.parse, !(*root.glob).subplans.is_null()) };
-    if !has_subplans
+    let is_partitioned = input_rel.relid != 0 && !input_rel.part_rels.is_null();
+    if !(has_subplans || is_partitioned)
         || query.hasTargetSRFs
         || query.commandType != pg_sys::CmdType::CMD_SELECT
         || !is_scan_or_join(input_rel)
@@ -30,9 +34,8 @@ pub fn specify_select_list(
         root.upper_targets[pg_sys::UpperRelationKind::UPPERREL_FINAL as usize];
     // SAFETY: The final target lists expressions.
     let expressions = unsafe { read_expressions((*target).exprs) };
-    if !expressions.iter().any(|node| node.contains(is_subplan))
-        || expressions.iter().any(|node| node.is_volatile())
-    {
+    let has_subplans = has_subplans && expressions.iter().any(|node| node.contains(is_subplan));
+    if !(has_subplans || is_partitioned) || expressions.iter().any(|node| node.is_volatile()) {
         return None;
     }
     let input_path = copy_path(get_cheapest_path(input_rel)?)?.0.as_ptr();
@@ -46,9 +49,11 @@ pub fn specify_select_list(
     if !is_worthwhile(&row_path) {
         return None;
     }
-    let specification = specify_subplans(root, input_rel, &expressions);
-    let specification =
-        specification.inspect_err(|reason| add_note(input_rel, "select list", reason));
+    let specification = match has_subplans {
+        true => specify_subplans(root, input_rel, &expressions)
+            .inspect_err(|reason| add_note(input_rel, "select list", reason)),
+        false => specify_relation(root, input_rel),
+    };
     Some((row_path, specification.ok()?))
 }
 

@@ -50,7 +50,12 @@ pub fn add_ordered_paths(root: Root, input_rel: Rel, rel: Rel) {
             Err(reason) => add_note(input_rel, "LIMIT", &reason),
         }
     }
-    if let Some((row_path, input)) = specify_select_list(root, input_rel) {
+    // A limit is already pushed down above, unless the select list has subqueries.
+    let is_new =
+        |input: &ScanSpecification| !has_limit || input.scan_columns != input.fragment.outputs;
+    if let Some((row_path, input)) =
+        specify_select_list(root, input_rel).filter(|(_, input)| is_new(input))
+    {
         let top_n = has_limit
             .then(|| specify_top_n(root, &input).ok())
             .flatten();
