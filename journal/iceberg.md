@@ -43,3 +43,10 @@ schemas and one JSON document are needed, so the crate uses `apache-avro` and `s
 
 The first files were uncompressed. `apache-avro` then omits `avro.codec`, as Avro allows, and PyIceberg
 assumes `gzip` and fails. The files now use deflate.
+
+## Checks beyond the test suite
+
+The `iceberg` crate 0.11 read all 19 snapshots that `tests/test_iceberg.py` leaves, with the expected row counts.
+The Java library was not available. In a 70-second run of random updates, deletes, upserts, savepoints, TOAST
+values, column changes, vacuums and rewrites, PyIceberg matched PostgreSQL in all 40 snapshots. Six restores to
+LSNs of that run, one of them at a WAL segment boundary, matched too and passed `pg_amcheck`.

@@ -11,12 +11,14 @@ from pyiceberg.table import StaticTable
 from harness.cluster import wait_until
 from harness.transfers import create_accounts, run_load
 
+# Without autovacuum, only the tests' own changes make storage write new images.
+OPTIONS = ["--store-latency-ms=0..2", "--readers=1", "--set=autovacuum=off"]
 LONG_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 2000) n)"
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    return start_module_cluster("--store-latency-ms=0..2", "--readers=1", "--retention=1s")
+    return start_module_cluster(*OPTIONS, "--retention=1h")
 
 
 def find_table(cluster, name):
@@ -108,6 +110,15 @@ def test_value_outside_the_iceberg_type_is_an_error(cluster, name, value):
     publish_and_compare(cluster, table, f"--text-column={name}", columns=f"{name}::text")
 
 
+def test_excluded_column_does_not_prevent_reuse(cluster):
+    cluster.query("CREATE TABLE mixed AS SELECT '{}'::jsonb AS document, 1 AS id")
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "mixed", "--exclude-column=document", columns="id") == (
+        1,
+        0,
+    )
+
+
 def test_schema_changes_and_rewrites(cluster):
     cluster.query(
         """CREATE TABLE changing AS SELECT id, id * 2 AS a, id::text AS b
@@ -190,7 +201,8 @@ def test_tables_share_one_lsn_under_concurrent_writes(cluster):
         assert (rows.num_rows, sum(rows["balance"].to_pylist())) == (40_000, 0)
 
 
-def test_images_outlive_their_table_until_the_snapshot_expires(cluster):
+def test_images_outlive_their_table_until_the_snapshot_expires(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--retention=2s")
     cluster.query(
         """CREATE TABLE held AS SELECT generate_series(1, 1000) AS id;
         CREATE TABLE unpublished AS SELECT generate_series(1, 500000) AS id"""
@@ -225,7 +237,7 @@ def test_unsupported_relations_are_refused(cluster):
         (["missing"], "there is no table missing"),
         (["some_view"], "is not a logged table"),
         (["no_columns"], "has no column"),
-        (["pg_am", "--text-column=other"], 'no table has the --text-column "other"'),
+        (["pg_am", "--text-column=other"], 'no table has the column "other"'),
     ]:
         with pytest.raises(RuntimeError, match=message):
             cluster.run_admin_command("iceberg", "publish", *arguments)

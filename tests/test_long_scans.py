@@ -28,6 +28,8 @@ def test_held_scan_is_exact_and_its_files_are_deleted_afterwards(start_cluster):
                 cluster.flush(image_all_stripes=True)
                 time.sleep(HOLD_SECONDS / 30)
             write_mix.wait_for_result()
+        # On a saturated machine, the last flush in the loop can precede most of the writes.
+        cluster.flush(image_all_stripes=True)
 
     with cluster.connect(columnar="off") as connection, connection.transaction():
         connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")

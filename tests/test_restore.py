@@ -50,13 +50,15 @@ def test_restore_to_an_lsn_under_load(source, start_cluster):
         running.execute("COMMIT")
         source.query("ROLLBACK PREPARED 'pending'")
         source.query("DROP TABLE documents")
-        restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
+        options = [FAST_STORE, "--readers=1", f"--restore={source.config_path}"]
+        restored = start_cluster(*options, f"--to-lsn={lsn}")
 
     with source.connect_to_reader() as connection:
         connection.execute(f"SET lakeshared.as_of = '{lsn}'")
         expected = read_results(connection, "off")
-    with restored.connect() as connection:
+    with restored.connect_to_reader() as connection:
         assert read_results(connection, "off") == expected
+    with restored.connect() as connection:
         assert read_results(connection, "require") == expected
         connection.execute("COMMIT PREPARED 'pending'")
         connection.execute("UPDATE documents SET body = '' WHERE id = 3")
@@ -71,6 +73,7 @@ def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
     source.query("CREATE TABLE events AS SELECT 1 AS id")
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     source.query("INSERT INTO events VALUES (2)")
+    [(last_lsn,)] = source.query("SELECT lakeshared.snapshot_lsn()")
     source_config = tomllib.loads(source.config_path.read_text())
     arguments = ["restore", f"--from={source.config_path}"]
     with prepare_deployment() as deployment:
@@ -96,10 +99,8 @@ def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
             deployment.run_command(*arguments, "--to-lsn=99/0")
 
         output = deployment.run_command(*arguments, f"--to-time={target_time}")
-        with source.connect_to_reader() as reader:
-            [(lsn,)] = reader.execute("SELECT lakeshared.lsn_at(%s)", [target_time])
         [restored_lsn] = re.findall(r"Restored to LSN (\S+),", output)
-        assert parse_lsn(restored_lsn) >= parse_lsn(lsn)
+        assert parse_lsn(restored_lsn) < parse_lsn(last_lsn)
         deployment.start_all_nodes()
         with deployment.connect() as connection:
             connection.execute("SET lakeshared.columnar = require")
@@ -120,11 +121,13 @@ def test_restore_after_every_node_is_lost(start_cluster):
     source = start_cluster(FAST_STORE, *options)
     first_lsn = source.run_admin_command("flush").strip()
 
-    def list_positions(key):
+    def list_shards():
         reports = source.get_node_reports()
         names = [name for name in reports if name.startswith("storage")]
-        shards = [shard for name in names for shard in reports[name].get("shards", [])]
-        return [shard[key] for shard in shards]
+        return [shard for name in names for shard in reports[name].get("shards", [])]
+
+    def find_highest_lsn(key):
+        return max((shard[key] for shard in list_shards()), default=0)
 
     with source.connect() as connection:
         create_accounts(connection)
@@ -132,19 +135,23 @@ def test_restore_after_every_node_is_lost(start_cluster):
             published_count = load.transfer_count
             published_lsn = source.flush()
 
-        # The writer has every page in its buffers, so it outlives both followers of a shard.
-        followers = [
-            name
-            for name, report in source.get_node_reports().items()
-            if name.startswith("storage") and any(item["shard"] == 1 for item in report["shards"])
-        ]
-        source.kill_nodes(*followers)
-        connection.execute("UPDATE account SET change_count = change_count + 2 WHERE id = 1")
-        [(last_lsn,)] = connection.execute("SELECT lakeshared.snapshot_lsn()")
+        def find_followers():
+            names = [shard["node"] for shard in list_shards() if shard["shard"] == 1]
+            return names if len(names) == 2 else None
+
+        def change_account(count):
+            update = f"UPDATE account SET change_count = change_count + {count} WHERE id = 1"
+            connection.execute(update)
+            return connection.execute("SELECT lakeshared.snapshot_lsn()").fetchone()[0]
+
+        # The first call loads the pages, so that the second one needs no storage node.
+        change_account(0)
+        source.kill_nodes(*wait_until(find_followers, "both followers of shard 1 answer"))
+        last_lsn = change_account(2)
         wait_until(
             lambda: (
-                max(list_positions("covered_lsn")) >= parse_lsn(last_lsn)
-                and max(list_positions("gc_horizon")) >= published_lsn
+                find_highest_lsn("covered_lsn") >= parse_lsn(last_lsn)
+                and find_highest_lsn("gc_horizon") >= published_lsn
             ),
             "other shards have published more, and have dropped history",
         )

@@ -18,3 +18,4 @@ mod tail;
 pub use catalog::{Snapshot, TableRecord, Warehouse};
 pub use location::TableName;
 pub use publish::Publication;
+pub use source::ColumnOptions;

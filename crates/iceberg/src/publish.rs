@@ -18,7 +18,7 @@ use crate::data_file::encode_position_deletes;
 use crate::image::{ReusedImage, StripePlan, plan_stripe};
 use crate::manifest::{Content, FileEntry, SnapshotFiles, count_rows};
 use crate::metadata::build_schema;
-use crate::source::{Leaf, SourceTable};
+use crate::source::{ColumnOptions, Leaf, SourceTable};
 use crate::tail::TailWriter;
 use crate::{Snapshot, TableRecord, Warehouse};
 
@@ -67,7 +67,7 @@ impl<'a> Publication<'a> {
         warehouse: &'a Warehouse,
         mut client: Client,
         table_names: &[String],
-        text_columns: &[String],
+        options: &ColumnOptions,
         as_of: Option<Lsn>,
         work_directory: &Path,
     ) -> anyhow::Result<Publication<'a>> {
@@ -78,7 +78,7 @@ impl<'a> Publication<'a> {
         client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
         let row = client.query_one("SELECT lakeshared.snapshot_lsn()::pg_catalog.text", &[])?;
         let lsn: Lsn = row.get::<_, &str>(0).parse()?;
-        let tables = read_tables(&mut client, table_names, text_columns)?;
+        let tables = read_tables(&mut client, table_names, options)?;
         let flush_result = StorageClient::new(config).flush_shards(lsn, false);
         flush_result.with_context(|| format!("storage nodes cannot publish LSN {lsn}"))?;
         let source = ImageSource {
@@ -127,7 +127,7 @@ impl<'a> Publication<'a> {
 fn read_tables(
     client: &mut Client,
     table_names: &[String],
-    text_columns: &[String],
+    options: &ColumnOptions,
 ) -> anyhow::Result<Vec<SourceTable>> {
     const SELECT_OID: &str = "SELECT pg_catalog.to_regclass($1)::pg_catalog.oid";
     let mut oids = Vec::new();
@@ -136,13 +136,16 @@ fn read_tables(
         oids.push(oid.with_context(|| format!("there is no table {name}"))?);
     }
     client.batch_execute(TRANSACTION_SETTINGS)?;
-    let tables = (oids.into_iter()).map(|oid| SourceTable::read(client, oid, text_columns));
+    let tables = (oids.into_iter()).map(|oid| SourceTable::read(client, oid, options));
     let tables = tables.collect::<anyhow::Result<Vec<_>>>()?;
-    for name in text_columns {
-        let mut columns = tables.iter().flat_map(|table| &table.columns);
+    for name in options.text_columns.iter().chain(&options.excluded_columns) {
+        let has_column = |table: &SourceTable| {
+            table.excluded_names.contains(name)
+                || table.columns.iter().any(|column| column.name == *name)
+        };
         ensure!(
-            columns.any(|column| column.name == *name),
-            "no table has the --text-column {name:?}"
+            tables.iter().any(has_column),
+            "no table has the column {name:?}"
         );
     }
     Ok(tables)

@@ -27,9 +27,17 @@ const SELECT_LEAVES: &str = "
     FROM tree JOIN pg_class USING (oid), pg_database
     WHERE relkind <> 'p' AND datname = current_database() ORDER BY pg_class.oid";
 
+/// Column names, which apply to each table that has them.
+pub struct ColumnOptions {
+    /// They get their text form, whatever their type.
+    pub text_columns: Vec<String>,
+    pub excluded_columns: Vec<String>,
+}
+
 pub(crate) struct SourceTable {
     pub(crate) name: TableName,
     pub(crate) columns: Vec<Column>,
+    pub(crate) excluded_names: Vec<String>,
     pub(crate) leaves: Vec<Leaf>,
 }
 
@@ -43,11 +51,10 @@ pub(crate) struct Leaf {
 }
 
 impl SourceTable {
-    /// The columns in `text_columns` get their text form, whatever their type.
     pub(crate) fn read(
         client: &mut Client,
         oid: Oid,
-        text_columns: &[String],
+        options: &ColumnOptions,
     ) -> anyhow::Result<SourceTable> {
         let row = client.query_one(SELECT_NAME, &[&oid])?;
         let name = TableName {
@@ -55,7 +62,10 @@ impl SourceTable {
             schema: row.get(1),
             table: row.get(2),
         };
-        let columns = read_columns(client, row.get(3), text_columns)?;
+        let mut columns = read_columns(client, row.get(3), options)?;
+        let excluded =
+            columns.extract_if(.., |column| options.excluded_columns.contains(&column.name));
+        let excluded_names = excluded.map(|column| column.name).collect();
         ensure!(!columns.is_empty(), "{name} has no column");
         let rows = client.query(SELECT_LEAVES, &[&oid])?;
         let leaves = rows.iter().map(|row| build_leaf(row, &columns));
@@ -63,6 +73,7 @@ impl SourceTable {
             leaves: leaves.collect::<anyhow::Result<_>>()?,
             name,
             columns,
+            excluded_names,
         })
     }
 }
@@ -71,7 +82,7 @@ impl SourceTable {
 fn read_columns(
     client: &mut Client,
     sql_name: &str,
-    text_columns: &[String],
+    options: &ColumnOptions,
 ) -> anyhow::Result<Vec<Column>> {
     let statement = client.prepare(&format!("SELECT * FROM {sql_name}"))?;
     let build_column = |column: &postgres::Column| {
@@ -79,7 +90,7 @@ fn read_columns(
         let id = column.column_id().context("a column has no number")?;
         Ok(Column {
             id: id.into(),
-            column_type: match text_columns.contains(&name) {
+            column_type: match options.text_columns.contains(&name) {
                 true => ColumnType::Text,
                 false => ColumnType::select(column.type_().oid(), column.type_modifier()),
             },

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_iceberg::{Publication, Snapshot, TableRecord, Warehouse};
+use lakeshared_iceberg::{ColumnOptions, Publication, Snapshot, TableRecord, Warehouse};
 use lakeshared_types::Lsn;
 use serde_json::json;
 
@@ -28,6 +28,9 @@ pub struct PublishArguments {
     /// Publishes this column as a string with its text form. Repeatable.
     #[arg(long = "text-column", value_name = "NAME")]
     text_columns: Vec<String>,
+    /// Leaves this column out of the schema. The reused images still contain it. Repeatable.
+    #[arg(long = "exclude-column", value_name = "NAME")]
+    excluded_columns: Vec<String>,
     #[command(flatten)]
     work_directory: WorkDirectory,
 }
@@ -87,7 +90,10 @@ fn publish_tables(arguments: &PublishArguments) -> anyhow::Result<()> {
         &warehouse,
         connect_to_database(&config, &[Role::Reader], &arguments.database)?,
         &arguments.tables,
-        &arguments.text_columns,
+        &ColumnOptions {
+            text_columns: arguments.text_columns.clone(),
+            excluded_columns: arguments.excluded_columns.clone(),
+        },
         arguments.lsn,
         work_directory.path(),
     )?;

@@ -1,11 +1,14 @@
 //! The `verify` command.
 
+use std::time::{Duration, Instant};
+
 use anyhow::ensure;
 use indicatif::HumanBytes;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
+use postgres::error::SqlState;
 use postgres::{Client, IsolationLevel};
 
 use super::{WorkDirectory, connect_to_database};
@@ -15,6 +18,9 @@ use crate::progress::Progress;
 
 /// A reader keeps the page scans away from the writer.
 const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
+/// Scan nodes refuse a table that was just rewritten, until it has Parquet images.
+const IMAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
 const SELECT_DATABASES: &str =
     "SELECT datname::text FROM pg_catalog.pg_database WHERE datallowconn AND datconnlimit <> -2";
@@ -67,7 +73,7 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
         let mut client = connect_to_database(config, &SERVER_ROLES, database)?;
         client.batch_execute("SET search_path = pg_catalog; SET extra_float_digits = 1")?;
         for table in client.query(SELECT_TABLES, &[])? {
-            if let Err(error) = compare_table(&mut client, table.get(0)) {
+            if let Err(error) = compare_with_retries(&mut client, table.get(0)) {
                 let name: &str = table.get(1);
                 problems.push(format!("table {name} in database {database}: {error:#}"));
             }
@@ -75,6 +81,19 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
         }
     }
     Ok(table_count)
+}
+
+fn compare_with_retries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    loop {
+        let result = compare_table(client, oid);
+        let error = result.as_ref().err();
+        let state = error.and_then(|error| error.downcast_ref::<postgres::Error>()?.code());
+        if state != Some(&SqlState::FEATURE_NOT_SUPPORTED) || start_time.elapsed() > IMAGE_TIMEOUT {
+            return result;
+        }
+        std::thread::sleep(RETRY_DELAY);
+    }
 }
 
 /// Reads every value through storage nodes and through scan nodes, at one LSN.
