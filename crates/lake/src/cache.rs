@@ -136,6 +136,19 @@ impl FileCache {
         Ok(content)
     }
 
+    /// Like `read_extent`, but requests only `extent` if the file is not cached.
+    pub fn fetch_extent(&self, file: &FileRef, extent: Extent) -> Result<Bytes, LakeError> {
+        if let Some(content) = self.read_local_extent(file, extent) {
+            return Ok(content);
+        }
+        let range = extent.offset..extent.offset.saturating_add(extent.byte_count);
+        let content = self.0.bucket.get_range(&file.name, range)?;
+        if extent.matches_content(&content) {
+            return Ok(content);
+        }
+        self.read_extent(file, extent)
+    }
+
     /// Stores a file that the caller has, such as one that it just uploaded. If the file exceeds
     /// the capacity or the disk fails, reads go to the object store.
     pub fn insert_file(&self, file: &FileRef, content: &[u8]) {

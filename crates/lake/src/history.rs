@@ -49,6 +49,26 @@ impl ShardReader {
         })
     }
 
+    /// Like `open`, but downloads only the log files with a stripe for which `is_needed` holds,
+    /// given the LSN of its last change there. Any other is downloaded when it is read.
+    pub fn open_selectively(
+        cache: &FileCache,
+        manifest: Arc<Manifest>,
+        is_needed: impl Fn(StripeId, Lsn) -> bool + Sync,
+    ) -> Result<ShardReader, LakeError> {
+        let log_files = map_concurrently(&manifest.log_files, READ_THREAD_COUNT, |entry| {
+            let file = LogFile::open_index(cache, entry)?;
+            if (file.list_stripes()).any(|(stripe, summary)| is_needed(stripe, summary.last_lsn)) {
+                cache.read_extent(&entry.file, entry.index)?;
+            }
+            Ok::<_, LakeError>(file)
+        })?;
+        Ok(ShardReader {
+            manifest,
+            log_files,
+        })
+    }
+
     pub fn get_manifest(&self) -> &Arc<Manifest> {
         &self.manifest
     }

@@ -47,8 +47,23 @@ impl Chunk {
 impl LogFile {
     /// Downloads the file unless it is cached.
     pub fn open(cache: &FileCache, entry: &LogFileEntry) -> Result<LogFile, LakeError> {
+        LogFile::parse_index(cache, entry, &cache.read_extent(&entry.file, entry.index)?)
+    }
+
+    /// Fetches only the index. The first read downloads the file.
+    pub(crate) fn open_index(
+        cache: &FileCache,
+        entry: &LogFileEntry,
+    ) -> Result<LogFile, LakeError> {
+        LogFile::parse_index(cache, entry, &cache.fetch_extent(&entry.file, entry.index)?)
+    }
+
+    fn parse_index(
+        cache: &FileCache,
+        entry: &LogFileEntry,
+        content: &[u8],
+    ) -> Result<LogFile, LakeError> {
         let name = &entry.file.name;
-        let content = cache.read_extent(&entry.file, entry.index)?;
         let content = content.strip_prefix(MAGIC).ok_or_else(|| {
             LakeError::report_corruption(name, "it is not a log file of format version 1")
         })?;
