@@ -113,7 +113,7 @@ impl ChunkBuilder {
         let classes = types.iter().map(|&data_type| get_storage_class(data_type));
         ChunkBuilder {
             row_count: 0,
-            columns: classes.map(ColumnBuilder::new).collect(),
+            columns: classes.map(ColumnBuilder::new_temporary).collect(),
         }
     }
 
@@ -142,7 +142,10 @@ impl ChunkBuilder {
     /// Returns the appended rows and leaves the builder empty.
     pub fn take_chunk(&mut self) -> Chunk {
         let take_column = |builder: &mut ColumnBuilder| {
-            Arc::new(std::mem::replace(builder, ColumnBuilder::new(builder.get_class())).finish())
+            Arc::new(
+                std::mem::replace(builder, ColumnBuilder::new_temporary(builder.get_class()))
+                    .finish(),
+            )
         };
         Chunk {
             row_count: std::mem::take(&mut self.row_count),

@@ -19,8 +19,11 @@ const SERVICE: Service = Service {
 };
 /// Bounds each step of connecting, during which the backend cannot be cancelled.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Scan nodes send a heartbeat about once a second.
+/// Scan nodes send a heartbeat every 100 ms.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Replaces both timeouts for the first node that gets a query, until its first result, if there is
+/// another node. A node that has hung or lost power then delays its sessions only briefly.
+const FIRST_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(400);
 /// Bounds the delay of a cancel request whose signal arrives just before the backend blocks.
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// For this long after a failure, a node is tried only after all others.
@@ -107,25 +110,31 @@ impl ConnectionPool {
 }
 
 impl NodeConnection {
-    fn connect(node: &NodeConfig) -> Result<NodeConnection, NetError> {
+    fn connect(node: &NodeConfig, timeout: Duration) -> Result<NodeConnection, NetError> {
         let secret = &get_cluster().cluster_secret.0;
-        let connection = Connection::connect(&node.address, SERVICE, secret, CONNECT_TIMEOUT)?;
+        let connection =
+            Connection::connect(&node.address, SERVICE, secret, timeout.min(CONNECT_TIMEOUT))?;
         connection.sender.set_write_timeout(HEARTBEAT_TIMEOUT)?;
         let node = node.clone();
         Ok(NodeConnection { node, connection })
     }
 
-    fn send_request(mut self, request: &ScanRequest) -> Result<(Self, ScanResult), NetError> {
+    fn send_request(
+        mut self,
+        request: &ScanRequest,
+        timeout: Duration,
+    ) -> Result<(Self, ScanResult), NetError> {
         self.connection.sender.send(request)?;
-        let result = self.receive_result()?;
+        let result = self.receive_result(timeout)?;
         Ok((self, result))
     }
 
     /// Waits for the next batch or the end of the query. It raises an error on an interrupt.
-    fn receive_result(&mut self) -> Result<ScanResult, NetError> {
-        let mut last_message_time = Instant::now();
-        loop {
+    fn receive_result(&mut self, timeout: Duration) -> Result<ScanResult, NetError> {
+        let mut silent_time = Duration::ZERO;
+        while silent_time < timeout {
             check_for_interrupts!();
+            let start_time = Instant::now();
             match self
                 .connection
                 .receiver
@@ -134,13 +143,12 @@ impl NodeConnection {
                 Some(ScanResponse::Batch(batch)) => return Ok(Ok(ScanEvent::Batch(batch))),
                 Some(ScanResponse::Done(statistics)) => return Ok(Ok(ScanEvent::Done(statistics))),
                 Some(ScanResponse::Failed(error)) => return Ok(Err(error)),
-                Some(ScanResponse::Heartbeat) => last_message_time = Instant::now(),
-                None if last_message_time.elapsed() >= HEARTBEAT_TIMEOUT => {
-                    return Err(NetError::Timeout);
-                }
-                None => {}
+                Some(ScanResponse::Heartbeat) => silent_time = Duration::ZERO,
+                // A stall of this process or machine is no evidence against the node.
+                None => silent_time += start_time.elapsed().min(INTERRUPT_CHECK_INTERVAL),
             }
         }
+        Err(NetError::Timeout)
     }
 }
 
@@ -154,19 +162,35 @@ impl RemoteScan {
     /// Sends `query` to one scan node after another until one responds, and returns its first event.
     pub fn start(query: Query) -> Result<(RemoteScan, ScanEvent), ScanError> {
         let request = ScanRequest::Execute(query);
-        if let Some(idle) = POOL.with_borrow_mut(ConnectionPool::take_idle_connection) {
-            let node = &idle.node.clone();
-            match idle.send_request(&request) {
-                Ok(response) => return RemoteScan::accept_first_result(response),
-                Err(_) => POOL.with_borrow_mut(|pool| pool.record_failure(node)),
+        let node_count = get_cluster()
+            .get_placement()
+            .list_serving_nodes(Role::Scan)
+            .len();
+        let timeout = if node_count > 1 {
+            FIRST_ATTEMPT_TIMEOUT
+        } else {
+            HEARTBEAT_TIMEOUT
+        };
+        let (node, connection) = match POOL.with_borrow_mut(ConnectionPool::take_idle_connection) {
+            Some(idle) => (idle.node.clone(), Ok(idle)),
+            None => {
+                let nodes = POOL.with_borrow_mut(ConnectionPool::list_nodes_to_try);
+                let no_node = || ScanError::Unavailable("the cluster has no scan node".into());
+                let node = nodes.into_iter().next().ok_or_else(no_node)?;
+                let connection = NodeConnection::connect(&node, timeout);
+                (node, connection)
             }
+        };
+        match connection.and_then(|connection| connection.send_request(&request, timeout)) {
+            Ok(response) => return RemoteScan::accept_first_result(response),
+            Err(_) => POOL.with_borrow_mut(|pool| pool.record_failure(&node)),
         }
-        // This includes the node of the idle connection, which may only have restarted.
+        // This includes the first node, which may only have restarted or been slow.
         let mut failures = Vec::new();
         for node in &POOL.with_borrow_mut(ConnectionPool::list_nodes_to_try) {
             check_for_interrupts!();
-            match NodeConnection::connect(node)
-                .and_then(|connection| connection.send_request(&request))
+            match NodeConnection::connect(node, CONNECT_TIMEOUT)
+                .and_then(|connection| connection.send_request(&request, HEARTBEAT_TIMEOUT))
             {
                 Ok(response) => return RemoteScan::accept_first_result(response),
                 Err(error) => failures.push(describe_failure(node, &error)),
@@ -195,7 +219,7 @@ impl RemoteScan {
     /// The previous event must have been a batch.
     pub fn receive_event(&mut self) -> ScanResult {
         let mut connection = self.connection.take().expect("the query has not ended");
-        match connection.receive_result() {
+        match connection.receive_result(HEARTBEAT_TIMEOUT) {
             Ok(result) => self.accept_result(connection, result),
             Err(error) => {
                 POOL.with_borrow_mut(|pool| pool.record_failure(&connection.node));

@@ -1,7 +1,9 @@
 //! Joins of one node's rows with a materialized build side.
 
 mod blocks;
+mod byte_keys;
 mod index;
+mod key_encoding;
 mod key_packer;
 mod parallel;
 mod payload;

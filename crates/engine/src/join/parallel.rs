@@ -46,6 +46,22 @@ pub fn concatenate_slices<T: Copy + Default + Send>(
     Ok(output)
 }
 
+/// Returns the element of `values` at each of `rows`, followed by `padding_len` default values.
+pub fn gather_rows<T: Copy + Default + Send + Sync>(
+    context: &ExecutionContext,
+    values: &[T],
+    rows: &[u32],
+    padding_len: usize,
+) -> Result<Vec<T>> {
+    const SLICE_LEN: usize = 32_768;
+    let lengths = rows.chunks(SLICE_LEN).map(<[u32]>::len);
+    concatenate_slices(context, lengths, padding_len, |index, output| {
+        for (value, &row) in output.iter_mut().zip(&rows[index * SLICE_LEN..]) {
+            *value = values[row as usize];
+        }
+    })
+}
+
 /// Returns the sum of the preceding `lengths` for each of them, and then the total.
 pub fn compute_offsets(lengths: impl Iterator<Item = usize>) -> Vec<u32> {
     let mut total = 0;

@@ -8,12 +8,10 @@ use lakeshared_columnar::{
     Bitmap, Bounds, Codes, Column, ColumnBuilder, DatumList, Interner, Interpretation, StorageClass,
 };
 
-use super::parallel::concatenate_slices;
+use super::parallel::{concatenate_slices, gather_rows};
 use crate::kernels::{build_mask, run_vectorized};
 use crate::vector::{Rows, Vector};
 use crate::{ExecutionContext, Result};
-
-const GATHER_ROW_COUNT: usize = 32_768;
 
 /// Dictionaries are deduplicated if they have at most this many entries in total, or at least
 /// `MIN_ROWS_PER_ENTRY` rows for each. Groupings and tests are faster on few entries.
@@ -50,7 +48,7 @@ impl RowOrder<'_> {
 
     pub fn reorder_column(&self, class: StorageClass, chunks: &[&Column]) -> Result<Column> {
         let Some(encoding) = find_common_encoding(class, chunks) else {
-            let mut builder = ColumnBuilder::new(class);
+            let mut builder = ColumnBuilder::new_temporary(class);
             for chunk in chunks {
                 builder.append_rows(chunk, 0..chunk.get_row_count());
             }
@@ -136,20 +134,7 @@ impl RowOrder<'_> {
     ) -> Result<Vec<T>> {
         let row_counts = chunks.iter().map(|chunk| chunk.get_row_count());
         let values = concatenate_slices(self.context, row_counts, 0, fill_chunk)?;
-        let lengths = self.rows.chunks(GATHER_ROW_COUNT).map(<[u32]>::len);
-        concatenate_slices(
-            self.context,
-            lengths,
-            self.has_null_row.into(),
-            |index, output| {
-                for (value, &row) in output
-                    .iter_mut()
-                    .zip(&self.rows[index * GATHER_ROW_COUNT..])
-                {
-                    *value = values[row as usize];
-                }
-            },
-        )
+        gather_rows(self.context, &values, self.rows, self.has_null_row.into())
     }
 }
 

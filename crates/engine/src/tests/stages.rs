@@ -136,6 +136,54 @@ fn index_with_many_partitions_finds_unique_repeated_and_composite_keys() {
 }
 
 #[test]
+fn large_build_sides_compare_text_and_uuid_keys() {
+    let types = [DataType::Text, DataType::Uuid, Int8];
+    let create_row = |key: i64, index: i64| {
+        // Lengths range from 0 to 25, and some texts differ only in a trailing zero byte.
+        let text = format!("{:\0<1$}", key / 2, (key % 26) as usize);
+        let encode = [encode_text, encode_long_text, encode_compressed_text][index as usize % 3];
+        let uuid = Datum::Bytes((-i128::from(key)).to_le_bytes().into());
+        match key {
+            0 => vec![Datum::Null, Datum::Null, Datum::Word(index)],
+            1 => vec![encode_text(""), uuid, Datum::Word(index)],
+            _ => vec![encode(&text), uuid, Datum::Word(index)],
+        }
+    };
+    for key_count in [24_000, 5000] {
+        let rows: [Vec<Row>; 2] = [
+            (0..6000)
+                .map(|index| create_row(index * 7 % 30_000, index))
+                .collect(),
+            (0..24_000)
+                .map(|index| create_row(index % key_count, index))
+                .collect(),
+        ];
+        let split = |rows: &Vec<Row>| {
+            rows.chunks(7000)
+                .map(|rows| create_morsel(&types, rows))
+                .collect()
+        };
+        let tables: [Vec<Morsel>; 2] = rows.each_ref().map(split);
+        for key_indexes in [vec![0], vec![1], vec![0, 1]] {
+            let join = Plan::HashJoin {
+                kind: JoinKind::Left,
+                probe: scan_all_columns(0, &types).into(),
+                build: scan_all_columns(1, &types).into(),
+                keys: key_indexes
+                    .into_iter()
+                    .map(|index| (Column(index), Column(index)))
+                    .collect(),
+                conditions: Vec::new(),
+            };
+            let plan = add_projection(join, vec![Column(2), Column(5)]);
+            let results = [run_plan(&plan, &tables, 1), interpret_plan(&plan, &rows)];
+            let [actual, expected] = results.map(|rows| sort_rows(&[Int8; 2], rows.unwrap()));
+            assert!(actual == expected, "{plan:?}");
+        }
+    }
+}
+
+#[test]
 fn join_and_distinct_count_larger_than_memory_spill() {
     const ROW_COUNT: i64 = 400_000;
     const MEMORY_BYTES: usize = 4 << 20;

@@ -18,11 +18,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::SCAN_SERVICE;
+use super::exchange::CANCELLATION_CHECK_INTERVAL;
 use super::local::FragmentError;
 
 /// A peer that sends nothing, not even a heartbeat, for this long has failed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// After a connection failure, other followers are preferred for this long.
 const FAILURE_SUSPICION_TIME: Duration = Duration::from_secs(5);
 /// The same after a hedge has overtaken the peer in `MAX_OVERTAKEN_COUNT` consecutive calls.

@@ -4,7 +4,7 @@
 //! cancel the request when the client disconnects.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lakeshared_engine::OutputStore;
@@ -17,7 +17,8 @@ use super::QueryServer;
 use super::local::QueryControl;
 use super::peer::PeerResponse;
 
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 enum RequestKind {
@@ -35,6 +36,8 @@ struct Session<'a> {
     server: &'a QueryServer,
     output: Mutex<Output>,
     is_cancelled: Arc<AtomicBool>,
+    /// The requests that have been read and not answered.
+    open_request_count: AtomicUsize,
     /// The rows of the last fragment that other nodes can still fetch.
     held_output: Mutex<Option<OutputStore>>,
 }
@@ -49,6 +52,7 @@ pub fn serve_connection(server: &QueryServer, connection: Connection) -> Result<
         server,
         output,
         is_cancelled: Arc::default(),
+        open_request_count: AtomicUsize::new(0),
         held_output: Mutex::default(),
     };
     let (request_sender, requests) = crossbeam_channel::bounded(1);
@@ -58,6 +62,7 @@ pub fn serve_connection(server: &QueryServer, connection: Connection) -> Result<
             .spawn_scoped(scope, move || {
                 for request in requests {
                     session.execute_request(request);
+                    session.open_request_count.fetch_sub(1, Ordering::Relaxed);
                 }
             })?;
         let result = session.read_requests(receiver, request_sender);
@@ -73,8 +78,17 @@ impl Session<'_> {
         requests: crossbeam_channel::Sender<ScanRequest>,
     ) -> Result<(), NetError> {
         loop {
-            match receiver.poll_message(HEARTBEAT_INTERVAL)? {
-                Some(request) => requests.send(request).map_err(|_| NetError::Closed)?,
+            let is_busy = self.open_request_count.load(Ordering::Relaxed) > 0;
+            let timeout = if is_busy {
+                HEARTBEAT_INTERVAL
+            } else {
+                IDLE_POLL_INTERVAL
+            };
+            match receiver.poll_message(timeout)? {
+                Some(request) => {
+                    self.open_request_count.fetch_add(1, Ordering::Relaxed);
+                    requests.send(request).map_err(|_| NetError::Closed)?;
+                }
                 None => self.send_heartbeat()?,
             }
         }
