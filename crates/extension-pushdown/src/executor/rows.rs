@@ -13,42 +13,104 @@ pub struct OutputLayout {
     pub length: i16,
 }
 
-/// One row of a batch.
-pub struct Row<'a> {
-    pub batch: &'a ResultBatch,
-    pub index: usize,
+/// The rows of a batch as datums. Decoding a column at a time keeps the loops short.
+#[derive(Default)]
+pub struct DecodedBatch {
+    /// Pass-by-reference datums point into this or into `aligned_copies`.
+    batch: ResultBatch,
+    aligned_copies: Vec<Vec<u64>>,
+    /// In row-major order, like `null_flags`.
+    values: Vec<Datum>,
+    null_flags: Vec<bool>,
 }
 
-impl Row<'_> {
-    /// Returns `None` for NULL. A pass-by-reference result is in the batch or the current memory context.
-    pub fn read_column(
-        &self,
-        index: usize,
-        layout: OutputLayout,
-    ) -> Result<Option<Datum>, MalformedBatch> {
-        let column = self.batch.columns.get(index).ok_or(MalformedBatch)?;
-        if column.null_flags.get(self.index) == Some(&1) {
-            return Ok(None);
-        }
-        let datum = if layout.is_by_value {
-            let word = column.data.as_chunks().0.get(self.index);
-            word.map(|&word| Datum::from(i64::from_le_bytes(word)))
-        } else {
-            let bytes = get_bytes(column, self.index);
-            bytes
-                .filter(|bytes| has_length(bytes, layout.length))
-                .map(|bytes| align_datum(bytes, layout.length))
+impl DecodedBatch {
+    /// Replaces the rows, which invalidates their datums.
+    pub fn decode(
+        &mut self,
+        batch: ResultBatch,
+        layouts: &[OutputLayout],
+    ) -> Result<(), MalformedBatch> {
+        let row_count = batch.row_count;
+        self.batch = ResultBatch::default();
+        let has_rows = |(column, layout): (&DatumColumn, &OutputLayout)| match layout.is_by_value {
+            true => column.data.len() / size_of::<i64>() == row_count,
+            false => column.end_offsets.len() == row_count,
         };
-        datum.map(Some).ok_or(MalformedBatch)
+        if batch.columns.len() < layouts.len() || !batch.columns.iter().zip(layouts).all(has_rows) {
+            return Err(MalformedBatch);
+        }
+        self.values.resize(row_count * layouts.len(), Datum::null());
+        self.null_flags.clear();
+        self.null_flags.resize(row_count * layouts.len(), false);
+        self.aligned_copies.resize(layouts.len(), Vec::new());
+        for (index, (column, layout)) in batch.columns.iter().zip(layouts).enumerate() {
+            let null_flags = self
+                .null_flags
+                .iter_mut()
+                .skip(index)
+                .step_by(layouts.len());
+            (null_flags.zip(&column.null_flags)).for_each(|(target, &flag)| *target = flag == 1);
+            let values = self.values.iter_mut().skip(index).step_by(layouts.len());
+            if layout.is_by_value {
+                (values.zip(column.data.as_chunks().0))
+                    .for_each(|(target, &word)| *target = i64::from_le_bytes(word).into());
+            } else {
+                decode_references(
+                    column,
+                    layout.length,
+                    values,
+                    &mut self.aligned_copies[index],
+                )?;
+            }
+        }
+        self.batch = batch;
+        Ok(())
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.batch.row_count
+    }
+
+    /// Returns the values and the null flags of a row with `column_count` columns.
+    pub fn get_row(&self, row_index: usize, column_count: usize) -> (&[Datum], &[bool]) {
+        let range = row_index * column_count..(row_index + 1) * column_count;
+        (&self.values[range.clone()], &self.null_flags[range])
     }
 }
 
-fn get_bytes(column: &DatumColumn, index: usize) -> Option<&[u8]> {
-    let end_offset = *column.end_offsets.get(index)?;
-    let start_offset = index
-        .checked_sub(1)
-        .map_or(0, |previous| column.end_offsets[previous]);
-    column.data.get(start_offset as usize..end_offset as usize)
+/// Points each of `values` to its bytes in `column`, or to a copy if PostgreSQL needs a stricter
+/// alignment.
+fn decode_references<'a>(
+    column: &DatumColumn,
+    type_length: i16,
+    values: impl Iterator<Item = &'a mut Datum>,
+    copies: &mut Vec<u64>,
+) -> Result<(), MalformedBatch> {
+    // Each copy is padded by less than one word.
+    copies.resize(
+        column.data.len() / size_of::<u64>() + column.end_offsets.len(),
+        0,
+    );
+    let (mut free_words, mut start_offset) = (&mut copies[..], 0);
+    for (index, (value, &end_offset)) in values.zip(&column.end_offsets).enumerate() {
+        let bytes = (column.data.get(start_offset..end_offset as usize)).ok_or(MalformedBatch)?;
+        start_offset = end_offset as usize;
+        if column.null_flags.get(index) == Some(&1) {
+            *value = Datum::null();
+        } else if !has_length(bytes, type_length) {
+            return Err(MalformedBatch);
+        } else if is_aligned(bytes, type_length) {
+            *value = bytes.as_ptr().into();
+        } else {
+            let words = free_words.split_off_mut(..bytes.len().div_ceil(size_of::<u64>()));
+            let copy = words.ok_or(MalformedBatch)?.as_mut_ptr().cast::<u8>();
+            // SAFETY: The words are at least as long as `bytes`.
+            unsafe { copy.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+            *value = copy.into();
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether PostgreSQL reads exactly `bytes` as a datum of a type with `type_length`.
@@ -67,20 +129,10 @@ fn has_length(bytes: &[u8], type_length: i16) -> bool {
     }
 }
 
-/// Returns a pointer to `bytes`, or to a copy if PostgreSQL needs a stricter alignment.
-fn align_datum(bytes: &[u8], type_length: i16) -> Datum {
-    let alignment = match type_length {
-        -1 if bytes[0] & 1 == 1 => 1,
-        -1 => align_of::<u32>(),
-        _ => align_of::<u64>(),
-    };
-    if bytes.as_ptr().addr().is_multiple_of(alignment) {
-        return bytes.as_ptr().into();
-    }
-    // SAFETY: The allocation has the length of `bytes`.
-    unsafe {
-        let copy = pg_sys::palloc(bytes.len()).cast::<u8>();
-        copy.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-        copy.into()
+fn is_aligned(bytes: &[u8], type_length: i16) -> bool {
+    let address = bytes.as_ptr().addr();
+    match type_length {
+        -1 => bytes[0] & 1 == 1 || address.is_multiple_of(align_of::<u32>()),
+        _ => address.is_multiple_of(align_of::<u64>()),
     }
 }

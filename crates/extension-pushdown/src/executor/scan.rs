@@ -11,7 +11,7 @@ use pgrx::{PgMemoryContexts, PgTupleDesc};
 
 use super::activity::count_table_reads;
 use super::constants::RuntimeConstant;
-use super::rows::{MalformedBatch, OutputLayout, Row};
+use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::snapshot::get_scan_lsn;
 use super::{raise_required_error, raise_scan_error};
 use crate::client::{RemoteScan, ScanEvent};
@@ -30,8 +30,20 @@ thread_local! {
 
 struct RowStream {
     remote_scan: RemoteScan,
-    batch: ResultBatch,
+    batch: DecodedBatch,
     next_row_index: usize,
+}
+
+impl RowStream {
+    fn start_batch(
+        &mut self,
+        batch: ResultBatch,
+        layouts: &[OutputLayout],
+    ) -> Result<(), ScanError> {
+        self.next_row_index = 0;
+        (self.batch.decode(batch, layouts))
+            .map_err(|MalformedBatch| ScanError::Internal("a result batch is malformed".to_owned()))
+    }
 }
 
 enum Phase {
@@ -132,18 +144,13 @@ impl ColumnarScan {
     /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
     pub fn store_next_row(&mut self) -> bool {
         while let Phase::Streaming(stream) = &mut self.phase {
-            if stream.next_row_index < stream.batch.row_count {
-                store_row(self.node, stream, &self.output_layouts).unwrap_or_else(
-                    |MalformedBatch| {
-                        raise_scan_error(ScanError::Internal(
-                            "a result batch is malformed".to_owned(),
-                        ))
-                    },
-                );
+            if stream.next_row_index < stream.batch.get_row_count() {
+                store_row(self.node, stream, self.output_layouts.len());
                 return true;
             }
             match stream.remote_scan.receive_event() {
-                Ok(ScanEvent::Batch(batch)) => (stream.batch, stream.next_row_index) = (batch, 0),
+                Ok(ScanEvent::Batch(batch)) => (stream.start_batch(batch, &self.output_layouts))
+                    .unwrap_or_else(|error| raise_scan_error(error)),
                 Ok(ScanEvent::Done(statistics)) => self.finish_scan(statistics),
                 Err(error) => raise_scan_error(error),
             }
@@ -203,11 +210,13 @@ impl ColumnarScan {
                     event = remote_scan.receive_event()?
                 }
                 ScanEvent::Batch(batch) => {
-                    self.phase = Phase::Streaming(Box::new(RowStream {
+                    let mut stream = Box::new(RowStream {
                         remote_scan,
-                        batch,
+                        batch: DecodedBatch::default(),
                         next_row_index: 0,
-                    }));
+                    });
+                    stream.start_batch(batch, &self.output_layouts)?;
+                    self.phase = Phase::Streaming(stream);
                     return Ok(());
                 }
                 ScanEvent::Done(statistics) => {
@@ -321,37 +330,23 @@ unsafe fn copy_values(
     }
 }
 
-/// Stores the next row of `stream` in the scan slot, in memory that `ExecScan` resets.
-///
-/// It avoids calls into PostgreSQL, each of which costs a `sigsetjmp`.
-fn store_row(
-    node: Pointer<CustomScanState>,
-    stream: &mut RowStream,
-    layouts: &[OutputLayout],
-) -> Result<(), MalformedBatch> {
-    let row = Row {
-        batch: &stream.batch,
-        index: stream.next_row_index,
-    };
+/// Stores the next row of `stream` in the scan slot, without the `sigsetjmp` of a call into
+/// PostgreSQL.
+fn store_row(node: Pointer<CustomScanState>, stream: &mut RowStream, column_count: usize) {
+    let (values, null_flags) = stream.batch.get_row(stream.next_row_index, column_count);
     stream.next_row_index += 1;
-    // SAFETY: The slot is virtual, and has a column for each layout. An error restores
-    // the memory context during abort.
+    // SAFETY: The slot is virtual, and has `column_count` columns.
     unsafe {
         let slot = node.ss.ss_ScanTupleSlot;
         // Without a projection, the parent node gets this slot and can materialize it.
         if u32::from((*slot).tts_flags) & pg_sys::TTS_FLAG_SHOULDFREE != 0 {
             pg_sys::ExecClearTuple(slot);
         }
-        let row_memory = (*node.ss.ps.ps_ExprContext).ecxt_per_tuple_memory;
-        let outer_memory = (&raw mut pg_sys::CurrentMemoryContext).replace(row_memory);
-        for (index, &layout) in layouts.iter().enumerate() {
-            let value = row.read_column(index, layout)?;
-            *(*slot).tts_values.add(index) = value.unwrap_or(pg_sys::Datum::null());
-            *(*slot).tts_isnull.add(index) = value.is_none();
-        }
-        pg_sys::CurrentMemoryContext = outer_memory;
+        (*slot).tts_values.copy_from(values.as_ptr(), column_count);
+        (*slot)
+            .tts_isnull
+            .copy_from(null_flags.as_ptr(), column_count);
         (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
-        (*slot).tts_nvalid = layouts.len() as pg_sys::AttrNumber;
+        (*slot).tts_nvalid = column_count as pg_sys::AttrNumber;
     }
-    Ok(())
 }
