@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_bucket::BucketError;
 use lakeshared_lake::{Extent, FileCache, FileRef, LakeError, ManifestWatcher};
 use lakeshared_parquet_image::{ChunkSource, ImageError};
 
@@ -22,7 +22,6 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
 pub struct ImageFile {
     file: FileRef,
     cache: FileCache,
-    bucket: Bucket,
     local_copy: OnceLock<LocalFile>,
 }
 
@@ -37,17 +36,14 @@ impl ChunkSource for ImageFile {
             byte_count: range.end - range.start,
             checksum,
         };
-        if let Some(content) = self.cache.read_local_extent(&self.file, extent) {
-            return Ok(content);
-        }
-        match self.bucket.get_range(&self.file.name, range) {
-            Ok(content) if crc32c::crc32c(&content) == checksum => Ok(content),
-            Ok(_) => Err(ImageError::Invalid("a checksum does not match".to_owned())),
-            Err(error @ BucketError::NotFound { .. }) => {
-                Err(ImageError::Invalid(error.to_string()))
-            }
-            Err(error) => Err(ImageError::Unavailable(error.to_string())),
-        }
+        self.cache
+            .fetch_extent(&self.file, extent)
+            .map_err(|error| match error {
+                LakeError::Bucket(BucketError::NotFound { .. }) | LakeError::Corrupt { .. } => {
+                    ImageError::Invalid(error.to_string())
+                }
+                _ => ImageError::Unavailable(error.to_string()),
+            })
     }
 
     fn is_remote(&self) -> bool {
@@ -69,7 +65,6 @@ impl Shard {
         let image = Arc::new(ImageFile {
             file: file.clone(),
             cache: self.resources.cache.clone(),
-            bucket: self.resources.bucket.clone(),
             local_copy: OnceLock::new(),
         });
         self.image_files.lock().push(Arc::downgrade(&image));

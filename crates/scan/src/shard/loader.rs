@@ -4,11 +4,12 @@
 //! there with a second subscription, and moves the tables into the shard when both are at the same
 //! LSN. Ingest and scans of other tables continue meanwhile.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{ShardReader, map_concurrently, read_manifest};
-use lakeshared_types::{Lsn, RelationId};
+use lakeshared_lake::{ShardReader, TableEntry, map_concurrently, read_manifest};
+use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 use parking_lot::MutexGuard;
 
 use super::catalog::{Catalog, FAILURE_RETRY_DELAY, LoadState, Relation};
@@ -91,31 +92,44 @@ fn load_tables(shard: &Shard) -> anyhow::Result<()> {
     if requests.is_empty() {
         return Ok(());
     }
-    let reader = ShardReader::open(&resources.cache, manifest.clone());
     let snapshot_lsn = wait_for_oldest_snapshot(shard).min(resources.holds.get_oldest_lsn());
     // A table that the manifest lacks is newer, and the replay builds it from its creation.
-    let load_relation = |request: &LoadRequest| {
-        let entry = manifest.tables.get(&request.relation)?;
-        let oldest_lsn = request
-            .history_lsn
-            .unwrap_or(Lsn::MAX)
-            .min(snapshot_lsn)
-            .max(history_floor);
+    let plan_load = |request: &LoadRequest| {
+        let oldest_lsn =
+            (request.history_lsn.unwrap_or(Lsn::MAX).min(snapshot_lsn)).max(history_floor);
+        Some((
+            request.relation,
+            (manifest.tables.get(&request.relation)?, oldest_lsn),
+        ))
+    };
+    let loads: BTreeMap<_, _> = requests.iter().filter_map(plan_load).collect();
+    let is_change_needed = |stripe: StripeId, lsn| {
+        let load = loads
+            .get(&stripe.fork.relation)
+            .filter(|_| stripe.fork.fork == Fork::Main);
+        load.is_some_and(|&(entry, oldest_lsn)| {
+            let image = manifest.find_image(stripe, entry.creation_lsn, oldest_lsn);
+            image.is_none_or(|image| image.lsn < lsn)
+        })
+    };
+    let reader =
+        ShardReader::open_selectively(&resources.cache, manifest.clone(), is_change_needed);
+    let load_relation = |&(&id, &(entry, oldest_lsn)): &(&RelationId, &(&TableEntry, Lsn))| {
         let reader = reader
             .as_ref()
             .map_err(|error| LoadState::report_failure(error));
-        Some((
-            request.relation,
-            reader.and_then(|reader| load_table(shard, reader, entry, oldest_lsn)),
-        ))
+        let result = reader.and_then(|reader| load_table(shard, reader, entry, oldest_lsn));
+        Ok::<_, Infallible>((id, result))
     };
-    let Ok(results) = map_concurrently(&requests, CONCURRENT_TABLE_COUNT, |request| {
-        Ok::<_, Infallible>(load_relation(request))
-    });
+    let Ok(results) = map_concurrently(
+        &Vec::from_iter(&loads),
+        CONCURRENT_TABLE_COUNT,
+        load_relation,
+    );
 
     let mut catalog = Catalog::new(resources, shard.id);
     let mut table_count = requests.len();
-    for (id, result) in results.into_iter().flatten() {
+    for (id, result) in results {
         table_count -= usize::from(result.is_err());
         catalog.insert_relation(
             id,
