@@ -73,6 +73,11 @@ impl StoreService {
     }
 }
 
+/// Logs the requests that S3 charges for. `LAKESHARED_LOG=requests=debug` turns it on.
+fn log_request(method: &str, key: &str, uploaded_bytes: usize) {
+    tracing::debug!(target: "requests", method, key, uploaded_bytes);
+}
+
 fn check_read_conditions(
     etag: &str,
     if_match: Option<ETagCondition>,
@@ -139,6 +144,7 @@ impl S3 for StoreService {
             None => Vec::new(),
         };
         self.begin_request(&input.bucket).await?;
+        log_request("PUT", &input.key, body.iter().map(Bytes::len).sum());
 
         let upload = self.run_blocking(move |files| files.put(&input.key, &body, condition));
         let injected_error = || s3_error!(InternalError, "injected failure");
@@ -171,6 +177,7 @@ impl S3 for StoreService {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let input = request.input;
+        log_request("GET", &input.key, 0);
         let OpenObject {
             file,
             metadata,
@@ -204,6 +211,7 @@ impl S3 for StoreService {
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         let input = request.input;
+        log_request("HEAD", &input.key, 0);
         let object = self.open_object(&input.bucket, input.key).await?;
         check_read_conditions(&object.etag, input.if_match, input.if_none_match)?;
         Ok(S3Response::new(HeadObjectOutput {
@@ -253,6 +261,7 @@ impl S3 for StoreService {
         let input = request.input;
         self.begin_request(&input.bucket).await?;
         let prefix = input.prefix.clone().unwrap_or_default();
+        log_request("LIST", &prefix, 0);
         let objects = self.run_blocking(move |files| files.list(&prefix)).await?;
         Ok(S3Response::new(build_list_page(input, objects)))
     }
