@@ -4,14 +4,19 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, Column, ColumnBuilder};
+use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, DatumList, Interpretation};
 
-use crate::kernels::{collect_indexes, gather_values, map_values};
+use crate::kernels::{collect_indexes, gather_values, map_values, prefetch};
 use crate::vector::{Rows, Vector};
 
 /// The number of rows that operators process at once. It is a multiple of 64, and small enough for
 /// a few vectors to stay in the first two cache levels.
 pub const BATCH_ROW_COUNT: usize = 4096;
+
+/// More datums than this exceed the second cache level.
+const MAX_CACHED_DATUM_COUNT: usize = 16_384;
+const MAX_COPIED_BYTES: usize = 1 << 20;
+const PREFETCH_DISTANCE: usize = 16;
 
 /// One column of a batch. A stored column is decoded only when an expression needs it.
 #[derive(Clone, Debug)]
@@ -40,7 +45,7 @@ impl<'a> BatchColumn<'a> {
                 rows,
                 decoded,
             } => decoded
-                .get_or_init(|| Rc::new(Vector::from_column(column, rows)))
+                .get_or_init(|| Rc::new(decode_column(column, rows)))
                 .clone(),
             BatchColumn::Computed(vector) => vector.clone(),
         }
@@ -154,6 +159,40 @@ pub fn gather_into_batches<'a, E>(
             Bitmap::new(indexes.len(), true),
         ))
     })
+}
+
+/// Operators read datums one row at a time, and would wait for a cache miss in each scattered row.
+/// Copying those in a tight loop overlaps the misses.
+fn decode_column(column: &Column, rows: &Rows) -> Vector {
+    let vector = Vector::from_column(column, rows);
+    let Interpretation::Datums(datums) = &vector.interpretation else {
+        return vector;
+    };
+    if datums.len() <= MAX_CACHED_DATUM_COUNT || vector.values.is_sorted() {
+        return vector;
+    }
+    let scattered_datums = map_values(&vector.values, |index| datums.get(index as usize));
+    if scattered_datums
+        .iter()
+        .map(|datum| datum.len())
+        .sum::<usize>()
+        > MAX_COPIED_BYTES
+    {
+        return vector;
+    }
+    let mut copies = DatumList::default();
+    for (index, datum) in scattered_datums.iter().enumerate() {
+        if let Some([first_byte, ..]) = scattered_datums.get(index + PREFETCH_DISTANCE) {
+            prefetch(first_byte);
+        }
+        copies.push(datum);
+    }
+    Vector {
+        values: (0..copies.len() as i64).collect(),
+        bounds: Bounds::new(0, copies.len() as i64 - 1),
+        interpretation: Interpretation::Datums(Arc::new(copies)),
+        ..vector
+    }
 }
 
 fn is_same_rows(left: &Rows, right: &Rows) -> bool {

@@ -6,6 +6,7 @@ use lakeshared_plan::{DataType, ScanError};
 
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
+use crate::context::Reservation;
 use crate::pipeline::MorselList;
 use crate::scheduler::{Worker, run_workers};
 
@@ -57,6 +58,7 @@ fn stream_round(
         types,
         chunks: Vec::new(),
         byte_count: 0,
+        reservation: morsels.context.create_reservation(),
         oversized_morsel: None,
     };
     let row_count = morsels.items[round.clone()]
@@ -107,6 +109,8 @@ struct RowWorker<'a> {
     types: &'a [DataType],
     chunks: Vec<Chunk>,
     byte_count: usize,
+    /// Makes the node's admission control count the buffers of open cursors.
+    reservation: Reservation,
     oversized_morsel: Option<usize>,
 }
 
@@ -121,7 +125,8 @@ impl Worker for RowWorker<'_> {
             if self.byte_count > byte_limit {
                 Err(ScanError::Cancelled)
             } else {
-                Ok(())
+                // The buffers are bounded, and a refusal must not follow the first row.
+                self.reservation.grow_to(self.byte_count).or(Ok(()))
             }
         });
         if self.byte_count <= byte_limit {

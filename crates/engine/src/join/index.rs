@@ -8,8 +8,11 @@ use crate::kernels::{build_mask, collect_indexes, fill_masked, map_values, prefe
 /// A ranked block covers `2^RANKED_BLOCK_SHIFT` consecutive key values.
 pub const RANKED_BLOCK_SHIFT: u32 = 5;
 
-/// Hash tables with more blocks than this exceed the second cache level.
-const MAX_CACHED_BLOCK_COUNT: usize = 1 << 16;
+/// The number of hashes that are compared at once.
+pub const SEARCH_WINDOW_LEN: usize = 4;
+/// A longer bucket gets a binary search.
+const MAX_SEARCH_WINDOW_COUNT: usize = 3;
+const PREFETCH_DISTANCE: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layout {
@@ -28,7 +31,7 @@ pub struct KeyIndex {
     pub key_count: usize,
     /// The last block has no bits, and represents all keys outside the bounds.
     pub blocks: Vec<Block>,
-    /// For `Hashed`, the hash of each slot's key.
+    /// For `Hashed`, the ascending hashes of the slots' keys, and `SEARCH_WINDOW_LEN` maximal ones.
     pub hashes: Vec<u64>,
 }
 
@@ -42,6 +45,11 @@ pub fn hash_key(key: i64) -> u64 {
 #[inline(always)]
 pub fn get_bloom_bits(hash: u64) -> Block {
     1 << (hash >> 20 & 31) | 1 << (hash >> 25 & 31)
+}
+
+#[inline(always)]
+fn has_bloom_bits(hash: u64, block: Block) -> bool {
+    get_bloom_bits(hash) & !block == 0
 }
 
 /// Returns the number of keys in a ranked index whose offset is below `offset`.
@@ -112,7 +120,7 @@ impl KeyIndex {
                 (blocks, block_shift),
                 values,
                 move |value| hash_key(get_key(value)),
-                |hash, block| get_bloom_bits(hash) & !block == 0,
+                has_bloom_bits,
                 |_, _| {},
             ),
         }
@@ -129,13 +137,13 @@ impl KeyIndex {
     /// Like `retain_matches`, and returns the slot of each remaining row. Other rows get zero.
     pub fn find_slots(&self, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
         let min = self.bounds.min;
-        if self.layout != Layout::Ranked {
-            rows.intersect(&self.test_keys(keys, |key| key));
-        }
         let mut slots = match self.layout {
             Layout::Hashed { block_shift } => return self.search_buckets(block_shift, keys, rows),
-            Layout::Consecutive => map_values(keys, move |key| key.wrapping_sub(min) as u32),
             Layout::Ranked => self.rank_keys(keys, rows),
+            Layout::Consecutive => {
+                rows.intersect(&self.test_keys(keys, |key| key));
+                map_values(keys, move |key| key.wrapping_sub(min) as u32)
+            }
         };
         fill_masked(&mut slots, rows, false, 0);
         slots
@@ -163,24 +171,67 @@ impl KeyIndex {
     }
 
     fn search_buckets(&self, block_shift: u32, keys: &[i64], rows: &mut Bitmap) -> Vec<u32> {
-        let (blocks, hashes) = (self.blocks.as_slice(), self.hashes.as_slice());
-        let positions = collect_indexes(rows);
-        let buckets = map_values(&positions, move |row| {
-            let hash = hash_key(keys[row as usize]);
-            let get_start = |block_index| (get_block(blocks, block_index) >> 32) as u32;
-            let block_index = hash >> block_shift;
-            (hash, get_start(block_index), get_start(block_index + 1))
-        });
-        if blocks.len() > MAX_CACHED_BLOCK_COUNT {
-            (buckets.iter()).for_each(|&(_, start, _)| prefetch(&hashes[start as usize]));
-        }
+        let mut starts = Vec::with_capacity(keys.len() + GROUP_LEN);
+        rows.intersect(&test_blocks(
+            (&self.blocks, block_shift),
+            keys,
+            hash_key,
+            has_bloom_bits,
+            #[inline(always)]
+            |_, blocks| starts.extend_from_slice(&blocks.map(|block| (block >> 32) as u32)),
+        ));
+        let (hashes, positions) = (self.hashes.as_slice(), collect_indexes(rows));
         let mut slots = vec![0; keys.len()];
-        for (row, (hash, start, end)) in positions.into_iter().zip(buckets) {
-            match hashes[start as usize..end as usize].binary_search(&hash) {
-                Ok(position) => slots[row as usize] = start + position as u32,
-                Err(_) => rows.set(row as usize, false),
+        for (index, &row) in positions.iter().enumerate() {
+            if let Some(&later_row) = positions.get(index + PREFETCH_DISTANCE) {
+                let start = starts[later_row as usize] as usize;
+                prefetch(&hashes[start]);
+                prefetch(&hashes[start + SEARCH_WINDOW_LEN - 1]);
+            }
+            let (row, hash) = (row as usize, hash_key(keys[row as usize]));
+            let slot = find_lower_bound(hashes, starts[row] as usize, hash);
+            if hashes[slot] == hash && slot < self.key_count {
+                slots[row] = slot as u32;
+            } else {
+                rows.set(row, false);
             }
         }
         slots
+    }
+}
+
+/// Returns the first position from `start` on whose hash is at least `hash`. Most buckets fit in
+/// one window, which needs no unpredictable branch.
+#[inline(always)]
+fn find_lower_bound(hashes: &[u64], start: usize, hash: u64) -> usize {
+    let count_smaller = |start: usize| {
+        let window = &hashes[start..start + SEARCH_WINDOW_LEN];
+        window.iter().filter(|&&other| other < hash).count()
+    };
+    let mut position = start;
+    for _ in 0..MAX_SEARCH_WINDOW_COUNT {
+        let smaller_count = count_smaller(position);
+        position += smaller_count;
+        if smaller_count < SEARCH_WINDOW_LEN {
+            return position;
+        }
+    }
+    position + hashes[position..].partition_point(|&other| other < hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lower_bound_is_found_in_a_bucket_of_any_length() {
+        let mut hashes: Vec<u64> = (0..40).map(|index| index * 2).collect();
+        hashes.extend([u64::MAX; SEARCH_WINDOW_LEN]);
+        for hash in (0..82).chain([u64::MAX]) {
+            let expected = hashes.partition_point(|&other| other < hash);
+            for start in 0..=expected {
+                assert_eq!(find_lower_bound(&hashes, start, hash), expected);
+            }
+        }
     }
 }

@@ -6,7 +6,9 @@
 use lakeshared_columnar::Bounds;
 
 use super::blocks::Block;
-use super::index::{KeyIndex, Layout, RANKED_BLOCK_SHIFT, get_bloom_bits, get_rank, hash_key};
+use super::index::{
+    KeyIndex, Layout, RANKED_BLOCK_SHIFT, SEARCH_WINDOW_LEN, get_bloom_bits, get_rank, hash_key,
+};
 use super::parallel::{compute_offsets, concatenate_slices, map_runs};
 use crate::kernels::{map_values, run_vectorized};
 use crate::scheduler::map_items;
@@ -323,9 +325,11 @@ fn concatenate_index(
     })?;
     index.blocks[geometry.block_count] = u64::from(key_count) << 32;
     let hash_counts = partitions.iter().map(|partition| partition.hashes.len());
-    index.hashes = concatenate_slices(context, hash_counts, 0, |index, hashes| {
+    index.hashes = concatenate_slices(context, hash_counts, SEARCH_WINDOW_LEN, |index, hashes| {
         hashes.copy_from_slice(&partitions[index].hashes)
     })?;
+    let hash_count = index.hashes.len() - SEARCH_WINDOW_LEN;
+    index.hashes[hash_count..].fill(u64::MAX);
     Ok(index)
 }
 

@@ -175,9 +175,10 @@ fn large_build_sides_compare_text_and_uuid_keys() {
                     .collect(),
                 conditions: Vec::new(),
             };
-            let plan = add_projection(join, vec![Column(2), Column(5)]);
+            let plan = add_projection(join, vec![Column(2), Column(5), Column(3)]);
             let results = [run_plan(&plan, &tables, 1), interpret_plan(&plan, &rows)];
-            let [actual, expected] = results.map(|rows| sort_rows(&[Int8; 2], rows.unwrap()));
+            let [actual, expected] =
+                results.map(|rows| sort_rows(&[Int8, Int8, DataType::Text], rows.unwrap()));
             assert!(actual == expected, "{plan:?}");
         }
     }
