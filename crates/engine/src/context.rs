@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use lakeshared_plan::ScanError;
 
@@ -39,6 +39,7 @@ pub struct NodeResources {
     memory: Arc<Budget>,
     spill_directory: Option<PathBuf>,
     spill_space: Arc<Budget>,
+    cached_row_count: AtomicU64,
     aggregate_cache: AggregateCache,
 }
 
@@ -47,6 +48,7 @@ impl NodeResources {
         NodeResources {
             memory: Budget::new(Resource::NodeMemory, limits.memory_limit_bytes, None),
             aggregate_cache: AggregateCache::new(limits.aggregate_cache_bytes),
+            cached_row_count: AtomicU64::new(0),
             spill_directory: limits.spill_directory,
             spill_space: Budget::new(Resource::SpillSpace, limits.spill_limit_bytes, None),
         }
@@ -63,7 +65,7 @@ impl NodeResources {
 
     /// Returns the number of rows that queries have not scanned because of the aggregate cache.
     pub fn get_cached_row_count(&self) -> u64 {
-        self.aggregate_cache.get_reused_row_count()
+        self.cached_row_count.load(Ordering::Relaxed)
     }
 
     /// Returns the size of the spill files of running queries.
@@ -81,6 +83,7 @@ pub struct ExecutionContext {
     memory: Arc<Budget>,
     usage: Arc<QueryUsage>,
     uses_aggregate_cache: bool,
+    cached_row_count: Arc<AtomicU64>,
 }
 
 impl ExecutionContext {
@@ -98,6 +101,7 @@ impl ExecutionContext {
             memory: Budget::new(Resource::QueryMemory, memory_limit_bytes, None),
             usage: Arc::new(QueryUsage::new()),
             uses_aggregate_cache: false,
+            cached_row_count: Arc::default(),
         }
     }
 
@@ -122,6 +126,17 @@ impl ExecutionContext {
     /// Returns the memory that the query has reserved.
     pub fn get_reserved_bytes(&self) -> usize {
         self.memory.get_reserved_bytes()
+    }
+
+    /// Returns the rows that the aggregate cache has answered for the query since the last call.
+    pub fn take_cached_row_count(&self) -> u64 {
+        self.cached_row_count.swap(0, Ordering::Relaxed)
+    }
+
+    pub(crate) fn add_cached_rows(&self, row_count: usize) {
+        for total in [&*self.cached_row_count, &self.node.cached_row_count] {
+            total.fetch_add(row_count as u64, Ordering::Relaxed);
+        }
     }
 
     pub(crate) fn get_pool(&self) -> &WorkerPool {

@@ -214,7 +214,7 @@ pub fn fill_masked<T: Copy>(target: &mut [T], mask: &Bitmap, bit_value: bool, va
 #[inline(always)]
 fn fill_masked_chunk<T: Copy>(chunk: &mut [T], word: u64, value: T) {
     for (bit, target) in chunk.iter_mut().enumerate() {
-        *target = std::hint::select_unpredictable(word >> bit & 1 != 0, value, *target);
+        *target = std::hint::select_unpredictable(word & 1 << bit != 0, value, *target);
     }
 }
 

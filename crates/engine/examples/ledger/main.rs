@@ -2,8 +2,12 @@
 //!
 //! Usage: `cargo run --release -p lakeshared-engine --example ledger [ROWS [THREADS [QUERY]]]`
 //!
-//! `QUERY` lists parts of names, with commas. `other_` selects additional shapes, and `cached_`
-//! the aggregate cache, with changes between the runs. Neither runs by default.
+//! `QUERY` lists prefixes of names, with commas. The names with these prefixes do not run by default:
+//!
+//! - `other_`: shapes from outside the ledger.
+//! - `cached_`: with the aggregate cache, and changes between the runs.
+//! - `resident_`: on copies of two morsels, so without memory traffic, as in a perfectly shared pass.
+//! - `contended_`: while other clients run long queries.
 
 #[path = "../../src/tests/builders.rs"]
 mod builders;
@@ -14,6 +18,7 @@ mod roofline;
 mod tables;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use lakeshared_engine::{
@@ -27,11 +32,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 21;
 
-const CACHED_QUERIES: [&str; 3] = [
-    "delinquency_by_dealer",
-    "monthly_collections",
-    "reconciliation",
-];
+const OPTIONAL_PREFIXES: [&str; 4] = ["other_", "cached_", "resident_", "contended_"];
+const LONG_CLIENT_COUNT: usize = 8;
 
 /// A query is not run again after it has taken this long in total.
 const MAX_QUERY_TIME: Duration = Duration::from_secs(2);
@@ -46,46 +48,82 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let tables = tables::generate_tables(row_count);
     let pool = Arc::new(WorkerPool::start(thread_count)?);
-    let node = NodeResources::new(NodeLimits {
+    let node = Arc::new(NodeResources::new(NodeLimits {
         aggregate_cache_bytes: 256 << 20,
         ..NodeLimits::default()
-    });
-    let context =
-        ExecutionContext::new(pool, Arc::default(), usize::MAX).with_node_resources(Arc::new(node));
+    }));
+    let run_query = |plans: &[Plan], tables: &[Vec<Morsel>], uses_cache| {
+        let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX);
+        let context = context.with_node_resources(node.clone());
+        run_plans(plans, tables, &context.with_aggregate_cache(uses_cache))
+    };
     println!("{row_count} loans and payments, {thread_count} threads");
     println!(
-        "{:24} {:>7} {:>7} {:>7} {:>10} {:>7}",
+        "{:32} {:>7} {:>7} {:>7} {:>10} {:>7}",
         "query", "min ms", "p50 ms", "max ms", "CPU ns/row", "rows"
     );
     let is_selected = |name: &str| match name_filter.as_str() {
-        "" => !name.starts_with("other_") && !name.starts_with("cached_"),
-        filter => filter.split(',').any(|part| name.contains(part)),
+        "" => !OPTIONAL_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix)),
+        filter => filter.split(',').any(|part| name.starts_with(part)),
     };
-    if is_selected("delinquency_roofline") {
-        let pool = rayon::ThreadPoolBuilder::new()
-            .num_threads(thread_count)
-            .build()?;
+    let measure =
+        |name: &str, run: &mut dyn FnMut() -> lakeshared_engine::Result<usize>| match is_selected(
+            name,
+        ) {
+            true => measure_query(name, row_count, run),
+            false => Ok(()),
+        };
+    let roofline_pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .build()?;
+    measure("delinquency_roofline", &mut || {
         let loans = &tables[tables::LOANS.index];
-        measure_query("delinquency_roofline", row_count, || {
-            Ok(pool.install(|| roofline::count_delinquent_dealers(loans)))
+        Ok(roofline_pool.install(|| roofline::count_delinquent_dealers(loans)))
+    })?;
+    let (changed_tables, resident_tables) = (
+        tables::change_visibility(&tables),
+        tables::repeat_first_morsels(&tables),
+    );
+    let queries = queries::list_queries();
+    for (name, plans) in &queries {
+        measure(name, &mut || run_query(plans, &tables, false))?;
+        let mut versions = [&tables, &changed_tables];
+        measure(&format!("cached_{name}"), &mut || {
+            versions.reverse();
+            run_query(plans, versions[0], true)
+        })?;
+        measure(&format!("resident_{name}"), &mut || {
+            run_query(plans, &resident_tables, false)
         })?;
     }
-    let changed_tables = tables::change_visibility(&tables);
-    let cached_context = context.clone().with_aggregate_cache(true);
-    for (name, plans) in queries::list_queries() {
-        if is_selected(name) {
-            measure_query(name, row_count, || run_plans(&plans, &tables, &context))?;
-        }
-        let cached_name = format!("cached_{}", name.split('_').next().unwrap_or(name));
-        if CACHED_QUERIES.contains(&name) && is_selected(&cached_name) {
-            let mut versions = [&tables, &changed_tables];
-            measure_query(&cached_name, row_count, || {
-                versions.reverse();
-                run_plans(&plans, versions[0], &cached_context)
-            })?;
-        }
+    if !is_selected("contended_dealer_exposure") {
+        return Ok(());
     }
-    Ok(())
+    let find_plans = |name| {
+        &queries
+            .iter()
+            .find(|query| query.0 == name)
+            .expect("the query exists")
+            .1
+    };
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for _ in 0..LONG_CLIENT_COUNT {
+            scope.spawn(|| {
+                while !is_finished.load(Ordering::Relaxed) {
+                    run_query(find_plans("other_division"), &tables, false)
+                        .expect("the query succeeds");
+                }
+            });
+        }
+        let result = measure("contended_dealer_exposure", &mut || {
+            run_query(find_plans("dealer_exposure"), &tables, false)
+        });
+        is_finished.store(true, Ordering::Relaxed);
+        result
+    })
 }
 
 /// Returns the number of output rows.
@@ -128,7 +166,7 @@ fn measure_query(
     let [min, median, max] =
         [0, run_count / 2, run_count - 1].map(|index| wall_times[index].as_secs_f64() * 1e3);
     let cpu_per_row = cpu_times[run_count / 2].as_nanos() as f64 / row_count as f64;
-    println!("{name:24} {min:7.2} {median:7.2} {max:7.2} {cpu_per_row:10.2} {output_row_count:7}");
+    println!("{name:32} {min:7.2} {median:7.2} {max:7.2} {cpu_per_row:10.2} {output_row_count:7}");
     Ok(())
 }
 

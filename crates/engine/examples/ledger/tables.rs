@@ -143,6 +143,19 @@ pub fn change_visibility(tables: &[Vec<Morsel>]) -> Vec<Vec<Morsel>> {
     tables
 }
 
+/// Returns tables of about the same sizes that repeat their first large and first tail morsel.
+pub fn repeat_first_morsels(tables: &[Vec<Morsel>]) -> Vec<Vec<Morsel>> {
+    let repeat = |table: &Vec<Morsel>| {
+        table[..2]
+            .iter()
+            .cycle()
+            .take(table.len())
+            .cloned()
+            .collect()
+    };
+    tables.iter().map(repeat).collect()
+}
+
 /// Returns the morsels of each table, with `row_count` loans and as many payments.
 pub fn generate_tables(row_count: usize) -> Vec<Vec<Morsel>> {
     let regions = ["Northeast", "Southeast", "Midwest", "Southwest", "West"].map(encode_text);

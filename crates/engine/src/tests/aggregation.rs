@@ -48,6 +48,13 @@ fn create_cache(capacity_bytes: usize) -> (Arc<NodeResources>, ExecutionContext)
     (node, context.with_aggregate_cache(true))
 }
 
+/// The second run of a plan builds its blocks.
+fn fill_cache(plan: &Plan, tables: &[Vec<Morsel>], context: &ExecutionContext) {
+    for _ in 0..2 {
+        run_in_context(plan, tables, 1, context).unwrap();
+    }
+}
+
 /// Returns rows of `TYPES` with up to `group_count` values in the first column, `key_step` apart.
 fn generate_rows(
     random: &mut SmallRng,
@@ -134,7 +141,7 @@ fn compare_cached_results(
     context: &ExecutionContext,
 ) {
     let spare_morsels = tables[0].clone();
-    for round in 0..6 {
+    for round in 0..7 {
         let expected = run_in_context(plan, &tables, 1, &create_context(usize::MAX));
         match (run_in_context(plan, &tables, 1, context), expected) {
             // If several rows fail, either run can report any of them.
@@ -234,7 +241,7 @@ fn cache_forgets_the_scale_and_the_infinity_of_a_deleted_row() {
         let (_, context) = create_cache(1 << 20);
         for plan in plans {
             tables[0][0].visibility = None;
-            run_in_context(&plan, &tables, 1, &context).unwrap();
+            fill_cache(&plan, &tables, &context);
             tables[0][0].visibility = Some(Arc::new([false, true].into_iter().collect()));
             let expected =
                 format_rows(&plan, interpret_plan(&plan, &[rows[1..].to_vec()]).unwrap());
@@ -254,7 +261,7 @@ fn cache_is_bounded_and_keeps_no_column_alive() {
         let is_less = create_comparison(ComparisonOperator::Less, Column(3), limit);
         let input = add_filter(scan_all_columns(0, &TYPES), vec![is_less]);
         let plan = add_aggregation(input, vec![Column(0)], vec![create_call(Count, None)]);
-        run_in_context(&plan, &tables, 1, &context).unwrap();
+        fill_cache(&plan, &tables, &context);
         assert!((1..=CAPACITY_BYTES).contains(&node.get_aggregate_cache_bytes()));
     }
     assert!((tables[0][0].columns.iter()).all(|column| Arc::strong_count(column) == 1));
@@ -284,6 +291,23 @@ fn packed_sums_match_the_reference() {
         );
         let expected = format_rows(&plan, interpret_plan(&plan, &[parts.concat()]).unwrap());
         assert!(run_in_context(&plan, &tables, 1, &create_context(usize::MAX)) == Ok(expected));
+    }
+}
+
+#[test]
+fn packed_words_are_unpacked_before_they_overflow() {
+    let types = [DataType::Int8; 2];
+    for value in [(1 << 40) - 1, 1 - (1 << 40)] {
+        let create_row = |index| vec![Datum::Word((index == 0).into()), Datum::Word(value)];
+        let rows: Vec<Row> = (0..30_000).map(create_row).collect();
+        let tables = [vec![create_morsel(&types, &rows)]];
+        let aggregates = vec![create_call(Count, None), create_call(Sum, Some(Column(1)))];
+        let plan = add_aggregation(scan_all_columns(0, &types), vec![Column(0)], aggregates);
+        let expected = format_rows(&plan, interpret_plan(&plan, &[rows]).unwrap());
+        assert_eq!(
+            run_in_context(&plan, &tables, 1, &create_context(usize::MAX)),
+            Ok(expected)
+        );
     }
 }
 

@@ -10,7 +10,6 @@ mod state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use hashbrown::HashMap;
 use lakeshared_columnar::{Column, Interpretation};
@@ -38,7 +37,6 @@ const EXPECTED_ENTRY_COUNT: usize = 1024;
 /// The entries of a node, by serialized plan. The least useful ones are evicted.
 pub struct AggregateCache {
     entries: Mutex<Cache<Vec<u8>, Entry, EntryWeighter>>,
-    reused_row_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -69,16 +67,11 @@ impl AggregateCache {
                 capacity_bytes as u64,
                 EntryWeighter,
             )),
-            reused_row_count: AtomicU64::new(0),
         }
     }
 
     pub fn get_byte_size(&self) -> usize {
         self.entries.lock().weight() as usize
-    }
-
-    pub fn get_reused_row_count(&self) -> u64 {
-        self.reused_row_count.load(Ordering::Relaxed)
     }
 }
 
@@ -104,10 +97,15 @@ pub fn take_cached_results(
         return Ok(Vec::new());
     };
     let key = postcard::to_stdvec(plan).map_err(create_invalid_plan_error)?;
-    let old_blocks = match cache.entries.lock().get(&key) {
+    let entry = cache.entries.lock().get(&key).cloned();
+    let old_blocks = match entry {
+        Some(Entry::Blocks(blocks)) => blocks,
         Some(Entry::TooManyGroups) => return Ok(Vec::new()),
-        Some(Entry::Blocks(blocks)) => blocks.clone(),
-        None => Vec::new(),
+        None => {
+            // Most plans never repeat, so the first run builds nothing.
+            cache.entries.lock().insert(key, Entry::Blocks(Vec::new()));
+            return Ok(Vec::new());
+        }
     };
     let mut lookup = Lookup {
         state_plan: &state_plan,
@@ -117,7 +115,7 @@ pub fn take_cached_results(
         blocks: Vec::new(),
     };
     let reused_row_count = lookup.reuse_blocks(&old_blocks)?;
-    (cache.reused_row_count).fetch_add(reused_row_count as u64, Ordering::Relaxed);
+    morsels.context.add_cached_rows(reused_row_count);
     let entry = lookup.build_blocks()?;
     // The blocks of a concurrent query are as valid as these, so either can replace the other.
     cache.entries.lock().insert(key, entry);
@@ -227,12 +225,16 @@ impl Lookup<'_> {
         blocks
     }
 
-    /// Returns `None` for a morsel without rows or loaded columns, and for one whose numerics do not
+    /// Returns `None` for a morsel without rows or lasting columns, and for one whose numerics do not
     /// have one scale for each column.
     fn classify_morsel(&self, index: usize) -> Option<MorselClass> {
         let (morsel, pipeline_index) =
             (&self.morsels.items[index].1, self.get_pipeline_index(index));
-        morsel.columns.first()?;
+        // A column that only this query holds, such as the default of an added column, never recurs.
+        let is_temporary = |column| Arc::strong_count(column) == 1;
+        if morsel.columns.is_empty() || morsel.columns.iter().any(is_temporary) {
+            return None;
+        }
         let columns = morsel
             .columns
             .iter()

@@ -9,7 +9,7 @@ use lakeshared_columnar::Bitmap;
 
 use super::BatchInput;
 use super::keys::{Dimension, KeyInput, KeySpace};
-use super::totals::{Addend, COPY_COUNT, ROW_COUNT_FIELD, Totals, get_argument_fields};
+use super::totals::{Addend, COPY_COUNT, ROW_COUNT_FIELD, Totals, get_sum_field};
 use crate::batch::{Batch, BatchColumn};
 use crate::expression::{CodeSlice, with_codes};
 use crate::kernels::{prefetch, run_vectorized, subtract_rows, sum_masked, update_masked};
@@ -60,9 +60,10 @@ pub fn add_batch(keys: &KeySpace, totals: &mut Totals, input: &BatchInput<'_>, b
         next_codes: list_next_codes(batch),
     };
     let (words, word_count) = (totals.words.as_mut_slice(), totals.word_count);
+    let null_counts = totals.null_counts.as_mut_slice();
     run_vectorized(
         #[inline(always)]
-        move || kernel.run(words, word_count),
+        move || kernel.run(words, word_count, null_counts),
     );
 }
 
@@ -88,16 +89,17 @@ fn add_to_one_group(
         let row_count = rows.count_ones() as i64;
         add_total(ROW_COUNT_FIELD, row_count);
         for (index, addend) in input.addends.iter().enumerate().filter(|_| row_count > 0) {
-            let (null_field, sum_field) = get_argument_fields(index);
             let valid_rows = (addend.null_rows.as_ref()).map(|nulls| subtract_rows(&rows, nulls));
             let valid_rows = valid_rows.as_ref().unwrap_or(&rows);
             let value_count = valid_rows.count_ones() as i64;
-            add_total(null_field, row_count - value_count);
+            if value_count < row_count {
+                totals.null_counts[index][first_slot + filter_bits] += row_count - value_count;
+            }
             if let Some((operand, _)) = &addend.values {
                 let (codes, base) = operand.get_codes();
                 let code_sum = with_codes!(&codes, |codes| sum_masked(codes, valid_rows));
                 add_total(
-                    sum_field,
+                    get_sum_field(index),
                     code_sum.wrapping_add(base.wrapping_mul(value_count)),
                 );
             }
@@ -213,21 +215,16 @@ struct SumTerm<'a> {
     word_index: usize,
     shift: u32,
     null_rows: Option<&'a Bitmap>,
-    null_word_index: usize,
-    null_increment: u64,
 }
 
 impl<'a> SumTerm<'a> {
     fn new(addend: &'a Addend<'_>, argument_index: usize, totals: &Totals) -> SumTerm<'a> {
-        let (null_field, sum_field) = get_argument_fields(argument_index);
-        let (null_field, sum_field) = (&totals.fields[null_field], &totals.fields[sum_field]);
+        let sum_field = &totals.fields[get_sum_field(argument_index)];
         SumTerm {
             values: (addend.values.as_ref()).map(|(operand, _)| operand.get_codes()),
             word_index: sum_field.word_index,
             shift: sum_field.shift,
             null_rows: addend.null_rows.as_ref(),
-            null_word_index: null_field.word_index,
-            null_increment: null_field.pack(1),
         }
     }
 
@@ -252,11 +249,6 @@ impl<'a> SumTerm<'a> {
                     increments[row] = increments[row].wrapping_sub(pack(codes[row]));
                 });
             })
-        }
-        if self.null_word_index == word_index {
-            visit_rows(self.null_rows, rows, |row| {
-                increments[row] = increments[row].wrapping_add(self.null_increment);
-            });
         }
     }
 }
@@ -294,7 +286,7 @@ struct Kernel<'a> {
 
 impl Kernel<'_> {
     #[inline(always)]
-    fn run(&self, words: &mut [u64], word_count: usize) {
+    fn run(&self, words: &mut [u64], word_count: usize, null_counts: &mut [Vec<i64>]) {
         let mut slots = Block([0; BLOCK_ROW_COUNT]);
         let mut increments = [const { Block([0; BLOCK_ROW_COUNT]) }; MAX_WORDS_PER_PASS];
         let row_count = self.selection.len();
@@ -305,6 +297,11 @@ impl Kernel<'_> {
             // The rows that pad the block are not selected.
             let slots = &mut slots.0[..rows.len().next_multiple_of(64)];
             self.compute_slots(slots, &rows);
+            for (term, counts) in self.sum_terms.iter().zip(&mut *null_counts) {
+                visit_rows(term.null_rows, &rows, |row| {
+                    counts[(slots[row] >> self.copy_count.ilog2()) as usize] += 1
+                });
+            }
             for codes in &self.next_codes {
                 let line_count = codes.len().div_ceil(64 * block_count);
                 let lines = codes.iter().step_by(64).skip(block_index * line_count);

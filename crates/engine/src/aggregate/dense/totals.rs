@@ -1,6 +1,6 @@
 //! The counts and sums of each slot.
 //!
-//! Each count or sum is a *field*. Recent rows are added to signed bit fields of a few words, which
+//! The row count and each sum is a *field*. Recent rows are added to signed bit fields of a few words, which
 //! are unpacked into 64-bit totals before any of them can overflow.
 
 use lakeshared_columnar::{Bitmap, Interpretation};
@@ -22,9 +22,8 @@ const MIN_CAPACITY: usize = 1 << 13;
 
 pub const ROW_COUNT_FIELD: usize = 0;
 
-/// Returns the fields of an argument's NULL count and sum.
-pub fn get_argument_fields(argument_index: usize) -> (usize, usize) {
-    (argument_index * 2 + 1, argument_index * 2 + 2)
+pub fn get_sum_field(argument_index: usize) -> usize {
+    argument_index + 1
 }
 
 /// One argument in one batch.
@@ -54,13 +53,9 @@ impl<'a> Addend<'a> {
         })
     }
 
-    /// Returns the largest absolute value that one row adds to each of the two fields.
-    fn get_magnitudes(&self) -> [u64; 2] {
-        let get_magnitude = |(operand, _): &(Operand, _)| operand.get_encoding().0.get_magnitude();
-        [
-            self.null_rows.is_some().into(),
-            self.values.as_ref().map_or(0, get_magnitude),
-        ]
+    /// Returns the largest absolute value that one row adds.
+    fn get_magnitude(&self) -> u64 {
+        (self.values.as_ref()).map_or(0, |(operand, _)| operand.get_encoding().0.get_magnitude())
     }
 }
 
@@ -95,10 +90,12 @@ pub struct Totals {
     pub slot_count: usize,
     pub copy_count: usize,
     pub fields: Vec<Field>,
+    /// For each argument and slot. They are empty until the argument has a NULL.
+    pub null_counts: Vec<Vec<i64>>,
     /// `word_count` words for each copy of each slot, and then for `COPY_COUNT` discard slots.
     pub words: Vec<u64>,
     pub word_count: usize,
-    /// The words can take `1 << capacity_bits` rows.
+    /// Each word can take `1 << capacity_bits` rows, and has taken at most `packed_row_count`.
     capacity_bits: u32,
     packed_row_count: usize,
 }
@@ -114,7 +111,8 @@ impl Totals {
             } else {
                 1
             },
-            fields: vec![Field::default(); 1 + argument_count * 2],
+            fields: vec![Field::default(); 1 + argument_count],
+            null_counts: vec![Vec::new(); argument_count],
             words: Vec::new(),
             word_count: 0,
             capacity_bits: 0,
@@ -138,7 +136,7 @@ impl Totals {
     pub fn try_reserve(&mut self, addends: &[Addend<'_>], row_count: usize) -> bool {
         let get_scale = |index: usize| Some(addends[index].values.as_ref()?.1);
         let has_other_scale = |index| {
-            let scales = get_scale(index).zip(self.fields[get_argument_fields(index).1].scale);
+            let scales = get_scale(index).zip(self.fields[get_sum_field(index)].scale);
             scales.is_some_and(|(new_scale, scale)| new_scale != scale)
         };
         let can_overflow = |(field, magnitude): (&Field, u64)| {
@@ -151,21 +149,25 @@ impl Totals {
         }
         let is_too_narrow = (self.fields.iter().zip(list_magnitudes(addends)))
             .any(|(field, magnitude)| count_bits(magnitude) > field.value_bits);
-        if is_too_narrow || self.packed_row_count + row_count > 1 << self.capacity_bits {
+        let copy_row_count = row_count.div_ceil(self.copy_count);
+        if is_too_narrow || self.packed_row_count + copy_row_count > 1 << self.capacity_bits {
             self.unpack_words();
         }
         for (field, magnitude) in self.fields.iter_mut().zip(list_magnitudes(addends)) {
             field.value_bits = field.value_bits.max(count_bits(magnitude));
             field.magnitude += magnitude * row_count as u64;
         }
-        for index in 0..addends.len() {
-            let field = &mut self.fields[get_argument_fields(index).1];
+        for (index, addend) in addends.iter().enumerate() {
+            let field = &mut self.fields[get_sum_field(index)];
             field.scale = field.scale.or(get_scale(index));
+            if addend.null_rows.is_some() {
+                self.null_counts[index].resize(self.slot_count, 0);
+            }
         }
         if is_too_narrow {
             self.arrange_fields();
         }
-        self.packed_row_count += row_count;
+        self.packed_row_count += copy_row_count;
         true
     }
 
@@ -174,15 +176,7 @@ impl Totals {
         if std::mem::take(&mut self.packed_row_count) == 0 {
             return;
         }
-        let stride = self.word_count * self.copy_count;
-        if self.copy_count > 1 {
-            for copies in self.words.chunks_exact_mut(stride) {
-                for index in (self.word_count..stride).rev() {
-                    let previous = index - self.word_count;
-                    copies[previous] = copies[previous].wrapping_add(copies[index]);
-                }
-            }
-        }
+        let (word_count, copy_count) = (self.word_count, self.copy_count);
         for field in self.fields.iter_mut().filter(|field| field.value_bits > 0) {
             let (shift, width) = (field.shift, field.get_width(self.capacity_bits));
             // Half a unit of the field cancels the borrow of the negative fields below it.
@@ -193,11 +187,21 @@ impl Totals {
             let (totals, words) = (field.totals.as_mut_slice(), &self.words[field.word_index..]);
             run_vectorized(
                 #[inline(always)]
-                move || match stride {
-                    1 => (totals.iter_mut().zip(words))
+                move || match (word_count, copy_count) {
+                    (1, 1) => (totals.iter_mut().zip(words))
                         .for_each(|(total, &word)| *total += extract(word)),
-                    _ => (totals.iter_mut().zip(words.chunks(stride)))
+                    (_, 1) => (totals.iter_mut().zip(words.chunks(word_count)))
                         .for_each(|(total, words)| *total += extract(words[0])),
+                    _ => (totals.iter_mut().zip(words.chunks(word_count * copy_count))).for_each(
+                        |(total, copies)| {
+                            *total += copies
+                                .iter()
+                                .copied()
+                                .step_by(word_count)
+                                .map(extract)
+                                .sum::<i64>()
+                        },
+                    ),
                 },
             );
         }
@@ -218,7 +222,7 @@ impl Totals {
     }
 
     pub fn count_rows(&self, groups: &[u32], filter_bit: usize) -> Vec<i64> {
-        self.sum_slots(ROW_COUNT_FIELD, groups, filter_bit)
+        self.sum_slots(&self.fields[ROW_COUNT_FIELD].totals, groups, filter_bit)
     }
 
     pub fn count_nulls(
@@ -227,7 +231,7 @@ impl Totals {
         groups: &[u32],
         filter_bit: usize,
     ) -> Vec<i64> {
-        self.sum_slots(get_argument_fields(argument_index).0, groups, filter_bit)
+        self.sum_slots(&self.null_counts[argument_index], groups, filter_bit)
     }
 
     /// Also returns the scale.
@@ -237,17 +241,16 @@ impl Totals {
         groups: &[u32],
         filter_bit: usize,
     ) -> (Vec<i64>, u16) {
-        let field_index = get_argument_fields(argument_index).1;
+        let field_index = get_sum_field(argument_index);
         (
-            self.sum_slots(field_index, groups, filter_bit),
+            self.sum_slots(&self.fields[field_index].totals, groups, filter_bit),
             self.fields[field_index].scale.unwrap_or(0),
         )
     }
 
-    /// Returns a field's sum over the slots of each of `groups` that have `filter_bit`, or over all
+    /// Returns the sum of `totals` over the slots of each of `groups` that have `filter_bit`, or over all
     /// of their slots if it is 0.
-    fn sum_slots(&self, field_index: usize, groups: &[u32], filter_bit: usize) -> Vec<i64> {
-        let totals = self.fields[field_index].totals.as_slice();
+    fn sum_slots(&self, totals: &[i64], groups: &[u32], filter_bit: usize) -> Vec<i64> {
         let filter_count = self.filter_count;
         let gather_totals = |bits: usize| {
             map_values(groups, move |group| {
@@ -267,7 +270,8 @@ impl Totals {
         let max_value_bits = self.fields.iter().map(|field| field.value_bits).max();
         let max_capacity_bits = (u64::BITS - 1 - max_value_bits.unwrap_or(0)).min(30);
         let desired_capacity = self.slot_count * self.copy_count * ROWS_PER_UNPACKED_SLOT;
-        self.capacity_bits = (desired_capacity.max(MIN_CAPACITY).ilog2()).min(max_capacity_bits);
+        self.capacity_bits =
+            ((desired_capacity.max(MIN_CAPACITY) / self.copy_count).ilog2()).min(max_capacity_bits);
         self.word_count = self.place_fields(self.capacity_bits);
         while self.capacity_bits < max_capacity_bits
             && self.place_fields(self.capacity_bits + 1) <= self.word_count
@@ -303,7 +307,7 @@ impl Totals {
 
 /// Returns the largest absolute value that one row adds to each field.
 fn list_magnitudes(addends: &[Addend<'_>]) -> impl Iterator<Item = u64> {
-    std::iter::once(1).chain(addends.iter().flat_map(Addend::get_magnitudes))
+    std::iter::once(1).chain(addends.iter().map(Addend::get_magnitude))
 }
 
 fn count_bits(magnitude: u64) -> u32 {
