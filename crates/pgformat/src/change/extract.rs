@@ -9,7 +9,7 @@ use super::heap_records::{
 use super::{BlockChange, ChangeBody, ChangeKind};
 use crate::error::{Result, ensure, format_error};
 use crate::maps::{ALL_FROZEN, ALL_VISIBLE, FreeSpaceMapSlot, VisibilityMapSlot};
-use crate::wal::record_types::{btree, gist, hash, heap, heap2, storage, xlog};
+use crate::wal::record_types::{btree, gin, gist, hash, heap, heap2, storage, xlog};
 use crate::wal::{BlockReference, CommandIds, Record, ResourceManager};
 use crate::{ByteReader, Truncation, custom};
 
@@ -116,6 +116,9 @@ impl<'a> Record<'a> {
             (Xlog, xlog::FPI_FOR_HINT, _) => ChangeKind::HintImage,
             (Xlog, xlog::FPI, _) => ChangeKind::Image,
             (Lakeshared, custom::INFO_VERBATIM_PAGE, _) => ChangeKind::VerbatimImage,
+            (Gin, gin::UPDATE_META_PAGE, 1) if !block.data.is_empty() => {
+                ChangeKind::GinPendingInsert
+            }
             (Gist, gist::PAGE_UPDATE, 1) | (Gist, gist::PAGE_SPLIT, 0) => {
                 ChangeKind::GistChildImage
             }

@@ -101,6 +101,8 @@ pub enum ChangeKind {
     BtreeNewRoot,
     Sequence,
     Generic,
+    /// The tuples of one row are appended to the last page of a pending list.
+    GinPendingInsert,
 }
 
 impl<'a> BlockChange<'a> {

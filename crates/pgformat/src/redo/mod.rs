@@ -11,6 +11,7 @@ use lakeshared_types::{Lsn, Page, PageId};
 
 use crate::error::{Result, format_error};
 use crate::page::{PageHeader, set_page_lsn};
+use crate::reader::{get_u16, set_u16};
 use crate::{BlockChange, ByteReader, ChangeKind, FormatError};
 
 /// The change does not fit the page: one of them is corrupt, or an earlier change is missing.
@@ -101,6 +102,7 @@ fn apply_logged_data(page: &mut Page, change: &BlockChange) -> Result<()> {
         BtreeNewRoot => btree::redo_new_root(page, change)?,
         Sequence => redo_sequence(page, change.body.main_data)?,
         Generic => redo_generic(page, change.body.block_data)?,
+        GinPendingInsert => redo_gin_pending_insert(page, change.body.block_data)?,
     }
     Ok(())
 }
@@ -112,6 +114,18 @@ fn finish_gist_split(page: &mut Page, lsn: Lsn) -> Result<()> {
     let special = items::get_special_space(page, 16)?;
     special[..8].copy_from_slice(&lsn.0.rotate_left(32).to_le_bytes());
     special[FLAGS_OFFSET] &= !FOLLOW_RIGHT;
+    Ok(())
+}
+
+fn redo_gin_pending_insert(page: &mut Page, tuples: &[u8]) -> Result<()> {
+    const ROW_COUNT_OFFSET: usize = 4;
+    let mut reader = ByteReader::new(tuples);
+    while !reader.is_empty() {
+        items::append_item(page, index_tuple::read_index_tuple(&mut reader)?)?;
+    }
+    let special = items::get_special_space(page, 8)?;
+    let row_count = get_u16(special, ROW_COUNT_OFFSET).wrapping_add(1);
+    set_u16(special, ROW_COUNT_OFFSET, row_count);
     Ok(())
 }
 

@@ -165,6 +165,10 @@ pub mod btree {
     pub const META_CLEANUP: u8 = 0xE0;
 }
 
+pub mod gin {
+    pub const UPDATE_META_PAGE: u8 = 0x60;
+}
+
 pub mod gist {
     pub const PAGE_UPDATE: u8 = 0x00;
     pub const PAGE_SPLIT: u8 = 0x30;

@@ -77,7 +77,7 @@ fn redo_reproduces_every_page() -> Result<()> {
     let replay = RECORDINGS[0].check_redo(None)?;
     assert!(replay.record_count > 10_000);
     // All kinds but hint images and verbatim images.
-    let expected_kind_count = ChangeKind::Generic as usize + 1 - 2;
+    let expected_kind_count = ChangeKind::GinPendingInsert as usize + 1 - 2;
     let counts = replay.change_counts;
     assert_eq!(counts.len(), expected_kind_count, "{counts:#?}");
     Ok(())
@@ -98,6 +98,7 @@ fn checker_detects_skipped_changes() {
         VisibilityMapClear,
         BtreeFinishSplit,
         GistChildImage,
+        GinPendingInsert,
     ] {
         let error = RECORDINGS[0].check_redo(Some(kind)).err();
         let message = error.map(|error| error.to_string()).unwrap_or_default();

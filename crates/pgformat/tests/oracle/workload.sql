@@ -83,7 +83,7 @@ CREATE INDEX ON shapes USING gin (tags);
 CREATE INDEX ON shapes USING brin (id);
 CREATE INDEX ON shapes USING hash ((id % 2));
 CREATE INDEX ON shapes USING bloom (id);
-INSERT INTO shapes SELECT n, point(random(), random()), ARRAY[n % 7] FROM generate_series(1, 1000) n;
+INSERT INTO shapes SELECT n, point(random(), random()), ARRAY[n % 7, -n % 3] FROM generate_series(1, 1000) n;
 DELETE FROM shapes WHERE id % 5 <> 0;
 VACUUM shapes;
 
