@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from bench.commits.runs import format_transactions, group_by_interval, run_pgbench
 from bench.load import Load, run_load
 from bench.measurement import format_latencies, get_percentile, pin_process
-from harness.cluster import Cluster, list_process_tree, parse_lsn
+from harness.cluster import Cluster, list_process_tree
 from harness.ledger import QUERIES
 
 REPORT_INTERVAL_COUNT = 10
@@ -20,7 +20,7 @@ MIB = 1 << 20
 
 @dataclass(frozen=True)
 class Lag:
-    """Bytes of WAL by which the slowest storage shard is behind the writer."""
+    """Bytes of WAL by which the slowest storage shard is behind the log."""
 
     sample_time: float
     ingest_bytes: int
@@ -28,11 +28,11 @@ class Lag:
 
 
 def measure_lag(cluster: Cluster) -> Lag:
-    [(lsn_text,)] = cluster.query("SELECT pg_current_wal_lsn()::text")
     reports = cluster.get_node_reports()
+    end_lsn = max(reports[node.name]["log"]["commit_lsn"] for node in cluster.list_nodes("log"))
     shards = [s for node in cluster.list_nodes("storage") for s in reports[node.name]["shards"]]
     ingest_bytes, publication_bytes = (
-        max(parse_lsn(lsn_text) - min(shard[key] for shard in shards), 0)
+        max(end_lsn - min(shard[key] for shard in shards), 0)
         for key in ["applied_lsn", "covered_lsn"]
     )
     return Lag(time.time(), ingest_bytes, publication_bytes)

@@ -14,7 +14,7 @@ pub struct LogSettings {
     /// The size of a log node's files, which are also the unit of trimming.
     pub segment_bytes: u64,
     /// How much of the end of the log is kept in memory, by each log node for its subscribers and
-    /// by the writer for log nodes that lag.
+    /// by the writer for log nodes that lag. It should exceed `writer.bulk_ingest_lag_mib`.
     pub tail_bytes: u64,
     /// Limits the space that a log node reports as available, to which the writer responds by
     /// slowing and then refusing writes. Without it, the file system's free space is reported.
@@ -36,7 +36,7 @@ impl Default for LogSettings {
         LogSettings {
             lease: Duration::from_secs(2),
             segment_bytes: 16 << 20,
-            tail_bytes: 64 << 20,
+            tail_bytes: 160 << 20,
             max_bytes: None,
             busy_poll: Duration::ZERO,
             trust_unverified_nodes: false,

@@ -132,10 +132,10 @@ impl Background {
 
 /// Starts a thread that never runs a signal handler, nor do the threads that it starts.
 /// PostgreSQL's handlers assume that they interrupt the main thread.
-pub fn spawn_without_signals(
+pub fn spawn_without_signals<T: Send + 'static>(
     name: &str,
-    run_thread: impl FnOnce() + Send + 'static,
-) -> io::Result<JoinHandle<()>> {
+    run_thread: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
     let previous_mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_SETMASK)?;
     let builder = std::thread::Builder::new().name(name.to_owned());
     let result = builder.spawn(run_thread);

@@ -10,6 +10,7 @@ mod administration;
 mod background;
 mod clock;
 mod event_loop;
+mod home_node;
 mod leadership;
 mod proposer;
 pub mod protocol;

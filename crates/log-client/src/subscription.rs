@@ -7,6 +7,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_net::{NetError, Receiver};
 use lakeshared_types::Lsn;
 
+use crate::home_node::HomeNode;
 use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, SkippedRun, WalFilter, open_session};
 use crate::{LogNode, LsnRequester, ShardBatch};
 
@@ -62,6 +63,7 @@ pub struct Subscription {
     oldest_snapshot_lsn: Lsn,
     nodes: Vec<LogNode>,
     node_index: usize,
+    home_node: HomeNode,
     receiver: Option<Receiver>,
     /// Holds the other half of the connection.
     requester: LsnRequester,
@@ -89,15 +91,29 @@ enum Outcome {
 impl Subscription {
     /// `start_lsn` must be a record boundary. This call does not block.
     pub fn new(config: &ClusterConfig, start_lsn: Lsn, options: SubscriptionOptions) -> Self {
+        Subscription::with_filter(config, start_lsn, options, None)
+    }
+
+    fn with_filter(
+        config: &ClusterConfig,
+        start_lsn: Lsn,
+        options: SubscriptionOptions,
+        filter: Option<WalFilter>,
+    ) -> Subscription {
+        let home_index = match filter {
+            Some(filter) => usize::from(filter.shard.0) + filter.scope as usize,
+            None => usize::from(rand::random::<u16>()),
+        };
         Subscription {
             config: config.clone(),
             options,
-            filter: None,
+            filter,
             next_lsn: start_lsn,
             fragments: Vec::new(),
             oldest_snapshot_lsn: Lsn::INVALID,
             nodes: LogNode::list_configured(config),
-            node_index: usize::from(rand::random::<u16>()),
+            node_index: home_index,
+            home_node: HomeNode::new(home_index),
             receiver: None,
             requester: LsnRequester::default(),
             silent_time: Duration::ZERO,
@@ -109,6 +125,11 @@ impl Subscription {
     /// Returns the start LSN of the next batch.
     pub fn get_next_lsn(&self) -> Lsn {
         self.next_lsn
+    }
+
+    /// Returns the log node that serves the subscription, or that it tries next.
+    pub fn get_node(&self) -> &LogNode {
+        &self.nodes[self.node_index % self.nodes.len()]
     }
 
     pub fn get_requester(&self) -> LsnRequester {
@@ -131,6 +152,7 @@ impl Subscription {
         timeout: Duration,
     ) -> Result<Option<(WalBatch, Vec<SkippedRun>)>, SubscriptionError> {
         let start_time = Instant::now();
+        self.return_to_home_node();
         loop {
             let outcome = self.poll_node(timeout.saturating_sub(start_time.elapsed()));
             match outcome {
@@ -145,6 +167,16 @@ impl Subscription {
             if start_time.elapsed() >= timeout {
                 return Ok(None);
             }
+        }
+    }
+
+    fn return_to_home_node(&mut self) {
+        let home_index = self.home_node.index % self.nodes.len();
+        if self.node_index % self.nodes.len() != home_index
+            && (self.home_node).poll_health(&self.config, &self.nodes[home_index], self.next_lsn)
+        {
+            self.disconnect();
+            self.node_index = home_index;
         }
     }
 
@@ -180,8 +212,8 @@ impl Subscription {
             // A node can filter only from a record boundary.
             filter: self.filter.filter(|_| self.fragments.is_empty()),
         };
-        let node = &self.nodes[self.node_index % self.nodes.len()];
-        let connection = open_session(&self.config, node, purpose, self.silence_timeout)?;
+        let connection =
+            open_session(&self.config, self.get_node(), purpose, self.silence_timeout)?;
         connection.sender.set_write_timeout(KEEPALIVE_INTERVAL)?;
         self.requester.set_sender(Some(connection.sender));
         Ok(connection.receiver)
@@ -308,9 +340,12 @@ impl ShardSubscription {
         min_interval: Duration,
     ) -> ShardSubscription {
         let options = SubscriptionOptions { min_interval };
-        let mut subscription = Subscription::new(config, start_lsn, options);
-        subscription.filter = Some(filter);
-        ShardSubscription(subscription)
+        ShardSubscription(Subscription::with_filter(
+            config,
+            start_lsn,
+            options,
+            Some(filter),
+        ))
     }
 
     /// Returns the start LSN of the next batch.

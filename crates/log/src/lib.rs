@@ -26,7 +26,7 @@ use lakeshared_types::Lsn;
 
 use crate::disk::{DiskLog, sync_directory};
 use crate::node::{Node, NodeError};
-use crate::record_index::RecordIndex;
+use crate::record_index::{MAX_SHARED_SUMMARY_COUNT, RecordIndex};
 
 const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -96,7 +96,7 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         bucket,
         view: disk.get_view().clone(),
         acceptor: Acceptor::new(disk, start).into(),
-        record_index: RecordIndex::new(config.shard_map).into(),
+        record_index: RecordIndex::new(config.shard_map, MAX_SHARED_SUMMARY_COUNT).into(),
         gap_detected: Default::default(),
         members: record.list_members().into(),
         covered_lsn: covered_lsns.into_iter().min().unwrap_or_default().into(),

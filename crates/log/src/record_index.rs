@@ -1,5 +1,8 @@
 //! Which shards need each WAL record. A node decodes the end of its log once for all subscribers.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -9,8 +12,9 @@ use lakeshared_pgformat::wal::{Record, ResourceManager, WalDecoder, get_record_s
 use lakeshared_pgformat::{Event, FormatError};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, RelationId, ShardId, ShardMap, Xid};
 
-/// Over half a second of WAL at 80,000 transactions a second, in 16 MiB.
-const MAX_SUMMARY_COUNT: usize = 1 << 18;
+/// Covers `writer.bulk_ingest_lag_mib` of a bulk load, in 64 MiB. A subscriber that lags further
+/// decodes by itself.
+pub(crate) const MAX_SHARED_SUMMARY_COUNT: usize = 950_000;
 const MAX_KNOWN_SIZE_COUNT: usize = 1 << 16;
 const ALL_SHARDS: u64 = u64::MAX;
 
@@ -34,6 +38,8 @@ pub(crate) struct RecordSummary {
 /// Summaries of consecutive committed records.
 pub(crate) struct RecordIndex {
     shard_map: ShardMap,
+    /// How many summaries are kept after they have been returned.
+    max_summary_count: usize,
     start_lsn: Lsn,
     summaries: VecDeque<RecordSummary>,
     /// Lower bounds of fork sizes at the end of the index.
@@ -41,9 +47,10 @@ pub(crate) struct RecordIndex {
 }
 
 impl RecordIndex {
-    pub(crate) fn new(shard_map: ShardMap) -> RecordIndex {
+    pub(crate) fn new(shard_map: ShardMap, max_summary_count: usize) -> RecordIndex {
         RecordIndex {
             shard_map,
+            max_summary_count,
             start_lsn: Lsn::INVALID,
             summaries: VecDeque::new(),
             known_sizes: HashMap::default(),
@@ -77,7 +84,7 @@ impl RecordIndex {
         let count_through = |lsn| self.summaries.partition_point(|item| item.end_lsn <= lsn);
         let range = count_through(start_lsn)..count_through(start_lsn + wal.len() as u64);
         let summaries = self.summaries.range(range).copied().collect();
-        let excess_count = self.summaries.len().saturating_sub(MAX_SUMMARY_COUNT);
+        let excess_count = self.summaries.len().saturating_sub(self.max_summary_count);
         if let Some(summary) = self.summaries.drain(..excess_count).next_back() {
             self.start_lsn = summary.end_lsn;
         }

@@ -55,7 +55,7 @@ pub(crate) fn serve_subscription(
         node,
         connection,
         filter,
-        own_index: RecordIndex::new(node.config.shard_map),
+        own_index: RecordIndex::new(node.config.shard_map, 0),
         sent: Progress {
             end_lsn: start_lsn,
             oldest_snapshot_lsn: Lsn::INVALID,
@@ -166,7 +166,6 @@ impl Subscriber<'_> {
     ) -> (Vec<u8>, Vec<SkippedRun>) {
         let mut index = self.node.record_index.lock();
         let summaries = if start_lsn >= index.get_start_lsn() {
-            self.own_index = RecordIndex::new(self.node.config.shard_map);
             let summaries = index.summarize_records(start_lsn, wal);
             drop(index);
             summaries

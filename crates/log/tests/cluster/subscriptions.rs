@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lakeshared_log_client::{Subscription, SubscriptionError, WalBatch};
+use lakeshared_log_client::{Subscription, SubscriptionError, SubscriptionOptions, WalBatch};
 use nix::sys::signal::Signal;
 
 use crate::support::{Cluster, ORIGIN_LSN, Writer, assert_log_content, wait_until};
@@ -58,6 +58,42 @@ fn subscription_leaves_paused_and_killed_nodes() {
         cluster.kill_node(node);
         commit_and_receive();
         cluster.start_node(node);
+    }
+}
+
+#[test]
+fn subscription_returns_to_its_first_node() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
+    let home_name = subscription.get_node().name.clone();
+    let home_node = home_name.strip_prefix("log").unwrap().parse().unwrap();
+    cluster.kill_node(home_node);
+    let end_lsn = writer.commit(1000);
+    writer.run_until("another node delivers", |_| {
+        assert_log_content(&mut subscription, end_lsn, 1)
+    });
+    cluster.start_node(home_node);
+    // Every node has the WAL, so only a probe moves the subscription while its node is healthy.
+    writer.run_until("the subscription returns", |_| {
+        assert_log_content(&mut subscription, end_lsn, 1);
+        subscription.get_node().name == home_name
+    });
+}
+
+#[test]
+fn request_ends_the_batch_interval() {
+    let cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let min_interval = Duration::from_secs(3600);
+    let options = SubscriptionOptions { min_interval };
+    let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, options);
+    for _ in 0..5 {
+        let end_lsn = writer.commit(1000);
+        subscription.get_requester().request_lsn(end_lsn);
+        writer.run_until("the requested WAL arrives", |_| {
+            assert_log_content(&mut subscription, end_lsn, 1)
+        });
     }
 }
 
