@@ -49,3 +49,8 @@ node, one shared disk) the p50 was 1.4 and 2.4 ms in two runs, and 58 and 248 ms
 The writer keeps 64 MiB for nodes that lag. A node further behind copies from a peer, and accepts entries up to the point
 where their term histories diverge. The same path completes an election, so no old WAL passes through the writer. The copy
 must run through the announced LSN: the start of the writer's buffer moves, and a node that aimed at it would never arrive.
+
+## Later changes
+
+On an idle machine, direct I/O and reuse of trimmed files each shortened a sync by about a tenth, and both are now used. See
+[commit-throughput.md](commit-throughput.md).
