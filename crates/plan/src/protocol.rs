@@ -73,6 +73,8 @@ pub struct ScanStatistics {
     pub image_row_count: u64,
     /// Visible rows that were ingested from WAL.
     pub tail_row_count: u64,
+    /// Rows whose partial aggregates came from the aggregate cache.
+    pub cached_row_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,6 +124,7 @@ impl Explainer {
             for (label, row_count) in [
                 (c"Image Rows", statistics.image_row_count),
                 (c"Tail Rows", statistics.tail_row_count),
+                (c"Aggregate Cache Rows", statistics.cached_row_count),
             ] {
                 pg_sys::ExplainPropertyUInteger(label.as_ptr(), ptr::null(), row_count, state);
             }

@@ -235,6 +235,7 @@ impl ColumnarScan {
         totals.freshness_wait_micros += statistics.freshness_wait_micros;
         totals.image_row_count += statistics.image_row_count;
         totals.tail_row_count += statistics.tail_row_count;
+        totals.cached_row_count += statistics.cached_row_count;
         self.phase = Phase::Finished;
     }
 

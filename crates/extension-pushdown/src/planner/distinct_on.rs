@@ -85,6 +85,9 @@ fn specify_best_rows(
             read_expressions((*input_rel.reltarget).exprs),
         )
     };
+    if local_expressions.iter().any(|node| node.is_volatile()) {
+        return Err(Unsupported::new("volatile functions"));
+    }
     let sort_clause = list_sort_clauses(root).into_iter().find(|&clause| {
         let key = get_sort_expression(root, clause);
         !key.is_runtime_constant() && !keys.contains(&key)

@@ -5,6 +5,7 @@ use std::ptr;
 use pgrx::pg_sys::{self, List, RelOptInfo};
 use pgrx::prelude::error;
 
+use super::describe::describe_input;
 use super::path::{add_columnar_path, get_cheapest_path, is_worthwhile, specify_relation};
 use super::state::add_join_note;
 use super::{Rel, Root};
@@ -22,13 +23,21 @@ pub unsafe fn search_joins(mut root: Root, initial_rels: *mut List) -> *mut RelO
     unsafe {
         let earlier_rel_count = read_cells(root.join_rel_list).len() as i32;
         let rel = search_levels(root, initial_rels, false);
-        if add_join_path(root, rel) || read_cells(initial_rels).len() == 2 {
+        if add_join_path(root, rel) || !has_smaller_joins(root, &read_list(initial_rels)) {
             return rel.as_ptr();
         }
         root.join_rel_list = pg_sys::list_truncate(root.join_rel_list, earlier_rel_count);
         root.join_rel_hash = ptr::null_mut();
         search_levels(root, initial_rels, true).as_ptr()
     }
+}
+
+/// Returns whether scan nodes may be able to join some of `rels`.
+fn has_smaller_joins(root: Root, rels: &[Rel]) -> bool {
+    let inputs = rels
+        .iter()
+        .filter(|&&rel| describe_input(root, rel).is_ok());
+    rels.len() > 2 && inputs.count() >= 2
 }
 
 /// # Safety

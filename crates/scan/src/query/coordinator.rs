@@ -175,6 +175,7 @@ impl<'a> Coordinator<'a> {
             .max(statistics.freshness_wait_micros);
         total.image_row_count += statistics.image_row_count;
         total.tail_row_count += statistics.tail_row_count;
+        total.cached_row_count += statistics.cached_row_count;
     }
 }
 

@@ -54,7 +54,10 @@ impl QueryServer {
         .and_then(|shards| ShardSource::open(shards, request.lsn, wait_limit))
         .map_err(FragmentError::Node)?;
         match execute_fragment(&request.fragment, &source, control.context, sink) {
-            Ok(()) => Ok(source.get_statistics()),
+            Ok(()) => Ok(ScanStatistics {
+                cached_row_count: control.context.take_cached_row_count(),
+                ..source.get_statistics()
+            }),
             Err(error) => {
                 Err((source.take_node_error())
                     .map_or(FragmentError::Query(error), FragmentError::Node))

@@ -111,6 +111,7 @@ impl<'a> ShardSource<'a> {
             freshness_wait_micros: self.freshness_wait.as_micros() as u64,
             image_row_count: row_counts.values().map(|counts| counts.0).sum(),
             tail_row_count: row_counts.values().map(|counts| counts.1).sum(),
+            ..ScanStatistics::default()
         }
     }
 

@@ -113,6 +113,12 @@ pub fn estimate_join(
     let mirror_cost = match get_mirror_kind(kind) {
         None => f64::INFINITY,
         Some(mirror_kind) if mirror_kind == kind => estimate_hash_join_cost(right, left, matching),
+        // A right join is an inner join and a right anti join, each of which reads the probe side.
+        Some(JoinKind::Right) => {
+            2.0 * estimate_hash_join_cost(right, left, matching)
+                + right.cost
+                + left.row_count * PRESERVED_ROW_COST
+        }
         Some(_) => {
             estimate_hash_join_cost(right, left, matching) + left.row_count * PRESERVED_ROW_COST
         }
