@@ -102,7 +102,7 @@ fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
 }
 
-/// A numeric that has a 64-bit mantissa at any scale gives its mantissa at `MAX_SCALE`, modulo 2^64.
+/// A numeric that fits the `Scaled` interpretation gives its mantissa at `MAX_SCALE`, modulo 2^64.
 /// The bytes are swapped, because the low bits of that product are zero.
 fn hash_numerics(vector: &Vector, rows: &Bitmap) -> Result<Vector> {
     if let Some(scale) = vector.get_scale() {
@@ -118,7 +118,7 @@ fn hash_numerics(vector: &Vector, rows: &Bitmap) -> Result<Vector> {
             Some(scaled) => scaled,
             None => {
                 let trimmed = Numeric::from_value(value)?.trim_scale();
-                match trimmed.to_scaled() {
+                match trimmed.to_scaled().filter(|&(_, scale)| scale <= MAX_SCALE) {
                     Some(scaled) => scaled,
                     None => return Ok(FixedState::default().hash_one(trimmed.to_datum()?) as i64),
                 }
@@ -255,5 +255,37 @@ impl DictionaryCache {
             Bounds::from_values(&entry_words[entries]),
             vector.validity.clone(),
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_columnar::StorageClass;
+
+    use super::*;
+    use crate::tests::harness::parse_numeric;
+
+    #[test]
+    fn equal_numerics_have_equal_hashes_at_any_scale() {
+        let hash_numeric = |text: &str| {
+            let vector = Vector::from_value(StorageClass::Numeric, (&parse_numeric(text)).into());
+            hash_values(DataType::Numeric, &Rc::new(vector))
+                .unwrap()
+                .values[0]
+        };
+        let mut hashes = Vec::new();
+        for text in [
+            "1.5",
+            "-7.",
+            "0.0000000000000000000001",
+            "0.0000000000000000000002",
+            "12345678901234567890.",
+        ] {
+            hashes.push(hash_numeric(text));
+            for zeros in ["0", "000000000000000000000000"] {
+                assert_eq!(hash_numeric(&format!("{text}{zeros}")), hash_numeric(text));
+            }
+        }
+        assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
     }
 }
