@@ -1,5 +1,8 @@
 # Grouping, merging and scheduling in the scan engine
 
+This is the first design. [Dense aggregation](engine-dense-aggregation.md),
+[large groupings](engine-large-groupings.md) and [scheduling](engine-scheduling.md) later changed parts of it.
+
 ## Problem
 
 Partial aggregates must be merged across threads and nodes, for 5 groups or 20 million, with
