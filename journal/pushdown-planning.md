@@ -19,7 +19,7 @@ other path. Three things were not obvious:
 - A join's path cannot be added in `set_join_pathlist_hook`. The hook runs once for each pair of
   inputs, and a cheap columnar path from the first pair would make the planner reject the better row
   paths of later pairs. The hook only records the pairs, and `join_search_hook` adds the path when the
-  relation is complete. Joins that GEQO plans are therefore not pushed down.
+  relation is complete. [Later](pushdown-subqueries.md), join orders got a search of their own.
 - `add_path` frees dominated paths, and later stages change paths in place. The child is a copy.
 - The child of an aggregation is often PostgreSQL's aggregation over a smaller ColumnarScan. That was
   not planned, but it is useful: own writes to one table of a join leave the other tables columnar.

@@ -111,7 +111,7 @@ pub fn lower_subplans(
     for node in expression.find_all(|node| find_subplan(root, node, scope).is_some()) {
         let plan = find_subplan(root, node, scope).filter(|_| scope != SubplanScope::None);
         let plan =
-            plan.ok_or_else(|| Unsupported::new("a subquery that is cheaper to run for each row"))?;
+            plan.ok_or_else(|| Unsupported::new("a subquery that runs for only a few rows"))?;
         match lower_subplan(root, plan, lowered.source.clone()) {
             Ok(step) => {
                 lowered.source = step.source;
