@@ -34,7 +34,7 @@ still within the noise. Unless stated, runs had 128 clients.
 | Direct I/O on log nodes | 44,200/s, sync 535 µs | 45,800/s, sync 478 µs | Yes |
 | Reusing trimmed segments | 37,200/s, sync 589 µs | 37,600/s, sync 543 µs | Yes: half the bytes written |
 | Waking 4 backends, which wake the rest in a tree, instead of 8 | 44,000/s, 31% of the streamer's time | 44,300/s, 18% | Yes |
-| [Filtered subscriptions](wal-filtering.md) | Storage and scan nodes 47 µs a commit | 33 µs | Yes |
+| [Filtered subscriptions](wal-filtering.md) | Scan nodes 24 µs a commit | 15 µs | Yes |
 | `log.busy_poll` in the streamer, then also in log nodes | 45,800/s; one client 0.83 ms | 46,500/s, 48,700/s; 0.73 ms, 0.64 ms | Off by default |
 | `SCHED_BATCH` for backends | 45,900/s | 49,600/s | No |
 | Own cores for the streamer and the log threads | 45,900/s | 50,400/s | Left to the operator |

@@ -29,9 +29,9 @@ With four shards, in µs of CPU a commit. The runs were on separate machines, an
 
 | Role | Peak, before | After | One client, before | After |
 |---|---|---|---|---|
-| Scan nodes | 24 | 15 | 219 | 53 |
-| Storage nodes, without image jobs | 23 | 18 | 68 | 54 to 59 |
-| Log nodes | 35 to 42 | 30 to 35 | 842 | Not measured without polling |
+| Scan nodes | 23 to 24 | 13 to 17 | 219 | 49 to 57 |
+| Storage nodes, whose image jobs cause the spread | 23 to 42 | 14 to 38 | 68 | 54 to 283 |
+| Log nodes | 35 to 42 | 30 to 37 | 842 | Not measured without polling |
 
 ## What failed
 
