@@ -108,6 +108,32 @@ pub fn gather_values<T: Copy>(values: &[T], indexes: &[u32]) -> Vec<T> {
     map_values(indexes, move |index| values[index as usize])
 }
 
+/// Returns for each of `values` how many of the ascending `limits` are at most that value.
+pub fn find_ranks(values: &[i64], limits: &[i64]) -> Vec<i64> {
+    /// With more limits, a binary search is faster than a vector pass for each.
+    const MAX_PASS_COUNT: usize = 48;
+    if limits.len() > MAX_PASS_COUNT {
+        return map_values(values, |value| {
+            limits.partition_point(|&limit| limit <= value) as i64
+        });
+    }
+    let mut ranks = vec![0; values.len()];
+    let output = ranks.as_mut_slice();
+    run_vectorized(
+        #[inline(always)]
+        move || {
+            for (ranks, values) in output.chunks_mut(512).zip(values.chunks(512)) {
+                for &limit in limits {
+                    for (rank, &value) in ranks.iter_mut().zip(values) {
+                        *rank += i64::from(limit <= value);
+                    }
+                }
+            }
+        },
+    );
+    ranks
+}
+
 /// Returns the rows whose value satisfies `predicate`.
 pub fn build_mask<T: Copy>(values: &[T], predicate: impl Fn(T) -> bool) -> Bitmap {
     build_zipped_mask(values, values, move |value, _| predicate(value))

@@ -10,7 +10,7 @@ use super::operand::Operand;
 use super::time_zone::ZoneRules;
 use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_plan_error};
-use crate::kernels::build_mask;
+use crate::kernels::{build_mask, find_ranks, map_values};
 use crate::numeric::Numeric;
 use crate::vector::Vector;
 
@@ -125,6 +125,19 @@ impl DateFunction {
         })
     }
 
+    /// Like `truncate_vector`, as indexes into a list of results. Returns `None` if the list would be
+    /// long or cannot be computed.
+    pub fn truncate_to_dictionary(
+        &self,
+        operand: &Operand<'_>,
+        row_count: usize,
+    ) -> Option<(Vector, Vec<i64>)> {
+        let data_type = DataType::Timestamp;
+        index_periods(data_type, operand, row_count, |value| {
+            self.evaluate_period(data_type, value, |period| self.truncate_period(period))
+        })
+    }
+
     pub fn extract_vector(
         &self,
         data_type: DataType,
@@ -165,28 +178,20 @@ impl DateFunction {
         active: &Bitmap,
         function: impl Fn(&Period) -> Result<i64>,
     ) -> Result<Vector> {
-        let evaluate = |value: i64| {
-            let period = self.find_period(get_second(data_type, value));
-            Ok((function(&period)?, period.seconds))
-        };
-        let create_vector = |values, results: &[i64]| {
-            Vector::from_bounded_words(values, Bounds::from_values(results), operand.get_validity())
-        };
-        if let Some((_, results)) = list_periods(data_type, operand.get_encoding().0, 1, evaluate) {
-            return Ok(create_vector(vec![results[0]; active.len()], &results));
-        }
-        // The batch's own bounds are often much tighter than the zone map of its morsel.
-        let vector = operand.decode();
-        let bounds = Bounds::from_values(&vector.values);
-        let max_period_count = 1 + active.len() / MIN_ROWS_PER_PERIOD;
-        if let Some((ends, results)) = list_periods(data_type, bounds, max_period_count, evaluate) {
-            let find_result = |&value: &i64| results[ends.partition_point(|&end| end <= value)];
+        let evaluate = |value: i64| self.evaluate_period(data_type, value, &function);
+        if let Some((indexes, results)) = index_periods(data_type, operand, active.len(), evaluate)
+        {
             let values = match *results {
                 [result] => vec![result; active.len()],
-                _ => vector.values.iter().map(find_result).collect(),
+                _ => map_values(&indexes.values, |index| results[index as usize]),
             };
-            return Ok(create_vector(values, &results));
+            return Ok(Vector::from_bounded_words(
+                values,
+                Bounds::from_values(&results),
+                indexes.validity,
+            ));
         }
+        let vector = operand.decode();
         // Adjacent rows often fall in the same period.
         let (mut result, mut seconds) = (0, 0..0);
         vector.try_map_words(active, |_, value| {
@@ -198,6 +203,17 @@ impl DateFunction {
             }
             Ok(result)
         })
+    }
+
+    /// Returns the result of `function` for the period of `value`, and the seconds of that period.
+    fn evaluate_period(
+        &self,
+        data_type: DataType,
+        value: i64,
+        function: impl Fn(&Period) -> Result<i64>,
+    ) -> Result<(i64, Range<i64>)> {
+        let period = self.find_period(get_second(data_type, value));
+        Ok((function(&period)?, period.seconds))
     }
 
     fn find_period(&self, second: i64) -> Period {
@@ -247,6 +263,35 @@ impl DateFunction {
             DateUnit::Second | DateUnit::Week => unreachable!("check_extractable rejects the unit"),
         }
     }
+}
+
+/// Returns the index of each row's period and the result of each period, as `list_periods` allows.
+fn index_periods(
+    data_type: DataType,
+    operand: &Operand<'_>,
+    row_count: usize,
+    evaluate: impl Fn(i64) -> Result<(i64, Range<i64>)> + Copy,
+) -> Option<(Vector, Vec<i64>)> {
+    let (indexes, results) = match list_periods(data_type, operand.get_encoding().0, 1, evaluate) {
+        Some((_, results)) => (vec![0; row_count], results),
+        None => {
+            // The batch's own bounds are often much tighter than the zone map of its morsel.
+            let values = &operand.decode().values;
+            let max_period_count = 1 + row_count / MIN_ROWS_PER_PERIOD;
+            let (ends, results) = list_periods(
+                data_type,
+                Bounds::from_values(values),
+                max_period_count,
+                evaluate,
+            )?;
+            (find_ranks(values, &ends[..ends.len() - 1]), results)
+        }
+    };
+    let bounds = Bounds::new(0, results.len() as i64 - 1);
+    Some((
+        Vector::from_bounded_words(indexes, bounds, operand.get_validity()),
+        results,
+    ))
 }
 
 /// Returns the exclusive end, as a value of `data_type`, and the result of each period that overlaps

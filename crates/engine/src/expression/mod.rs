@@ -96,6 +96,19 @@ impl Scalar {
         }
     }
 
+    /// For a function with few results that are far apart, returns indexes and the words that they
+    /// stand for.
+    pub fn evaluate_to_dictionary(
+        &self,
+        batch: &Batch<'_>,
+        active: &Bitmap,
+    ) -> Result<Option<(Vector, Vec<i64>)>> {
+        let ScalarKind::DateTrunc { operand, function } = &self.kind else {
+            return Ok(None);
+        };
+        Ok(function.truncate_to_dictionary(&Operand::new(operand, batch, active)?, active.len()))
+    }
+
     pub fn evaluate(&self, batch: &Batch<'_>, active: &Bitmap) -> Result<Rc<Vector>> {
         let evaluate = |operand: &Scalar| operand.evaluate(batch, active);
         let data_type = self.data_type;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use lakeshared_columnar::{Bitmap, Value};
 use lakeshared_plan::AggregateFunction::{AnyValue, Count, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::{Aggregate, ArithmeticOperator, ComparisonOperator, DataType, Plan};
+use lakeshared_plan::{
+    Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan,
+};
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -309,6 +311,37 @@ fn packed_words_are_unpacked_before_they_overflow() {
             Ok(expected)
         );
     }
+}
+
+#[test]
+fn truncated_timestamps_are_grouped_by_their_periods() {
+    const MICROS_PER_DAY: i64 = 86_400_000_000;
+    let types = [DataType::Timestamp];
+    // The morsels have one, a few, many, and too many periods to list.
+    let create_rows = |day_count: i64| -> Vec<Row> {
+        let create_value = |index: i64| match index % 50 {
+            0 => Datum::Null,
+            _ => Datum::Word((index * 37 % day_count - day_count / 3) * MICROS_PER_DAY - index % 2),
+        };
+        (0..5000).map(|index| vec![create_value(index)]).collect()
+    };
+    let parts = [12, 200, 3000, 100_000, 1, 200].map(create_rows);
+    let tables = [parts
+        .iter()
+        .map(|rows| create_morsel(&types, rows))
+        .collect()];
+    let month = Expression::DateTrunc {
+        unit: DateUnit::Month,
+        operand: Column(0).into(),
+        time_zone: None,
+    };
+    let plan = add_aggregation(
+        scan_all_columns(0, &types),
+        vec![month],
+        vec![create_call(Count, None)],
+    );
+    let expected = format_rows(&plan, interpret_plan(&plan, &[parts.concat()]).unwrap());
+    assert!(run_in_context(&plan, &tables, 1, &create_context(usize::MAX)) == Ok(expected));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Numbers the combinations of key values.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use lakeshared_columnar::{
@@ -10,6 +11,7 @@ use lakeshared_plan::DataType;
 use crate::expression::Operand;
 use crate::kernels::{build_mask, map_values, subtract_rows};
 use crate::value::get_storage_class;
+use crate::vector::Vector;
 
 /// Interning a dictionary pays only if it has at most this many entries for each row of a batch.
 const MAX_ENTRIES_PER_ROW: usize = 2;
@@ -104,6 +106,32 @@ impl KeyTranslator {
         })
     }
 
+    /// Like `translate`, for `indexes` into `words`.
+    pub fn translate_words<'a>(
+        &mut self,
+        indexes: Vector,
+        words: &[i64],
+        selection: &Bitmap,
+    ) -> Option<KeyInput<'a>> {
+        let mut dictionary = DatumList::default();
+        for word in words {
+            dictionary.push(&word.to_ne_bytes());
+        }
+        let vector = Vector {
+            interpretation: Interpretation::Datums(Arc::new(dictionary)),
+            ..indexes
+        };
+        self.translate(Operand::Decoded(Rc::new(vector)), selection)
+    }
+
+    fn get_value(&self, integer: i64) -> Value<'_> {
+        let bytes = self.interner.as_list().get(integer as usize);
+        match self.data_type.is_by_value() {
+            true => Value::Word(bytemuck::pod_read_unaligned(bytes)),
+            false => Value::Bytes(bytes),
+        }
+    }
+
     fn intern_dictionary(
         &mut self,
         dictionary: &Arc<DatumList>,
@@ -195,11 +223,10 @@ impl Dimension {
             Some((KeyKind::Scaled(scale), _)) => Some(scale),
             Some((KeyKind::Interned, _)) | None => {
                 let mut builder = ColumnBuilder::new(get_storage_class(translator.data_type));
-                let datums = translator.interner.as_list();
                 for &position in positions {
                     builder.push_value(match self.has_null && position == null_position {
                         true => Value::Null,
-                        false => Value::Bytes(datums.get(get_integer(position) as usize)),
+                        false => translator.get_value(get_integer(position)),
                     });
                 }
                 return builder.finish();

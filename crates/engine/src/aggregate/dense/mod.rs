@@ -185,8 +185,11 @@ impl<'a> DenseAggregator<'a> {
         let selection = &batch.selection;
         let mut keys = Vec::with_capacity(self.translators.len());
         for (key, translator) in self.grouping.keys.iter().zip(&mut self.translators) {
-            let operand = Operand::new(key, batch, selection)?;
-            match translator.translate(operand, selection) {
+            let input = match key.evaluate_to_dictionary(batch, selection)? {
+                Some((indexes, words)) => translator.translate_words(indexes, &words, selection),
+                None => translator.translate(Operand::new(key, batch, selection)?, selection),
+            };
+            match input {
                 Some(key) if key.count_values() <= MAX_SLOT_COUNT => keys.push(key),
                 _ => return Ok(None),
             }
