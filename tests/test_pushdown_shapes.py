@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from harness.cluster import wait_until
 from harness.differential.compare import get_outcome, list_columnar_scans
 
 SETUP_SQL = """
@@ -247,3 +248,15 @@ def test_a_join_of_many_tables_is_one_scan(columnar, pages, table_count):
     sql = f"SELECT count(*) FROM {tables} WHERE {' AND '.join(keys)}"
     [scan] = compare_and_list_scans(columnar, pages, sql)
     assert scan["Relations"].count("JOIN") == table_count - 1
+
+
+def test_explain_analyze_shows_the_use_of_the_aggregate_cache(columnar, pages):
+    pages.execute("CREATE TABLE numbers AS SELECT n FROM generate_series(1, 60000) n")
+
+    def count_cached_rows():
+        [scan] = list_columnar_scans(columnar, "SELECT n % 5, sum(n) FROM numbers GROUP BY 1")
+        return scan["Aggregate Cache Rows"]
+
+    assert wait_until(count_cached_rows, "a scan uses the aggregate cache") <= 60000
+    columnar.execute("SET lakeshared.aggregate_cache = off")
+    assert count_cached_rows() == 0

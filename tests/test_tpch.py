@@ -1,11 +1,13 @@
 """The 22 TPC-H queries return the same text from scan nodes, pages and stock PostgreSQL."""
 
 import os
+from decimal import Decimal
 
 import psycopg
 import pytest
 
-from harness.differential.compare import list_columnar_scans
+from bench.query_suite import are_rows_equal
+from harness.differential.compare import list_columnar_scans, walk_plan
 from harness.stock import run_stock_server
 from harness.tpch import generate_data, load_data, read_queries
 
@@ -22,7 +24,6 @@ SETTINGS = {
     "off": "SET lakeshared.columnar = off",
     "auto": "SET lakeshared.columnar = auto",
     "require": "SET lakeshared.columnar = require",
-    # Correlated subqueries still use indexes, which are their only affordable access path.
     "require_without_nested_loops": (
         "SET lakeshared.columnar = require; SET enable_nestloop = off; SET enable_mergejoin = off"
     ),
@@ -77,6 +78,24 @@ def test_result_equals_stock_postgresql(loaded_cluster, expected_results, mode, 
         if mode == "require_without_nested_loops":
             scans = list_columnar_scans(connection, QUERIES[name])
             assert any("Snapshot LSN" in scan for scan in scans)
+
+
+@pytest.mark.parametrize("name", QUERIES)
+def test_scan_nodes_run_every_join_and_aggregation(loaded_cluster, name):
+    with loaded_cluster.connect() as connection:
+        connection.execute(SETTINGS["require_without_nested_loops"])
+        explain = f"EXPLAIN (ANALYZE, FORMAT JSON) {QUERIES[name]}"
+        [([result],)] = connection.execute(explain).fetchall()
+    node_types = {node["Node Type"] for node in walk_plan(result["Plan"]) if node["Actual Loops"]}
+    assert node_types - {"Limit", "Result", "Sort"} == {"Custom Scan"}
+
+
+@pytest.mark.parametrize(
+    "rows", [[], [("a", Decimal("1.5"))] * 2, [("b", Decimal("1.5"))], [("a", Decimal("1.500001"))]]
+)
+def test_the_benchmark_detects_a_wrong_answer(rows):
+    assert are_rows_equal([("a ", Decimal("1.5"))], [("a", 1.5)])
+    assert not are_rows_equal(rows, [("a", 1.5)])
 
 
 @pytest.mark.parametrize("name", QUERIES)
