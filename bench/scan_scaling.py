@@ -26,7 +26,7 @@ from harness.writer import pause_processes
 
 AGGREGATES = ["delinquency_by_dealer", "aging_by_region", "monthly_collections"]
 LARGE_JOIN = "collections_by_dealer"
-FIXED_COST_QUERY = "SELECT count(*) FROM loans WHERE loan_id < 0"
+FIXED_COST_QUERY = "SELECT count(*) FROM loans WHERE originated_on < '1900-01-01'"
 CLIENT_COUNT = 24
 # Of the closed-loop throughput. The followers of a failed node must be able to take its load.
 OFFERED_LOAD_FRACTION = 0.4

@@ -60,6 +60,15 @@ def test_join_and_distinct_count_larger_than_memory(cluster):
     wait_until_spill_files_close(cluster)
 
 
+def test_broadcast_join_finds_rows_that_moved_to_other_shards(cluster):
+    cluster.query("UPDATE items SET note = note WHERE id % 1000 = 0")
+    sql = """SELECT count(*), sum(a.id) FROM items a JOIN items b ON a.id = b.id
+             WHERE b.id % 5 = 0"""
+    ids = range(5, ROW_COUNT + 1, 5)
+    with cluster.connect(columnar="require") as connection:
+        assert connection.execute(sql).fetchone() == (len(ids), sum(ids))
+
+
 def test_large_outer_join_returns_each_row_once(cluster):
     sql = "SELECT a.id, b.id FROM items a FULL JOIN items b ON a.id = b.id + 10"
     with cluster.connect(columnar="require") as connection:

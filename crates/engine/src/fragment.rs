@@ -58,10 +58,15 @@ pub struct FragmentOutput {
 }
 
 impl Fragment {
-    /// Returns the chunks that must be fetched before the fragment can run.
-    pub fn list_stored_inputs(&self) -> Vec<ChunkAddress> {
-        let parts = self.inputs.iter().flat_map(|input| &input.parts);
-        parts.filter_map(Part::get_address).cloned().collect()
+    /// Returns the chunks that must be fetched before the fragment can run, each with the index of
+    /// its input.
+    pub fn list_stored_inputs(&self) -> Vec<(usize, ChunkAddress)> {
+        let mut chunks = Vec::new();
+        for input in &self.inputs {
+            let addresses = input.parts.iter().filter_map(Part::get_address);
+            chunks.extend(addresses.map(|address| (input.index, address.clone())));
+        }
+        chunks
     }
 
     /// `chunks` holds the result for each of [`list_stored_inputs`](Self::list_stored_inputs).
@@ -72,6 +77,7 @@ impl Fragment {
                 let parts = Arc::make_mut(input).parts.iter_mut();
                 let stored_parts = parts.filter(|part| part.get_address().is_some());
                 for (part, chunk) in stored_parts.zip(&mut chunks) {
+                    (part.row_count, part.byte_count) = (chunk.row_count, chunk.get_byte_size());
                     part.location = Location::Inline(chunk);
                 }
             }

@@ -36,7 +36,9 @@ mod worker;
 pub use chunk::Chunk;
 pub use context::{ExecutionContext, NodeLimits, NodeResources};
 pub use coordinator::{FragmentRunner, StageLimits, Task, TaskNode, execute_query};
-pub use exchange::{ChunkAddress, ChunkExchange, DuplicateFilter, OutputStore, StreamLog};
+pub use exchange::{
+    ChunkAddress, ChunkExchange, DuplicateFilter, KeySummaries, OutputStore, StreamLog,
+};
 pub use fragment::{Fragment, FragmentOutput};
 pub use scheduler::WorkerPool;
 pub use source::{DeferredColumns, Morsel, TableSource};

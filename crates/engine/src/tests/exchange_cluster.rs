@@ -8,9 +8,9 @@ use super::cluster::{NodeSource, transmit};
 use super::harness::{Row, create_context, decode_batch, list_output_types};
 use crate::fragment::Mode;
 use crate::{
-    ChunkExchange, ExecutionContext, Fragment, FragmentOutput, FragmentRunner, Morsel, NodeLimits,
-    NodeResources, OutputStore, Result, StageLimits, Task, TaskNode, execute_fragment,
-    execute_query,
+    ChunkExchange, ExecutionContext, Fragment, FragmentOutput, FragmentRunner, KeySummaries,
+    Morsel, NodeLimits, NodeResources, OutputStore, Result, StageLimits, Task, TaskNode,
+    execute_fragment, execute_query,
 };
 
 type OutputSink<'a> = dyn FnMut(FragmentOutput) -> Result<()> + 'a;
@@ -23,6 +23,7 @@ pub struct ExchangeCluster<'a> {
     resources: Arc<NodeResources>,
     stores: Vec<OutputStore>,
     pub scan_stage_count: usize,
+    pub fetched_row_count: usize,
     pub partitioned_join_count: usize,
     pub partitioned_merge_count: usize,
 }
@@ -54,6 +55,7 @@ impl<'a> ExchangeCluster<'a> {
             resources,
             stores: Vec::new(),
             scan_stage_count: 0,
+            fetched_row_count: 0,
             partitioned_join_count: 0,
             partitioned_merge_count: 0,
         }
@@ -87,18 +89,21 @@ impl<'a> ExchangeCluster<'a> {
         fragment: &Fragment,
         sink: &mut OutputSink<'_>,
     ) -> Result<()> {
-        let fetch_chunk = |address: crate::ChunkAddress| {
-            let (exchange, _) = &self.nodes[address.node_name.parse::<usize>().unwrap()];
-            exchange.read_chunk(&address).map(|chunk| transmit(&chunk))
-        };
-        let chunks = fragment.list_stored_inputs().into_iter().map(fetch_chunk);
-        let fragment = transmit(fragment).with_fetched_inputs(chunks.collect::<Result<_>>()?);
         let (exchange, context) = &self.nodes[index];
         let source = NodeSource {
             tables: self.tables,
             index,
             node_count: self.nodes.len(),
         };
+        let summaries = transmit(&KeySummaries::build(fragment, &source, 0, context)?);
+        let mut chunks = Vec::new();
+        for (input_index, address) in fragment.list_stored_inputs() {
+            let (holder, _) = &self.nodes[address.node_name.parse::<usize>().unwrap()];
+            let chunk = summaries.filter_chunk(input_index, holder.read_chunk(&address)?)?;
+            self.fetched_row_count += chunk.row_count;
+            chunks.push(transmit(&chunk));
+        }
+        let fragment = transmit(fragment).with_fetched_inputs(chunks);
         let mut store = exchange.create_store(&fragment, context);
         execute_fragment(&fragment, &source, context, &mut |output| {
             sink(transmit(&store.store_output(output)?))

@@ -272,6 +272,41 @@ fn distinct_counts_of_a_unique_probe_column_need_no_pairs() {
 }
 
 #[test]
+fn nodes_fetch_only_the_build_rows_in_their_key_ranges() {
+    const ROW_COUNT: i64 = 112_000;
+    // A few rows of some morsels have moved there from far away, as after updates.
+    let get_key = |index: i64| {
+        if index % 15_000 == 7 {
+            ROW_COUNT - index
+        } else {
+            index
+        }
+    };
+    let rows = [
+        create_triples(ROW_COUNT, |index| [get_key(index), index, 0]),
+        create_triples(20_000, |index| {
+            [index * 7919 % (ROW_COUNT + 99) - 50, index, 0]
+        }),
+    ];
+    let tables = rows.each_ref().map(|rows| split_rows(rows));
+    let limits = StageLimits {
+        inline_bytes: 0,
+        ..StageLimits::new(8, usize::MAX)
+    };
+    let plan = sum_joined_triples(JoinKind::Inner, 1);
+    let mut cluster = ExchangeCluster::new(&tables, limits, usize::MAX, usize::MAX);
+    assert_eq!(
+        cluster.run_plan(&plan).unwrap().0,
+        interpret_plan(&plan, &rows).unwrap()
+    );
+    assert!(
+        cluster.fetched_row_count < 3 * 20_000,
+        "{}",
+        cluster.fetched_row_count
+    );
+}
+
+#[test]
 fn equal_subplans_run_once() {
     let tables = [split_rows(&create_triples(100, |index| {
         [index % 10, index, 0]

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
-use lakeshared_engine::{Chunk, ChunkAddress, OutputStore};
+use lakeshared_engine::{Chunk, ChunkAddress, KeySummaries, OutputStore, execute_fragment};
 use lakeshared_plan::{ScanError, ScanStatistics};
 
 use super::QueryServer;
@@ -18,6 +18,9 @@ pub const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// several to each, for at least `MIN_FETCH_CHUNK_COUNT` chunks each.
 const FETCH_CONNECTION_COUNT: usize = 4;
 const MIN_FETCH_CHUNK_COUNT: usize = 8;
+
+/// A smaller build side is fetched whole.
+const MIN_SUMMARIZED_ROW_COUNT: usize = 100_000;
 
 impl QueryServer {
     /// Answers an encoded [`PeerMessage`]. `held_output` belongs to the connection.
@@ -44,9 +47,9 @@ impl QueryServer {
                 *held_output = store;
                 return Ok(statistics);
             }
-            PeerMessage::Fetch(addresses) => {
-                for address in &addresses {
-                    send_response(&PeerResponse::Chunk(self.exchange.read_chunk(address)?))?;
+            PeerMessage::Fetch(inputs, summaries) => {
+                for input in &inputs {
+                    send_response(&PeerResponse::Chunk(self.read_input(input, &summaries)?))?;
                 }
             }
             PeerMessage::Release => {}
@@ -61,26 +64,41 @@ impl QueryServer {
         control: QueryControl<'_>,
         sink: &mut OutputSink<'_>,
     ) -> Result<(ScanStatistics, Option<OutputStore>), CallError> {
-        let addresses = request.fragment.list_stored_inputs();
-        if !addresses.is_empty() {
-            let chunks = self.fetch_chunks(&addresses, control)?;
+        let inputs = request.fragment.list_stored_inputs();
+        if !inputs.is_empty() {
+            let (summaries, _) = self.read_shards(&request, control, |source| {
+                let (fragment, context) = (&request.fragment, control.context);
+                KeySummaries::build(fragment, source, MIN_SUMMARIZED_ROW_COUNT, context)
+            })?;
+            let chunks = self.fetch_chunks(&inputs, &summaries, control)?;
             request.fragment = request.fragment.with_fetched_inputs(chunks);
         }
         let mut store = self
             .exchange
             .create_store(&request.fragment, control.context);
         let mut send_output = |output| sink(store.store_output(output)?);
-        let statistics = self.run_local_fragment(&request, control, &mut send_output)?;
+        let ((), statistics) = self.read_shards(&request, control, |source| {
+            execute_fragment(&request.fragment, source, control.context, &mut send_output)
+        })?;
         Ok((statistics, (!store.is_empty()).then_some(store)))
+    }
+
+    fn read_input(
+        &self,
+        (input_index, address): &(usize, ChunkAddress),
+        summaries: &KeySummaries,
+    ) -> Result<Chunk, ScanError> {
+        summaries.filter_chunk(*input_index, self.exchange.read_chunk(address)?)
     }
 
     fn fetch_chunks(
         &self,
-        addresses: &[ChunkAddress],
+        inputs: &[(usize, ChunkAddress)],
+        summaries: &KeySummaries,
         control: QueryControl<'_>,
     ) -> Result<Vec<Chunk>, CallError> {
         let mut positions_by_node = BTreeMap::<&str, Vec<usize>>::new();
-        for (position, address) in addresses.iter().enumerate() {
+        for (position, (_, address)) in inputs.iter().enumerate() {
             positions_by_node
                 .entry(&address.node_name)
                 .or_default()
@@ -106,20 +124,18 @@ impl QueryServer {
                 .div_ceil(connection_count)
                 .max(MIN_FETCH_CHUNK_COUNT);
             for positions in positions.chunks(chunk_count) {
-                let fetched = positions
-                    .iter()
-                    .map(|&position| addresses[position].clone());
+                let fetched = positions.iter().map(|&position| inputs[position].clone());
                 let (peer, message) = (
                     self.peers.get_peer(node),
-                    PeerMessage::Fetch(fetched.collect()),
+                    PeerMessage::Fetch(fetched.collect(), summaries.clone()),
                 );
                 let call = peer.start_call(message, calls.len(), &event_sender)?;
                 calls.push((call, holder_name, positions));
             }
         }
-        let mut chunks = vec![None; addresses.len()];
+        let mut chunks = vec![None; inputs.len()];
         for position in local_positions.unwrap_or_default() {
-            chunks[position] = Some(self.exchange.read_chunk(&addresses[position])?);
+            chunks[position] = Some(self.read_input(&inputs[position], summaries)?);
         }
         let mut running_count = calls.len();
         while running_count > 0 {

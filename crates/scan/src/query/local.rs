@@ -1,8 +1,8 @@
-//! Runs a fragment on this node's shards.
+//! Opens this node's shards for a fragment.
 
 use std::sync::atomic::AtomicBool;
 
-use lakeshared_engine::{ExecutionContext, FragmentOutput, execute_fragment};
+use lakeshared_engine::{ExecutionContext, FragmentOutput, TableSource};
 use lakeshared_plan::{ScanError, ScanStatistics};
 use serde::{Deserialize, Serialize};
 
@@ -34,12 +34,13 @@ impl From<ScanError> for FragmentError {
 }
 
 impl QueryServer {
-    pub(super) fn run_local_fragment(
+    /// Passes the rows of the request's shards to `read_source`.
+    pub(super) fn read_shards<T>(
         &self,
         request: &PeerRequest,
         control: QueryControl<'_>,
-        sink: &mut OutputSink<'_>,
-    ) -> Result<ScanStatistics, FragmentError> {
+        read_source: impl FnOnce(&dyn TableSource) -> Result<T, ScanError>,
+    ) -> Result<(T, ScanStatistics), FragmentError> {
         let get_shard = |&id| {
             self.shards.get_shard(id).ok_or_else(|| {
                 ScanError::Unavailable(format!("{} does not follow shard {id}", self.node.name))
@@ -53,11 +54,14 @@ impl QueryServer {
             .collect::<Result<_, _>>())
         .and_then(|shards| ShardSource::open(shards, request.lsn, wait_limit))
         .map_err(FragmentError::Node)?;
-        match execute_fragment(&request.fragment, &source, control.context, sink) {
-            Ok(()) => Ok(ScanStatistics {
-                cached_row_count: control.context.take_cached_row_count(),
-                ..source.get_statistics()
-            }),
+        match read_source(&source) {
+            Ok(result) => Ok((
+                result,
+                ScanStatistics {
+                    cached_row_count: control.context.take_cached_row_count(),
+                    ..source.get_statistics()
+                },
+            )),
             Err(error) => {
                 Err((source.take_node_error())
                     .map_or(FragmentError::Query(error), FragmentError::Node))

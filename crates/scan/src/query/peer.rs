@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_config::{NodeConfig, Secret};
-use lakeshared_engine::{Chunk, ChunkAddress, Fragment, FragmentOutput};
+use lakeshared_engine::{Chunk, ChunkAddress, Fragment, FragmentOutput, KeySummaries};
 use lakeshared_net::{Connection, NetError};
 use lakeshared_plan::{ScanError, ScanRequest, ScanStatistics};
 use lakeshared_types::{Lsn, ShardId};
@@ -51,7 +51,8 @@ pub struct PeerRequest {
 #[derive(Serialize, Deserialize)]
 pub enum PeerMessage {
     Run(PeerRequest),
-    Fetch(Vec<ChunkAddress>),
+    /// Chunks with the indexes of their inputs, which the summaries refer to.
+    Fetch(Vec<(usize, ChunkAddress)>, KeySummaries),
     Release,
 }
 
@@ -119,14 +120,21 @@ struct Job {
     message: PeerMessage,
     call_id: usize,
     events: Sender<CallEvent>,
-    is_cancelled: Arc<AtomicBool>,
+    state: Arc<CallState>,
+}
+
+#[derive(Default)]
+struct CallState {
+    is_cancelled: AtomicBool,
+    /// When the last response or heartbeat arrived.
+    response_time: Mutex<Option<Instant>>,
 }
 
 /// Dropping a call cancels it if it is running, and frees its stored output.
 pub struct PeerCall {
     peer: Arc<Peer>,
     link: Sender<Job>,
-    is_cancelled: Arc<AtomicBool>,
+    state: Arc<CallState>,
     is_finished: bool,
     has_stored_output: bool,
 }
@@ -208,18 +216,18 @@ impl Peer {
     ) -> Result<PeerCall, ScanError> {
         let idle_link = self.idle_links.lock().pop();
         let link = idle_link.map_or_else(|| self.create_link(), Ok)?;
-        let is_cancelled = Arc::<AtomicBool>::default();
+        let state = Arc::<CallState>::default();
         let job = Job {
             message,
             call_id,
             events: events.clone(),
-            is_cancelled: is_cancelled.clone(),
+            state: state.clone(),
         };
         (link.send(job)).map_err(|_| ScanError::Internal("a peer link's thread ended".into()))?;
         Ok(PeerCall {
             peer: self,
             link,
-            is_cancelled,
+            state,
             is_finished: false,
             has_stored_output: false,
         })
@@ -250,6 +258,10 @@ impl PeerCall {
         }
     }
 
+    pub fn get_response_time(&self) -> Option<Instant> {
+        *self.state.response_time.lock()
+    }
+
     pub fn has_stored_output(&self) -> bool {
         self.has_stored_output
     }
@@ -268,13 +280,13 @@ impl PeerCall {
 impl Drop for PeerCall {
     fn drop(&mut self) {
         if !self.is_finished {
-            return self.is_cancelled.store(true, Ordering::Relaxed);
+            return self.state.is_cancelled.store(true, Ordering::Relaxed);
         }
         let create_release = || Job {
             message: PeerMessage::Release,
             call_id: 0,
             events: crossbeam_channel::bounded(0).0,
-            is_cancelled: Arc::default(),
+            state: Arc::default(),
         };
         let is_reusable = !self.has_stored_output || self.link.try_send(create_release()).is_ok();
         let mut idle_links = self.peer.idle_links.lock();
@@ -366,13 +378,16 @@ impl Job {
         connection: &mut Connection,
     ) -> Result<Option<PeerResponse>, NetError> {
         let deadline = Instant::now() + RESPONSE_TIMEOUT;
-        while !self.is_cancelled.load(Ordering::Relaxed) {
+        while !self.state.is_cancelled.load(Ordering::Relaxed) {
             let is_overdue = Instant::now() >= deadline;
             match connection
                 .receiver
                 .poll_message(CANCELLATION_CHECK_INTERVAL)?
             {
-                Some(response) => return Ok(Some(response)),
+                Some(response) => {
+                    *self.state.response_time.lock() = Some(Instant::now());
+                    return Ok(Some(response));
+                }
                 None if is_overdue => return Err(NetError::Timeout),
                 None => {}
             }

@@ -18,6 +18,9 @@ use super::schedule::{Call, Schedule};
 const HEDGE_DELAY_FACTOR: f64 = 1.5;
 const HEDGE_DELAY_MARGIN: Duration = Duration::from_millis(20);
 
+/// A node that has missed two heartbeats is not merely busy, so its hedges are not rate-limited.
+const MAX_SILENCE: Duration = Duration::from_millis(250);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StageKind {
     Scan,
@@ -34,6 +37,16 @@ struct RemoteCall {
     /// Whether some of its outputs have been used.
     is_claimed: bool,
     log: Option<StreamLog>,
+}
+
+impl RemoteCall {
+    fn is_silent(&self) -> bool {
+        self.call
+            .get_response_time()
+            .unwrap_or(self.start_time)
+            .elapsed()
+            > MAX_SILENCE
+    }
 }
 
 pub struct Stage<'s, 'a> {
@@ -153,7 +166,7 @@ impl<'s, 'a> Stage<'s, 'a> {
         {
             match delay.checked_sub(call.start_time.elapsed()) {
                 Some(remaining_time) => timeout = timeout.min(remaining_time),
-                None if self.coordinator.server.peers.take_hedge_credit() => {
+                None if call.is_silent() || self.coordinator.server.peers.take_hedge_credit() => {
                     call.can_hedge = false;
                     hedges.extend(self.schedule.plan_hedges(call_id));
                 }
