@@ -182,7 +182,8 @@ def test_oid_wraparound_reuses_only_dropped_relfilenumbers(start_cluster):
             directory.run_sql(
                 "postgres", f"CREATE {persistence} TABLE {name} AS SELECT generate_series(1, 5000)"
             )
-        directory.run_program("pg_resetwal", "-o", 2**32 - 40, directory.path)
+        # The import takes about 80 OIDs for the extension, and must not reach the wraparound.
+        directory.run_program("pg_resetwal", "-o", 2**32 - 120, directory.path)
         cluster = start_cluster("--store-latency-ms=0", f"--import={directory.path}")
     cluster.flush(image_all_stripes=True)
 
