@@ -1,14 +1,12 @@
 """PyIceberg reads the same rows from a published snapshot as PostgreSQL has at its LSN."""
 
-import json
-import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from pyiceberg.table import StaticTable
 
 from harness.cluster import wait_until
+from harness.iceberg import find_table, open_table
 from harness.transfers import create_accounts, run_load
 
 # Without autovacuum, only the tests' own changes make storage write new images.
@@ -19,22 +17,6 @@ LONG_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 2000) 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
     return start_module_cluster(*OPTIONS, "--retention=1h")
-
-
-def find_table(cluster, name):
-    tables = json.loads(cluster.run_admin_command("iceberg", "list", "--json"))
-    return next((table for table in tables if table["table"] == name), None)
-
-
-def open_table(cluster, name):
-    store = tomllib.loads(cluster.config_path.read_text())["object_store"]
-    properties = {
-        "s3.endpoint": store["endpoint"],
-        "s3.region": store["region"],
-        "s3.access-key-id": store["access_key_id"],
-        "s3.secret-access-key": store["secret_access_key"],
-    }
-    return StaticTable.from_metadata(find_table(cluster, name)["location"], properties)
 
 
 def count_rows(rows):

@@ -1,0 +1,109 @@
+"""The current build opens the data of each earlier format, and continues to write to it."""
+
+import json
+import tarfile
+import tomllib
+
+import pytest
+
+from harness.cluster import REPOSITORY_ROOT, Cluster, reserve_port_range, run_program
+from harness.format_fixture import PREPARED_TRANSACTION_ID, Samples
+from harness.iceberg import open_table
+
+ARCHIVE_PATHS = sorted((REPOSITORY_ROOT / "tests" / "fixtures").glob("format-*.tar.xz"))
+STORED_FILE_PATTERNS = [
+    "*.parquet",
+    "*.pages",
+    "*.log",
+    "*.state",
+    "manifest",
+    "pins/*",
+    "holds/*/*",
+    "cluster",
+    "log/registry",
+    "iceberg/catalog/*/*/*",
+    "*.avro",
+    "*.segment",
+    "history",
+    "lakeshared.node",
+]
+
+
+@pytest.fixture(params=ARCHIVE_PATHS, ids=lambda path: path.name)
+def stopped_cluster(request, tmp_path):
+    with tarfile.open(request.param) as archive:
+        archive.extractall(tmp_path, filter="data")
+    return Cluster(tmp_path)
+
+
+@pytest.fixture
+def opened_cluster(stopped_cluster):
+    with reserve_port_range() as base_port:
+        try:
+            stopped_cluster.start("--base-port", base_port)
+            yield stopped_cluster
+        finally:
+            stopped_cluster.stop()
+
+
+def read_text_rows(connection):
+    """Returns the rows of `samples` by ID, in PostgreSQL's output format."""
+    connection.execute("SET TimeZone = UTC")
+    cursor = connection.execute("SELECT * FROM samples")
+    rows = []
+    for row_index in range(cursor.rowcount):
+        row = {}
+        for column_index, column in enumerate(cursor.description):
+            value = cursor.pgresult.get_value(row_index, column_index)
+            row[column.name] = None if value is None else value.decode()
+        rows.append(row)
+    return sort_rows(rows)
+
+
+def sort_rows(rows):
+    return sorted(rows, key=lambda row: int(row["id"]))
+
+
+def check_rows(cluster, expected_rows):
+    for connect in (cluster.connect, cluster.connect_to_reader):
+        for columnar in ("off", "require"):
+            with connect(columnar=columnar) as connection:
+                assert read_text_rows(connection) == sort_rows(expected_rows)
+
+
+def check_integrity(cluster):
+    cluster.run_admin_command("verify")
+    run_program("pg_amcheck", "--heapallindexed", cluster.dsn)
+
+
+def test_archive_has_each_format_and_only_test_secrets(stopped_cluster):
+    directory = stopped_cluster.directory
+    assert [pattern for pattern in STORED_FILE_PATTERNS if not any(directory.rglob(pattern))] == []
+    config = tomllib.loads(stopped_cluster.config_path.read_text())
+    assert config["cluster_secret"].startswith("test-only")
+    assert config["object_store"]["secret_access_key"].startswith("test-only")
+    assert config["writer"]["superuser_password"].startswith("test-only")
+
+
+def test_current_build_reads_and_extends_the_fixture(opened_cluster):
+    cluster = opened_cluster
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    check_rows(cluster, expected["rows"])
+    check_integrity(cluster)
+    iceberg_rows = open_table(cluster, "published").scan().to_arrow().to_pylist()
+    assert sorted(list(row.values()) for row in iceberg_rows) == expected["iceberg_rows"]
+    assert cluster.query("SELECT pg_replication_origin_progress('upstream', false)") == [("1/23",)]
+    assert cluster.query("SELECT nextval('counter')") == [(42,)]
+
+    cluster.query(f"COMMIT PREPARED '{PREPARED_TRANSACTION_ID}'")
+    rows = expected["rows_after_commit_prepared"]
+    check_rows(cluster, rows)
+
+    with cluster.connect() as connection:
+        samples = Samples(connection, {int(row["id"]): row for row in rows})
+        samples.change_rows(6000, remainder=9)
+    cluster.flush(image_all_stripes=True)
+    cluster.run_admin_command("iceberg", "publish", "published")
+    cluster.restart_from_empty_disks()
+    check_rows(cluster, samples.list_rows())
+    check_integrity(cluster)
