@@ -38,6 +38,10 @@ Medians of one round, at a load average of 195 on 32 vCPUs:
 | `monthly_collections` | 38 | 7.9 | 1.32 | 0.19 |
 | `reconciliation` | 31 | 15 | 1.19 | 0.30 |
 
+Through SQL with 10 million loans and payments and 2,000 commits a second (`python -m bench.scans queries`,
+two runs), `delinquency_by_dealer` fell from 18.3 and 18.6 ms to 8.7 and 9.9 ms, and `monthly_collections`
+from 11.5 and 16.3 ms to 2.6 and 6.2 ms.
+
 The goal was a factor of 10 in elapsed time, and it is missed. What remains is proportional to the number
 of segments: listing and checking them on the calling thread, and reading two bitmaps for each. Getting
 below that needs a log of changed rows for each table, so that a query does not visit every segment.

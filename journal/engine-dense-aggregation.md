@@ -50,6 +50,10 @@ its own capacity, later took `aging_by_region` to 7.5 (one run).
 On TPC-H, a profile showed 28% of query 6 in converting dates to timestamps, because
 `date + interval` is a timestamp. The planner now compares a date with a constant midnight as a date.
 
+The example hid one cost. After a parallel load, a segment of `payments` spans several months, and month
+starts are too far apart for dense slots. Grouping by the index of the period lowered `monthly_collections`
+on a cluster with 10 million rows from 129 ms of CPU to 30 and 36 ms.
+
 ## Shared passes
 
 Concurrent queries could read each morsel from memory once. The `resident_` variants repeat two morsels,
