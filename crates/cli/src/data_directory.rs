@@ -29,14 +29,19 @@ pub fn claim_data_directory(node: &NodeContext) -> anyhow::Result<File> {
 }
 
 fn encode_identity(identity: &str) -> String {
-    let text = format!("{FORMAT_LINE}\n{identity}\n");
+    append_checksum(&format!("{FORMAT_LINE}\n{identity}\n"))
+}
+
+fn append_checksum(text: &str) -> String {
     format!("{text}{:08x}\n", crc32c::crc32c(text.as_bytes()))
 }
 
-/// Returns `None` if `content` is damaged or incomplete.
-fn decode_identity(content: &[u8]) -> Option<&str> {
-    let identity = str::from_utf8(content).ok()?.lines().nth(1)?;
-    (encode_identity(identity).as_bytes() == content).then_some(identity)
+/// Returns the format line and the identity, or `None` if `content` is damaged or incomplete.
+fn decode_identity(content: &[u8]) -> Option<(&str, &str)> {
+    let content = str::from_utf8(content).ok()?;
+    let text = content.get(..=content.trim_end().rfind('\n')?)?;
+    let lines = text.trim_end().split_once('\n');
+    lines.filter(|_| append_checksum(text) == content)
 }
 
 /// A damaged file is written again, so that it does not keep a node from repairing its disk. A log
@@ -51,7 +56,11 @@ fn lock_identity_file(directory: &Path, identity: &str) -> anyhow::Result<File> 
         result => result?,
     };
     let owner = decode_identity(&content);
-    if let Some(owner) = owner {
+    if let Some((format_line, owner)) = owner {
+        ensure!(
+            format_line == FORMAT_LINE,
+            "it is a {format_line:?}, but this release reads a {FORMAT_LINE:?}"
+        );
         ensure!(owner == identity, "it belongs to {owner}");
     }
     let mut file = (File::options().create(true).write(true).truncate(false)).open(path)?;
@@ -99,5 +108,14 @@ mod tests {
         }
         let error = lock_identity_file(directory, "node log1 of cluster b").unwrap_err();
         assert_eq!(error.to_string(), format!("it belongs to {identity}"));
+    }
+
+    #[test]
+    fn directory_of_another_format_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = append_checksum("Lakeshared data directory, format 2\nnode\nnew line\n");
+        std::fs::write(directory.path().join(IDENTITY_FILE_NAME), content).unwrap();
+        let error = lock_identity_file(directory.path(), "node").unwrap_err();
+        assert!(error.to_string().contains("format 2"), "{error}");
     }
 }

@@ -61,7 +61,7 @@ impl ShardBatch {
 
     fn create_placeholder(&mut self, run: SkippedRun) -> Record<'_> {
         let start_lsn = self.get_lsn();
-        let end_lsn = start_lsn + run.byte_count;
+        let end_lsn = Lsn(start_lsn.0.saturating_add(run.byte_count));
         self.decoder = WalDecoder::new(end_lsn);
         let (resource_manager, info, main_data) = match run.extension {
             Some((fork, block_count)) => {
@@ -80,5 +80,25 @@ impl ShardBatch {
             info,
             main_data,
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_that_exceeds_the_lsn_range_is_an_error() {
+        let run = SkippedRun {
+            offset: 0,
+            byte_count: u64::MAX - 7,
+            previous_record_distance: 0,
+            last_record_distance: 0,
+            newest_xid: lakeshared_types::Xid::INVALID,
+            extension: None,
+        };
+        let mut batch = ShardBatch::new(Lsn(64), Bytes::new(), vec![run]);
+        assert!(batch.decode_next().unwrap().is_some());
+        assert!(batch.decode_next().is_err());
     }
 }

@@ -118,7 +118,7 @@ impl<'a> StateChange<'a> {
         })
     }
 
-    fn get_start_lsn(&self) -> Lsn {
+    pub fn get_start_lsn(&self) -> Lsn {
         Lsn(self.end_lsn.0.saturating_sub(self.record_bytes))
     }
 

@@ -164,7 +164,7 @@ impl SystemState {
 
     pub fn decode_base_backup(data: &[u8]) -> Result<SystemState, StateError> {
         let decompress_chunk = |(name, data): (&'_ str, &Bytes)| {
-            let result = lz4_flex::decompress_size_prepended(data);
+            let result = crate::decompress_lz4(data);
             result.map_err(|error| StateError::Corrupt(format!("chunk {name}: {error}")))
         };
         let compressed: Vec<(&str, &Bytes)> = unseal("base backup", data)?;

@@ -7,6 +7,7 @@
 mod apply;
 mod changes;
 mod chunks;
+mod compression;
 mod control;
 mod error;
 mod import;
@@ -25,6 +26,7 @@ mod versioned;
 pub use apply::is_status_truncation;
 pub use changes::StateChange;
 pub use chunks::Chunk;
+pub use compression::decompress_lz4;
 pub use control::Counters;
 pub use error::StateError;
 pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};

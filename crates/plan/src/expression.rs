@@ -87,6 +87,7 @@ pub struct TimeZone {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Expression {
     /// An output column of the operator's input, by index.
     Column(usize),

@@ -7,6 +7,7 @@
 mod column_references;
 mod expression;
 mod function;
+mod nesting;
 mod operator;
 mod protocol;
 mod status;

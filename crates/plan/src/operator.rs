@@ -97,6 +97,7 @@ pub struct SortKey {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub enum Plan {
     Scan(TableScan),
     /// Constant rows.

@@ -17,7 +17,6 @@ use crate::size_history::SizeChange;
 use crate::state_history::{Checkpoint, is_current_chunk};
 
 const FORMAT_VERSION: u8 = 1;
-const MAX_COMPRESSION_RATIO: usize = 255;
 const SIZES_PREFIX: &str = "sizes/";
 
 fn upload_chunk(uploader: &FileUploader, name: &str, data: &[u8]) -> Result<FileRef, LakeError> {
@@ -37,13 +36,7 @@ pub(crate) fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<
 pub(crate) fn decode_chunk(content: &[u8]) -> anyhow::Result<Vec<u8>> {
     let block = content.strip_prefix(&[FORMAT_VERSION]);
     let block = block.with_context(|| format!("its format version is not {FORMAT_VERSION}"))?;
-    let (byte_count, block) = lz4_flex::block::uncompressed_size(block)?;
-    ensure!(
-        byte_count <= block.len() * MAX_COMPRESSION_RATIO,
-        "{} bytes cannot expand to {byte_count}",
-        block.len()
-    );
-    Ok(lz4_flex::decompress(block, byte_count)?)
+    Ok(lakeshared_pgstate::decompress_lz4(block)?)
 }
 
 fn parse_sizes_key(key: &str) -> Option<Lsn> {
