@@ -13,7 +13,7 @@ use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{HistoryPin, LakeError};
 
 #[derive(Serialize, Deserialize)]
-struct Hold {
+pub struct Hold {
     file_names: BTreeSet<String>,
 }
 

@@ -25,6 +25,8 @@ pub use files::{Extent, FileKind, FileRef, FileUploader, get_shard_directory};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use history_pin::HistoryPin;
 pub use holds::{HoldCache, release_holds};
+#[cfg(feature = "fuzzing")]
+pub use log_file::fuzzing;
 pub use log_file::{
     EncodedLogFile, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange, StripeSummary,
     Truncation, merge_log_files,

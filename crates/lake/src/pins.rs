@@ -17,7 +17,7 @@ const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Pin {
+pub struct Pin {
     lsn: Lsn,
     expiry_time: SystemTime,
 }

@@ -24,6 +24,8 @@ use lakeshared_log_client::protocol::LOG_SERVICE;
 use lakeshared_log_client::{LogRecord, read_boot_clock};
 use lakeshared_types::Lsn;
 
+#[cfg(feature = "fuzzing")]
+pub use crate::disk::fuzzing;
 use crate::disk::{DiskLog, sync_directory};
 use crate::node::{Node, NodeError};
 use crate::record_index::{MAX_SHARED_SUMMARY_COUNT, RecordIndex};

@@ -30,20 +30,20 @@ pub struct Service {
 type Nonce = [u8; 16];
 
 #[derive(Serialize, Deserialize)]
-struct ServerChallenge {
+pub(crate) struct ServerChallenge {
     service_name: String,
     service_version: u32,
     nonce: Nonce,
 }
 
 #[derive(Serialize, Deserialize)]
-struct ClientProof {
+pub(crate) struct ClientProof {
     nonce: Nonce,
     proof: [u8; 32],
 }
 
 /// `None` refuses the client.
-type ServerProof = Option<[u8; 32]>;
+pub(crate) type ServerProof = Option<[u8; 32]>;
 
 /// The result compares in constant time.
 fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {

@@ -7,6 +7,8 @@
 mod certificate;
 mod connection;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod handshake;
 mod server;
 mod tls;

@@ -4,6 +4,7 @@
 //! other bytes of the file.
 
 use std::ops::Range;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use arrow_array::RecordBatch;
@@ -33,6 +34,8 @@ const METADATA_KEY: &str = "lakeshared.image";
 
 /// A column with more distinct data than this falls back to plain encoding.
 const MAX_DICTIONARY_BYTES: usize = 64 << 10;
+/// The encoder stays below this, so a larger count is corrupt and must not size an allocation.
+const MAX_ROW_GROUP_ROW_COUNT: usize = 65_536;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImageMetadata {
@@ -148,12 +151,14 @@ impl FileReader {
         if content[range] != checksum {
             return Err(report_invalid("its checksum does not match"));
         }
-        let metadata = read_image_metadata(&content)?;
+        let metadata = catch_parser_panic(|| read_image_metadata(&content))?;
         let columns = list_file_columns(&metadata.descriptor);
         let schema = Arc::new(build_schema(&columns, false)?);
         let options = ArrowReaderOptions::new().with_parquet_schema(schema);
+        let parquet_metadata =
+            catch_parser_panic(|| Ok(ArrowReaderMetadata::load(&content, options)?))?;
         Ok(FileReader {
-            parquet_metadata: ArrowReaderMetadata::load(&content, options)?,
+            parquet_metadata,
             content: Content::Whole(content),
             columns,
             metadata,
@@ -214,19 +219,30 @@ impl FileReader {
         let metadata = &self.parquet_metadata;
         let content = Chunk::new(metadata.metadata(), row_group, column_index, chunk)?;
         let row_count = metadata.metadata().row_group(row_group).num_rows() as usize;
+        if row_count > MAX_ROW_GROUP_ROW_COUNT {
+            return Err(report_invalid(format!("a row group has {row_count} rows")));
+        }
         let metadata = metadata.clone();
         let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
-        let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
-            .with_row_groups(vec![row_group])
-            .with_projection(projection)
-            .with_batch_size(row_count)
-            .build()?;
-        let batch = batches.next().transpose()?;
+        let batch = catch_parser_panic(|| {
+            let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
+                .with_row_groups(vec![row_group])
+                .with_projection(projection)
+                .with_batch_size(row_count)
+                .build()?;
+            Ok(batches.next().transpose()?)
+        })?;
         let batch = batch.filter(|batch| batch.num_rows() == row_count);
         let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
         let physical_type = self.columns[column_index].codec.get_physical_type();
         PlainColumn::from_array(physical_type, batch.column(0))
     }
+}
+
+/// The `parquet` crate panics on some malformed files.
+fn catch_parser_panic<T>(parse: impl FnOnce() -> Result<T>) -> Result<T> {
+    let result = std::panic::catch_unwind(AssertUnwindSafe(parse));
+    result.unwrap_or_else(|_| Err(report_invalid("the Parquet decoder panicked")))
 }
 
 fn read_image_metadata(content: &Bytes) -> Result<ImageMetadata> {

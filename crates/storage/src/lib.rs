@@ -5,6 +5,8 @@ mod cache;
 mod catalog;
 mod context;
 mod creation;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod head;
 mod images;
 mod import;

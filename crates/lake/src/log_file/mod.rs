@@ -4,6 +4,8 @@
 //! holds changes of one stripe in (block, LSN) order, or outcomes in LSN order. The manifest has
 //! the index's checksum, and the index has each chunk's.
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod merge;
 mod reader;
 #[cfg(test)]

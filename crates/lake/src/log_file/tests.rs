@@ -4,6 +4,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_types::{Fork, Generation, RelationId, ShardId};
 use rand::prelude::*;
 
+use super::fuzzing::{assemble_file, read_whole_file};
 use super::*;
 use crate::{FileCache, FileUploader, LakeError};
 
@@ -28,35 +29,6 @@ fn build_file() -> EncodedLogFile {
     writer.finish_file()
 }
 
-fn mutate_file(random: &mut StdRng, file: &mut EncodedLogFile) {
-    let mut content = file.content.to_vec();
-    let mut index_bytes = content.split_off(file.index.offset as usize);
-    let mut index: FileIndex = postcard::from_bytes(&index_bytes[MAGIC.len()..]).unwrap();
-    if random.random() {
-        *index_bytes.choose_mut(random).unwrap() = random.random();
-    } else {
-        *content.choose_mut(random).unwrap() = random.random();
-        let change_chunk = &mut index.stripes.get_mut(&STRIPE).unwrap().chunks[0].chunk;
-        for Chunk { extent, .. } in [change_chunk, &mut index.outcome_chunks[0]] {
-            let bytes = &content[extent.offset as usize..][..extent.byte_count as usize];
-            extent.checksum = crc32c::crc32c(bytes);
-        }
-        index_bytes = postcard::to_extend(&index, MAGIC.to_vec()).unwrap();
-    }
-    file.index = Extent::append_content(&mut content, &index_bytes);
-    file.content = content.into();
-}
-
-fn read_whole_file(file: &LogFile) -> Result<(), LakeError> {
-    for (stripe, _) in file.list_stripes() {
-        file.read_page_changes(stripe, 5, Lsn(0), Lsn::MAX)?;
-        let mut changes = file.iterate_stripe_changes(stripe, Lsn(0), Lsn::MAX);
-        changes.try_for_each(|change| change.map(drop))?;
-    }
-    let mut outcomes = file.iterate_outcomes(Lsn(0), Lsn::MAX);
-    outcomes.try_for_each(|outcome| outcome.map(drop))
-}
-
 #[test]
 fn mutated_files_fail_without_panic() {
     let bucket = Bucket::create_in_memory().unwrap();
@@ -66,8 +38,11 @@ fn mutated_files_fail_without_panic() {
     let random = &mut StdRng::seed_from_u64(1);
     let mut failure_count = 0;
     for _ in 0..10_000 {
-        let mut file = build_file();
-        mutate_file(random, &mut file);
+        let file = build_file();
+        let mut content = file.content.to_vec();
+        *content.choose_mut(random).unwrap() = random.random();
+        let (chunks, index) = content.split_at(file.index.offset as usize);
+        let file = assemble_file(file.start_lsn, file.end_lsn, chunks, index);
         let entry = uploader.upload_log_file(&file).unwrap();
         if let Err(error) = LogFile::open(&cache, &entry).and_then(|file| read_whole_file(&file)) {
             assert!(matches!(error, LakeError::Corrupt { name, .. } if name == entry.file.name));

@@ -10,7 +10,7 @@ use super::files::{rename_durably, write_synced_file};
 
 /// The last byte is the format version.
 const MAGIC: &[u8; 8] = b"LSTERMS1";
-const FILE_NAME: &str = "history";
+pub(super) const FILE_NAME: &str = "history";
 const TEMPORARY_FILE_NAME: &str = "history.tmp";
 
 pub(crate) fn save_history(directory: &Path, log_id: u64, history: &TermHistory) -> io::Result<()> {

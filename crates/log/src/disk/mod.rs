@@ -1,6 +1,8 @@
 //! The log on a node's disk.
 
 mod files;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod history_file;
 mod preallocation;
 mod recovery;

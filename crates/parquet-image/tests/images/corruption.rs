@@ -1,19 +1,11 @@
 //! Mutation fuzzing of the encoder's and the readers' input.
 
 use lakeshared_parquet_image::{ImageError, ImageReader, encode_image};
+use parquet::file::metadata::{ParquetMetaDataReader, ParquetMetaDataWriter};
 use rand::prelude::*;
 
+use crate::fuzzing::{finish_file, read_all_columns, split_footer_length};
 use crate::generator::*;
-
-/// Returns whether all columns could be read.
-fn read_all_columns(reader: &ImageReader) -> bool {
-    (0..reader.get_row_group_count()).all(|index| {
-        let mut columns = reader.get_metadata().descriptor.columns.iter().enumerate();
-        reader.read_row_group(index).is_ok_and(|row_group| {
-            columns.all(|(index, column)| row_group.read_column(index, column).is_ok())
-        })
-    })
-}
 
 #[test]
 fn mutated_pages_round_trip() {
@@ -54,4 +46,46 @@ fn each_mutated_or_truncated_file_is_refused() {
         );
         assert!(ImageReader::open(content.slice(..position)).is_err());
     }
+}
+
+#[test]
+fn panic_of_the_parquet_decoder_becomes_an_error() {
+    let random = &mut StdRng::seed_from_u64(4);
+    let table = generate_table(random, 2);
+    let file = encode_and_open(&table.descriptor, &table.pages).0.content;
+    let (content, footer_length) = split_footer_length(&file).unwrap();
+    let has_caught_panic = (0..100_000).any(|_| {
+        let mut mutated = content.to_vec();
+        mutated[random.random_range(0..content.len())] = random.random();
+        let reader = ImageReader::open(finish_file(&mutated, footer_length).unwrap().into());
+        let result = reader.and_then(|reader| reader.decode_pages());
+        result.is_err_and(|error| error.to_string().contains("panicked"))
+    });
+    assert!(has_caught_panic);
+}
+
+#[test]
+fn oversized_row_group_is_refused() {
+    let table = generate_table(&mut StdRng::seed_from_u64(5), 2);
+    let file = encode_and_open(&table.descriptor, &table.pages).0.content;
+    let metadata = ParquetMetaDataReader::new()
+        .parse_and_finish(&file)
+        .unwrap();
+    let row_group = metadata
+        .row_group(0)
+        .clone()
+        .into_builder()
+        .set_num_rows(1 << 40);
+    let metadata = metadata
+        .into_builder()
+        .set_row_groups(vec![row_group.build().unwrap()]);
+    let (content, footer_length) = split_footer_length(&file).unwrap();
+    let mut mutated = content[..content.len() - footer_length as usize].to_vec();
+    ParquetMetaDataWriter::new(&mut mutated, &metadata.build())
+        .finish()
+        .unwrap();
+    let (content, footer_length) = split_footer_length(&mutated).unwrap();
+    let reader = ImageReader::open(finish_file(content, footer_length).unwrap().into()).unwrap();
+    let error = reader.decode_pages().unwrap_err();
+    assert!(error.to_string().contains("a row group has"), "{error}");
 }

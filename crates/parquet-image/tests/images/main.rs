@@ -1,6 +1,7 @@
 //! Tests of the public interface, on generated tables.
 
 mod corruption;
+mod fuzzing;
 mod generator;
 mod round_trip;
 mod typed_columns;

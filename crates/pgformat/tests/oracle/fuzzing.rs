@@ -3,17 +3,14 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use lakeshared_pgformat::numeric::Numeric;
-use lakeshared_pgformat::tuple::TupleBody;
-use lakeshared_pgformat::varlena::Varlena;
-use lakeshared_pgformat::wal::{Record, WalDecoder, find_last_record_end};
-use lakeshared_pgformat::{BlockChange, redo};
-use lakeshared_types::{Lsn, PAGE_SIZE};
+use lakeshared_pgformat::BlockChange;
+use lakeshared_types::PAGE_SIZE;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::RECORDINGS;
 use crate::checker::replay::Replay;
+use crate::parsers::{consume_record, decode_record, read_values, redo_change};
 use crate::values::{LAYOUTS, list_typed_tuples};
 
 const SAMPLES_PER_TYPE: usize = 20;
@@ -112,10 +109,7 @@ fn redo_mutant(change: &BlockChange, mut page: [u8; PAGE_SIZE], random: &mut Std
     } else {
         mutate(&mut page, random);
     }
-    let change = BlockChange::decode(change.page, change.lsn, &bytes)?;
-    let row_changes = change.list_row_changes();
-    redo(&mut page, &change)?;
-    Ok(row_changes.map(drop)?)
+    redo_change(change.page, change.lsn, &bytes, &mut page)
 }
 
 #[test]
@@ -131,36 +125,12 @@ fn decoder_survives_mutated_records_with_valid_crcs() -> Result<()> {
             let length = u32::from_le_bytes(bytes[..4].try_into()?) as usize;
             for _ in 0..MUTATIONS_PER_SAMPLE {
                 let mutant = create_mutant(&bytes[..length], &mut random);
-                outcomes.add(decode_mutant(record.start_lsn, mutant));
+                outcomes.add(decode_record(record.start_lsn, mutant, consume_record));
             }
         }
         Ok(())
     })?;
     outcomes.assert_both_occurred();
-    Ok(())
-}
-
-fn decode_mutant(start_lsn: Lsn, mut bytes: Vec<u8>) -> Result<()> {
-    find_last_record_end(start_lsn, &bytes)?;
-    bytes.resize(bytes.len().max(24), 0);
-    let length = bytes.len() as u32;
-    bytes[..4].copy_from_slice(&length.to_le_bytes());
-    let crc = crc32c::crc32c_append(crc32c::crc32c(&bytes[24..]), &bytes[..20]);
-    bytes[20..24].copy_from_slice(&crc.to_le_bytes());
-    bytes.resize(bytes.len().next_multiple_of(8), 0);
-    let mut decoder = WalDecoder::new(start_lsn);
-    let record = decoder.decode_next(&mut bytes.as_slice())?;
-    record.as_ref().map_or(Ok(()), consume_record)
-}
-
-fn consume_record(record: &Record) -> Result<()> {
-    for change in record.list_block_changes() {
-        change?.list_row_changes()?;
-    }
-    for image in record.list_blocks().filter_map(|block| block.image) {
-        image.restore(&mut [0; PAGE_SIZE])?;
-    }
-    record.decode_event()?;
     Ok(())
 }
 
@@ -170,22 +140,8 @@ fn value_parsers_survive_mutated_tuples() {
     let mut outcomes = Outcomes::default();
     for tuple in list_typed_tuples() {
         for _ in 0..MUTATIONS_PER_SAMPLE {
-            outcomes.add(read_values(&create_mutant(tuple, &mut random)));
+            outcomes.add(read_values(&create_mutant(tuple, &mut random), &LAYOUTS));
         }
     }
     outcomes.assert_both_occurred();
-}
-
-fn read_values(tuple: &[u8]) -> Result<()> {
-    let mut attributes = Vec::new();
-    TupleBody::parse(tuple)?.deform(&LAYOUTS, &mut attributes)?;
-    for (attribute, layout) in attributes.into_iter().zip(LAYOUTS) {
-        if let Some(attribute) = attribute.filter(|_| layout.length == -1)
-            && let Some(payload) = Varlena::parse(attribute)?.get_payload()?
-            && let Ok(numeric) = Numeric::parse(&payload)
-        {
-            numeric.to_scaled_i64(numeric.display_scale);
-        }
-    }
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod checker;
 mod fuzzing;
+mod parsers;
 mod values;
 
 use std::fs;
