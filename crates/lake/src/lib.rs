@@ -5,6 +5,7 @@
 //! files through a [`FileCache`], and keep history from deletion with a [`PinHolder`].
 
 mod cache;
+mod coverage;
 mod error;
 mod files;
 mod gc;
@@ -20,6 +21,7 @@ mod threads;
 mod watcher;
 
 pub use cache::FileCache;
+pub use coverage::CoverageWatcher;
 pub use error::LakeError;
 pub use files::{Extent, FileKind, FileRef, FileUploader, get_shard_directory};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
@@ -36,4 +38,4 @@ pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{PageImageWriter, decode_page_image};
 pub use pins::{PinHolder, renew_pin_forever};
 pub use threads::{join_thread, map_concurrently};
-pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_min_covered_lsn};
+pub use watcher::{ManifestWatcher, read_manifest, read_manifests};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion, Versioned};
-use lakeshared_types::{Lsn, ShardId, ShardMap};
+use lakeshared_types::ShardId;
 
 use crate::files::get_manifest_name;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
@@ -47,14 +47,6 @@ impl ManifestWatcher {
 
 pub fn read_manifest(bucket: &Bucket, shard: ShardId) -> Result<Arc<Manifest>, LakeError> {
     Ok(ManifestWatcher::open(bucket, shard)?.manifest)
-}
-
-/// Returns the LSN up to which every shard's published manifest covers the WAL.
-pub fn read_min_covered_lsn(bucket: &Bucket, shard_map: ShardMap) -> Result<Lsn, LakeError> {
-    let shards: Vec<ShardId> = shard_map.list_shards().collect();
-    let manifests = read_manifests(bucket, &shards)?;
-    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
-    Ok(covered_lsns.min().unwrap_or(Lsn::INVALID))
 }
 
 /// Reads the manifests of `shards` concurrently.

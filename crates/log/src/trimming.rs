@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use lakeshared_lake::CoverageWatcher;
 use lakeshared_types::Lsn;
 
 use crate::node::Node;
@@ -30,9 +31,11 @@ impl CoverageSamples {
 pub(crate) fn run_trimming(node: &Node) -> ! {
     let poll_interval = (node.config.retention / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let mut samples = CoverageSamples::default();
+    let shards = node.config.shard_map.list_shards();
+    let mut watcher = CoverageWatcher::new(node.bucket.clone(), shards);
     loop {
         std::thread::sleep(poll_interval);
-        if let Err(error) = trim_log(node, &mut samples) {
+        if let Err(error) = trim_log(node, &mut watcher, &mut samples) {
             tracing::warn!("cannot trim the log: {error:#}");
         }
         if let Err(error) = node.reload_registry() {
@@ -41,8 +44,12 @@ pub(crate) fn run_trimming(node: &Node) -> ! {
     }
 }
 
-fn trim_log(node: &Node, samples: &mut CoverageSamples) -> anyhow::Result<()> {
-    let covered_lsn = lakeshared_lake::read_min_covered_lsn(&node.bucket, node.config.shard_map)?;
+fn trim_log(
+    node: &Node,
+    watcher: &mut CoverageWatcher,
+    samples: &mut CoverageSamples,
+) -> anyhow::Result<()> {
+    let covered_lsn = watcher.poll_min_covered_lsn()?;
     *node.covered_lsn.lock() = covered_lsn;
     let Some(lsn) = samples.add_sample(Instant::now(), covered_lsn, node.config.retention) else {
         return Ok(());

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read};
 
+use crc_fast::crc32_iscsi as compute_crc32c;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -30,7 +31,7 @@ pub(crate) fn encode_frame<T: Serialize>(
     result
         .and_then(|()| check_size(byte_count, MAX_MESSAGE_BYTES))
         .inspect_err(|_| output.truncate(frame_start))?;
-    let checksum = crc32c::crc32c(&output[payload_start..]);
+    let checksum = compute_crc32c(&output[payload_start..]);
     output[frame_start..frame_start + 4].copy_from_slice(&(byte_count as u32).to_le_bytes());
     output[frame_start + 4..payload_start].copy_from_slice(&checksum.to_le_bytes());
     Ok(())
@@ -71,7 +72,7 @@ impl FrameDecoder {
         let Some(payload) = rest.get(..byte_count) else {
             return Ok(None);
         };
-        if crc32c::crc32c(payload) != checksum {
+        if compute_crc32c(payload) != checksum {
             return Err(NetError::Checksum);
         }
         self.start += HEADER_BYTES + byte_count;

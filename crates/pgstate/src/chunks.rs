@@ -2,7 +2,7 @@
 //!
 //! A chunk is a format version byte, a postcard body, and the CRC-32C of both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lakeshared_types::{Lsn, RelationId};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,10 @@ enum Source<'a> {
 }
 
 impl Chunk<'_> {
+    pub fn is_segment(&self) -> bool {
+        matches!(self.source, Source::Segment(_))
+    }
+
     /// The result is checksummed but not compressed. An SLRU segment takes 256 KiB.
     pub fn encode(&self) -> Vec<u8> {
         match self.source {
@@ -86,7 +90,7 @@ impl SystemState {
         }
         for (directory, slru) in SLRU_DIRECTORIES.iter().zip(&self.slrus) {
             for (number, segment) in &slru.segments {
-                let name = format!("{directory}/{number:04X}");
+                let name = build_segment_name(directory, *number);
                 add_chunk(&name, segment.version, Source::Segment(segment));
             }
         }
@@ -101,6 +105,15 @@ impl SystemState {
     /// Restores a state from the names and encodings of all its chunks, in any order.
     pub fn from_chunks<'a>(
         chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+    ) -> Result<SystemState, StateError> {
+        SystemState::from_partial_chunks(chunks, None)
+    }
+
+    /// Like [`SystemState::from_chunks`], but `chunks` can lack the SLRU segments that
+    /// `known_state`, a state of the same cluster, has in the same version.
+    pub fn from_partial_chunks<'a>(
+        chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+        known_state: Option<&SystemState>,
     ) -> Result<SystemState, StateError> {
         let mut chunks: BTreeMap<&str, &[u8]> = chunks.into_iter().collect();
         let mut take_chunk = |name: &str| {
@@ -124,6 +137,9 @@ impl SystemState {
         if let Some(data) = chunks.remove(ORIGINS_NAME) {
             state.origins = unseal_versioned(ORIGINS_NAME, data)?;
         }
+        if let Some(known_state) = known_state {
+            state.add_known_segments(known_state, &expected_versions);
+        }
         for (name, data) in chunks {
             state.add_segment_chunk(name, data)?;
         }
@@ -132,6 +148,28 @@ impl SystemState {
             return Err(StateError::Corrupt(message.to_owned()));
         }
         Ok(state)
+    }
+
+    fn add_known_segments(&mut self, known_state: &SystemState, versions: &[(String, Lsn)]) {
+        let versions: BTreeSet<_> = versions.iter().collect();
+        for (index, directory) in SLRU_DIRECTORIES.iter().enumerate() {
+            self.slrus[index] = known_state.slrus[index].clone();
+            self.slrus[index].segments.retain(|&number, segment| {
+                versions.contains(&(build_segment_name(directory, number), segment.version))
+            });
+        }
+    }
+
+    /// Frees each SLRU segment that equals one of `other`, and refers to that one instead.
+    pub fn share_segments(&mut self, other: &SystemState) {
+        for (slru, other_slru) in self.slrus.iter_mut().zip(&other.slrus) {
+            for (number, segment) in &mut slru.segments {
+                let other_segment = other_slru.segments.get(number);
+                if let Some(equal_segment) = other_segment.filter(|other| *other == segment) {
+                    segment.clone_from(equal_segment);
+                }
+            }
+        }
     }
 
     fn add_segment_chunk(&mut self, name: &str, data: &[u8]) -> Result<(), StateError> {
@@ -173,6 +211,10 @@ impl SystemState {
         let names = compressed.iter().map(|&(name, _)| name);
         SystemState::from_chunks(names.zip(contents.iter().map(Vec::as_slice)))
     }
+}
+
+fn build_segment_name(directory: &str, number: u32) -> String {
+    format!("{directory}/{number:04X}")
 }
 
 fn decode_bucket(name: &str, data: &[u8], index: usize) -> Result<RelationBucket, StateError> {

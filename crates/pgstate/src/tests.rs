@@ -356,6 +356,34 @@ fn chunks_round_trip_and_a_missing_or_outdated_one_is_detected() {
 }
 
 #[test]
+fn only_unchanged_segments_come_from_a_known_state() {
+    let old_state = create_populated_state();
+    let mut state = old_state.clone();
+    state.commit((3 << 20) + 1);
+    let all_chunks = encode_chunks(&state);
+    let decode_without = |prefix: &str, known_state| {
+        let chunks = all_chunks
+            .iter()
+            .filter(|(name, _)| !name.starts_with(prefix));
+        let chunks = chunks.map(|(name, data)| (&name[..], &data[..]));
+        SystemState::from_partial_chunks(chunks, Some(known_state))
+    };
+    assert!(decode_without("pg_", &state).unwrap() == state);
+    assert!(decode_without("pg_multixact", &old_state).unwrap() == state);
+    assert!(decode_without("pg_xact", &old_state).is_err());
+
+    let mut copy = decode_chunks(&all_chunks).unwrap();
+    copy.share_segments(&old_state);
+    assert!(copy == state);
+    for (slru, old_slru) in copy.slrus.iter().zip(&old_state.slrus) {
+        for (segment, old_segment) in slru.segments.values().zip(old_slru.segments.values()) {
+            let is_shared = segment.as_ptr() == old_segment.as_ptr();
+            assert_eq!(is_shared, segment.version == old_segment.version);
+        }
+    }
+}
+
+#[test]
 fn mutated_chunks_are_refused_or_decoded_without_a_panic() {
     let mut random = StdRng::seed_from_u64(1);
     let chunks = encode_chunks(&create_populated_state());

@@ -31,6 +31,13 @@ impl StorageClient {
         self.send_request(self.shard_map.get_page_shard(first_page), request)
     }
 
+    /// Asks the node that would serve `page` to fetch its stripe's files. Nothing awaits the answer.
+    pub fn prefetch_stripe(&mut self, page: PageId) {
+        let shard = self.shard_map.get_page_shard(page);
+        let ticket = self.send_request(shard, Request::PrefetchStripe { page });
+        self.cancel_request(ticket);
+    }
+
     /// Returns the concatenated pages of a ticket from [`Self::send_page_request`].
     pub fn wait_for_pages(
         &mut self,

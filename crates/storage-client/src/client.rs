@@ -1,6 +1,6 @@
 //! Request routing, pipelining, hedging and retries.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Placement, Role};
@@ -61,6 +61,7 @@ pub struct StorageClient {
     /// A link stays after its node has left, so that indexes remain valid.
     links: Vec<Link>,
     follower_indexes: Vec<Vec<usize>>,
+    routed_node_count: usize,
     placement_generation: Option<u64>,
     placement_check_time: Instant,
     hedge_delay: Duration,
@@ -79,6 +80,7 @@ impl StorageClient {
             only_node_name: None,
             links: Vec::new(),
             follower_indexes: Vec::new(),
+            routed_node_count: 0,
             placement_generation: None,
             placement_check_time: Instant::now(),
             hedge_delay: config.storage.hedge_delay,
@@ -129,13 +131,10 @@ impl StorageClient {
                     .push(previous.cloned().unwrap_or(new_attempt));
             }
         }
+        let routed_indexes: HashSet<&usize> = self.follower_indexes.iter().flatten().collect();
+        self.routed_node_count = routed_indexes.len();
         for (index, link) in self.links.iter_mut().enumerate() {
-            if !self
-                .follower_indexes
-                .iter()
-                .flatten()
-                .any(|&used| used == index)
-            {
+            if !routed_indexes.contains(&index) {
                 link.close();
             }
         }
@@ -143,6 +142,11 @@ impl StorageClient {
 
     pub fn get_shard_map(&self) -> ShardMap {
         self.shard_map
+    }
+
+    /// Returns the greatest number of sockets that the client can have open with its current routes.
+    pub fn get_node_count(&self) -> usize {
+        self.routed_node_count
     }
 
     /// Replaces `storage.request_timeout`, the time after which a wait for a response fails.

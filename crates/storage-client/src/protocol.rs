@@ -78,6 +78,10 @@ pub enum Request {
     },
     /// The serialized system state at the shard's applied LSN.
     LatestBaseBackup,
+    /// Starts fetching the files of the stripe with `page`, and is answered at once.
+    PrefetchStripe {
+        page: PageId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +89,7 @@ pub enum Response {
     /// The concatenated pages as of `lsn`. A block that was never written is all zeros.
     Pages {
         lsn: Lsn,
+        #[serde(deserialize_with = "crate::page_buffers::deserialize_pages")]
         data: Bytes,
     },
     /// The block count, or `None` if the fork does not exist.
@@ -97,6 +102,7 @@ pub enum Response {
     BaseBackup(Bytes),
     Status(ShardStatus),
     Flushed,
+    PrefetchAccepted,
 }
 
 /// One node's view of one shard.

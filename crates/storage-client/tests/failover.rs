@@ -196,3 +196,24 @@ fn pending_requests_move_to_the_followers_of_a_new_placement() {
     client.set_timeout(Duration::from_secs(120));
     read_pages(&mut client, &mut || config.set_placement(placement.clone())).unwrap();
 }
+
+#[test]
+fn node_count_follows_the_placement() {
+    let addresses: Vec<String> = (0..3).map(|_| start_node(|| Behavior::Answer)).collect();
+    let (config, all_nodes) = (
+        build_config(&addresses[..1]),
+        build_config(&addresses).nodes,
+    );
+    let mut client = StorageClient::new(&config);
+    read_pages(&mut client, &mut || {}).unwrap();
+    assert_eq!(client.get_node_count(), 1);
+
+    let mut placement = Placement::build_initial(&config);
+    placement.begin_change(&all_nodes);
+    placement.switch_followers();
+    config.set_placement(placement);
+    while client.get_node_count() == 1 {
+        read_pages(&mut client, &mut || {}).unwrap();
+    }
+    assert_eq!(client.get_node_count(), 3);
+}

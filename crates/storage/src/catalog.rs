@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use foldhash::HashMap;
 use lakeshared_lake::{ImageEntry, LogFileEntry, Manifest};
 use lakeshared_types::{Lsn, StripeId, Xid};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,34 @@ pub(crate) struct Activity {
     pub(crate) byte_count: u64,
 }
 
-pub(crate) type LogSummary = BTreeMap<StripeId, Activity>;
+/// Sorted by stripe. A large shard has tens of thousands of entries in all, which each publication
+/// decodes, copies and compares, so this is a vector and not a tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LogSummary(Vec<(StripeId, Activity)>);
+
+impl LogSummary {
+    pub(crate) fn new(activities: BTreeMap<StripeId, Activity>) -> LogSummary {
+        LogSummary(activities.into_iter().collect())
+    }
+
+    pub(crate) fn list_activities(&self) -> impl Iterator<Item = (StripeId, Activity)> {
+        self.0.iter().copied()
+    }
+
+    /// Returns the activities from `first_stripe` on.
+    pub(crate) fn list_from(&self, first_stripe: StripeId) -> &[(StripeId, Activity)] {
+        &self.0[self.0.partition_point(|(stripe, _)| *stripe < first_stripe)..]
+    }
+
+    pub(crate) fn find_activity(&self, stripe: StripeId) -> Option<Activity> {
+        let &(first_stripe, activity) = self.list_from(stripe).first()?;
+        (first_stripe == stripe).then_some(activity)
+    }
+
+    fn is_sorted(&self) -> bool {
+        self.0.is_sorted_by(|left, right| left.0 < right.0)
+    }
+}
 
 /// Stored in [`Manifest::storage_state`], which the manifest's checksum covers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +88,13 @@ impl Catalog {
             storage_state.log_summaries.len() == manifest.log_files.len(),
             "the manifest of shard {shard} lacks a summary for each log file"
         );
+        ensure!(
+            storage_state
+                .log_summaries
+                .iter()
+                .all(LogSummary::is_sorted),
+            "the manifest of shard {shard} has a log file summary that is not sorted"
+        );
         Ok(Catalog {
             manifest: manifest.clone(),
             storage_state,
@@ -99,6 +134,14 @@ impl Catalog {
     /// because the log files record the drop as a truncation.
     pub(crate) fn find_image(&self, stripe: StripeId, lsn: Lsn) -> Option<&ImageEntry> {
         self.manifest.find_image(stripe, Lsn::INVALID, lsn)
+    }
+
+    /// Returns a function like [`Catalog::get_image_lsn`] at `lsn`, for many lookups.
+    pub(crate) fn index_image_lsns(&self, lsn: Lsn) -> impl Fn(StripeId) -> Lsn + use<> {
+        let stripes = self.manifest.images.keys();
+        let lsns = stripes.map(|&stripe| (stripe, self.get_image_lsn(stripe, lsn)));
+        let lsns: HashMap<StripeId, Lsn> = lsns.collect();
+        move |stripe| lsns.get(&stripe).copied().unwrap_or(Lsn::INVALID)
     }
 
     /// Returns the LSN of [`Catalog::find_image`], or `Lsn::INVALID` if there is no image.

@@ -19,6 +19,7 @@ mod rebuild;
 mod restore;
 mod server;
 mod shard;
+mod shared_state;
 #[cfg(test)]
 mod simulation;
 mod size_history;

@@ -10,7 +10,7 @@ use lakeshared_config::{ClusterConfig, NodeContext, Role};
 use lakeshared_lake::ManifestWatcher;
 use lakeshared_net::{bind_listener, serve_connections};
 use lakeshared_storage_client::{STORAGE_SERVICE, StorageClient, StorageError};
-use lakeshared_types::{Lsn, PageId, ShardId};
+use lakeshared_types::{Lsn, PageId, ShardId, StripeId};
 use parking_lot::RwLock;
 
 use crate::context::Context;
@@ -26,6 +26,8 @@ const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Reports beyond this are dropped. A page that stays hot is reported again.
 const HOT_PAGE_QUEUE_LENGTH: usize = 1024;
+/// Half of the concurrent hydrations, so that the others stay free for reads that are waiting.
+const PREFETCH_THREAD_COUNT: usize = 4;
 
 pub(crate) struct Node {
     pub(crate) config: ClusterConfig,
@@ -64,8 +66,14 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
 
     let materializer = node.clone();
     spawn_thread("hot-pages".to_owned(), move || {
-        materializer.materialize_hot_pages(&hot_page_receiver)
+        materializer.materialize_pages(&hot_page_receiver, Shard::is_stripe_warm)
     });
+    for _ in 0..PREFETCH_THREAD_COUNT {
+        let node = node.clone();
+        spawn_thread("prefetch".to_owned(), move || {
+            node.materialize_pages(&node.context.prefetch_queue.1, |_, _| true)
+        });
+    }
     let server = node.clone();
     let secret = config.cluster_secret.0.clone();
     spawn_thread("storage-accept".to_owned(), move || {
@@ -134,14 +142,16 @@ impl Node {
         let _ = self.hot_pages.try_send(page);
     }
 
-    /// Keeps recent versions of hot pages in the page cache, so that a read applies few changes.
-    fn materialize_hot_pages(&self, pages: &Receiver<PageId>) {
+    /// Reads `pages` for the effect on the caches: their stripes' files are fetched, and a page with
+    /// many changes is kept in memory.
+    fn materialize_pages(&self, pages: &Receiver<PageId>, is_needed: fn(&Shard, StripeId) -> bool) {
         let shard_map = self.config.shard_map;
         for page in pages {
             let stripe = shard_map.get_stripe(page);
             if let Ok(shard) = self.get_shard(shard_map.get_shard(stripe))
-                && shard.is_stripe_warm(stripe)
-                && let Err(error) = shard.read_pages(stripe, page.block..page.block + 1, Lsn::MAX)
+                && is_needed(&shard, stripe)
+                && let Err(error) =
+                    shard.read_pages(stripe, page.block..page.block.saturating_add(1), Lsn::MAX)
             {
                 tracing::warn!("cannot materialize {page}: {error:#}");
             }

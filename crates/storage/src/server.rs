@@ -71,6 +71,11 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
             let state = shard.view.read().head.state.clone();
             Ok(Response::BaseBackup(state.encode_base_backup().into()))
         }
+        Request::PrefetchStripe { page } => {
+            check_shard(shard, page)?;
+            shard.context.request_prefetch(page);
+            Ok(Response::PrefetchAccepted)
+        }
         Request::Status => Ok(Response::Status(get_status(shard))),
         Request::Flush {
             lsn,

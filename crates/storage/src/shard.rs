@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 
 use crate::context::Context;
 use crate::head::{FrozenLayer, Head};
-use crate::state_files::download_state;
+use crate::shared_state::load_state;
 use crate::version::Version;
 
 /// Ingest releases the lock after this much WAL, which bounds the delay of a page read.
@@ -62,7 +62,7 @@ pub(crate) struct Shard {
 impl Shard {
     pub(crate) fn load(context: &Arc<Context>, manifest: &Manifest) -> anyhow::Result<Shard> {
         let version = Version::new(manifest, None)?;
-        let state = download_state(context, manifest)?;
+        let state = load_state(context, manifest)?;
         let open_xids = &version.catalog.storage_state.open_xids;
         Ok(Shard {
             id: manifest.shard,
@@ -144,6 +144,9 @@ impl Shard {
         let mut view = self.view.write();
         let lsn = view.head.state.get_lsn();
         if view.head.open_layer.start_lsn < lsn {
+            self.context
+                .shared_state
+                .share_segments(&mut view.head.state);
             let frozen = Arc::new(view.head.freeze_layer());
             if view.version.get_manifest().covered_lsn < lsn {
                 Arc::make_mut(&mut view.frozen_layers).push(frozen);

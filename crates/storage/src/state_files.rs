@@ -4,12 +4,12 @@
 //! The size changes of one flush have the key `sizes/END_LSN`. Each file is a format version byte
 //! and an LZ4 block with its length. The manifest has the checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context as _, ensure};
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{FileKind, FileRef, FileUploader, LakeError, Manifest, map_concurrently};
-use lakeshared_pgstate::SystemState;
+use lakeshared_pgstate::{Chunk, SystemState};
 use lakeshared_types::{BlockNumber, ForkId, Lsn};
 
 use crate::context::Context;
@@ -39,6 +39,10 @@ pub(crate) fn decode_chunk(content: &[u8]) -> anyhow::Result<Vec<u8>> {
     Ok(lakeshared_pgstate::decompress_lz4(block)?)
 }
 
+fn build_chunk_key(chunk: &Chunk<'_>) -> String {
+    format!("{}@{:X}", chunk.name, chunk.version.0)
+}
+
 fn parse_sizes_key(key: &str) -> Option<Lsn> {
     let digits = key.strip_prefix(SIZES_PREFIX)?;
     u64::from_str_radix(digits, 16).ok().map(Lsn)
@@ -60,7 +64,7 @@ pub(crate) fn upload_state(
     let mut chunks = old_chunks.clone();
     chunks.retain(|key, _| !is_current_chunk(key));
     for chunk in state.list_chunks() {
-        let key = format!("{}@{:X}", chunk.name, chunk.version.0);
+        let key = build_chunk_key(&chunk);
         match old_chunks.get(&key) {
             Some(file) => drop(chunks.insert(key, file.clone())),
             None => uploads.push((key, chunk.encode())),
@@ -78,10 +82,24 @@ pub(crate) fn download_state(
     context: &Context,
     manifest: &Manifest,
 ) -> anyhow::Result<SystemState> {
+    download_missing_state(context, manifest, None)
+}
+
+/// Like [`download_state`], but takes the SLRU segments of `known_state` that are unchanged.
+pub(crate) fn download_missing_state(
+    context: &Context,
+    manifest: &Manifest,
+    known_state: Option<&SystemState>,
+) -> anyhow::Result<SystemState> {
+    let known_chunks = known_state.into_iter().flat_map(SystemState::list_chunks);
+    let known_segments = known_chunks.filter(Chunk::is_segment);
+    let known_keys: HashSet<_> = known_segments
+        .map(|chunk| build_chunk_key(&chunk))
+        .collect();
     let chunks = manifest.state_chunks.iter();
-    let chunks = chunks.filter(|(key, _)| is_current_chunk(key));
+    let chunks = chunks.filter(|(key, _)| is_current_chunk(key) && !known_keys.contains(*key));
     let chunks = chunks.map(|(key, file)| (key.as_str(), file));
-    assemble_state(context, chunks, manifest.covered_lsn)
+    assemble_state(context, chunks, known_state, manifest.covered_lsn)
 }
 
 pub(crate) fn download_checkpoint(
@@ -91,13 +109,14 @@ pub(crate) fn download_checkpoint(
 ) -> anyhow::Result<SystemState> {
     let (chunks, prefix) = (manifest.state_chunks.iter(), checkpoint.get_key_prefix());
     let chunks = chunks.filter_map(|(key, file)| Some((key.strip_prefix(&prefix)?, file)));
-    assemble_state(context, chunks, checkpoint.lsn)
+    assemble_state(context, chunks, None, checkpoint.lsn)
 }
 
 /// The keys of `chunks` have the form `NAME@VERSION`.
 fn assemble_state<'a>(
     context: &Context,
     chunks: impl Iterator<Item = (&'a str, &'a FileRef)>,
+    known_state: Option<&SystemState>,
     expected_lsn: Lsn,
 ) -> anyhow::Result<SystemState> {
     let files: Vec<(&str, &FileRef)> = chunks
@@ -107,7 +126,8 @@ fn assemble_state<'a>(
         download_chunk(&context.caches.bucket, file)
     })?;
     let names = files.iter().map(|&(name, _)| name);
-    let state = SystemState::from_chunks(names.zip(contents.iter().map(Vec::as_slice)))?;
+    let chunks = names.zip(contents.iter().map(Vec::as_slice));
+    let state = SystemState::from_partial_chunks(chunks, known_state)?;
     let state_lsn = state.get_lsn();
     ensure!(
         state_lsn == expected_lsn,

@@ -53,7 +53,8 @@ impl Version {
         files
             .filter(|(_, (entry, _))| after_lsn < entry.end_lsn && entry.start_lsn < max_lsn)
             .filter(|(_, (_, summary))| {
-                (summary.get(&stripe)).is_some_and(|activity| after_lsn < activity.last_lsn)
+                (summary.find_activity(stripe))
+                    .is_some_and(|activity| after_lsn < activity.last_lsn)
             })
             .map(|(index, _)| index)
             .collect()

@@ -1,9 +1,13 @@
 //! Fencing, publication and orphans.
 
+use lakeshared_bucket::Bucket;
 use lakeshared_lake::{
-    LakeError, Manifest, ManifestWatcher, ShardOwner, create_manifest, read_min_covered_lsn,
+    CoverageWatcher, LakeError, Manifest, ManifestWatcher, ShardOwner, create_manifest,
+    get_shard_directory,
 };
-use lakeshared_types::{Generation, Lsn, ShardId, ShardMap};
+use lakeshared_types::{Generation, Lsn, ShardId};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::fixture::*;
 
@@ -53,14 +57,43 @@ fn covered_lsn_never_moves_back() {
 #[test]
 fn minimum_covered_lsn_needs_each_shard() {
     let Fixture { bucket, .. } = Fixture::new();
-    let shard_map = ShardMap {
-        shard_count: 2,
-        blocks_per_stripe: 16,
-    };
-    let error = read_min_covered_lsn(&bucket, shard_map).unwrap_err();
+    let mut watcher = CoverageWatcher::new(bucket.clone(), [SHARD, ShardId(1)]);
+    let error = watcher.poll_min_covered_lsn().unwrap_err();
     assert!(matches!(error, LakeError::MissingManifest(ShardId(1))));
+    assert_eq!(watcher.get_known_lsn(), Lsn::INVALID);
     create_manifest(&bucket, &Manifest::new(ShardId(1), Lsn(50))).unwrap();
-    assert_eq!(read_min_covered_lsn(&bucket, shard_map).unwrap(), Lsn(50));
+    assert_eq!(watcher.poll_min_covered_lsn().unwrap(), Lsn(50));
+}
+
+#[test]
+fn coverage_follows_the_minimum_without_reading_shards_that_are_ahead() {
+    let bucket = Bucket::create_in_memory().unwrap();
+    let shards: Vec<ShardId> = (0..20).map(ShardId).collect();
+    let create_owner = |&shard| {
+        create_manifest(&bucket, &Manifest::new(shard, Lsn(1))).unwrap();
+        ShardOwner::acquire(&bucket, shard, "owner").unwrap()
+    };
+    let mut owners: Vec<ShardOwner> = shards.iter().map(create_owner).collect();
+    let mut watcher = CoverageWatcher::new(bucket.clone(), shards.clone());
+    let mut random = StdRng::seed_from_u64(1);
+    for lsn in 2..600 {
+        let index = random.random_range(0..shards.len());
+        owners[index]
+            .publish(&Manifest::new(shards[index], Lsn(lsn)))
+            .unwrap();
+        if random.random_ratio(1, 5) {
+            let lsns = owners.iter().map(|owner| owner.get_manifest().covered_lsn);
+            assert_eq!(watcher.poll_min_covered_lsn().ok(), lsns.min());
+        }
+    }
+    let expected_lsn = watcher.poll_min_covered_lsn().unwrap();
+    for manifest in owners.iter().map(ShardOwner::get_manifest) {
+        if manifest.covered_lsn > expected_lsn {
+            let name = format!("{}/manifest", get_shard_directory(manifest.shard));
+            bucket.delete_object(&name).unwrap();
+        }
+    }
+    assert_eq!(watcher.poll_min_covered_lsn().unwrap(), expected_lsn);
 }
 
 #[test]

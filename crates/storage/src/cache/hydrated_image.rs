@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use crc_fast::crc32_iscsi as compute_crc32c;
 use lakeshared_types::{PAGE_SIZE, Page};
 
 use super::extent_file::{EXTENT_BYTES, ExtentFile, StoredBytes};
@@ -30,7 +31,7 @@ impl HydratedImage {
                 Content::Memory(pages.into())
             }
         };
-        let checksums = pages.iter().map(|page| crc32c::crc32c(page)).collect();
+        let checksums = pages.iter().map(|page| compute_crc32c(page)).collect();
         HydratedImage { checksums, content }
     }
 
@@ -54,7 +55,7 @@ impl HydratedImage {
             Content::Memory(source) => pages.copy_from_slice(&source[first_index..][..page_count]),
         }
         for (index, page) in (first_index..).zip(pages) {
-            if crc32c::crc32c(page) != self.checksums[index] {
+            if compute_crc32c(page) != self.checksums[index] {
                 let message = format!("page {index} failed its checksum");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }

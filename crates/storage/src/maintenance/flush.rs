@@ -107,7 +107,7 @@ fn encode_history(
 fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFile, LogSummary)> {
     let layer = &frozen.layer;
     let mut writer = LogFileWriter::new(layer.start_lsn.max(covered_lsn), frozen.state.get_lsn());
-    let mut summary = LogSummary::new();
+    let mut summary = BTreeMap::new();
     for stripe in layer.list_stripes() {
         let mut activity = Activity::default();
         for &truncation in layer.get_truncations(stripe) {
@@ -133,7 +133,8 @@ fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFil
     for (lsn, outcome) in outcomes {
         writer.add_outcome(*lsn, outcome.clone());
     }
-    (!summary.is_empty() || !outcomes.is_empty()).then(|| (writer.finish_file(), summary))
+    (!summary.is_empty() || !outcomes.is_empty())
+        .then(|| (writer.finish_file(), LogSummary::new(summary)))
 }
 
 /// Returns the user tables of `state`. `catalog` does not include `layers` yet.
@@ -182,9 +183,11 @@ fn list_logged_stripes(
     creation_lsn: Lsn,
 ) -> BTreeMap<u32, Lsn> {
     let fork = relation.with_fork(Fork::Main);
-    let [first, last] = [0, u32::MAX].map(|index| StripeId { fork, index });
     (catalog.list_log_files())
-        .flat_map(|(_, summary)| summary.range(first..=last))
+        .flat_map(|(_, summary)| {
+            let activities = summary.list_from(StripeId { fork, index: 0 }).iter();
+            activities.take_while(|(stripe, _)| stripe.fork == fork)
+        })
         .filter(|(_, activity)| creation_lsn < activity.last_lsn)
         .map(|(stripe, activity)| (stripe.index, activity.last_lsn))
         .collect()

@@ -1,6 +1,5 @@
 //! Removal of what no read at or above the history floor needs. Nothing here does I/O.
 
-use foldhash::HashSet;
 use lakeshared_lake::{ImageEntry, ImageKind, Manifest, TableEntry};
 use lakeshared_types::{Fork, Lsn, StripeId};
 
@@ -39,9 +38,14 @@ pub(super) fn compute_outcome_floor(catalog: &Catalog) -> Lsn {
     {
         outcome_floor = outcome_floor.min(lsn);
     }
+    let get_image_lsn = catalog.index_image_lsns(manifest.gc.history_floor);
     for (entry, summary) in catalog.list_log_files() {
-        for (&stripe, activity) in summary {
-            let image_lsn = catalog.get_image_lsn(stripe, manifest.gc.history_floor);
+        // Log files are in LSN order, so no later one can lower the floor.
+        if outcome_floor <= entry.start_lsn {
+            break;
+        }
+        for (stripe, activity) in summary.list_activities() {
+            let image_lsn = get_image_lsn(stripe);
             if image_lsn < activity.last_lsn && find_table(manifest, stripe).is_some() {
                 outcome_floor = outcome_floor.min(entry.start_lsn.max(image_lsn));
             }
@@ -79,7 +83,7 @@ fn remove_unneeded_log_files(catalog: &mut Catalog) {
     let unneeded_indexes: Vec<usize> = (catalog.list_log_files().enumerate())
         .filter(|(_, (entry, summary))| {
             entry.end_lsn <= max_end_lsn
-                && summary.iter().all(|(&stripe, activity)| {
+                && summary.list_activities().all(|(stripe, activity)| {
                     activity.last_lsn <= catalog.get_image_lsn(stripe, history_floor)
                 })
         })
@@ -92,11 +96,17 @@ fn remove_unneeded_log_files(catalog: &mut Catalog) {
 
 /// An empty image hides the stripe's earlier changes, so it stays while a log file has any.
 fn remove_empty_images(catalog: &mut Catalog) {
-    let summaries = catalog.list_log_files().map(|(_, summary)| summary);
-    let logged_stripes: HashSet<StripeId> = summaries.flat_map(|map| map.keys().copied()).collect();
     let history_floor = catalog.manifest.gc.history_floor;
-    catalog.manifest.images.retain(|stripe, images| {
-        logged_stripes.contains(stripe)
-            || (images.iter()).any(|image| image.block_count > 0 || history_floor < image.lsn)
-    });
+    let is_needed = |image: &ImageEntry| image.block_count > 0 || history_floor < image.lsn;
+    let is_logged = |stripe| {
+        let mut files = catalog.list_log_files();
+        files.any(|(_, summary)| summary.find_activity(stripe).is_some())
+    };
+    let unneeded_stripes: Vec<StripeId> = (catalog.manifest.images.iter())
+        .filter(|&(&stripe, images)| !images.iter().any(is_needed) && !is_logged(stripe))
+        .map(|(&stripe, _)| stripe)
+        .collect();
+    for stripe in unneeded_stripes {
+        catalog.manifest.images.remove(&stripe);
+    }
 }

@@ -1,5 +1,6 @@
 //! Background jobs. They upload files, and leave publication to the shard's owner.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use lakeshared_pgstate::SystemState;
 use lakeshared_types::StripeId;
 
 use super::history::compute_outcome_floor;
-use crate::catalog::LogSummary;
+use crate::catalog::{Activity, LogSummary};
 use crate::context::Context;
 use crate::images::{ImageWriter, get_live_blocks};
 use crate::rebuild::PageBuilder;
@@ -68,17 +69,17 @@ impl Job {
     fn merge_files(&self, indexes: Range<usize>) -> anyhow::Result<JobOutput> {
         let (context, catalog) = (&self.context, &self.version.catalog);
         let history_floor = catalog.manifest.gc.history_floor;
-        let get_stripe_floor = |stripe| catalog.get_image_lsn(stripe, history_floor);
+        let get_stripe_floor = catalog.index_image_lsns(history_floor);
         let floors = MergeFloors {
             get_stripe_floor: &get_stripe_floor,
             outcome_floor: compute_outcome_floor(catalog),
         };
-        let mut summary = LogSummary::new();
+        let mut summary = BTreeMap::<StripeId, Activity>::new();
         let inputs = catalog
             .list_log_files()
             .take(indexes.end)
             .skip(indexes.start);
-        for (&stripe, activity) in inputs.flat_map(|(_, summary)| summary) {
+        for (stripe, activity) in inputs.flat_map(|(_, summary)| summary.list_activities()) {
             if activity.last_lsn > get_stripe_floor(stripe) {
                 let total = summary.entry(stripe).or_default();
                 total.last_lsn = activity.last_lsn;
@@ -91,6 +92,6 @@ impl Job {
         let merged_file = merge_log_files(&files, &floors)?;
         let entry = self.uploader.upload_log_file(&merged_file)?;
         (context.caches.files).insert_file(&entry.file, &merged_file.content);
-        Ok(JobOutput::MergedFile(entry, summary))
+        Ok(JobOutput::MergedFile(entry, LogSummary::new(summary)))
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender};
-use lakeshared_lake::{LakeError, Manifest, ShardOwner, read_manifests};
+use lakeshared_lake::{LakeError, Manifest, ShardOwner};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Lsn, StripeId};
 
@@ -15,9 +15,10 @@ use super::jobs::{Job, JobOutput, Task};
 use super::policy::Policy;
 use super::{Environment, Timer, adopt_manifest};
 use crate::catalog::Catalog;
+use crate::head::FrozenLayer;
 use crate::images::split_into_batches;
 use crate::shard::Shard;
-use crate::state_files::download_state;
+use crate::shared_state::load_state;
 
 /// One publication adds at most this many log files.
 const MAX_FLUSHED_LAYER_COUNT: usize = 4;
@@ -49,6 +50,8 @@ pub(super) struct Owner {
     merge_retry_time: SystemTime,
     requested_image_lsn: Lsn,
     installed_manifest: Option<Arc<Manifest>>,
+    /// A manifest that needs no removal and no job, however much time passes.
+    settled_manifest: Option<Arc<Manifest>>,
     /// Every shard has covered this LSN.
     min_covered_lsn: Lsn,
     gc_timer: Timer,
@@ -59,7 +62,7 @@ impl Owner {
     pub(super) fn new(shard: &Shard, ownership: ShardOwner) -> anyhow::Result<Owner> {
         let gc_interval = shard.context.retention / GC_STEPS_PER_RETENTION;
         Ok(Owner {
-            state: download_state(&shard.context, ownership.get_manifest())?,
+            state: load_state(&shard.context, ownership.get_manifest())?,
             ownership,
             results: crossbeam_channel::unbounded(),
             job_count: 0,
@@ -68,6 +71,7 @@ impl Owner {
             merge_retry_time: SystemTime::UNIX_EPOCH,
             requested_image_lsn: Lsn::INVALID,
             installed_manifest: None,
+            settled_manifest: None,
             min_covered_lsn: Lsn::INVALID,
             gc_timer: Timer::new(gc_interval.clamp(MIN_GC_INTERVAL, MAX_GC_INTERVAL)),
             sweep_timer: Timer::new(SWEEP_INTERVAL),
@@ -94,10 +98,35 @@ impl Owner {
         let requested_image_lsn = shard.flush_targets.lock().imaged_lsn;
         let has_new_request = requested_image_lsn != self.requested_image_lsn;
         self.requested_image_lsn = requested_image_lsn;
-        if !is_gc_due && !has_new_request && layers.is_empty() && self.results.1.is_empty() {
-            return Ok(());
+        let is_check_due = is_gc_due && !self.is_current(&self.settled_manifest);
+        if is_check_due || has_new_request || !layers.is_empty() || !self.results.1.is_empty() {
+            let old_manifest = self.ownership.get_manifest().clone();
+            self.publish_changes(shard, layers, now)?;
+            drop(frozen_layers);
+            self.install_manifest(shard)?;
+            self.start_jobs(shard, environment);
+            let is_idle = self.job_count == 0
+                && self.stripe_statuses.is_empty()
+                && self.merge_retry_time < now;
+            self.settled_manifest = is_idle.then_some(old_manifest);
         }
+        if is_gc_due {
+            self.collect_garbage(shard, environment.get_time())?;
+        }
+        Ok(())
+    }
 
+    fn is_current(&self, manifest: &Option<Arc<Manifest>>) -> bool {
+        (manifest.as_ref()).is_some_and(|other| Arc::ptr_eq(other, self.ownership.get_manifest()))
+    }
+
+    /// Publishes `layers`, the finished jobs and the removal of expired history, if there are any.
+    fn publish_changes(
+        &mut self,
+        shard: &Shard,
+        layers: &[Arc<FrozenLayer>],
+        now: SystemTime,
+    ) -> anyhow::Result<()> {
         let published = Catalog::decode(self.get_manifest())?;
         let mut catalog = published.clone();
         // Removal comes first, because a file is deleted only if a manifest once named it.
@@ -119,18 +148,12 @@ impl Owner {
         if let Some(last) = layers.last() {
             self.state = last.state.clone();
         }
-        drop(frozen_layers);
-        self.install_manifest(shard)?;
-        self.start_jobs(shard, environment);
-        if is_gc_due {
-            self.collect_garbage(shard, environment.get_time())?;
-        }
         Ok(())
     }
 
     fn install_manifest(&mut self, shard: &Shard) -> anyhow::Result<()> {
         let manifest = self.ownership.get_manifest();
-        if !(self.installed_manifest.as_ref()).is_some_and(|other| Arc::ptr_eq(other, manifest)) {
+        if !self.is_current(&self.installed_manifest) {
             adopt_manifest(shard, manifest)?;
             self.installed_manifest = Some(manifest.clone());
         }
@@ -153,12 +176,15 @@ impl Owner {
     }
 
     /// Reads the other manifests only when the horizon has to, about once in each retention period.
+    /// It does not wait for another shard's poll, which the next step benefits from.
     fn refresh_min_covered_lsn(&mut self, shard: &Shard, now: SystemTime) -> Result<(), LakeError> {
-        let (context, gc) = (&shard.context, &self.get_manifest().gc);
+        let (context, gc) = (&shard.context, &self.ownership.get_manifest().gc);
+        let Some(mut coverage) = context.coverage.try_lock() else {
+            return Ok(());
+        };
+        self.min_covered_lsn = coverage.get_known_lsn();
         if self.min_covered_lsn.max(gc.horizon) < gc.compute_due_horizon(context.retention, now) {
-            let manifests = read_manifests(&context.caches.bucket, &context.active_shards)?;
-            let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
-            self.min_covered_lsn = covered_lsns.min().unwrap_or_default();
+            self.min_covered_lsn = coverage.poll_min_covered_lsn()?;
         }
         Ok(())
     }

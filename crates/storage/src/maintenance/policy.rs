@@ -1,9 +1,10 @@
 //! Which stripes to image, and which log files to merge. Nothing here does I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
+use foldhash::HashMap;
 use lakeshared_config::StorageSettings;
 use lakeshared_lake::ImageKind;
 use lakeshared_pgstate::SystemState;
@@ -30,8 +31,8 @@ struct Backlog {
     start_lsn: Lsn,
 }
 
-fn compute_backlogs(catalog: &Catalog) -> BTreeMap<StripeId, Backlog> {
-    let mut backlogs = BTreeMap::new();
+fn compute_backlogs(catalog: &Catalog) -> HashMap<StripeId, Backlog> {
+    let mut backlogs = HashMap::default();
     let manifest = &catalog.manifest;
     for (&stripe, images) in &manifest.images {
         if let Some(image) = images.last().filter(|image| has_pending_rows(image)) {
@@ -44,9 +45,10 @@ fn compute_backlogs(catalog: &Catalog) -> BTreeMap<StripeId, Backlog> {
             backlogs.insert(stripe, backlog);
         }
     }
+    let get_image_lsn = catalog.index_image_lsns(Lsn::MAX);
     for (index, (entry, summary)) in catalog.list_log_files().enumerate() {
-        for (&stripe, activity) in summary {
-            let image_lsn = catalog.get_image_lsn(stripe, Lsn::MAX);
+        for (stripe, activity) in summary.list_activities() {
+            let image_lsn = get_image_lsn(stripe);
             if image_lsn < activity.last_lsn {
                 let backlog = backlogs.entry(stripe).or_insert(Backlog {
                     changed_bytes: 0,
@@ -87,7 +89,9 @@ pub(super) fn list_unscannable_stripes(catalog: &Catalog) -> BTreeSet<StripeId> 
 /// Returns whether images hold every change at or below `lsn`, and every user table is scannable.
 pub(crate) fn is_imaged_through(catalog: &Catalog, lsn: Lsn) -> bool {
     lsn <= catalog.manifest.covered_lsn
-        && (compute_backlogs(catalog).values()).all(|backlog| lsn <= backlog.start_lsn)
+        // Followers ask at each poll, and usually no client has requested an LSN.
+        && (lsn == Lsn::INVALID
+            || (compute_backlogs(catalog).values()).all(|backlog| lsn <= backlog.start_lsn))
         && list_unscannable_stripes(catalog).is_empty()
 }
 
@@ -96,7 +100,10 @@ fn list_log_file_sizes(catalog: &Catalog) -> Vec<u64> {
     let files = catalog.list_log_files();
     files
         .map(|(entry, summary)| {
-            let change_bytes: u64 = summary.values().map(|activity| activity.byte_count).sum();
+            let change_bytes: u64 = summary
+                .list_activities()
+                .map(|(_, activity)| activity.byte_count)
+                .sum();
             change_bytes.max(entry.file.byte_count)
         })
         .collect()
@@ -130,7 +137,7 @@ impl Policy<'_> {
                     || self.is_image_due(stripe, backlog, retained_bytes, shard_page_count)
             })
             .collect();
-        backlogs.sort_by_key(|(_, backlog)| backlog.start_lsn);
+        backlogs.sort_by_key(|&(stripe, backlog)| (backlog.start_lsn, stripe));
         let due_stripes = backlogs.into_iter().map(|(stripe, _)| stripe);
         unscannable_stripes.into_iter().chain(due_stripes).collect()
     }

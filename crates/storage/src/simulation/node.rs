@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::ManifestWatcher;
+use lakeshared_lake::{CoverageWatcher, ManifestWatcher};
 use lakeshared_log_client::ShardBatch;
 use lakeshared_types::Lsn;
 use tempfile::TempDir;
@@ -59,7 +59,7 @@ impl SimulatedNode {
         let watcher = ManifestWatcher::open(&bucket, SHARD)?;
         let context = Context {
             io_concurrency: 1,
-            active_shards: vec![SHARD],
+            coverage: CoverageWatcher::new(bucket.clone(), [SHARD]).into(),
             ..Context::new(
                 config,
                 &format!("storage-{index}"),

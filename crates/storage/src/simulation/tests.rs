@@ -280,6 +280,11 @@ fn invalid_page_requests_are_refused() {
         get_error(page, 1, end_lsn + 8),
         StorageError::NotReady(_)
     ));
+    let prefetch_stripe = |page| handle_request(&node.shard, &Request::PrefetchStripe { page });
+    assert!(prefetch_stripe(offset_page(16)).is_err());
+    assert_eq!(prefetch_stripe(page), Ok(Response::PrefetchAccepted));
+    let prefetched_pages = node.shard.context.prefetch_queue.1.try_iter();
+    assert_eq!(Vec::from_iter(prefetched_pages), [page]);
     let missing_fork = page.fork.relation.with_fork(Fork::Init);
     let error = get_error(missing_fork.with_block(page.block), 1, end_lsn);
     assert!(matches!(error, StorageError::MissingFork { .. }));
