@@ -1,18 +1,26 @@
 """Times page reads, and the write mix, on a ledger that is much larger than shared buffers.
 
-Usage: build/venv/bin/python -m bench.page_reads [--loans N] [--data-dir DIR]
+The write mix alternates with a second cluster whose shared buffers hold the whole ledger.
+
+Usage: build/venv/bin/python -m bench.page_reads [--loans N] [OPTION_OF_LOCAL_UP...]
 """
 
 import argparse
+import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from pathlib import Path
 
-from bench.measurement import format_latencies, read_cpu_seconds
+from bench.commits.cpu_time import format_cpu_per_commit, read_cpu_microseconds
+from bench.commits.runs import run_pgbench
+from bench.load import Load
+from bench.measurement import format_latencies
 from harness.cluster import Cluster, run_temporary_cluster
-from harness.ledger import QUERIES, load_ledger, run_write_mix
+from harness.ledger import QUERIES, load_ledger, warm_buffers
 
 RANDOM_READ_COUNT = 20_000
+# Shared buffers of this many bytes for each loan hold the ledger and what the write mix adds.
+WARM_BYTES_PER_LOAN = 1024
 
 # pg_prewarm's "read" mode calls the storage manager without using shared buffers.
 TIMING_FUNCTION = """
@@ -24,62 +32,75 @@ TIMING_FUNCTION = """
     END $$"""
 
 
-def measure_reads(cluster: Cluster) -> None:
+def measure_reads(cluster: Cluster, title: str) -> None:
     with cluster.connect(columnar="off") as connection:
         connection.execute(TIMING_FUNCTION)
         [(byte_count,)] = connection.execute("SELECT pg_relation_size('loans')")
         start_time = time.monotonic()
         connection.execute("SELECT pg_prewarm('loans', 'read')")
         rate = byte_count / 1e6 / (time.monotonic() - start_time)
-        print(f"  sequential reads, one backend: {rate:,.0f} MB/s")
         sql = "SELECT pg_temp.time_read(random(0, %s::bigint)) FROM generate_series(1, %s::int)"
         rows = connection.execute(sql, [byte_count // 8192 - 1, RANDOM_READ_COUNT])
-        print(f"  random reads, one backend: {format_latencies(row[0] for row in rows)}")
+        latencies = format_latencies(row[0] for row in rows)
+    print(f"{title}, one backend: sequential {rate:,.0f} MB/s; then random {latencies}")
 
 
-def measure_write_mix(cluster: Cluster, loan_count: int, client_count: int, seconds: int) -> None:
-    def count_page_reads() -> int:
-        return int(cluster.query("SELECT sum(reads) FROM pg_stat_io")[0][0])
+def read_io_totals(cluster: Cluster) -> tuple[int, float]:
+    """Returns the number of page reads so far, and their total duration in milliseconds."""
+    [(count, duration)] = cluster.query("SELECT sum(reads), sum(read_time) FROM pg_stat_io")
+    return int(count), float(duration)
 
-    storage_pids = [node.pid for node in cluster.list_nodes("storage") if node.pid]
-    start_read_count, start_cpu_seconds = count_page_reads(), read_cpu_seconds(storage_pids)
-    options = [f"--client={client_count}", f"--jobs={min(client_count, 4)}", f"--time={seconds}"]
-    with run_write_mix(cluster.dsn, loan_count, *options) as write_mix:
-        result = write_mix.wait_for_result()
-    read_count = (count_page_reads() - start_read_count) / result.commit_count
-    cpu_seconds = (read_cpu_seconds(storage_pids) - start_cpu_seconds) / result.commit_count
+
+def measure_write_mix(cluster: Cluster, title: str, load: Load) -> float:
+    """Returns the commits per second."""
+    start_totals, start_cpu = read_io_totals(cluster), read_cpu_microseconds(cluster)
+    run = run_pgbench(cluster.dsn, load)
+    used_cpu, end_totals = read_cpu_microseconds(cluster) - start_cpu, read_io_totals(cluster)
+    read_count, read_milliseconds = end_totals[0] - start_totals[0], end_totals[1] - start_totals[1]
     print(
-        f"Write mix, {client_count} clients: {result.commits_per_second:,.0f} commits/s; per "
-        f"commit, {read_count:.1f} page reads and {cpu_seconds * 1e6:.0f} µs of storage node CPU"
+        f"  {title:6} {run.format_summary()}; {read_count / run.commit_count:.2f} page reads per"
+        f" commit, mean {1000 * read_milliseconds / max(read_count, 1):.0f} µs\n"
+        f"    {format_cpu_per_commit(used_cpu, run.commit_count)}"
     )
+    return run.commits_per_second
+
+
+def prepare_ledger(cluster: Cluster, loan_count: int) -> None:
+    load_ledger(cluster.dsn, loan_count, loan_count)
+    cluster.flush(image_all_stripes=True)
+    warm_buffers(cluster.dsn)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--loans", type=int, default=20_000_000, help="also the initial payments")
-    parser.add_argument("--seconds", type=int, default=20, help="duration of each write mix")
-    parser.add_argument("--clients", type=int, nargs="+", default=[1, 128])
-    parser.add_argument("--data-dir", type=Path, help="use this running cluster and its ledger")
-    arguments = parser.parse_args()
+    parser.add_argument("--seconds", type=int, default=15, help="duration of each write mix")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--clients", type=int, nargs="+", default=[128])
+    arguments, extra_options = parser.parse_known_args()
+    options = ["--readers=0", "--retention=30s", "--set=track_io_timing=on", *extra_options]
+    warm_size = f"{max(arguments.loans * WARM_BYTES_PER_LOAN >> 20, 1024)}MB"
     with ExitStack() as stack:
-        if arguments.data_dir:
-            cluster = Cluster(arguments.data_dir)
-            cluster.start()
-        else:
-            cluster = stack.enter_context(
-                run_temporary_cluster("--readers=0", "--set=shared_buffers=128MB")
-            )
-        cluster.query("CREATE EXTENSION IF NOT EXISTS pg_prewarm")
-        if cluster.query("SELECT to_regclass('loans')") == [(None,)]:
-            load_ledger(cluster.dsn, arguments.loans, arguments.loans)
-            cluster.flush(image_all_stripes=True)
-        [(loan_count,)] = cluster.query("SELECT max(loan_id) FROM loans")
-        print("Before writes")
-        measure_reads(cluster)
+        cluster, warm_cluster = (
+            stack.enter_context(run_temporary_cluster(f"--set=shared_buffers={size}", *options))
+            for size in ["128MB", warm_size]
+        )
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(prepare_ledger, [cluster, warm_cluster], [arguments.loans] * 2))
+        measure_reads(cluster, "Before writes")
         for client_count in arguments.clients:
-            measure_write_mix(cluster, loan_count, client_count, arguments.seconds)
-        print("After writes")
-        measure_reads(cluster)
+            print(f"Write mix, {client_count} clients")
+            load = Load(arguments.loans, arguments.seconds, client_count, write_rate=None)
+            ratios = [
+                measure_write_mix(cluster, "128MB", load)
+                / measure_write_mix(warm_cluster, warm_size, load)
+                for _ in range(arguments.rounds)
+            ]
+            print(f"  median ratio of the rates: {statistics.median(ratios):.2f}")
+        measure_reads(cluster, "After writes")
+        cluster.flush()
+        cluster.restart_from_empty_disks()
+        measure_reads(cluster, "From empty disks")
         with cluster.connect(columnar="off") as connection:
             [(difference,)] = connection.execute(QUERIES["reconciliation"])
         if difference != 0:

@@ -200,6 +200,26 @@ def test_stale_prefetch_is_not_used(cluster, connection):
     assert fetch_value(connection, sql) == 0
 
 
+def test_parallel_scan_and_sparse_vacuum_visit_every_page(cluster, connection):
+    connection.execute("CREATE TABLE sparse (id int PRIMARY KEY) WITH (fillfactor = 10)")
+    connection.execute("INSERT INTO sparse SELECT generate_series(1, 100000)")
+    deleted_ids = [*range(97, 90000, 97), *range(90001, 95000)]
+    connection.execute("DELETE FROM sparse WHERE id = ANY (%s)", [deleted_ids])
+    evict_relation(cluster, "sparse")
+    connection.execute("VACUUM (INDEX_CLEANUP ON) sparse")
+    evict_relation(cluster, "sparse")
+    dead_item_sql = """SELECT count(*) FROM
+        generate_series(0, pg_relation_size('sparse') / 8192 - 1) block,
+        heap_page_items(get_raw_page('sparse', block)) WHERE lp_flags = 3"""
+    assert fetch_value(connection, dead_item_sql) == 0
+
+    evict_relation(cluster, "sparse")
+    connection.execute("SET parallel_setup_cost = 0; SET enable_indexonlyscan = off")
+    sql = "SELECT sum(id) FROM sparse"
+    assert "Parallel Seq Scan" in str(connection.execute(f"EXPLAIN {sql}").fetchall())
+    assert fetch_value(connection, sql) == sum(range(100001)) - sum(deleted_ids)
+
+
 def test_sequence_neither_skips_on_eviction_nor_repeats_after_crash(cluster):
     cluster.query("CREATE SEQUENCE counter")
     for expected_value in range(1, 6):

@@ -10,7 +10,7 @@ use std::ffi::c_void;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lakeshared_storage_client::{ClientError, Response, Ticket};
+use lakeshared_storage_client::{ClientError, Response, Ticket, release_page_buffers};
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId};
 use pgrx::{pg_guard, pg_sys};
 
@@ -60,6 +60,7 @@ extern "C-unwind" fn cancel_requests(_event: pg_sys::XactEvent::Type, _context: 
     while let Some(request) = QUEUE.with_borrow_mut(VecDeque::pop_front) {
         storage::use_client(|client| client.cancel_request(request.ticket));
     }
+    release_page_buffers();
 }
 
 /// Fills `buffers` with consecutive blocks.
@@ -95,14 +96,32 @@ fn look_up_written_lsns(
 }
 
 fn start_read_ahead(fork: ForkId, blocks: Range<BlockNumber>) {
-    let window = READ_AHEAD.with_borrow_mut(|read_ahead| read_ahead.record_read(fork, blocks));
-    if !window.is_empty() {
-        let end = window
-            .end
-            .min(get_page_source().get_block_count(fork).unwrap_or(0));
-        let is_missing = |&block: &BlockNumber| !is_in_shared_buffers(fork.with_block(block));
-        prefetch_pages(fork, (window.start..end).filter(is_missing));
+    let stripe_size = storage::get_shard_map().blocks_per_stripe;
+    let advice = READ_AHEAD.with_borrow_mut(|read_ahead| {
+        read_ahead.record_read(fork, blocks, stripe_size, |skipped| {
+            is_requested(fork, skipped)
+        })
+    });
+    if advice.blocks.is_empty() && advice.stripes.is_empty() {
+        return;
     }
+    let block_count = get_page_source().get_block_count(fork).unwrap_or(0);
+    for index in advice.stripes.start..advice.stripes.end.min(block_count.div_ceil(stripe_size)) {
+        storage::use_client(|client| client.prefetch_stripe(fork.with_block(index * stripe_size)));
+    }
+    let blocks = advice.blocks.start..advice.blocks.end.min(block_count);
+    let is_missing = |&block: &BlockNumber| !is_in_shared_buffers(fork.with_block(block));
+    prefetch_pages(fork, blocks.filter(is_missing));
+}
+
+/// Returns whether a queued request has one of `blocks`.
+fn is_requested(fork: ForkId, blocks: Range<BlockNumber>) -> bool {
+    QUEUE.with_borrow(|queue| {
+        queue.iter().any(|request| {
+            request.fork == fork
+                && request.blocks.start.max(blocks.start) < request.blocks.end.min(blocks.end)
+        })
+    })
 }
 
 fn is_in_shared_buffers(page: PageId) -> bool {

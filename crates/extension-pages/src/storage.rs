@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_config::ClusterConfig;
 use lakeshared_storage_client::{
     ClientError, ReadPosition, Request, Response, StorageClient, StorageError, Ticket,
 };
@@ -21,7 +21,8 @@ static PAGE_SOURCE: OnceLock<&'static dyn PageSource> = OnceLock::new();
 
 thread_local! {
     /// The postmaster never uses the client, so no process inherits a connection.
-    static CLIENT: RefCell<StorageClient> = RefCell::new(create_client());
+    static CLIENT: RefCell<StorageClient> = RefCell::new(StorageClient::new(get_cluster_config()));
+    static RESERVED_DESCRIPTOR_COUNT: Cell<usize> = const { Cell::new(0) };
     /// The request of the current [`call_shard`]. An error can leave it behind.
     static CALL_TICKET: Cell<Option<Ticket>> = const { Cell::new(None) };
 }
@@ -43,18 +44,22 @@ pub fn get_shard_map() -> ShardMap {
     get_cluster_config().shard_map
 }
 
-fn create_client() -> StorageClient {
-    let config = get_cluster_config();
-    for _ in config.list_nodes(Role::Storage) {
-        // SAFETY: the function only adjusts this process's file descriptor accounting.
-        unsafe { pg_sys::ReserveExternalFD() };
-    }
-    StorageClient::new(config)
-}
-
 /// `operation` must not call PostgreSQL.
 pub fn use_client<T>(operation: impl FnOnce(&mut StorageClient) -> T) -> T {
-    CLIENT.with_borrow_mut(operation)
+    let (result, node_count) =
+        CLIENT.with_borrow_mut(|client| (operation(client), client.get_node_count()));
+    reserve_file_descriptors(node_count);
+    result
+}
+
+/// Keeps one descriptor reserved for each storage node, as nodes are added and removed.
+fn reserve_file_descriptors(node_count: usize) {
+    let reserved_count = RESERVED_DESCRIPTOR_COUNT.replace(node_count);
+    // SAFETY: both functions adjust this process's accounting, and at most close cached files.
+    unsafe {
+        (reserved_count..node_count).for_each(|_| pg_sys::ReserveExternalFD());
+        (node_count..reserved_count).for_each(|_| pg_sys::ReleaseExternalFD());
+    }
 }
 
 /// Processes interrupts while it waits, unless the caller holds them off.
