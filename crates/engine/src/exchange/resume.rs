@@ -3,7 +3,9 @@
 //! Another follower produces the same rows, but in another order. So the stream starts again, and
 //! one occurrence of each row that the client already has is removed from it.
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder, Interner, Value};
+use std::hash::{BuildHasher, RandomState};
+
+use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
 use lakeshared_plan::ScanError;
 
 use super::Part;
@@ -17,13 +19,18 @@ pub struct StreamLog {
     /// After an error, the stream continues but cannot be resumed.
     file: Result<SpillFile>,
     chunks: Vec<SpilledChunk>,
+    row_count: usize,
 }
 
 /// The multiset of the rows that were delivered by failed streams and have not recurred yet.
 pub struct DuplicateFilter {
-    rows: Interner,
-    counts: Vec<u64>,
-    total_count: u64,
+    /// Ascending. They are 128-bit SipHash values under random keys, so a collision is negligible
+    /// for any data.
+    digests: Vec<u128>,
+    /// Among equal digests, the set bits come first.
+    has_recurred: Bitmap,
+    hashers: [RandomState; 2],
+    pending_count: usize,
     reservation: Reservation,
 }
 
@@ -32,10 +39,12 @@ impl StreamLog {
         StreamLog {
             file: SpillFile::create(context),
             chunks: Vec::new(),
+            row_count: 0,
         }
     }
 
     pub fn append_output(&mut self, output: &FragmentOutput) {
+        self.row_count += output.part.row_count;
         let Ok(file) = &self.file else {
             return;
         };
@@ -49,42 +58,65 @@ impl StreamLog {
 impl DuplicateFilter {
     pub fn new(context: &ExecutionContext) -> DuplicateFilter {
         DuplicateFilter {
-            rows: Interner::default(),
-            counts: Vec::new(),
-            total_count: 0,
+            digests: Vec::new(),
+            has_recurred: Bitmap::default(),
+            hashers: Default::default(),
+            pending_count: 0,
             reservation: context.create_reservation(),
         }
     }
 
     /// `log` holds the outputs of a failed stream as they were before `filter_output`.
     pub fn add_stream(&mut self, log: StreamLog) -> Result<()> {
-        let (file, mut key) = (log.file?, Vec::new());
+        let (file, mut buffer) = (log.file?, Vec::new());
+        let total_count = self.pending_count + log.row_count;
+        self.reservation.grow_to(total_count * size_of::<u128>())?;
+        let mut digests = Vec::with_capacity(total_count);
+        let pending_indexes =
+            (0..self.digests.len()).filter(|&index| !self.has_recurred.get(index));
+        digests.extend(pending_indexes.map(|index| self.digests[index]));
         for location in &log.chunks {
             let chunk = file.read_chunk(location)?;
-            for row in 0..chunk.row_count {
-                let index = self.rows.intern(encode_row(&chunk, row, &mut key));
-                self.counts.resize(self.counts.len().max(index + 1), 0);
-                self.counts[index] += 1;
-            }
-            self.total_count += chunk.row_count as u64;
-            (self.reservation).grow_to(self.rows.get_byte_size() + size_of_val(&*self.counts))?;
+            digests.extend((0..chunk.row_count).map(|row| self.hash_row(&chunk, row, &mut buffer)));
         }
+        digests.sort_unstable();
+        self.has_recurred = Bitmap::new(digests.len(), false);
+        (self.pending_count, self.digests) = (digests.len(), digests);
         Ok(())
     }
 
+    fn hash_row(&self, chunk: &Chunk, row: usize, buffer: &mut Vec<u8>) -> u128 {
+        let bytes = encode_row(chunk, row, buffer);
+        let [high, low] = self.hashers.each_ref().map(|hasher| hasher.hash_one(bytes));
+        u128::from(high) << 64 | u128::from(low)
+    }
+
+    /// Removes one occurrence of `digest` from the multiset, and tells whether there was one.
+    fn remove_digest(&mut self, digest: u128) -> bool {
+        let mut start = self.digests.partition_point(|&other| other < digest);
+        let mut end = start + self.digests[start..].partition_point(|&other| other == digest);
+        let equal_end = end;
+        while start < end {
+            let middle = start.midpoint(end);
+            (start, end) = if self.has_recurred.get(middle) {
+                (middle + 1, end)
+            } else {
+                (start, middle)
+            };
+        }
+        if start < equal_end {
+            self.has_recurred.set(start, true);
+            self.pending_count -= 1;
+        }
+        start < equal_end
+    }
+
     pub fn filter_output(&mut self, mut output: FragmentOutput) -> Result<FragmentOutput> {
-        if self.total_count == 0 {
+        if self.pending_count == 0 {
             return Ok(output);
         }
-        let (mut chunk, mut key) = (output.part.get_chunk()?, Vec::new());
-        let is_new = |row| match self.rows.find_index(encode_row(&chunk, row, &mut key)) {
-            Some(index) if self.counts[index] > 0 => {
-                self.counts[index] -= 1;
-                self.total_count -= 1;
-                false
-            }
-            _ => true,
-        };
+        let (mut chunk, mut buffer) = (output.part.get_chunk()?, Vec::new());
+        let is_new = |row| !self.remove_digest(self.hash_row(&chunk, row, &mut buffer));
         let new_rows: Bitmap = (0..chunk.row_count).map(is_new).collect();
         chunk.row_count = new_rows.count_ones();
         for column in &mut chunk.columns {
@@ -99,12 +131,12 @@ impl DuplicateFilter {
     /// Fails if a delivered row did not recur, as when two followers hold a value in different
     /// physical forms. The client then has that row twice.
     pub fn check_completion(&self) -> Result<()> {
-        if self.total_count == 0 {
+        if self.pending_count == 0 {
             return Ok(());
         }
         Err(ScanError::Unavailable(format!(
             "a scan node failed during the query, and its successor did not reproduce {} rows",
-            self.total_count
+            self.pending_count
         )))
     }
 }

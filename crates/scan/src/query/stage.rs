@@ -209,8 +209,13 @@ impl<'s, 'a> Stage<'s, 'a> {
             return Ok(());
         };
         let is_node_error = matches!(result, Err(CallError::Fragment(FragmentError::Node(_))));
-        let is_resumable =
-            is_node_error && (call.log).is_some_and(|log| self.duplicates.add_stream(log).is_ok());
+        let mut is_resumable = false;
+        if let Some(log) = call.log.filter(|_| is_node_error) {
+            let result = self.duplicates.add_stream(log);
+            is_resumable = (result
+                .inspect_err(|error| tracing::warn!("cannot resume a row stream: {error}")))
+            .is_ok();
+        }
         if result.is_ok() && call.call.has_stored_output() {
             self.coordinator.remote_outputs.push(call.call);
         }
@@ -223,6 +228,9 @@ impl<'s, 'a> Stage<'s, 'a> {
                 && rival_id < call_id
             {
                 rival.call.record_overtaking();
+                // The hedges for the rival's other shards now run alone, and can be slow too.
+                let later_calls = self.remote_calls.range_mut(rival_id..);
+                later_calls.for_each(|(_, call)| call.can_hedge = true);
             }
         }
     }
