@@ -12,13 +12,15 @@ use super::percentile::compute_percentiles;
 use super::specification::{Grouping, PairStep};
 use crate::batch::split_into_batches;
 use crate::chunk::{Chunk, ChunkList};
+use crate::context::Reservation;
 use crate::error::create_invalid_data_error;
 use crate::pipeline::MorselList;
 use crate::scheduler::{Worker, run_workers};
 use crate::value::get_storage_class;
 use crate::{ExecutionContext, Result};
 
-/// A worker returns its output to the calling thread once it has this much.
+/// Output beyond this counts against the memory budget. A worker returns to the calling thread once
+/// it has half as much.
 const MAX_WORKER_OUTPUT_BYTES: usize = 4 << 20;
 
 /// Receives the index of a partial grouping and some of its rows.
@@ -148,24 +150,26 @@ struct AggregationWorker<'a> {
     /// Chunks, each with the index of its grouping.
     output: Vec<(usize, Chunk)>,
     output_bytes: usize,
+    reservation: Reservation,
 }
 
 impl Worker for AggregationWorker<'_> {
     fn process_item(&mut self, index: usize) -> Result<()> {
         self.morsels.run_morsel(index, &mut |batch| {
-            (self.aggregators.iter_mut()).try_for_each(|aggregator| aggregator.add_batch(&batch))
-        })?;
-        for (index, aggregator) in self.aggregators.iter_mut().enumerate() {
-            for chunk in aggregator.take_output() {
-                self.output_bytes += chunk.get_byte_size();
-                self.output.push((index, chunk));
+            for (index, aggregator) in self.aggregators.iter_mut().enumerate() {
+                aggregator.add_batch(&batch)?;
+                for chunk in aggregator.take_output() {
+                    self.output_bytes += chunk.get_byte_size();
+                    self.output.push((index, chunk));
+                }
             }
-        }
-        Ok(())
+            // After a join, the output of one morsel has no other bound.
+            (self.reservation).grow_to(self.output_bytes.saturating_sub(MAX_WORKER_OUTPUT_BYTES))
+        })
     }
 
     fn should_yield(&self, _is_output_due: bool) -> bool {
-        self.output_bytes >= MAX_WORKER_OUTPUT_BYTES
+        self.output_bytes >= MAX_WORKER_OUTPUT_BYTES / 2
     }
 
     fn finish(&mut self) -> Result<()> {
@@ -190,6 +194,7 @@ pub(super) fn aggregate_morsels(
             .collect(),
         output: Vec::new(),
         output_bytes: 0,
+        reservation: context.create_reservation(),
     };
     run_workers(
         context,
@@ -197,7 +202,7 @@ pub(super) fn aggregate_morsels(
         morsels.count_rows(),
         create_worker,
         |worker| {
-            worker.output_bytes = 0;
+            (worker.output_bytes, worker.reservation) = (0, context.create_reservation());
             (worker.output.drain(..)).try_for_each(|(index, chunk)| sink(index, chunk))
         },
     )

@@ -6,7 +6,7 @@ use lakeshared_columnar::{Bitmap, Value};
 use lakeshared_plan::AggregateFunction::{AnyValue, Count, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
-    Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan,
+    Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan, ScanError,
 };
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
@@ -342,6 +342,23 @@ fn truncated_timestamps_are_grouped_by_their_periods() {
     );
     let expected = format_rows(&plan, interpret_plan(&plan, &[parts.concat()]).unwrap());
     assert!(run_in_context(&plan, &tables, 1, &create_context(usize::MAX)) == Ok(expected));
+}
+
+#[test]
+fn groups_of_one_joined_morsel_count_against_the_memory_limit() {
+    // Without the limit, the 2.5 billion pairs would be held until the morsel ends.
+    let types = [DataType::Int8; 2];
+    let create_row = |index: i64| vec![Datum::Word(0), Datum::Word(index << 40)];
+    let rows: Vec<Row> = (0..50_000).map(create_row).collect();
+    let join = add_inner_join(scan_all_columns(0, &types), scan_all_columns(0, &types));
+    let plan = add_aggregation(join, vec![Column(1), Column(3)], Vec::new());
+    let result = run_in_context(
+        &plan,
+        &[vec![create_morsel(&types, &rows)]],
+        1,
+        &create_context(32 << 20),
+    );
+    assert!(matches!(result, Err(ScanError::Refused(_))));
 }
 
 #[test]
