@@ -24,3 +24,9 @@ resident memory to the two nodes, 44 to 49 MiB for each cursor and node. An aggr
 
 The first guess for a cursor was 16 MiB at its coordinator. That missed the rows that wait in the fragment
 on every other node, so the engine now reserves those too.
+
+With 300 clients on 100 million loans and 16 cores, 74% of the cores were used and nothing was refused, but p99 was
+5.2 s for aggregates and 340 ms for selective queries. On 10 million loans and 8 cores, a third of them used, it was
+94 and 45 ms. The run was not profiled. Candidates are a stall of the host, since commits also fell 11% short;
+hedged calls that make the second follower decode its columns; and the scheduler's preference for short queries,
+which delays the largest aggregates at high utilization.

@@ -54,6 +54,9 @@ row group instead of one for each file; that was not built or measured.
   A short attempt now starts a load only on the preferred follower.
 - Open segments could not be evicted, and with a small budget they kept the node above its limit until the
   table was unloaded a minute later. They are now sealed when the node is over its limit.
+- With 100 million loans, a scan that streams from the object store takes 611 ms with 30 to 100 ms of latency
+  and 199 ms without, so a window of 32 MiB does not hide the latency. It also raised resident memory from 0.9
+  to 2.6 GiB, probably through the allocator's pages for the 256 fetching threads. Neither is fixed.
 
 Plain LRU was not tried. A repeated scan of more than the memory evicts each column just before it needs it,
 so a scan evicts only columns that have been idle for 5 s, and streams the rest.
