@@ -1,6 +1,7 @@
 """Storage and scan nodes join and leave while clients run."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
@@ -52,6 +53,18 @@ def test_node_that_is_not_ready_gets_no_shard(deployment):
         load.wait_for_progress()
         deployment.run_command("remove-nodes", "storage9")
     assert "storage9" not in deployment.get_node_reports()
+
+
+def test_cancelled_change_stops_waiting(deployment):
+    deployment.append_node("storage8", "storage")
+    with ThreadPoolExecutor(1) as executor:
+        addition = executor.submit(
+            deployment.run_command, "add-nodes", "storage8", "--load-timeout=2m"
+        )
+        wait_until(lambda: "storage8" in deployment.get_node_reports(), "the change has begun")
+        deployment.run_command("remove-nodes", "storage8")
+        with pytest.raises(RuntimeError, match="another command changed the placement"):
+            addition.result()
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use lakeshared_bucket::{Bucket, Versioned};
+use lakeshared_bucket::{Bucket, RecordUpdate, Versioned};
 use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, SHARDED_ROLES};
 use lakeshared_monitor::{NodeReport, NodeState, fetch_cluster_report};
 use lakeshared_plan::ScanTableState;
@@ -194,6 +194,12 @@ impl Change<'_> {
         loop {
             let committed_lsn = reports.iter().find_map(|report| report.committed_lsn);
             std::thread::sleep(CHECK_INTERVAL);
+            let update =
+                (self.bucket).poll_record::<ClusterRecord>(RECORD_NAME, &self.record.version)?;
+            ensure!(
+                matches!(update, RecordUpdate::Unchanged),
+                "another command changed the placement and cancelled this change"
+            );
             reports = fetch_cluster_report(self.config);
             let check_node = |report: &NodeReport| {
                 let shards = list_loading_shards(&report.name, report.role);
