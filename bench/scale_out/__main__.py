@@ -8,6 +8,7 @@ from pathlib import Path
 
 from bench.scale_out.clients import compare_with_pages, measure_clients
 from bench.scale_out.commits import check_durability, measure_commits
+from bench.scale_out.objects import measure_objects
 from bench.scans.clients import CLASS_WEIGHTS
 from bench.scans.loading import load_ledger_concurrently
 from harness.cluster import Cluster
@@ -19,6 +20,7 @@ SCENARIOS = {
     "compare": compare_with_pages,
     "commits": measure_commits,
     "durability": check_durability,
+    "objects": measure_objects,
 }
 
 
@@ -45,6 +47,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add_option("--aggregate-cache", choices=["on", "off"], default="off", help="of scan clients")
     add_option("--interval", type=int, help="also print latencies for intervals of these seconds")
     add_option("--queries", nargs="+", choices=list(QUERIES), default=list(QUERIES))
+    add_option("--store-log", type=Path, help="the log of a deployed test store, for `objects`")
     arguments, cluster_options = parser.parse_known_args()
     if arguments.cluster and cluster_options:
         parser.error(f"unrecognized arguments: {' '.join(cluster_options)}")

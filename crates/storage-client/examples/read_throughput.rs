@@ -2,6 +2,8 @@
 //!
 //! Usage: `read_throughput CLUSTER_TOML DATABASE_OID RELFILENODE BLOCK_COUNT THREAD_COUNT SECONDS`.
 //! It reads the first `BLOCK_COUNT` blocks. Run it on several hosts at once, and add the results.
+//! It routes by the storage nodes in `CLUSTER_TOML`, not by the stored placement, so the file must
+//! list the nodes of the cluster's creation, or the only two that remain.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
