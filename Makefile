@@ -5,8 +5,9 @@ PREFIX ?= /opt/lakeshared
 PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
+FUZZ_SECONDS ?= 60
 
-.PHONY: build release install demo test lint postgres python-environment packages test-tools seeded-bugs
+.PHONY: build release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
 
 build: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
@@ -28,6 +29,9 @@ demo:
 test: lint build test-tools seeded-bugs
 	cargo test --workspace
 	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --durations 10
+
+fuzz: packages
+	scripts/fuzz.sh $(FUZZ_SECONDS) $(FUZZ_TARGETS)
 
 lint: postgres python-environment
 	cargo fmt --all --check
