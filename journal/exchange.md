@@ -46,7 +46,7 @@ node's own probe key ranges. For the 1.5M rows above, a query sends 23 MB, again
 The limit was the wrong guess. A slow call for two shards was hedged on two nodes, one of them the paused one. The other hedge won
 and cancelled the original, which left a shard with only the paused node.
 
-A session whose coordinator is paused still waits 400 ms, down from 5 s, which explains the 425. A shorter timeout would restart queries on busy machines.
+A session whose coordinator is paused still waits 400 ms, down from 5 s, which fits the 425. A shorter timeout would restart queries on busy machines.
 
 ## Row streams
 

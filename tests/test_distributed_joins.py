@@ -120,6 +120,8 @@ def test_row_stream_continues_after_a_peer_is_killed(cluster):
         pid = cluster.get_node(coordinator).pid
         while not has_spill_file(pid):
             assert fetch_rows()
+        # More bytes have then been delivered than fit in the query's memory.
+        assert all(fetch_rows() for _ in range(15))
         cluster.kill_nodes(next(name for name in SCAN_NODES if name != coordinator))
         while fetch_rows():
             pass
