@@ -2,8 +2,9 @@
 
 import contextlib
 import math
+import operator
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 
@@ -27,6 +28,27 @@ def read_cpu_seconds(pids: Iterable[int]) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
         tick_count += int(fields[11]) + int(fields[12])
     return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_core_ticks(cpus: Iterable[int]) -> list[int]:
+    """Returns the total, idle and stolen clock ticks of `cpus`."""
+    rows = {
+        line.split()[0]: line.split()[1:9] for line in Path("/proc/stat").read_text().splitlines()
+    }
+    ticks = [
+        sum(map(int, column)) for column in zip(*(rows[f"cpu{cpu}"] for cpu in cpus), strict=True)
+    ]
+    return [sum(ticks), ticks[3] + ticks[4], ticks[7]]
+
+
+@contextlib.contextmanager
+def report_core_usage(groups: Mapping[str, Collection[int]]) -> Iterator[None]:
+    """Prints how much of each group's time was idle, and how much the hypervisor took."""
+    start_ticks = {name: read_core_ticks(cpus) for name, cpus in groups.items()}
+    yield
+    for name, cpus in groups.items():
+        total, idle, stolen = map(operator.sub, read_core_ticks(cpus), start_ticks[name])
+        print(f"  {name} cores: {idle / total:.0%} idle, {stolen / total:.0%} stolen")
 
 
 def read_resident_bytes(pid: int) -> int:

@@ -53,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--clients", type=int, default=300, help="scan clients in `clients`")
     add_option("--think-seconds", type=float, default=10, help="mean pause between their scans")
     add_option("--tails", type=int, nargs="+", default=[1_200_000, 30_000_000], help="changes")
+    add_option("--scan-nodes", type=int, default=2, help="local nodes, which divide the scan cores")
     cpu_count = len(os.sched_getaffinity(0))
     add_option(
         "--scan-cores",
@@ -69,6 +70,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments.cluster_options = cluster_options
     if not 0 < arguments.scan_cores <= cpu_count:
         parser.error(f"--scan-cores must be between 1 and {cpu_count}")
+    if arguments.scan_nodes < 1:
+        parser.error("--scan-nodes must be positive")
     if arguments.dsn and arguments.cluster_options:
         parser.error(f"unrecognized arguments: {' '.join(arguments.cluster_options)}")
     return arguments
@@ -81,8 +84,13 @@ def main() -> int:
     with ExitStack() as stack:
         cluster = None
         if not arguments.dsn:
-            threads = f"--config=scan.worker_threads={arguments.scan_cores}"
-            options = [*CLUSTER_OPTIONS, threads, *arguments.cluster_options]
+            thread_count = max(arguments.scan_cores // arguments.scan_nodes, 1)
+            options = [
+                *CLUSTER_OPTIONS,
+                f"--scan-nodes={arguments.scan_nodes}",
+                f"--config=scan.worker_threads={thread_count}",
+                *arguments.cluster_options,
+            ]
             cluster = start_cluster(stack, arguments.data_dir, options)
         setup = Setup(stack, arguments, cluster, scan_cpus)
         for name in arguments.scenarios:

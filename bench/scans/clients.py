@@ -1,5 +1,6 @@
 """Many clients with think time and varied parameters, under write load."""
 
+import os
 import random
 import threading
 import time
@@ -9,14 +10,18 @@ from datetime import date, timedelta
 
 import psycopg
 
-from bench.measurement import format_latencies
+from bench.measurement import format_latencies, report_core_usage
 from bench.scans.oracle import Answer, get_answer
 from bench.scans.setup import Setup
+from harness.cluster import Connection
 from harness.ledger import QUERIES
 
 CLASS_WEIGHTS = {"aggregate": 45, "selective": 45, "large join": 10}
 STATES = ["CA", "TX", "FL", "NY", "PA", "IL", "OH", "GA", "NC", "MI"]
 CHECKED_ANSWERS_PER_CLASS = 12
+REPORTED_SLOWEST_COUNT = 3
+WARM_UP_SQL = """SELECT count(*) FROM payments JOIN loans USING (loan_id)
+                 WHERE paid_at < '2000-01-01' AND originated_on < '2000-01-01'"""
 
 
 def vary_query(name: str, replacements: dict[str, str]) -> str:
@@ -62,13 +67,17 @@ class ClientPool:
     def __init__(self, setup: Setup) -> None:
         self.setup = setup
         self.is_done = threading.Event()
+        self.connections = [setup.connect() for _ in range(setup.arguments.clients)]
+        for connection in self.connections:
+            # A session's first scan also fills its catalog caches and connects to a scan node.
+            connection.execute(WARM_UP_SQL)
         self.answers: dict[str, list[Answer]] = defaultdict(list)
         self.refused_classes: list[str] = []
 
-    def run_client(self, seed: int) -> None:
+    def run_client(self, connection: Connection, seed: int) -> None:
         generator = random.Random(seed)
         think_seconds = self.setup.arguments.think_seconds
-        with self.setup.connect() as connection:
+        with connection:
             while not self.is_done.wait(think_seconds * generator.expovariate(1)):
                 [query_class] = generator.choices(*zip(*CLASS_WEIGHTS.items(), strict=True))
                 try:
@@ -80,8 +89,10 @@ class ClientPool:
     def run_clients(self) -> None:
         arguments = self.setup.arguments
         with ThreadPoolExecutor(arguments.clients) as executor:
-            seeds = range(arguments.seed * 10_000, arguments.seed * 10_000 + arguments.clients)
-            clients = [executor.submit(self.run_client, seed) for seed in seeds]
+            clients = [
+                executor.submit(self.run_client, connection, seed)
+                for seed, connection in enumerate(self.connections, arguments.seed * 10_000)
+            ]
             try:
                 time.sleep(arguments.seconds)
             finally:
@@ -99,13 +110,24 @@ def warm_columns(setup: Setup) -> None:
         connection.execute("SELECT max(loan_id) FROM payments")
 
 
+def describe_slowest(answers: list[Answer], start_time: float) -> str:
+    slowest = sorted(answers, key=lambda answer: -answer.milliseconds)[:REPORTED_SLOWEST_COUNT]
+    return ", ".join(
+        f"{answer.milliseconds:.0f} ms at {answer.start_time - start_time:.0f} s"
+        f" (wait {answer.freshness_wait_milliseconds:.0f})"
+        for answer in slowest
+    )
+
+
 def measure_clients(setup: Setup) -> None:
-    pool = ClientPool(setup)
     oracle = setup.get_oracle()
     warm_columns(setup)
+    pool = ClientPool(setup)
     with setup.run_writes():
         start_cpu_milliseconds = setup.read_scan_cpu_milliseconds()
-        pool.run_clients()
+        start_time = time.perf_counter()
+        with report_core_usage({"scan": setup.scan_cpus, "other": os.sched_getaffinity(0)}):
+            pool.run_clients()
         cpu_seconds = (setup.read_scan_cpu_milliseconds() - start_cpu_milliseconds) / 1000
     checked_answers: list[Answer] = []
     waits: list[float] = []
@@ -113,6 +135,7 @@ def measure_clients(setup: Setup) -> None:
         answers = pool.answers[query_class]
         latencies = format_latencies(answer.milliseconds for answer in answers)
         print(f"  {len(answers)} {query_class}: {latencies}")
+        print(f"    slowest: {describe_slowest(answers, start_time)}")
         checked_answers += random.sample(answers, min(CHECKED_ANSWERS_PER_CLASS, len(answers)))
         waits += (answer.freshness_wait_milliseconds for answer in answers)
     print(f"  freshness wait: {format_latencies(waits)}")

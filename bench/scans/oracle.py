@@ -36,6 +36,8 @@ XID_COUNT = 1 << 32
 class Answer:
     sql: str
     rows: list[Row]
+    # Of time.perf_counter.
+    start_time: float
     milliseconds: float
     freshness_wait_milliseconds: float
     lsn: int
@@ -56,7 +58,8 @@ def get_answer(connection: Connection, sql: str) -> Answer:
         )
     finally:
         connection.execute("ROLLBACK")
-    return Answer(sql, cursor.fetchall(), milliseconds, wait / 1000, parse_lsn(lsn), snapshot)
+    rows = cursor.fetchall()
+    return Answer(sql, rows, start_time, milliseconds, wait / 1000, parse_lsn(lsn), snapshot)
 
 
 class Oracle:

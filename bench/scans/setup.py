@@ -94,8 +94,11 @@ class Setup:
     def pin_scan_nodes(self) -> None:
         nodes = self.cluster.list_nodes("scan") if self.cluster else []
         self.scan_pids = [node.pid for node in nodes if node.pid]
-        for pid in self.scan_pids:
-            pin_process(pid, self.scan_cpus)
+        # A node orders its own work, which the kernel would undo if two nodes shared a core.
+        node_count, cpus = len(self.scan_pids), self.scan_cpus
+        for index, pid in enumerate(self.scan_pids):
+            share = cpus[index * len(cpus) // node_count : (index + 1) * len(cpus) // node_count]
+            pin_process(pid, share or cpus)
 
     def read_scan_cpu_milliseconds(self) -> float:
         return read_cpu_seconds(self.scan_pids) * 1000

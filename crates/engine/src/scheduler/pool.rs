@@ -1,8 +1,9 @@
 //! The worker threads of a node, and the order in which its queries get them.
 //!
-//! A query's level rises with the thread time that it has used, and lower levels run first. Within
-//! a level the oldest query runs first, so that similar queries finish one after another instead of
-//! all at the end. Idle threads sleep at once: a pool that spins takes CPU time from short queries.
+//! Queries that have used little thread time run first, oldest first. The others run in the order of
+//! a deadline: their start, plus a multiple of the time that they have had the whole pool. So a long
+//! query yields only to those that arrive soon after it, and cannot be postponed for a whole busy
+//! period. Idle threads sleep at once: a pool that spins takes CPU time from short queries.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,9 +12,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// A query leaves level 0 after this much thread time, and each later level after 4 times as much.
-const FIRST_LEVEL_TIME: Duration = Duration::from_millis(32);
-
+/// A query is short until it has used this much time for each thread of the pool,
+const SHORT_TIME_PER_THREAD: Duration = Duration::from_millis(6);
+/// or this much in total, if that is more.
+const MIN_SHORT_TIME: Duration = Duration::from_millis(32);
+/// See `journal/scan-admission.md`.
+const DEADLINE_FACTOR: u32 = 2;
 /// One slice in this many goes to the task that has waited longest, so that no query starves.
 const STARVATION_INTERVAL: u64 = 8;
 
@@ -36,9 +40,16 @@ impl QueryUsage {
         (self.used_nanos).fetch_add(duration.as_nanos() as u64, Ordering::Relaxed);
     }
 
-    fn get_level(&self) -> u32 {
-        let units = self.used_nanos.load(Ordering::Relaxed) / FIRST_LEVEL_TIME.as_nanos() as u64;
-        units.checked_ilog(4).map_or(0, |level| level + 1)
+    /// Returns whether the query is long, and its position among the long or the short ones.
+    fn get_rank(&self, thread_count: u32) -> (bool, Instant) {
+        let used_time = Duration::from_nanos(self.used_nanos.load(Ordering::Relaxed));
+        if used_time < MIN_SHORT_TIME.max(SHORT_TIME_PER_THREAD * thread_count) {
+            return (false, self.start_time);
+        }
+        (
+            true,
+            self.start_time + used_time * DEADLINE_FACTOR / thread_count.max(1),
+        )
     }
 }
 
@@ -52,8 +63,7 @@ pub struct Task {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Priority {
-    level: u32,
-    query_start_time: Instant,
+    rank: (bool, Instant),
     sequence_number: u64,
 }
 
@@ -74,6 +84,7 @@ struct RunQueue {
 #[derive(Default)]
 struct QueueState {
     tasks: BTreeMap<Priority, Task>,
+    thread_count: u32,
     push_count: u64,
     pop_count: u64,
     is_closed: bool,
@@ -89,6 +100,7 @@ impl WorkerPool {
                 _ => thread_count,
             },
         };
+        pool.queue.state.lock().thread_count = pool.thread_count as u32;
         for index in 0..pool.thread_count {
             let queue = pool.queue.clone();
             let builder = std::thread::Builder::new().name(format!("scan-worker-{index}"));
@@ -135,8 +147,7 @@ impl QueueState {
     fn push_task(&mut self, task: Task) {
         self.push_count += 1;
         let priority = Priority {
-            level: task.usage.get_level(),
-            query_start_time: task.usage.start_time,
+            rank: task.usage.get_rank(self.thread_count),
             sequence_number: self.push_count,
         };
         self.tasks.insert(priority, task);
@@ -189,9 +200,10 @@ mod tests {
     }
 
     #[test]
-    fn shorter_queries_run_first_and_similar_ones_in_arrival_order() {
-        let queries = [('a', 5000, 2), ('b', 100, 2), ('c', 40, 2), ('d', 0, 1)];
-        assert_eq!(list_slices(&queries), "dbbccaa");
+    fn short_queries_run_first_and_long_ones_by_deadline() {
+        // They arrive one second apart, so the deadlines are at 10, 2.8 and 3.6 s for a, b and d.
+        let queries = [('a', 5000, 2), ('b', 900, 2), ('c', 0, 1), ('d', 300, 2)];
+        assert_eq!(list_slices(&queries), "cbbddaa");
     }
 
     #[test]
