@@ -36,13 +36,14 @@ def measure_reads(cluster: Cluster, title: str) -> None:
     with cluster.connect(columnar="off") as connection:
         connection.execute(TIMING_FUNCTION)
         [(byte_count,)] = connection.execute("SELECT pg_relation_size('loans')")
+        connection.execute("SET max_parallel_workers_per_gather = 0")
         start_time = time.monotonic()
-        connection.execute("SELECT pg_prewarm('loans', 'read')")
+        connection.execute("SELECT count(state) FROM loans")
         rate = byte_count / 1e6 / (time.monotonic() - start_time)
         sql = "SELECT pg_temp.time_read(random(0, %s::bigint)) FROM generate_series(1, %s::int)"
         rows = connection.execute(sql, [byte_count // 8192 - 1, RANDOM_READ_COUNT])
         latencies = format_latencies(row[0] for row in rows)
-    print(f"{title}, one backend: sequential {rate:,.0f} MB/s; then random {latencies}")
+    print(f"{title}, one backend: scan {rate:,.0f} MB/s; then random reads {latencies}")
 
 
 def read_io_totals(cluster: Cluster) -> tuple[int, float]:

@@ -10,7 +10,9 @@ use std::ffi::c_void;
 use std::ops::Range;
 
 use bytes::Bytes;
-use lakeshared_storage_client::{ClientError, Response, Ticket, release_page_buffers};
+use lakeshared_storage_client::{
+    ClientError, Request, Response, StorageClient, Ticket, release_page_buffers,
+};
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId};
 use pgrx::{pg_guard, pg_sys};
 
@@ -166,12 +168,14 @@ fn request_missing_pages(fork: ForkId, written_lsns: &[(BlockNumber, Lsn)]) -> V
             _ => runs.push((block..block + 1, written_lsn)),
         }
     }
-    runs.into_iter()
-        .map(|(blocks, written_lsn)| send_request(fork, blocks, written_lsn))
-        .collect()
+    let tickets = (runs.into_iter())
+        .map(|(blocks, written_lsn)| enqueue_request(fork, blocks, written_lsn))
+        .collect();
+    storage::use_client(StorageClient::flush_requests);
+    tickets
 }
 
-fn send_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> Ticket {
+fn enqueue_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> Ticket {
     let position = get_page_source().prepare_read_position(written_lsn);
     let first_page = fork.with_block(blocks.start);
     let page_count = blocks.len();
@@ -184,7 +188,13 @@ fn send_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -> T
                 queued_count -= oldest.blocks.len();
                 client.cancel_request(oldest.ticket);
             }
-            let ticket = client.send_page_request(first_page, page_count as u32, position);
+            let request = Request::Pages {
+                first_page,
+                page_count: page_count as u32,
+                position,
+            };
+            let shard = client.get_shard_map().get_page_shard(first_page);
+            let ticket = client.enqueue_request(shard, request);
             queue.push_back(PageRequest {
                 fork,
                 blocks,
@@ -215,8 +225,8 @@ fn receive_page(page: PageId, written_lsn: Lsn, own_tickets: &mut Vec<Ticket>) -
                 }
             }
             PageStatus::Missing => {
-                let blocks = page.block..page.block + 1;
-                own_tickets.push(send_request(page.fork, blocks, written_lsn));
+                let written_lsns = [(page.block, written_lsn)];
+                own_tickets.extend(request_missing_pages(page.fork, &written_lsns));
             }
         }
     }

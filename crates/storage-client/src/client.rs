@@ -42,6 +42,12 @@ enum Attempt {
     Refused(StorageError),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Delivery {
+    Immediate,
+    Deferred,
+}
+
 struct PendingRequest {
     frame: RequestFrame,
     /// One entry for each candidate node, the preferred one first, with the index of its link.
@@ -157,6 +163,30 @@ impl StorageClient {
     /// Sends `request` without waiting for the response. The client keeps the response until the
     /// caller collects it or cancels the ticket, so the caller bounds the number of tickets.
     pub fn send_request(&mut self, shard: ShardId, request: Request) -> Ticket {
+        self.add_request(shard, request, Delivery::Immediate)
+    }
+
+    /// Like [`Self::send_request`], but the request leaves with the next flush or poll.
+    pub fn enqueue_request(&mut self, shard: ShardId, request: Request) -> Ticket {
+        self.add_request(shard, request, Delivery::Deferred)
+    }
+
+    /// Sends the enqueued requests, with one system call for each node.
+    pub fn flush_requests(&mut self) {
+        let mut has_failed = false;
+        for link in &mut self.links {
+            has_failed |= link.flush().is_err();
+        }
+        if has_failed {
+            let mut tickets: Vec<Ticket> = self.pending_requests.keys().copied().collect();
+            tickets.sort_unstable_by_key(|ticket| ticket.0);
+            for ticket in tickets {
+                self.start_attempt(ticket, Delivery::Immediate);
+            }
+        }
+    }
+
+    fn add_request(&mut self, shard: ShardId, request: Request, delivery: Delivery) -> Ticket {
         self.next_id += 1;
         let ticket = Ticket(self.next_id);
         let now = Instant::now();
@@ -181,7 +211,7 @@ impl StorageClient {
         if (self.links.iter()).any(|link| link.is_suspect(now, self.hedge_delay)) {
             self.receive_responses();
         }
-        self.start_attempt(ticket);
+        self.start_attempt(ticket, delivery);
         ticket
     }
 
@@ -226,7 +256,7 @@ impl StorageClient {
             self.wait_for_sockets(max_wait.min(POLL_INTERVAL));
             self.receive_responses();
             self.update_routes(Instant::now());
-            self.start_attempt(ticket);
+            self.start_attempt(ticket, Delivery::Immediate);
         }
         let result = self.take_result(ticket)?;
         self.pending_requests.remove(&ticket);
@@ -267,7 +297,7 @@ impl StorageClient {
     }
 
     /// Sends the request to one more node, unless an attempt younger than the hedge delay exists.
-    fn start_attempt(&mut self, ticket: Ticket) {
+    fn start_attempt(&mut self, ticket: Ticket, delivery: Delivery) {
         let Some(pending) = self.pending_requests.get_mut(&ticket) else {
             return;
         };
@@ -294,7 +324,11 @@ impl StorageClient {
                 {
                     continue;
                 }
-                match link.send(&pending.frame, &self.config.cluster_secret.0) {
+                let mut result = link.enqueue(&pending.frame, &self.config.cluster_secret.0);
+                if delivery == Delivery::Immediate {
+                    result = result.and_then(|()| link.flush());
+                }
+                match result {
                     Ok(()) => {
                         let (epoch, send_time) = (link.epoch, Instant::now());
                         *attempt = Attempt::Sent { epoch, send_time };

@@ -64,12 +64,21 @@ impl Link {
         (self.unanswered_count > 0).then(|| (connection.as_fd(), has_unsent_bytes))
     }
 
-    pub(crate) fn send(&mut self, frame: &RequestFrame, secret: &str) -> Result<(), NetError> {
-        let result = self.connect_and_send(frame, secret);
+    pub(crate) fn enqueue(&mut self, frame: &RequestFrame, secret: &str) -> Result<(), NetError> {
+        let result = self.connect_and_enqueue(frame, secret);
         result.inspect_err(|error| self.disconnect(error))
     }
 
-    fn connect_and_send(&mut self, frame: &RequestFrame, secret: &str) -> Result<(), NetError> {
+    /// Sends what the socket accepts without blocking.
+    pub(crate) fn flush(&mut self) -> Result<(), NetError> {
+        let Some(connection) = &mut self.connection else {
+            return Ok(());
+        };
+        let result = connection.sender.try_flush();
+        result.map(drop).inspect_err(|error| self.disconnect(error))
+    }
+
+    fn connect_and_enqueue(&mut self, frame: &RequestFrame, secret: &str) -> Result<(), NetError> {
         let connection = match &mut self.connection {
             Some(connection) => connection,
             empty => {
@@ -80,7 +89,6 @@ impl Link {
             }
         };
         connection.sender.enqueue(frame)?;
-        connection.sender.try_flush()?;
         if self.unanswered_count == 0 {
             self.progress_time = Instant::now();
         }

@@ -198,6 +198,34 @@ fn pending_requests_move_to_the_followers_of_a_new_placement() {
 }
 
 #[test]
+fn enqueued_requests_are_answered_with_or_without_a_flush() {
+    let addresses = [
+        start_node(|| Behavior::Disconnect),
+        start_node(|| Behavior::Answer),
+    ];
+    let mut client = create_client(&addresses);
+    for should_flush in [true, false] {
+        let enqueue_block = |block| {
+            let first_page = get_page_id(block);
+            let request = Request::Pages {
+                first_page,
+                page_count: 1,
+                position: ReadPosition::exactly_at(Lsn(1)),
+            };
+            client.enqueue_request(client.get_shard_map().get_page_shard(first_page), request)
+        };
+        let tickets: Vec<_> = (0..64).map(enqueue_block).collect();
+        if should_flush {
+            client.flush_requests();
+        }
+        for (block, ticket) in (0..).zip(tickets) {
+            let page = client.wait_for_pages(ticket, &mut || {}).unwrap();
+            assert_eq!(page[..], [block; PAGE_SIZE]);
+        }
+    }
+}
+
+#[test]
 fn node_count_follows_the_placement() {
     let addresses: Vec<String> = (0..3).map(|_| start_node(|| Behavior::Answer)).collect();
     let (config, all_nodes) = (

@@ -23,16 +23,43 @@ const LSN_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a read that finds a file missing waits for a manifest that no longer names it.
 const STALE_MANIFEST_TIMEOUT: Duration = Duration::from_secs(2);
 const STALE_MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_DEFERRED_BYTES: usize = 128 << 10;
 
 /// Answers the connection's requests in order.
 pub(crate) fn serve_client(node: &Node, mut connection: Connection) -> Result<(), NetError> {
+    let mut frame: RequestFrame = connection.receiver.receive()?;
     loop {
-        let RequestFrame { id, shard, request } = connection.receiver.receive()?;
-        let result = node
-            .get_shard(shard)
-            .and_then(|shard| handle_request(&shard, &request));
-        connection.sender.send(&ResponseFrame { id, result })?;
+        let shard = node.get_shard(frame.shard);
+        let result = (shard.clone()).and_then(|shard| handle_request(&shard, &frame.request));
+        let (id, sender) = (frame.id, &mut connection.sender);
+        sender.enqueue(&ResponseFrame { id, result })?;
+        let next_frame: Option<RequestFrame> = connection.receiver.take_buffered()?;
+        let can_defer = sender.get_unsent_byte_count() < MAX_DEFERRED_BYTES
+            && (shard.ok().zip(next_frame.as_ref()))
+                .is_some_and(|(shard, next)| is_ready_successor(&shard, &frame, next));
+        if !can_defer {
+            sender.flush()?;
+        }
+        frame = next_frame.map_or_else(|| connection.receiver.receive(), Ok)?;
     }
+}
+
+/// Returns whether `next` reads the stripe that `frame` has just read, at an applied LSN. It then
+/// waits for neither the log nor an image, and both responses can share a system call.
+fn is_ready_successor(shard: &Shard, frame: &RequestFrame, next: &RequestFrame) -> bool {
+    let get_target = |frame: &RequestFrame| match frame.request {
+        Request::Pages {
+            first_page,
+            position,
+            ..
+        } => Some((shard.context.shard_map.get_stripe(first_page), position)),
+        _ => None,
+    };
+    (get_target(frame).zip(get_target(next))).is_some_and(
+        |((stripe, _), (next_stripe, position))| {
+            stripe == next_stripe && position.min_lsn <= shard.get_applied_lsn()
+        },
+    )
 }
 
 pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Response, StorageError> {
