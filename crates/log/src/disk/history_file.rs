@@ -44,3 +44,26 @@ pub(crate) fn load_history(directory: &Path, log_id: u64) -> io::Result<TermHist
     };
     Err(io::Error::other(format!("{} {message}", path.display())))
 }
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_config::LogSettings;
+    use lakeshared_types::Lsn;
+
+    use super::*;
+    use crate::disk::DiskLog;
+
+    #[test]
+    fn log_of_another_version_is_refused_and_kept() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut content = b"LSTERMS2".to_vec();
+        content.extend(crc32c::crc32c(&content).to_le_bytes());
+        std::fs::write(directory.path().join(FILE_NAME), content).unwrap();
+        let segment_path = directory.path().join("newer.segment");
+        std::fs::write(&segment_path, "LSWALSG2 frames").unwrap();
+        let result = DiskLog::open(directory.path(), 1, Lsn(0), &LogSettings::default());
+        let message = result.err().unwrap().to_string();
+        assert!(message.contains("this release cannot read"), "{message}");
+        assert!(segment_path.exists());
+    }
+}

@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use bytes::{Buf, BufMut, Bytes};
 use lakeshared_types::{Lsn, Term};
 
-/// The last byte is the format version.
+/// The last byte is the format version. No checksum covers it, so any other value counts as damage.
+/// A new version must therefore also change that of the term history, which is read first.
 pub(crate) const SEGMENT_MAGIC: &[u8; 8] = b"LSWALSG1";
 pub(crate) const SEGMENT_EXTENSION: &str = "segment";
 pub(super) const FRAME_HEADER_BYTES: usize = 24;
@@ -116,40 +117,10 @@ impl SegmentReader {
 }
 
 /// Returns the LSN of the first frame, or `None` if the file does not start with a valid one.
-/// Another release's segment is an error, so that recovery does not delete it as damaged.
 pub(crate) fn read_start_lsn(path: &Path) -> io::Result<Option<Lsn>> {
     let mut file = File::open(path)?;
-    let Some(magic) = read_array::<{ SEGMENT_MAGIC.len() }>(&mut file)? else {
-        return Ok(None);
-    };
-    if let [name @ .., version @ b'2'..=b'9'] = magic
-        && SEGMENT_MAGIC.starts_with(&name)
-    {
-        return Err(io::Error::other(format!(
-            "{} has format version {}, but this release reads 1",
-            path.display(),
-            char::from(version)
-        )));
-    }
-    if magic != *SEGMENT_MAGIC {
+    if read_array(&mut file)?.as_ref() != Some(SEGMENT_MAGIC) {
         return Ok(None);
     }
     Ok(Frame::decode(file)?.map(|frame| frame.start_lsn))
-}
-
-#[cfg(test)]
-mod tests {
-    use lakeshared_consensus::TermHistory;
-
-    use crate::disk::recovery::recover_segments;
-
-    #[test]
-    fn segment_of_another_version_is_reported_and_kept() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("newer.segment");
-        std::fs::write(&path, "LSWALSG2 frames").unwrap();
-        let error = recover_segments(directory.path(), &TermHistory::default()).unwrap_err();
-        assert!(error.to_string().contains("format version 2"), "{error}");
-        assert!(path.exists());
-    }
 }
