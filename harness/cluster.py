@@ -195,6 +195,18 @@ class Cluster:
         options = ["--image"] if image_all_stripes else []
         return parse_lsn(self.run_admin_command("flush", *options))
 
+    def wait_for_deletion(self, is_deleted: Callable[[], bool], description: str) -> None:
+        """Writes WAL until `is_deleted` is true.
+
+        The pins of an idle cluster stay at its last LSN, and keep the files dropped at that LSN.
+        """
+
+        def write_wal_and_check() -> bool:
+            self.query("SELECT pg_logical_emit_message(true, '', '')")
+            return is_deleted()
+
+        wait_until(write_wal_and_check, description)
+
     def get_node_reports(self) -> dict[str, dict[str, Any]]:
         """Returns `lakeshared status` by node name. Each has `log`, `shards` or `error`."""
         reports = json.loads(self.run_admin_command("status", "--json"))

@@ -4,7 +4,6 @@ import os
 import time
 from decimal import Decimal
 
-from harness.cluster import wait_until
 from harness.ledger import QUERIES, load_ledger, read_text_rows, run_write_mix
 
 LOAN_COUNT = 100_000
@@ -55,4 +54,6 @@ def test_held_scan_is_exact_and_its_files_are_deleted_afterwards(start_cluster):
         held_images = list_loan_images(cluster)
 
     churn_files(5)
-    wait_until(lambda: not held_images & list_loan_images(cluster), "the images are deleted")
+    cluster.wait_for_deletion(
+        lambda: not held_images & list_loan_images(cluster), "the images are deleted"
+    )

@@ -233,7 +233,7 @@ def test_long_queries_outlast_retention_and_hold_nothing_back_on_the_writer(star
         reader.close()
 
     churn_tables(3)
-    wait_until(
+    cluster.wait_for_deletion(
         lambda: not initial_images & set(cluster.list_parquet_files("loans")),
         "the images of the snapshot are deleted",
     )
