@@ -17,6 +17,8 @@ use crate::store::{ColumnState, ColumnStore, LoadError};
 use crate::table::{Origin, SegmentSnapshot};
 
 const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A hedge that lacks more than this fails. Decoding it at once would stall the node's other queries.
+const MAX_SPECULATIVE_LOAD_BYTES: usize = 16 << 20;
 
 pub struct ShardSource<'a> {
     shards: Vec<Arc<Shard>>,
@@ -137,7 +139,7 @@ impl<'a> ShardSource<'a> {
             return Ok(inputs);
         };
         let store = first.snapshot.rows.columns.get_store().clone();
-        request_columns(&store, &incomplete_inputs, &scan.columns);
+        self.request_columns(&store, &incomplete_inputs, &scan.columns)?;
         for input in &mut incomplete_inputs {
             if let Err(error) = self.receive_columns(&store, input, &scan.columns)? {
                 if let LoadError::Lost(_) = error {
@@ -198,6 +200,36 @@ impl<'a> ShardSource<'a> {
         Ok(inputs)
     }
 
+    fn request_columns(
+        &self,
+        store: &Arc<ColumnStore>,
+        inputs: &[&mut SegmentInput],
+        columns: &[ScanColumn],
+    ) -> Result<(), ScanError> {
+        let list_missing_columns = || {
+            inputs.iter().flat_map(|input| {
+                let indexes = input.list_missing_columns(columns);
+                indexes.map(|(_, index)| (&input.snapshot.rows.columns, index))
+            })
+        };
+        let byte_counts =
+            list_missing_columns().map(|(group, index)| group.get_unreserved_bytes(index));
+        let byte_count = byte_counts.sum();
+        if byte_count > MAX_SPECULATIVE_LOAD_BYTES
+            && (self.shards.iter()).all(|shard| shard.is_speculative(self.wait_limit))
+        {
+            let missing_columns =
+                list_missing_columns().map(|(group, index)| (Arc::downgrade(group), index));
+            store.warm_columns(missing_columns.collect());
+            return Err(ScanError::Unavailable(
+                "the second follower's columns are not loaded".to_owned(),
+            ));
+        }
+        store.make_room(byte_count);
+        list_missing_columns().for_each(|(group, index)| group.request_column(index));
+        Ok(())
+    }
+
     /// Waits for the columns that are loading. The outer error is a timeout or a cancellation.
     fn receive_columns(
         &self,
@@ -256,17 +288,4 @@ impl<'a> ShardSource<'a> {
         }
         morsels
     }
-}
-
-fn request_columns(store: &ColumnStore, inputs: &[&mut SegmentInput], columns: &[ScanColumn]) {
-    let list_missing_columns = || {
-        inputs.iter().flat_map(|input| {
-            let indexes = input.list_missing_columns(columns);
-            indexes.map(|(_, index)| (&input.snapshot.rows.columns, index))
-        })
-    };
-    let byte_counts =
-        list_missing_columns().map(|(group, index)| group.get_unreserved_bytes(index));
-    store.make_room(byte_counts.sum());
-    list_missing_columns().for_each(|(group, index)| group.request_column(index));
 }

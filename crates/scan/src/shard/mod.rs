@@ -199,7 +199,7 @@ impl Shard {
             return Ok(Some(snapshots));
         }
         // A load on both followers would halve the bandwidth of the one that answers.
-        if !self.is_last_resort(limit) && !self.is_preferred_follower() {
+        if self.is_speculative(limit) {
             let message = format!("shard {}: relation {relation} is not loaded", self.id);
             return Err(ScanError::Unavailable(message));
         }
@@ -230,6 +230,11 @@ impl Shard {
                 format!("relation {relation} is still loading")
             })?;
         }
+    }
+
+    /// Tells whether a call with `limit` is a hedge or a short attempt on the second follower.
+    pub fn is_speculative(&self, limit: WaitLimit<'_>) -> bool {
+        !self.is_last_resort(limit) && !self.is_preferred_follower()
     }
 
     /// A coordinator first gives each follower a short time, and then a share of the whole timeout.

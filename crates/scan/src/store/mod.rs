@@ -27,6 +27,8 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// A scan evicts no column that was used this recently. Under plain LRU, a repeated scan of more
 /// than the memory would evict each column just before needing it again.
 const PROTECTION_TIME: Duration = Duration::from_secs(5);
+/// Warming pauses for this many times the duration of each load.
+const WARMING_PAUSE_FACTOR: u32 = 3;
 
 pub struct StoreLimits {
     pub memory_bytes: usize,
@@ -46,6 +48,7 @@ pub struct ColumnStore {
     /// Serializes evictions, so that two do not free the same shortfall.
     eviction_lock: Mutex<()>,
     has_write_failed: AtomicBool,
+    is_warming: AtomicBool,
     fetch_pool: FetchPool,
     decode_pool: ThreadPool,
     finished_load_count: Mutex<u64>,
@@ -89,6 +92,7 @@ impl ColumnStore {
             groups: Mutex::default(),
             eviction_lock: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
+            is_warming: AtomicBool::new(false),
             fetch_pool: FetchPool::default(),
             decode_pool: decode_pool.build().map_err(std::io::Error::other)?,
             finished_load_count: Mutex::default(),
@@ -159,6 +163,30 @@ impl ColumnStore {
     /// Waits for `decode`, which must not block, to run on a decoding thread.
     pub fn run_decoding<T: Send>(&self, decode: impl FnOnce() -> T + Send) -> T {
         self.decode_pool.install(decode)
+    }
+
+    /// Loads `columns` into free memory in the background, with a fraction of one core. It does
+    /// nothing while an earlier call's columns are loading.
+    pub fn warm_columns(self: &Arc<ColumnStore>, columns: Vec<(Weak<ColumnGroup>, usize)>) {
+        if self.is_warming.swap(true, Ordering::Relaxed) {
+            return;
+        }
+        let store = self.clone();
+        self.spawn_fetch(move || {
+            let mut load_count = 0;
+            for (group, index) in columns {
+                let Some(group) = group.upgrade() else {
+                    continue;
+                };
+                let start_time = Instant::now();
+                group.request_column(index);
+                while let ColumnState::Loading = group.use_column(index, start_time) {
+                    load_count = store.wait_for_load(load_count, EVICTION_INTERVAL);
+                }
+                std::thread::sleep(start_time.elapsed() * WARMING_PAUSE_FACTOR);
+            }
+            store.is_warming.store(false, Ordering::Relaxed);
+        });
     }
 
     /// Evicts idle columns until `byte_count` more bytes can be loaded, as far as that is possible.

@@ -164,3 +164,18 @@ fn a_corrupt_file_is_replaced_from_the_image_or_reported_as_lost() {
         ColumnState::Failed(LoadError::Lost(_))
     ));
 }
+
+#[test]
+fn warming_fills_only_the_free_memory() {
+    let (store, _directory) = open_store(3, usize::MAX);
+    let (group, read_count) = create_image_group(&store);
+    store.warm_columns(
+        (0..COLUMN_COUNT)
+            .map(|index| (Arc::downgrade(&group), index))
+            .collect(),
+    );
+    while store.is_warming.load(Ordering::Relaxed) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert_eq!(read_count.load(Ordering::Relaxed), 3);
+}
