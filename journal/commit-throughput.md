@@ -55,8 +55,13 @@ Shared anonymous memory gets no transparent huge pages by default, and a reserve
 either if the mapping is aligned, which took a small patch. In a test, a new process touched 256 MB with 145 faults instead of
 4,113. Buffers are collapsed as they come into use, so a small database stays small.
 
+The final ratio on 20 million loans was 1.25, 1.19 and 1.80. But with its memory collapsed in the same way, stock PostgreSQL rose
+from about 50,000 to 62,900 commits/s, and to 73,900 with 256 clients, and the ratios fell to 0.79 and 0.83. Much of what looked
+like its `WALWriteLock` convoy was these page faults.
+
 ## Wrong guesses
 
+- *A pipelined streamer beats stock's WAL locks.* Not on one shared disk, once both systems have huge pages.
 - *The pipeline depth limits the rate.* With log nodes on the same machine, the sync does.
 - *Subscribers take the writer's CPU.* They took 13% of the busy time, and the machine was never short of CPU.
 - *The scheduler leaves cores idle.* Pinning left 46% idle as well.
@@ -70,4 +75,5 @@ price of a core. Profile-guided or link-time optimization of PostgreSQL would he
 
 This workload was not used for the tuning above. It first reached 0.60 and 0.87 times stock with a quorum, with 5,880 bytes of
 WAL a transaction against 1,550. Two thirds were images of the GIN pending list's last page, copied under the metapage lock, on
-which both systems spend 58% of their time. That one record now has native redo.
+which both systems spend 58% of their time. That one record now has native redo. Three later pairs, on
+1 million customers and with the other changes above, gave 1.62, 0.88 and 1.31.

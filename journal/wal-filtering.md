@@ -33,6 +33,10 @@ With four shards, in µs of CPU a commit. The runs were on separate machines, an
 | Storage nodes, whose image jobs cause the spread | 23 to 42 | 14 to 38 | 68 | 54 to 283 |
 | Log nodes | 35 to 42 | 30 to 37 | 842 | Not measured without polling |
 
+Subscribers are still not free on one machine. At 20,000 commits/s, three alternating runs of 3 s gave a p50 of 1.6, 2.3 and 2.5 ms
+with 16 subscriptions, and 3.1, 3.0 and 1.9 ms with 128. The p99 was 13, 114 and 142 ms against 22, 21 and 20 ms, so noise
+dominated. The log nodes' CPU time rose from 60 to 166 µs a commit.
+
 ## What failed
 
 A bulk load on separate machines with 32 subscriptions stuck at 44 MB/s. The shared index covered 41 MB of such WAL and the
