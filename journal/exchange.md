@@ -53,3 +53,7 @@ A session whose coordinator is paused still waits 400 ms, down from 5 s, which f
 A second follower returns the same rows in another order, so a position cannot resume a stream. Hashing every delivered row would
 slow every stream, so the coordinator only copies the encoded chunks to disk, and builds the multiset after a failure. The first
 version kept whole rows in it, and the cluster test failed whenever they exceeded its 16 MiB. It now holds keyed 128-bit hashes.
+
+That version passed on each unmatched row at once, so a row that recurred with other bytes reached the client twice before the
+error. Hashing varlena payloads removes differences in headers and compression, but not in a float sum. Unmatched rows now wait
+on disk until all delivered ones have recurred. The client can stall until the repeated stream ends; that delay is unmeasured.

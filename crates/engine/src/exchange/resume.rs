@@ -2,16 +2,21 @@
 //!
 //! Another follower produces the same rows, but in another order. So the stream starts again, and
 //! one occurrence of each row that the client already has is removed from it.
+//!
+//! A row can also recur with another value, such as a float sum in another order, and then looks
+//! new. So new rows are withheld on disk until every delivered row has recurred.
 
 use std::hash::{BuildHasher, RandomState};
 
-use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
+use lakeshared_columnar::{Bitmap, ColumnBuilder, StorageClass, Value};
+use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::ScanError;
 
 use super::Part;
 use crate::chunk::Chunk;
 use crate::context::Reservation;
 use crate::spill::{SpillFile, SpilledChunk};
+use crate::value::get_payload;
 use crate::{ExecutionContext, FragmentOutput, Result};
 
 /// A copy on disk of the outputs of one unfinished stream.
@@ -32,6 +37,15 @@ pub struct DuplicateFilter {
     hashers: [RandomState; 2],
     pending_count: usize,
     reservation: Reservation,
+    withheld: Option<WithheldRows>,
+    context: ExecutionContext,
+}
+
+/// Rows that matched no delivered row. If their stream fails too, they count as delivered.
+struct WithheldRows {
+    file: SpillFile,
+    /// Each with the `grouping_index` of its output.
+    chunks: Vec<(SpilledChunk, usize)>,
 }
 
 impl StreamLog {
@@ -63,6 +77,8 @@ impl DuplicateFilter {
             hashers: Default::default(),
             pending_count: 0,
             reservation: context.create_reservation(),
+            withheld: None,
+            context: context.clone(),
         }
     }
 
@@ -111,11 +127,35 @@ impl DuplicateFilter {
         start < equal_end
     }
 
-    pub fn filter_output(&mut self, mut output: FragmentOutput) -> Result<FragmentOutput> {
+    /// Passes the new rows of `output` to `sink`, or withholds them while `pending_count` is not
+    /// zero. The output that matches the last delivered row also releases the withheld ones.
+    pub fn filter_output(
+        &mut self,
+        mut output: FragmentOutput,
+        sink: &mut dyn FnMut(FragmentOutput) -> Result<()>,
+    ) -> Result<()> {
         if self.pending_count == 0 {
-            return Ok(output);
+            return sink(output);
         }
-        let (mut chunk, mut buffer) = (output.part.get_chunk()?, Vec::new());
+        let chunk = self.remove_duplicates(output.part.get_chunk()?);
+        if self.pending_count > 0 {
+            return self.withhold_chunk(&chunk, output.grouping_index);
+        }
+        if let Some(withheld) = self.withheld.take() {
+            for (location, grouping_index) in withheld.chunks {
+                let part = Part::from_chunk(withheld.file.read_chunk(&location)?, 0);
+                sink(FragmentOutput {
+                    grouping_index,
+                    part,
+                })?;
+            }
+        }
+        output.part = Part::from_chunk(chunk, 0);
+        sink(output)
+    }
+
+    fn remove_duplicates(&mut self, mut chunk: Chunk) -> Chunk {
+        let mut buffer = Vec::new();
         let is_new = |row| !self.remove_digest(self.hash_row(&chunk, row, &mut buffer));
         let new_rows: Bitmap = (0..chunk.row_count).map(is_new).collect();
         chunk.row_count = new_rows.count_ones();
@@ -124,12 +164,26 @@ impl DuplicateFilter {
             builder.append_rows(column, new_rows.iter_ones());
             *column = builder.finish().into();
         }
-        output.part = Part::from_chunk(chunk, 0);
-        Ok(output)
+        chunk
     }
 
-    /// Fails if a delivered row did not recur, as when two followers hold a value in different
-    /// physical forms. The client then has that row twice.
+    fn withhold_chunk(&mut self, chunk: &Chunk, grouping_index: usize) -> Result<()> {
+        if chunk.row_count == 0 {
+            return Ok(());
+        }
+        let withheld = match &mut self.withheld {
+            Some(withheld) => withheld,
+            None => self.withheld.insert(WithheldRows {
+                file: SpillFile::create(&self.context)?,
+                chunks: Vec::new(),
+            }),
+        };
+        let location = withheld.file.write_chunk(chunk)?;
+        withheld.chunks.push((location, grouping_index));
+        Ok(())
+    }
+
+    /// Fails if a delivered row did not recur. No row has been passed on since the node failed.
     pub fn check_completion(&self) -> Result<()> {
         if self.pending_count == 0 {
             return Ok(());
@@ -141,14 +195,23 @@ impl DuplicateFilter {
     }
 }
 
-/// Returns bytes in `buffer` that are equal for rows with identical datums.
+/// Returns bytes in `buffer` that are equal only for rows with equal values.
 fn encode_row<'a>(chunk: &Chunk, row: usize, buffer: &'a mut Vec<u8>) -> &'a [u8] {
     buffer.clear();
     for column in &chunk.columns {
         let start = buffer.len();
         let value = column.get_value(row);
-        if value != Value::Null {
-            value.append_datum(buffer);
+        let is_varlena = matches!(
+            (column.get_class(), value),
+            (
+                StorageClass::Varlena | StorageClass::Numeric,
+                Value::Bytes(_)
+            )
+        );
+        // The header size and the compression of a varlena can differ between followers.
+        match is_varlena.then(|| get_payload(value)) {
+            Some(Ok(payload)) => append_long(buffer, &payload),
+            _ => value.append_datum(buffer),
         }
         let len = (buffer.len() - start) as u32 + u32::from(value != Value::Null);
         buffer.extend_from_slice(&len.to_le_bytes());

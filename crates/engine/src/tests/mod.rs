@@ -13,5 +13,6 @@ mod postgres_results;
 mod random_plans;
 mod reference;
 mod resources;
+mod resumption;
 mod staged_generator;
 mod stages;

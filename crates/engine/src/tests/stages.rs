@@ -1,6 +1,4 @@
-//! Tests of plans with several stages: nesting, broadcast, partitioning, spilling and resumption.
-
-use std::sync::Arc;
+//! Tests of plans with several stages: nesting, broadcast, partitioning and spilling.
 
 use lakeshared_plan::AggregateFunction::{Count, Sum};
 use lakeshared_plan::ComparisonOperator::Greater;
@@ -14,11 +12,7 @@ use super::exchange_cluster::ExchangeCluster;
 use super::harness::*;
 use super::reference::{canonicalize, interpret_plan};
 use super::staged_generator::{StagedGenerator, TYPES};
-use crate::chunk::Chunk;
-use crate::exchange::Part;
-use crate::{
-    DuplicateFilter, FragmentOutput, Morsel, NodeLimits, NodeResources, StageLimits, StreamLog,
-};
+use crate::{Morsel, StageLimits};
 
 const TRIPLE_TYPES: [DataType; 3] = [Int8; 3];
 
@@ -321,45 +315,4 @@ fn equal_subplans_run_once() {
         .run_plan(&add_inner_join(groups.clone(), groups))
         .unwrap();
     assert_eq!((rows.len(), cluster.scan_stage_count), (10, 1));
-}
-
-#[test]
-fn duplicate_filter_removes_each_delivered_row_once() {
-    let context =
-        create_context(usize::MAX).with_node_resources(Arc::new(NodeResources::new(NodeLimits {
-            spill_directory: Some(std::env::temp_dir()),
-            ..NodeLimits::default()
-        })));
-    let create_output = |texts: &[Option<&str>]| {
-        let rows: Vec<Row> = texts
-            .iter()
-            .map(|text| vec![text.map_or(Datum::Null, encode_text)])
-            .collect();
-        let Morsel {
-            row_count, columns, ..
-        } = create_morsel(&[DataType::Text], &rows);
-        FragmentOutput {
-            grouping_index: 0,
-            part: Part::from_chunk(Chunk { row_count, columns }, 0),
-        }
-    };
-    let (mut log, mut filter) = (StreamLog::new(&context), DuplicateFilter::new(&context));
-    log.append_output(&create_output(&[Some("a"), None, Some("a"), Some("b")]));
-    filter.add_stream(log).unwrap();
-    let mut filter_rows = |texts| {
-        let chunk = filter
-            .filter_output(create_output(texts))
-            .unwrap()
-            .part
-            .get_chunk()
-            .unwrap();
-        let datums = (0..chunk.row_count).map(|row| chunk.columns[0].get_value(row).to_datum());
-        (datums.collect::<Row>(), filter.check_completion().is_ok())
-    };
-    let repeated_rows = [Some(""), Some("a"), Some("a"), Some("a"), None];
-    assert_eq!(
-        filter_rows(&repeated_rows),
-        (["", "a"].map(encode_text).into(), false)
-    );
-    assert_eq!(filter_rows(&[Some("b"), None]), (vec![Datum::Null], true));
 }

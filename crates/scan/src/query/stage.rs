@@ -133,7 +133,7 @@ impl<'s, 'a> Stage<'s, 'a> {
         let (start_time, mut has_output) = (Instant::now(), false);
         let result = server.run_request((self.create_request)(call), control, &mut |output| {
             has_output = true;
-            sink(self.duplicates.filter_output(output)?)
+            self.duplicates.filter_output(output, sink)
         });
         let result = result.map(|(statistics, store)| {
             self.coordinator.local_outputs.extend(store);
@@ -201,7 +201,7 @@ impl<'s, 'a> Stage<'s, 'a> {
                     (call.log.get_or_insert_with(|| StreamLog::new(context)))
                         .append_output(&output);
                 }
-                sink(self.duplicates.filter_output(output)?)?;
+                self.duplicates.filter_output(output, sink)?;
             }
         }
         let Some((result, duration)) = event.result else {
