@@ -17,6 +17,8 @@ from faults.machines import Disk, Host
 from faults.session import Endpoint
 from harness.cluster import Cluster, get_program, wait_until
 
+# The self-join of `accounts` exceeds half of this, so the scan nodes partition it by hash.
+QUERY_MEMORY_MIB = 2
 # Small caches make pages come from storage nodes and files. Short intervals make flushes, imaging,
 # log trimming, vacuum and GC run many times in a few minutes.
 CLUSTER_OPTIONS = [
@@ -30,10 +32,24 @@ CLUSTER_OPTIONS = [
     "--config=storage.page_cache_mib=4",
     "--config=storage.target_log_file_count=4",
     "--config=scan.worker_threads=2",
+    f"--config=scan.query_memory_mib={QUERY_MEMORY_MIB}",
+    "--config=scan.table_memory_mib=256",
     "--set=max_connections=300",
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",
 ]
+# The roles whose members can change. Each has two members and one spare node.
+SHARDED_ROLES = ("storage", "scan")
+SPARE_NODE_ENTRY = """
+[[nodes]]
+name = "{role}3"
+role = "{role}"
+address = "127.0.0.1:{port}"
+metrics_address = "127.0.0.1:{metrics_port}"
+"""
+FIRST_SPARE_PORT = 17000
+# These evict columns all the time. The other scan node keeps them, and so its cached aggregates.
+EVICTING_NODES = ("scan2", "scan3")
 # The roles whose disks hold nothing durable.
 CACHE_ROLES = ("writer", "reader", "storage", "scan")
 CRASH_PATTERN = re.compile(r"panicked at|terminated by signal (4|7|8|11)\b|TRAP:")
@@ -104,6 +120,12 @@ class IsolatedCluster:
         self.local.start(*CLUSTER_OPTIONS, f"--set=shared_buffers={shared_buffers}")
         self.local.stop()
         config_text = self.local.config_path.read_text()
+        for index, role in enumerate(SHARDED_ROLES):
+            port_number = FIRST_SPARE_PORT + 2 * index
+            config_text += SPARE_NODE_ENTRY.format(
+                role=role, port=port_number, metrics_port=port_number + 1
+            )
+            (directory / "nodes" / f"{role}3").mkdir()
         self.nodes: dict[str, Node] = {}
         self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": []}
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
@@ -118,8 +140,21 @@ class IsolatedCluster:
                 )
                 self.endpoints[node.role].append(Endpoint(node.name, dsn))
         self.local.config_path.write_text(config_text)
+        self.spare_nodes = [self.nodes[f"{role}3"] for role in SHARDED_ROLES]
+        self.limit_table_memory(config_text)
         for node in self.nodes.values():
             node.start()
+
+    def limit_table_memory(self, config_text: str) -> None:
+        config_text, match_count = re.subn(
+            r"(?m)^table_memory_mib = \d+$", "table_memory_mib = 1", config_text
+        )
+        if match_count != 1:
+            raise ValueError(f"cluster.toml has {match_count} table_memory_mib keys, expected 1")
+        config_path = self.local.directory / "evicting.toml"
+        config_path.write_text(config_text)
+        for name in EVICTING_NODES:
+            self.nodes[name].config_path = config_path
 
     def list_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role in roles]

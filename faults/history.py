@@ -80,6 +80,13 @@ class Incident:
 
 
 @dataclass
+class Activity:
+    """Evidence that the run exercised a mechanism that clients cannot see."""
+
+    kind: str
+
+
+@dataclass
 class FinalState:
     """All rows after the last client stopped, with the columns in `faults.schema`."""
 
@@ -88,10 +95,10 @@ class FinalState:
     accounts: Rows
 
 
-Record = Write | Read | Fault | Recovery | Incident | FinalState
+Record = Write | Read | Fault | Recovery | Incident | Activity | FinalState
 RECORD_TYPES = {
     record_type.__name__: record_type
-    for record_type in (Write, Read, Fault, Recovery, Incident, FinalState)
+    for record_type in (Write, Read, Fault, Recovery, Incident, Activity, FinalState)
 }
 
 
@@ -102,6 +109,7 @@ class History:
     faults: list[Fault] = field(default_factory=list)
     recoveries: list[Recovery] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
+    activities: list[Activity] = field(default_factory=list)
     final_states: list[FinalState] = field(default_factory=list)
 
     def list_acknowledged_writes(self) -> list[Write]:
@@ -141,6 +149,8 @@ def load_history(directory: Path) -> History:
                     history.recoveries.append(record)
                 case Incident():
                     history.incidents.append(record)
+                case Activity():
+                    history.activities.append(record)
                 case FinalState():
                     history.final_states.append(record)
     history.writes = sorted(writes.values(), key=lambda write: write.invoked_at)

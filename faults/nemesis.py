@@ -9,10 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import TypeVar
 
+from faults.activities import PLACEMENT_CHANGE, list_scan_activities
 from faults.clients import Progress
-from faults.cluster import CACHE_ROLES, Node
-from faults.history import Recovery
+from faults.cluster import CACHE_ROLES, SHARDED_ROLES, Node
+from faults.history import Activity, Recovery
 from faults.injector import DISK_LOSS_KINDS, KINDS_BY_ROLE, Injector, print_event
+from faults.placement import PlacementChange
 from faults.rules import RECOVERING_KINDS, RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
 from harness.cluster import wait_until
 
@@ -24,6 +26,7 @@ SCENARIO_COUNTS = {
     "leave_stale_log_majority": 1,
     "replace_shard_owner": 1,
     "resume_former_shard_owner": 1,
+    "replace_sharded_nodes": 1,
     "stall_scan_nodes": 1,
     "lose_all_caches": 1,
     "lose_power_everywhere": 1,
@@ -62,6 +65,8 @@ class Nemesis:
             self.injector.scenario = name
             getattr(self, name)()
             self.wait_for_recovery()
+            for kind in list_scan_activities(self.cluster):
+                self.injector.recorder.append(Activity(kind))
         self.wait_for_redundancy()
         self.wait_for_garbage_collection()
 
@@ -125,14 +130,21 @@ class Nemesis:
         return sorted(writers, key=lambda node: -self.progress.get_event_time(node.name))
 
     def shuffle_nodes(self, role: str) -> list[Node]:
-        nodes = self.cluster.list_nodes(role)
+        """Returns the members of `role` in random order."""
+        nodes = [n for n in self.cluster.list_nodes(role) if n not in self.cluster.spare_nodes]
         return self.random.sample(nodes, len(nodes))
 
-    def combine_faults(self) -> None:
-        """Overlaps up to four faults on different nodes. At most one log disk is lost."""
+    def combine_faults(self, target_node: Node | None = None) -> None:
+        """Overlaps up to four faults on different nodes. At most one log disk is lost.
+
+        `target_node`, a storage or scan node, gets an additional fault.
+        """
         candidates = {role: self.shuffle_nodes(role) for role in KINDS_BY_ROLE}
         candidates["writer"] = self.get_writers()
         faults = []
+        if target_node:
+            candidates[target_node.role].remove(target_node)
+            faults.append((self.random.choice(KINDS_BY_ROLE[target_node.role]), target_node))
         loses_log_disk = False
         for role, kind in itertools.islice(self.role_kinds, self.random.randint(2, 4)):
             is_log_disk_loss = role == "log" and kind in DISK_LOSS_KINDS
@@ -220,6 +232,25 @@ class Nemesis:
                 store = self.cluster.nodes["store"]
                 stack.enter_context(self.inject_fault("failing_uploads", store))
             self.sleep_between(1, 3)
+
+    def replace_sharded_nodes(self) -> None:
+        """Adds the spare storage and scan nodes, then removes one previous member of each role."""
+        removed_nodes = [self.shuffle_nodes(role)[0] for role in SHARDED_ROLES]
+        added_nodes, self.cluster.spare_nodes = self.cluster.spare_nodes, []
+        self.change_placement("add-nodes", added_nodes)
+        self.change_placement("remove-nodes", removed_nodes)
+        self.cluster.spare_nodes = removed_nodes
+
+    def change_placement(self, subcommand: str, nodes: list[Node]) -> None:
+        """Injects faults while the command runs, and repeats it if it fails or is killed."""
+        print_event(f"{subcommand} {[node.name for node in nodes]}")
+        change = PlacementChange(self.cluster.local, subcommand, [node.name for node in nodes])
+        self.sleep_between(0, 2.5)
+        if self.random.random() < 0.3:
+            change.kill_command()
+        self.combine_faults(self.random.choice(nodes))
+        self.wait_until(change.poll_and_retry, f"{subcommand} succeeds")
+        self.injector.recorder.append(Activity(PLACEMENT_CHANGE))
 
     def stall_scan_nodes(self) -> None:
         """Scan nodes still get queries, but none of the WAL that their snapshots need."""

@@ -18,6 +18,7 @@ REPORTED_ERROR_COUNT = 20
 class Report:
     fault_counts: Counter[str] = field(default_factory=Counter)  # By kind.
     role_counts: Counter[str] = field(default_factory=Counter)
+    activity_counts: Counter[str] = field(default_factory=Counter)
     operation_counts: Counter[str] = field(default_factory=Counter)
     error_counts: Counter[str] = field(default_factory=Counter)
     durations: dict[str, list[float]] = field(default_factory=lambda: defaultdict(list))
@@ -29,6 +30,7 @@ class Report:
         for fault in history.faults:
             self.fault_counts[fault.kind] += 1
             self.role_counts.update({node.rstrip("0123456789") for node in fault.nodes})
+        self.activity_counts.update(activity.kind for activity in history.activities)
         for write in history.writes:
             if write.writer:  # Otherwise the client could not connect.
                 self.add_operation("write", write)
@@ -66,6 +68,7 @@ class Report:
         for title, counts in (
             ("Faults by kind", sorted(self.fault_counts.items())),
             ("Faults by role", sorted(self.role_counts.items())),
+            ("Activities", sorted(self.activity_counts.items())),
             ("Operations", sorted(self.operation_counts.items())),
             ("Most frequent errors", self.error_counts.most_common(REPORTED_ERROR_COUNT)),
         ):

@@ -8,9 +8,10 @@ import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
+from faults.activities import PUSHED_JOINS, are_joins_pushed_down
 from faults.cluster import CACHE_ROLES, IsolatedCluster
 from faults.final_state import READ_ERRORS, create_tables, read_final_states
-from faults.history import History, Incident, Recorder, load_history
+from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
 from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
 from faults.nemesis import SCENARIO_COUNTS, Nemesis
@@ -65,6 +66,8 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
     try:
         for state in read_final_states(writers, cluster.local):
             recorder.append(state)
+        if are_joins_pushed_down(writers):
+            recorder.append(Activity(PUSHED_JOINS))
     except READ_ERRORS as error:
         recorder.append(Incident(time.monotonic(), f"cannot read the final state: {error}"))
     injector.restart_exited_nodes()

@@ -30,19 +30,34 @@ CREATE_TABLES = f"""
     FROM generate_series(1, {ACCOUNT_COUNT}) account_id
 """
 
-READ_PATHS = ("index", "pages", "columnar", "auto")
+READ_PATHS = ("index", "pages", "columnar", "auto", "join")
 # Reads only the snapshot's LSN. It needs no page, so a writer that is cut off can still run it.
 LSN_PATH = "lsn"
-COLUMNAR_SETTINGS = {"index": "off", "pages": "off", "columnar": "require", "auto": "auto"}
+COLUMNAR_SETTINGS = {
+    "index": "off",
+    "pages": "off",
+    "columnar": "require",
+    "auto": "auto",
+    "join": "require",
+}
 
 # Each query returns an array of integers for each row. Those that start with `lane` and the lane's
-# last sequence number identify the snapshot.
+# last sequence number identify the snapshot. The aggregate cache applies to the two totals.
 SCAN_QUERIES = {
     "lanes": """SELECT ARRAY[lane, max(sequence), count(*), sum(token)]
                 FROM entries GROUP BY lane""",
     "account_totals": """SELECT ARRAY[count(*), sum(balance), sum(balance * account_id),
                                       sum(version)] FROM accounts""",
     "recent_totals": "SELECT ARRAY[count(*), coalesce(sum(token), 0)] FROM recent_entries",
+}
+# These return the same totals as `SCAN_QUERIES` only if each row has exactly one match.
+JOIN_QUERIES = {
+    **SCAN_QUERIES,
+    "account_totals": """SELECT ARRAY[count(*), sum(a.balance), sum(b.balance * a.account_id),
+                                      sum(b.version)]
+                         FROM accounts a JOIN accounts b USING (holder)""",
+    "recent_totals": """SELECT ARRAY[count(*), coalesce(sum(entries.token), 0)]
+                        FROM recent_entries JOIN entries USING (lane, sequence)""",
 }
 INDEX_QUERIES = {
     "last_entries": f"""SELECT ARRAY[last_entry.lane, sequence, token]
@@ -66,7 +81,7 @@ def build_read(path: str, account_ids: list[int]) -> str:
     if path == LSN_PATH:
         return "SELECT lakeshared.snapshot_lsn(), '{}'"
     queries = {
-        **(INDEX_QUERIES if path == "index" else SCAN_QUERIES),
+        **{"index": INDEX_QUERIES, "join": JOIN_QUERIES}.get(path, SCAN_QUERIES),
         "accounts": f"""SELECT ARRAY[{ACCOUNT_COLUMNS}] FROM accounts
                         WHERE account_id IN ({", ".join(map(str, account_ids))})""",
     }

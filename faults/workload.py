@@ -34,9 +34,10 @@ def create_writer_clients(endpoints: list[Endpoint], seed: int, progress: Progre
     write_options = [
         create_failover_options(f"write-{index}", 0.03) for index in range(FAILOVER_LANE_COUNT)
     ]
+    think_times = {"index": 0.02, "pages": 0.5, "columnar": 0.03, "auto": 0.5, "join": 0.2}
     clients: list[Client] = [
         ReadClient(create_failover_options(f"read-{path}", think_time), seed, progress, (path,))
-        for path, think_time in {"index": 0.02, "pages": 0.5, "columnar": 0.03, "auto": 0.5}.items()
+        for path, think_time in think_times.items()
     ]
     clients.append(
         ReadClient(create_failover_options("read-all", 0.3), seed, progress, READ_PATHS, 0.001)

@@ -53,7 +53,20 @@ The runs also showed that a writer exited when its disk was full. It now retries
 | GC ignores pins | 11, 10 | A rule about refusals. The bug gives no wrong answer |
 | No lease check | 379, 319 | Missed at first; with 2 MB of buffers a cut-off writer presumably blocks on pages. Added reads that need no page, and a partition from the log alone |
 | No manifest fencing | Stuck in both | Missed at first: the check against a decreasing covered LSN is a second fence. The bug now removes both, and the successor is down when the former owner returns |
+| Stale aggregate cache | 1338 in one run | |
 | No freshness wait | 20, 0 by `freshness` | Three other rules reported it in both runs, but scan nodes rarely lag. A scenario now cuts them off from the log |
+
+## Garbage collection on an idle cluster
+
+`test_long_scans.py` once timed out under load while it waited for the deletion of replaced images. The
+first guess was that some stripes had not been imaged again, and a flush was added. That was not
+sufficient. With that flush delayed until the cluster was idle, 8 of 55 images remained for 75 s, and
+one more WAL record had them deleted within 4 s. A pin keeps the files of every manifest that covered
+its LSN, and the pins of an idle cluster stay at the last LSN. On a fast machine a later background
+record hides this.
+
+Restore depends on that rule, and the delay ends with the next WAL record, so the rule stays. A second
+kind of pin that holds only the history floor was not built. Tests that wait for a deletion now write WAL.
 
 ## A pause that had not begun
 

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from faults.activities import ACTIVITY_KINDS
 from faults.injector import KINDS_BY_ROLE
 from faults.nemesis import SCENARIO_COUNTS
 from faults.report import Report
@@ -21,6 +22,7 @@ def test_guarantees_hold_under_every_kind_of_fault(tmp_path):
     assert not report.violations
     assert set(report.fault_counts) == set().union(*KINDS_BY_ROLE.values())
     assert set(report.role_counts) == set(KINDS_BY_ROLE)
+    assert set(report.activity_counts) == set(ACTIVITY_KINDS)
     assert report.operation_counts["write unknown"] > 0
     assert report.durations["writer failover"]
     assert report.durations["first refusal without a majority"]

@@ -96,6 +96,7 @@ def history():
                 as_of=100,
                 snapshot_requested_at=0,
             ),
+            build_read("join", 33, 300, [11, 22, 33]),
         ],
         recoveries=[Recovery(0)],
         final_states=build_final_states([11, 22, 33]),
@@ -205,6 +206,10 @@ def scan_different_balance(history):
     history.reads[4].results["accounts"][0][1] += 1
 
 
+def join_row_twice(history):
+    history.reads[8].results["account_totals"][0][0] += 1
+
+
 def acknowledge_on_deposed_writer(history):
     history.writes[0].completed_at = 11
     history.writes[1] = build_write(22, 11.5, 12, writer="writer2", writer_start_time="second")
@@ -282,6 +287,7 @@ VIOLATIONS = {
     change_final_balance: {"account_versions"},
     duplicate_final_entry: {"account_versions"},
     scan_different_balance: {"path_agreement", "snapshot_contents"},
+    join_row_twice: {"path_agreement", "snapshot_contents"},
     acknowledge_on_deposed_writer: {"single_writer"},
     acknowledge_without_majority: {"majority"},
     acknowledge_during_successive_faults_of_the_same_nodes: {"majority"},

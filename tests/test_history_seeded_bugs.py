@@ -21,6 +21,7 @@ SEEDED_BUGS = {
     "no_lease_check": ("replace_writer", 7, "lsn_freshness"),
     "early_acknowledgement": ("lose_log_majority", 2, "majority"),
     "no_freshness_wait": ("stall_scan_nodes", 2, "freshness"),
+    "stale_aggregate_cache": ("stall_scan_nodes", 2, "snapshot_contents"),
     "unordered_visibility": ("combine_faults", 2, "snapshot_order"),
 }
 
