@@ -66,3 +66,20 @@ Returning one million rows, in milliseconds of the backend's CPU time, two alter
 Two risks were found by reasoning, and have tests. A CTE with a floating-point sum can differ between two
 evaluations, so `total = (SELECT max(total) ...)` could match nothing. And a snapshot from before a unique
 index can see duplicates, so plans that rely on the index use the row path then.
+
+## Hidden rows
+
+Keeping expressions that can raise errors behind a policy was not enough. Comparing each outcome and
+row path before and after deleting the hidden rows showed these leaks:
+
+| Leak | Fix |
+|---|---|
+| A leakproof condition preceded the policy, and scan nodes refused it for a hidden TOAST pointer | Policies come first. A barrier view's conditions cannot be told from the user's, so it uses the row path if the table has TOAST data |
+| A policy ran in PostgreSQL, and `Rows Removed by Filter` counted the hidden rows that matched a pushed condition | Nothing precedes it |
+| The policy `a = f()` and the condition `a = 1` became `a = 1` and a join condition `f() = 1`, so the scan read another tenant's rows | That join stays in PostgreSQL |
+| The same with an outer reference for `1`: decorrelation moved both equalities into the join | Equalities that derive from a policy are not moved |
+| Semi-join reduction took its keys from below a policy's subquery | It takes them from above |
+
+A policy with a subquery is also no longer reordered with other joins, although no query was found
+whose outcome showed that order. `Row Path Reason` omits the messages of scan nodes. What these
+restrictions cost was not measured.

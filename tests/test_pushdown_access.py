@@ -36,6 +36,54 @@ SETUP_SQL = """
     CREATE TABLE numbers AS SELECT n AS id, 0 AS zero FROM generate_series(1, 100000) n;
     ANALYZE
 """
+# Even IDs are visible. The odd ones have notes that are not numbers, and one has a TOAST pointer.
+HIDDEN_ROWS_SQL = """
+    CREATE TABLE records WITH (autovacuum_enabled = off) AS
+    SELECT n AS id, n % 2 AS tenant, 0 AS reader, ''::text AS document,
+           CASE WHEN n % 2 = 0 THEN n::text ELSE 'secret' || n END AS note
+    FROM generate_series(1, 20000) n;
+    ALTER TABLE records ALTER document SET STORAGE EXTERNAL;
+    UPDATE records SET document = repeat('x', 10000) WHERE id = 7;
+    CREATE TABLE hidden_records (LIKE records INCLUDING STORAGE);
+    INSERT INTO hidden_records SELECT * FROM records WHERE tenant = 1;
+    CREATE TABLE members AS SELECT n * 2 AS id FROM generate_series(1, 10000) n;
+    CREATE TABLE guesses AS SELECT generate_series(1, 10) AS id;
+    CREATE TABLE many_guesses AS
+    SELECT n AS id, CASE WHEN n = 7 THEN 'guess' ELSE '1' END AS note
+    FROM generate_series(1, 100000) n;
+    CREATE FUNCTION is_member(int) RETURNS bool LANGUAGE plpgsql STABLE
+    AS 'BEGIN RETURN $1 % 2 = 0; END';
+    CREATE TABLE notes AS SELECT id, note FROM records;
+    CREATE VIEW totals WITH (security_barrier) AS
+    SELECT (SELECT sum(note::int) FROM notes n WHERE n.id = g.id * 2) AS total FROM guesses g;
+    GRANT SELECT ON members, guesses, many_guesses, totals TO clerk
+"""
+VISIBILITY_CONDITIONS = {
+    "arithmetic": "id % 2 + 0 = 0",
+    "setting": "tenant = current_setting('application.tenant')::int",
+    "columns": "tenant = reader",
+    "function": "is_member(id)",
+    "in": "id IN (SELECT id FROM members)",
+    "exists": "EXISTS (SELECT FROM members m WHERE m.id = records.id)",
+    "aggregate": "(SELECT count(*) FROM members m WHERE m.id = records.id) > 0",
+    "scalar": "tenant = (SELECT min(id) - 2 FROM members)",
+}
+HIDDEN_ROW_QUERIES = {
+    "filter": "SELECT count(*) FROM {} WHERE note::int > 0",
+    "toast": "SELECT count(*) FROM {} WHERE id < 8 AND document > 'a'",
+    "division": "SELECT count(*) FROM {} WHERE 1 / (id - 7) = 0",
+    "hidden_key": "SELECT count(*) FROM {} WHERE note = 'secret7'",
+    "other_tenant": "SELECT count(*) FROM {} r JOIN members m ON m.id = r.id + 1"
+    " WHERE tenant = 1 AND note::int > 0",
+    "correlated_filter": "SELECT count(*) FROM guesses g WHERE id = 1 OR EXISTS"
+    " (SELECT FROM {} r WHERE tenant = g.id AND r.id > g.id AND r.note::int > 0)",
+    "correlated_aggregate": "SELECT sum((SELECT sum(r.note::int) FROM {} r WHERE tenant = g.id))"
+    " FROM guesses g",
+    "join_order": "SELECT count(*) FROM {} r JOIN many_guesses g USING (id) WHERE r.id < 2000"
+    " AND g.id % 7 = 0 AND CASE WHEN g.id NOT IN (TABLE members) THEN g.note::int > 0 END",
+    "reduction": "SELECT sum((SELECT sum(g.note::int) FROM many_guesses g WHERE g.id = r.id))"
+    " FROM {} r WHERE id < 20",
+}
 # 10^15 pairs, which no machine finishes.
 ENDLESS_SQL = """
     SELECT count(*) FROM numbers a JOIN numbers b USING (zero) JOIN numbers c USING (zero)
@@ -47,12 +95,26 @@ ENDLESS_SQL = """
 def create_tables(cluster):
     with cluster.connect(columnar="off") as connection:
         connection.execute(SETUP_SQL)
+        connection.execute(HIDDEN_ROWS_SQL)
+        for name, condition in VISIBILITY_CONDITIONS.items():
+            connection.execute(f"""
+                CREATE VIEW barrier_{name} WITH (security_barrier) AS
+                SELECT * FROM records WHERE {condition};
+                CREATE TABLE policy_{name} (LIKE records INCLUDING STORAGE)
+                WITH (autovacuum_enabled = off);
+                INSERT INTO policy_{name} TABLE records;
+                ALTER TABLE policy_{name} ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY visible_rows ON policy_{name}
+                USING ({condition.replace("records.", f"policy_{name}.")});
+                GRANT SELECT ON barrier_{name}, policy_{name} TO clerk
+            """)
+        connection.execute("CREATE INDEX ON members (id); ANALYZE")
 
 
 @pytest.fixture
 def clerk(cluster):
     with cluster.connect(columnar="require") as connection:
-        connection.execute("SET ROLE clerk")
+        connection.execute("SET ROLE clerk; SET application.tenant = 0")
         yield connection
 
 
@@ -131,6 +193,64 @@ def test_a_function_never_receives_hidden_rows(clerk, name):
     clerk.execute(f"SELECT count(*) FROM {name} WHERE leak(note)")
     assert len(notices) >= 45
     assert all(notice.isdigit() for notice in notices)
+
+
+def test_a_leakproof_condition_precedes_a_cheaper_function_after_a_policy(clerk):
+    notices = []
+    clerk.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    clerk.execute("SELECT count(*) FROM accounts WHERE leak(note) AND id < 3")
+    assert notices == ["2"]
+
+
+def observe_query(connection, sql):
+    """Returns the outcome of `sql`, and the row path reasons in its plan if it succeeds."""
+    outcome = get_outcome(connection, sql, set())
+    scans = [] if outcome.sqlstate else list_columnar_scans(connection, sql)
+    return outcome, [scan["Row Path Reason"] for scan in scans if "Row Path Reason" in scan]
+
+
+@pytest.mark.parametrize("name", VISIBILITY_CONDITIONS)
+@pytest.mark.parametrize("kind", ["policy", "barrier"])
+def test_hidden_rows_change_no_outcome_or_row_path(cluster, clerk, kind, name):
+    def observe_queries():
+        return {
+            query_name: observe_query(clerk, template.format(f"{kind}_{name}"))
+            for query_name, template in HIDDEN_ROW_QUERIES.items()
+        }
+
+    table_name = f"policy_{name}" if kind == "policy" else "records"
+    observations = observe_queries()
+    cluster.query(f"DELETE FROM {table_name} WHERE tenant = 1")
+    try:
+        expected_observations = observe_queries()
+    finally:
+        cluster.query(f"INSERT INTO {table_name} TABLE hidden_records")
+    assert observations == expected_observations
+
+
+def test_a_policy_with_a_subquery_precedes_a_selective_join(clerk):
+    [scan] = list_columnar_scans(clerk, "SELECT count(*) FROM policy_in JOIN guesses USING (id)")
+    assert "(policy_in NULL AWARE MARK JOIN" in scan["Relations"]
+
+
+def test_the_row_path_of_a_barrier_does_not_show_which_hidden_row_matches(clerk):
+    sql = "SELECT count(*) FROM barrier_arithmetic WHERE id BETWEEN {0} AND {0} AND document > 'a'"
+    assert observe_query(clerk, sql.format(7)) == observe_query(clerk, sql.format(9))
+
+
+def test_explain_shows_no_error_message_for_a_hidden_row(clerk):
+    outcome, reasons = observe_query(clerk, "SELECT sum(total) FROM totals")
+    assert outcome.rows == {(b"110",): 1}
+    assert set(reasons) == {"scan nodes refused or failed, possibly for a hidden row"}
+
+
+@pytest.mark.parametrize("name", ["policy_function", "barrier_function"])
+def test_explain_does_not_count_the_hidden_rows_that_match(clerk, name):
+    [[matching_scan], [other_scan]] = [
+        list_columnar_scans(clerk, f"SELECT id FROM {name} WHERE note = '{note}'")
+        for note in ("secret7", "absent")
+    ]
+    assert matching_scan["Rows Removed by Filter"] == other_scan["Rows Removed by Filter"]
 
 
 def test_a_cached_plan_follows_the_role_and_its_grants(cluster, clerk):

@@ -372,3 +372,11 @@ pub struct SyncWrapper<T>(pub T);
 
 // SAFETY: The tables are immutable, and their pointers refer to static data.
 unsafe impl<T> Sync for SyncWrapper<T> {}
+
+/// # Safety
+/// `range_table` must be a list of range table entries.
+pub unsafe fn has_security_barrier(range_table: *mut pg_sys::List) -> bool {
+    // SAFETY: The caller guarantees the element type.
+    let entries = unsafe { read_list::<pg_sys::RangeTblEntry>(range_table) };
+    entries.iter().any(|entry| entry.security_barrier)
+}

@@ -23,6 +23,8 @@ pub struct Condition {
     /// The tables and subqueries that `clause` reads.
     pub range_indexes: Vec<i32>,
     pub can_raise_error: bool,
+    /// Whether it is a row security policy, or an equality that PostgreSQL derived from one.
+    pub is_policy: bool,
     pub selectivity: f64,
     /// It is set if `clause` is an equality operator that a hash join can use.
     pub key_operands: Option<[KeyOperand; 2]>,
@@ -62,6 +64,7 @@ pub struct TableSource {
     /// children after pruning.
     pub leaf_oids: Vec<Oid>,
     pub unique_indexes: Vec<UniqueIndex>,
+    pub has_row_security: bool,
     pub block_count: u64,
     pub tuple_count: f64,
 }
@@ -141,6 +144,11 @@ impl Source {
             join.probe.walk(visit);
             join.build.walk(visit);
         }
+    }
+
+    /// Returns whether `input` has rows that row security hides, and that only `predicates` remove.
+    pub fn has_policy(&self) -> bool {
+        self.predicates.iter().any(|predicate| predicate.is_policy)
     }
 
     /// Returns the table or subquery at the bottom of the probe sides.

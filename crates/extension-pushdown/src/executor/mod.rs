@@ -4,6 +4,7 @@ mod activity;
 mod constants;
 mod deparse;
 mod explain;
+mod hidden_rows;
 mod rows;
 mod scan;
 mod snapshot;

@@ -11,12 +11,13 @@ use pgrx::{PgMemoryContexts, PgTupleDesc};
 
 use super::activity::count_table_reads;
 use super::constants::RuntimeConstant;
+use super::hidden_rows::{has_row_security, may_test_toasted_value};
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::snapshot::get_scan_lsn;
 use super::{raise_required_error, raise_scan_error};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::fragment::Fragment;
-use crate::nodes::{Pointer, read_list};
+use crate::nodes::{Pointer, has_security_barrier, read_list};
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE, record_freshness_wait};
 use crate::source::Input;
 use crate::translate::translate_fragment;
@@ -168,8 +169,24 @@ impl ColumnarScan {
         if !is_required && UNAVAILABLE_STATEMENT_TIME.get() == statement_time {
             return self.use_row_path("the scan nodes are unavailable".to_owned());
         }
+        if self.lsn.is_ok()
+            && self.has_barrier_view()
+            && may_test_toasted_value(&self.fragment.source)
+        {
+            let reason = "a condition may read a hidden value in a TOAST table".to_owned();
+            self.phase = Phase::RowPath { reason };
+            return;
+        }
         match self.send_query() {
             Ok(()) => count_table_reads(&self.fragment.source, 1, 0),
+            // The message, and in `require` mode the failure itself, can depend on a hidden row.
+            Err(ScanError::Refused(_) | ScanError::Sql { .. })
+                if self.lsn.is_ok()
+                    && (self.has_barrier_view() || has_row_security(&self.fragment.source)) =>
+            {
+                let reason = "scan nodes refused or failed, possibly for a hidden row".to_owned();
+                self.phase = Phase::RowPath { reason };
+            }
             Err(ScanError::Refused(reason)) => self.use_row_path(reason),
             // Scan nodes may evaluate an expression for rows that PostgreSQL never reaches, so the
             // row path decides whether the query fails.
@@ -237,6 +254,12 @@ impl ColumnarScan {
         totals.tail_row_count += statistics.tail_row_count;
         totals.cached_row_count += statistics.cached_row_count;
         self.phase = Phase::Finished;
+    }
+
+    /// Returns whether any part of the statement reads a security barrier view.
+    fn has_barrier_view(&self) -> bool {
+        // SAFETY: The node has an executor state, with the statement's range table.
+        unsafe { has_security_barrier((*self.node.ss.ps.state).es_range_table) }
     }
 
     /// In `require` mode, any other row path reads tables through indexes or further ColumnarScans.

@@ -6,7 +6,7 @@ use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
 
 use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
 use super::{Description, ResidualCondition};
-use crate::nodes::{Expr, Pointer, read_list};
+use crate::nodes::{Expr, Pointer, has_security_barrier, read_list};
 use crate::planner::{Rel, Root};
 use crate::source::{Condition, Input, KeyOperand, Source};
 use crate::translate::{Unsupported, check_join_key, check_predicate};
@@ -15,7 +15,8 @@ use crate::translate::{Unsupported, check_join_key, check_predicate};
 const MIN_SELECTIVITY: f64 = 1e-15;
 
 /// Sorts conditions as the executor does: by security level and then by cost. A cheap, leakproof
-/// condition can precede security conditions.
+/// condition has the lowest level, but here it still follows the policies, because scan nodes can
+/// refuse it for the value of a hidden row.
 ///
 /// # Safety
 /// `list` must hold `RestrictInfo` nodes of `root`.
@@ -38,11 +39,27 @@ pub unsafe fn list_sorted_conditions(root: Root, list: *mut List) -> Vec<Pointer
         // The bits of a non-negative float sort like its value.
         (
             !condition.pseudoconstant,
+            !is_policy(root, *condition),
             security_level,
             cost.per_tuple.to_bits(),
         )
     });
     conditions
+}
+
+pub fn is_policy(root: Root, condition: Pointer<RestrictInfo>) -> bool {
+    condition.security_level < root.qual_security_level
+}
+
+/// Returns whether `root` can be part of a security barrier view. The planner links a subquery to
+/// its range table entry only after planning it, so any barrier in an enclosing level counts.
+fn is_below_security_barrier(root: Root) -> bool {
+    // SAFETY: `parent_root` is null or a query level, whose `parse` is its query.
+    unsafe {
+        Pointer::from_nullable(root.parent_root).is_some_and(|parent| {
+            has_security_barrier((*parent.parse).rtable) || is_below_security_barrier(parent)
+        })
+    }
 }
 
 pub fn get_clause(condition: Pointer<RestrictInfo>) -> Expr {
@@ -108,6 +125,7 @@ pub fn build_condition(
         clause,
         range_indexes,
         can_raise_error,
+        is_policy: false,
         selectivity,
         key_operands,
     })
@@ -120,6 +138,7 @@ pub fn add_predicate(
     source: &Source,
     clause: Expr,
     selectivity: f64,
+    is_policy: bool,
     scope: SubplanScope,
 ) -> Result<(Source, bool), Unsupported> {
     let lowered = lower_subplans(root, source.clone(), clause, scope)?;
@@ -127,7 +146,10 @@ pub fn add_predicate(
     let condition = build_condition(lowered.expression, selectivity, count_distinct)?;
     let can_raise_error = lowered.can_raise_error || condition.can_raise_error;
     let mut source = lowered.source;
-    source.predicates.push(condition);
+    source.predicates.push(Condition {
+        is_policy,
+        ..condition
+    });
     Ok((source, can_raise_error))
 }
 
@@ -141,10 +163,11 @@ impl Description {
 
     /// A condition moves ahead of a residual one only if that has no visible effect: it raises no
     /// error for a row that the residual condition hides, and changes no volatile function's call
-    /// count.
+    /// count. None precedes a policy, since `EXPLAIN` would count the hidden rows that satisfy it.
     pub fn check_reordering(&self, can_raise_error: bool) -> Result<(), Unsupported> {
-        let blocks_reordering =
-            |earlier: &ResidualCondition| can_raise_error || earlier.clause.is_volatile();
+        let blocks_reordering = |earlier: &ResidualCondition| {
+            can_raise_error || earlier.is_policy || earlier.clause.is_volatile()
+        };
         match self.residual_conditions.iter().any(blocks_reordering) {
             true => Err(Unsupported::new(
                 "a condition that must follow one in PostgreSQL",
@@ -161,14 +184,18 @@ impl Description {
         scope: SubplanScope,
     ) {
         let (clause, selectivity) = (get_clause(condition), get_selectivity(root, condition));
-        let result = add_predicate(root, &self.source, clause, selectivity, scope).and_then(
-            |(source, can_raise_error)| self.check_reordering(can_raise_error).map(|()| source),
-        );
+        let is_policy = is_policy(root, condition);
+        let result = add_predicate(root, &self.source, clause, selectivity, is_policy, scope)
+            .and_then(|(source, can_raise_error)| {
+                self.check_reordering(can_raise_error).map(|()| source)
+            });
         match result {
             Ok(source) => self.source = source,
-            Err(reason) => self
-                .residual_conditions
-                .push(ResidualCondition { clause, reason }),
+            Err(reason) => self.residual_conditions.push(ResidualCondition {
+                clause,
+                is_policy,
+                reason,
+            }),
         }
     }
 }
@@ -183,7 +210,7 @@ pub fn apply_restrictions(
     // SAFETY: The list holds `RestrictInfo` nodes.
     let conditions = unsafe { list_sorted_conditions(root, rel.baserestrictinfo) };
     let (input_row_count, input_cost) = (source.row_count, source.cost);
-    let mut description = Description::new(source);
+    let mut description = Description::new(source.clone());
     let mut other_selectivity = 1.0;
     for &condition in &conditions {
         let predicate_count = description.source.predicates.len();
@@ -192,6 +219,20 @@ pub fn apply_restrictions(
         if matches!(source.input, Input::Join(_)) || source.predicates.len() == predicate_count {
             other_selectivity *= get_selectivity(root, condition);
         }
+    }
+    // The view's conditions cannot be told from those that the planner has moved into the view.
+    if let Some(residual) = description.residual_conditions.first()
+        && is_below_security_barrier(root)
+    {
+        let build_residual = |&condition| ResidualCondition {
+            clause: get_clause(condition),
+            is_policy: true,
+            reason: residual.reason.clone(),
+        };
+        return Description {
+            source,
+            residual_conditions: conditions.iter().map(build_residual).collect(),
+        };
     }
     // PostgreSQL's estimate accounts for ranges and partitions, but includes the conditions that
     // are residual or above a join.

@@ -16,10 +16,11 @@ use crate::source::{Condition, Input, Source, SubquerySource};
 use crate::translate::Unsupported;
 
 /// Removes and returns the conditions that contain one of `parameter_ids`, except those whose rows
-/// do not reach the output of `source` directly.
+/// do not reach the output of `source` directly. A policy stays, since other expressions follow it.
 pub fn remove_correlated_conditions(source: &mut Source, parameter_ids: &[i32]) -> Vec<Condition> {
-    let is_correlated =
-        |condition: &mut Condition| condition.clause.contains_parameter(parameter_ids);
+    let is_correlated = |condition: &mut Condition| {
+        !condition.is_policy && condition.clause.contains_parameter(parameter_ids)
+    };
     let mut conditions = Vec::new();
     if let Input::Join(join) = &mut source.input {
         let join = Rc::make_mut(join);

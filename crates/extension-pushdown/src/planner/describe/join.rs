@@ -3,7 +3,7 @@
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
 
-use super::condition::{get_clause, get_selectivity, list_sorted_conditions};
+use super::condition::{get_clause, get_selectivity, is_policy, list_sorted_conditions};
 use super::subplan::SubplanScope;
 use super::{Description, build_condition, describe_input, estimate_distinct_count};
 use crate::nodes::Pointer;
@@ -68,6 +68,13 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
         ) {
             return Err(Unsupported::new(
                 "a column of a semi join's inner side above the join",
+            ));
+        }
+        // The policy `a = f()` and the condition `a = 1` become `a = 1` for the table and `f() = 1`
+        // for the join. The second must be tested before the table is read.
+        if restriction.pseudoconstant && is_policy(root, restriction) {
+            return Err(Unsupported::new(
+                "a row security policy that precedes a join",
             ));
         }
         let condition = describe_condition(root, restriction);

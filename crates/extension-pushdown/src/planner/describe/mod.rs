@@ -33,6 +33,7 @@ use crate::translate::{Unsupported, check_relation_count};
 #[derive(Clone)]
 pub struct ResidualCondition {
     pub clause: Expr,
+    pub is_policy: bool,
     pub reason: Unsupported,
 }
 

@@ -131,8 +131,14 @@ fn lower_init_plans(
         .predicates
         .split_off(first_index.unwrap_or(source.predicates.len()));
     for predicate in predicates {
-        let (clause, selectivity) = (predicate.clause, predicate.selectivity);
-        (source, _) = add_predicate(root, &source, clause, selectivity, SubplanScope::InitPlans)?;
+        (source, _) = add_predicate(
+            root,
+            &source,
+            predicate.clause,
+            predicate.selectivity,
+            predicate.is_policy,
+            SubplanScope::InitPlans,
+        )?;
     }
     Ok(source)
 }

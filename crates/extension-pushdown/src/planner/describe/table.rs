@@ -120,6 +120,7 @@ pub fn describe_table(
         relation_oid: get_range_entry(root, rel).relid,
         leaf_oids: leaf_oids.collect::<Result<_, _>>()?,
         unique_indexes: list_unique_indexes(rel),
+        has_row_security: !get_range_entry(root, rel).securityQuals.is_null(),
         block_count: leaves.iter().map(|leaf| u64::from(leaf.pages)).sum(),
         tuple_count: leaves.iter().map(|leaf| leaf.tuples).sum(),
     };

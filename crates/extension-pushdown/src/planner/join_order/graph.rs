@@ -128,8 +128,8 @@ impl JoinGraph {
     }
 
     /// Adds conditions on `nodes` that follow others on `earlier_nodes`, and returns the nodes that
-    /// all of them read. One that can raise an error stays after the earlier ones, which can be
-    /// those of row security, unless it is a key that PostgreSQL would also evaluate first.
+    /// all of them read. One that can raise an error stays after the earlier ones, unless it is
+    /// a key that PostgreSQL would also evaluate first.
     fn add_conditions(
         &mut self,
         conditions: &[Condition],

@@ -62,11 +62,12 @@ fn create_optimizer(fragment: &Fragment) -> Optimizer {
     Optimizer { output_columns }
 }
 
-/// Returns whether the inputs of the join `source` can be reordered with the joins around it. The
-/// predicates above a join, such as a row security policy with a subquery, must not move behind a
-/// join condition that can raise an error.
+/// Returns whether the inputs of the join `source` can be reordered with the joins around it. A row
+/// security policy with a subquery precedes all other joins. Other predicates above a join must not
+/// move behind a join condition that can raise an error.
 fn is_reorderable(source: &Source, has_fallible_condition: bool) -> bool {
     matches!(&source.input, Input::Join(join) if join.kind != JoinKind::Full)
+        && !source.has_policy()
         && (source.predicates.is_empty() || !has_fallible_condition)
 }
 

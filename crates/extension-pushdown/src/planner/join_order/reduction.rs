@@ -71,12 +71,21 @@ pub fn reduce_subquery(input: &Source, other: &Source, conditions: &[Condition])
         return None;
     };
     let keys = list_keys(subquery, conditions, other);
-    let mut reducers = Vec::new();
-    other.walk(&mut |source| reducers.push(source));
-    (reducers.into_iter())
+    (list_reducers(other).into_iter())
         .filter_map(|reducer| apply_reducer(input, subquery, reducer, &keys))
         .filter(|reduced| reduced.cost < input.cost)
         .min_by(|left, right| left.cost.total_cmp(&right.cost))
+}
+
+/// Returns `source` and the inputs of its joins, except those with rows that a policy hides: their
+/// keys would decide which groups can raise an error.
+fn list_reducers(source: &Source) -> Vec<&Source> {
+    let mut reducers = vec![source];
+    if let (Input::Join(join), false) = (&source.input, source.has_policy()) {
+        reducers.extend(list_reducers(&join.probe));
+        reducers.extend(list_reducers(&join.build));
+    }
+    reducers
 }
 
 fn apply_reducer(
