@@ -15,7 +15,7 @@ use crate::translate::{Unsupported, check_join_key, check_predicate};
 const MIN_SELECTIVITY: f64 = 1e-15;
 
 /// Sorts conditions as the executor does: by security level and then by cost. A cheap, leakproof
-/// condition has the lowest level, but here it still follows the policies, because scan nodes can
+/// condition has the lowest level, but if it reads a column it follows the policies: scan nodes can
 /// refuse it for the value of a hidden row.
 ///
 /// # Safety
@@ -39,7 +39,7 @@ pub unsafe fn list_sorted_conditions(root: Root, list: *mut List) -> Vec<Pointer
         // The bits of a non-negative float sort like its value.
         (
             !condition.pseudoconstant,
-            !is_policy(root, *condition),
+            !is_policy(root, *condition) && !condition.clause_relids.is_null(),
             security_level,
             cost.per_tuple.to_bits(),
         )
