@@ -1,0 +1,63 @@
+# Scaling out across machines
+
+Every earlier figure came from one machine. The question was whether 300 million rows, 300 scan clients and a
+saturated writer work with one node on each machine. The machines and the final figures are in
+[benchmarks](../docs/benchmarks.md#separate-machines). This file has what went wrong on the way.
+
+## Loading
+
+| State | Heap MB/s | Limit |
+|---|---|---|
+| First attempt | 34 | The writer's machine sent only 35 MB/s on a connection |
+| One of three log nodes stopped | About the same | Wrong guess: the limit was for each connection, not for the machine |
+| The writer on a machine with 200 MB/s a connection | 44 | One log node, at 3.3 of 4 cores |
+| A record index 8 times as large and a 512 MiB log tail, changed together | 80 to 100 | Not determined |
+
+A log node decodes the end of the WAL once for all filtered subscriptions. That index covered 41 MB of bulk
+WAL, but the writer lets storage lag by 128 MiB. A subscriber that fell behind the index decoded the whole WAL
+again on its own, which slowed the others until they fell behind too. Also, 28 of 32 subscriptions sat on one
+log node, because they moved on after any failure and never moved back.
+
+Raising only the constant was a mistake: each lagging subscription's private index had the same limit, and with
+64 scan nodes on one machine the log nodes grew to several GB and the writer lost its lease. Now the shared
+index covers the permitted lag, a private one holds one batch, and each subscription returns to a home node.
+The three log nodes then had 25, 24 and 22 connections.
+
+## The large join
+
+Its build side is a month of payments, 1.4 to 2.8 million rows in a few stripes. Every node fetched all of them,
+about 450 MB for a query. On loopback that had gone unnoticed.
+
+| 300 clients, 10% large joins | Join p50 / p99 | Aggregate p99 | Failed joins |
+|---|---|---|---|
+| Every node fetches the whole build side | 5.7 / 19.3 s | 10.9 s | 36 of 153, out of memory |
+| Each fetches the rows within its own key ranges | 0.5 / 4.4 s | 2.3 s | 0 of 289 |
+| No joins in the mix | | 0.3 to 0.4 s | |
+
+## The remaining tail
+
+Alone, the heaviest aggregate takes 65 ms and the join 170 ms, and the mix needs 24 of 64 cores by those
+costs. Under load the nodes used about 31. Per-second CPU samples showed the slow periods to be real saturation
+of the slower machines, for 5 to 8 s, with almost no stolen time. Each query waits for its slowest shard, and
+hedges are capped at 5% of calls. Ordering long queries by deadline gave 1.8 and 4.1 s against 2.1 to 2.3 s, which
+is within the variation between seeds. The aggregate cache gave 1.8 s against 4.1 s on one seed, without a
+better median. Not tried: choosing the less busy of a shard's two followers, and more shards than nodes.
+
+## One shard for each node
+
+16 shards on 16 scan nodes was the wrong choice. A lost node's whole load goes to one other follower. From half
+busy that is overload, and p99 went from 2 s to 40 s; without joins it tripled. It probably also holds the
+throughput at 77% of linear, since nothing evens out a slow machine. Several shards for each node should spread
+both, but the count is fixed at creation and this is unmeasured.
+
+## Cold storage nodes
+
+`add-nodes` waits until a new storage follower has applied the log, not until it has pages. After growing from 2
+to 8 nodes, uniform writes had to hydrate all 47 GB, and ran at 157 commits a second for 40 s, with stalls of 13 s.
+The hedges of that period left both followers warm, which is the likely reason why a later restart of one node cost little.
+Warming a follower before the switch would remove the stall, and is not built.
+
+## Concurrent placement changes
+
+Two `remove-nodes` commands started together. The second replaced the first one's change, as designed, but the
+first kept waiting for loads that had been cancelled, with an hour's timeout. It now polls the record and fails.
