@@ -2,7 +2,29 @@
 
 Commit **b7cfa4f** is the first that runs the whole main job, passes `make test`, and has the benchmark
 and its figures. Later versions are measured against it with `bench/run`. Its product code equals that
-of 7a07209, on which the figures in `docs/benchmarks.md` were taken.
+of 7a07209, on which these figures were taken with
+`bench/run --data-dir DIR --seconds 30 --set=shared_buffers=24GB --seed 7`: 20 million loans and payments,
+128 pgbench clients, and 8 of 32 vCPUs for the scan nodes and DuckDB.
+
+| Three consecutive runs on one cluster | 1 | 2 | 3 |
+|---|---|---|---|
+| Peak commits/s | 29,797 | 18,750 | 67,967 |
+| Peak: commit p50 / p99, ms | 3.7 / 10.6 | 5.8 / 12.9 | 1.5 / 4.0 |
+| 20,000/s offered: commit p50 / p99, ms | 2.6 / 32 | 3.8 / 78 | 1.0 / 3.0 |
+| With one scan client: commits/s | 19,916 | 19,933 | 19,916 |
+| With one scan client: commit p50 / p99, ms | 3.8 / 73 | 1,537 / 2,100 | 1.2 / 6.9 |
+| `delinquency_by_dealer` p50 / p99, ms | 30 / 43 | 33 / 53 | 16 / 22 |
+| DuckDB p50 / p99, ms | 78 / 96 | 33 / 42 | 113 / 176 |
+| Freshness wait p50 / p99, ms | 0.7 / 9.0 | 1.1 / 20.0 | 0.7 / 6.5 |
+| Core-seconds per scan, including ingest | 0.18 | 0.19 | 0.09 |
+| DuckDB core-seconds per scan | 0.55 | 0.24 | 0.61 |
+
+At a fixed rate, a commit's latency counts from its scheduled start, so a period in which the machine
+cannot keep up shows as a queue, as in run 2. Loading took 141 s. The first scan from empty scan nodes
+came after 3.3 to 5.5 s.
+
+These runs do not show that scans leave commit latency unchanged: its p99 was higher with the scan
+client in all three.
 
 ## What the benchmark taught
 
@@ -27,8 +49,8 @@ The first guess was the commit path. It was not changed before the later runs. W
   at 7,800. That run had a reader, which was the suspect. Alternating the reader on and off gave 24,500,
   24,900, 16,800 and 25,900 commits/s, and the slow one of these had three cores of steal time.
 
-A comparison on such a machine has to alternate within seconds. `bench.peak_commits` does that against
-stock PostgreSQL, and has not been run at full size yet.
+A comparison on such a machine has to alternate within seconds. `bench.commits` does that against
+stock PostgreSQL.
 
 **Small tests hid a planning failure.** At 20 million rows, `monthly_collections.sql` took a parallel
 row plan under `auto`: 8.4 s against 7 ms. PostgreSQL estimates `date_trunc('month', paid_at)` at one
