@@ -8,6 +8,7 @@
 
 mod administration;
 mod background;
+mod backoff;
 mod clock;
 mod event_loop;
 mod home_node;

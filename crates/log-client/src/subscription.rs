@@ -7,16 +7,14 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_net::{NetError, Receiver};
 use lakeshared_types::Lsn;
 
+use crate::backoff::SilenceBackoff;
 use crate::home_node::HomeNode;
 use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, SkippedRun, WalFilter, open_session};
 use crate::{LogNode, LsnRequester, ShardBatch};
 
-/// A node that is silent for this long is abandoned. The timeout doubles after each round in which
-/// no node answered, so that an overloaded cluster still makes progress.
-const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(5);
-const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause after a round in which no node could serve the subscription.
-const ROUND_DELAY: Duration = Duration::from_millis(20);
+/// After a round in which no node could serve the subscription, it sleeps for the silence timeout
+/// divided by this.
+const ROUND_DELAY_DIVISOR: u32 = 10;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubscriptionOptions {
@@ -69,7 +67,8 @@ pub struct Subscription {
     requester: LsnRequester,
     /// The time spent waiting since the node last sent a message.
     silent_time: Duration,
-    silence_timeout: Duration,
+    connect_time: Instant,
+    backoff: SilenceBackoff,
     round: Round,
 }
 
@@ -77,7 +76,6 @@ pub struct Subscription {
 #[derive(Default)]
 struct Round {
     failure_count: usize,
-    has_answer: bool,
     /// The lowest start among the logs that start above the requested LSN.
     log_start_lsn: Option<Lsn>,
 }
@@ -117,7 +115,8 @@ impl Subscription {
             receiver: None,
             requester: LsnRequester::default(),
             silent_time: Duration::ZERO,
-            silence_timeout: SILENCE_TIMEOUT,
+            connect_time: Instant::now(),
+            backoff: SilenceBackoff::default(),
             round: Round::default(),
         }
     }
@@ -158,9 +157,13 @@ impl Subscription {
             match outcome {
                 Ok(Outcome::Batch(batch, skipped_runs)) => return Ok(Some((batch, skipped_runs))),
                 Ok(Outcome::Pending) => {}
-                Ok(Outcome::NodeFailed) => self.change_node()?,
+                Ok(Outcome::NodeFailed) => {
+                    self.backoff.record_refusal();
+                    self.change_node()?;
+                }
                 Err(error) => {
                     tracing::debug!(%error, "a log node failed to serve a subscription");
+                    self.backoff.record_failure();
                     self.change_node()?;
                 }
             }
@@ -194,10 +197,14 @@ impl Subscription {
             return Ok(self.handle_delivery(delivery));
         }
         self.silent_time += wait_time.max(Duration::from_millis(1));
-        if self.silent_time > self.silence_timeout + self.options.min_interval {
+        if self.silent_time > self.get_silence_timeout() + self.options.min_interval {
             return Err(NetError::Timeout);
         }
         Ok(Outcome::Pending)
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.backoff.get_timeout(self.nodes.len())
     }
 
     fn get_received_lsn(&self) -> Lsn {
@@ -212,8 +219,9 @@ impl Subscription {
             // A node can filter only from a record boundary.
             filter: self.filter.filter(|_| self.fragments.is_empty()),
         };
-        let connection =
-            open_session(&self.config, self.get_node(), purpose, self.silence_timeout)?;
+        let timeout = self.get_silence_timeout();
+        let connection = open_session(&self.config, self.get_node(), purpose, timeout)?;
+        self.connect_time = Instant::now();
         connection.sender.set_write_timeout(KEEPALIVE_INTERVAL)?;
         self.requester.set_sender(Some(connection.sender));
         Ok(connection.receiver)
@@ -275,11 +283,9 @@ impl Subscription {
             Delivery::Trimmed { log_start_lsn } => {
                 let lowest_lsn = self.round.log_start_lsn.unwrap_or(Lsn::MAX);
                 self.round.log_start_lsn = Some(lowest_lsn.min(log_start_lsn));
-                self.round.has_answer = true;
                 Outcome::NodeFailed
             }
             Delivery::Lagging | Delivery::Batch { .. } | Delivery::Fragment { .. } => {
-                self.round.has_answer = true;
                 Outcome::NodeFailed
             }
         }
@@ -297,7 +303,7 @@ impl Subscription {
 
     fn record_progress(&mut self) {
         self.round = Round::default();
-        self.silence_timeout = SILENCE_TIMEOUT;
+        self.backoff.record_progress(self.connect_time.elapsed());
     }
 
     fn change_node(&mut self) -> Result<(), SubscriptionError> {
@@ -308,10 +314,7 @@ impl Subscription {
             return Ok(());
         }
         let round = std::mem::take(&mut self.round);
-        if !round.has_answer {
-            self.silence_timeout = MAX_SILENCE_TIMEOUT.min(self.silence_timeout * 2);
-        }
-        std::thread::sleep(ROUND_DELAY);
+        std::thread::sleep(self.get_silence_timeout() / ROUND_DELAY_DIVISOR);
         round.log_start_lsn.map_or(Ok(()), |log_start_lsn| {
             Err(SubscriptionError::Trimmed {
                 requested_lsn: self.next_lsn,

@@ -8,7 +8,9 @@ mod record_index;
 mod repair;
 mod session;
 mod subscription;
+mod subscription_limit;
 mod trimming;
+mod unfair_mutex;
 
 use std::fs::File;
 use std::path::Path;
@@ -29,6 +31,7 @@ pub use crate::disk::fuzzing;
 use crate::disk::{DiskLog, sync_directory};
 use crate::node::{Node, NodeError};
 use crate::record_index::{MAX_SHARED_SUMMARY_COUNT, RecordIndex};
+use crate::subscription_limit::SubscriptionLimit;
 
 const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -99,6 +102,8 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         view: disk.get_view().clone(),
         acceptor: Acceptor::new(disk, start).into(),
         record_index: RecordIndex::new(config.shard_map, MAX_SHARED_SUMMARY_COUNT).into(),
+        subscription_limit: SubscriptionLimit::new(config.shard_map),
+        status_lock: ().into(),
         gap_detected: Default::default(),
         members: record.list_members().into(),
         covered_lsn: covered_lsns.into_iter().min().unwrap_or_default().into(),

@@ -15,10 +15,12 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::disk::{DiskError, DiskLog, LogView};
 use crate::record_index::RecordIndex;
+use crate::subscription_limit::SubscriptionLimit;
+use crate::unfair_mutex::UnfairMutex;
 
 pub(crate) type NodeError = AcceptorError<DiskError>;
 
-/// Lock order: `acceptor`, then `view`.
+/// Lock order: `status_lock`, `acceptor`, then `view`.
 pub(crate) struct Node {
     pub(crate) name: String,
     pub(crate) directory: PathBuf,
@@ -30,8 +32,11 @@ pub(crate) struct Node {
     pub(crate) gap_detected: Condvar,
     pub(crate) view: Arc<LogView>,
     /// Only the threads of subscribers use it.
-    pub(crate) record_index: Mutex<RecordIndex>,
-    pub(crate) members: Mutex<Vec<LogNode>>,
+    pub(crate) record_index: UnfairMutex<RecordIndex>,
+    pub(crate) subscription_limit: SubscriptionLimit,
+    /// Lets one status request at a time compete with the commit path for `acceptor`.
+    pub(crate) status_lock: UnfairMutex<()>,
+    pub(crate) members: UnfairMutex<Vec<LogNode>>,
     /// Every shard's manifest covers the WAL through this LSN.
     pub(crate) covered_lsn: Mutex<Lsn>,
     /// Ends `run_node`.
@@ -50,7 +55,7 @@ impl Node {
         }
         drop(state);
         if has_advanced {
-            self.view.progress.notify_all();
+            self.view.progress.notify_waiters();
         }
     }
 
@@ -66,6 +71,9 @@ impl Node {
     }
 
     pub(crate) fn get_status(&self) -> NodeStatus {
+        // Waiting for `view` while holding `acceptor` would delay commits.
+        let corrupt_segment_count = self.view.state.lock().corrupt_segments.len();
+        let _status_guard = self.status_lock.lock();
         let acceptor = self.acceptor.lock();
         NodeStatus {
             term: acceptor.get_ballot().term,
@@ -74,7 +82,7 @@ impl Node {
             flush_lsn: acceptor.get_storage().get_flush_lsn(),
             commit_lsn: acceptor.get_commit_lsn(),
             is_verified: acceptor.is_verified(),
-            corrupt_segment_count: self.view.state.lock().corrupt_segments.len(),
+            corrupt_segment_count,
         }
     }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsFd;
+use std::sync::MutexGuard;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,8 @@ const MAX_MESSAGE_BYTES: usize = 2 << 20;
 const MAX_FILE_READ_TIME: Duration = Duration::from_secs(30);
 /// A request does not shorten the batch interval below this.
 const MIN_REQUESTED_INTERVAL: Duration = Duration::from_micros(250);
+/// The first delay between attempts to lock the node's index. It doubles up to the keepalive interval.
+const MIN_LOCK_RETRY_DELAY: Duration = Duration::from_micros(20);
 
 /// What a subscriber has been sent, or could be sent.
 #[derive(Clone, Copy)]
@@ -49,6 +52,10 @@ pub(crate) fn serve_subscription(
     min_interval: Duration,
     filter: Option<WalFilter>,
 ) -> Result<(), NetError> {
+    let Some(_permit) = node.subscription_limit.acquire_permit() else {
+        tracing::debug!("closed a subscription because the node is at its limit");
+        return Ok(());
+    };
     let members = node.members.lock().clone();
     connection.sender.send(&Delivery::Members(members))?;
     let subscriber = Subscriber {
@@ -65,7 +72,7 @@ pub(crate) fn serve_subscription(
     subscriber.stream_batches(min_interval)
 }
 
-impl Subscriber<'_> {
+impl<'a> Subscriber<'a> {
     fn stream_batches(mut self, min_interval: Duration) -> Result<(), NetError> {
         let node = self.node;
         let mut reader = LogReader::new(&node.view);
@@ -77,6 +84,7 @@ impl Subscriber<'_> {
                 last_current_time = send_time;
             }
             if let Some(available) = available {
+                self.check_connection()?;
                 let range = self.sent.end_lsn..available.end_lsn;
                 let sender = &mut self.connection.sender;
                 let parts = match read_parts_with_keepalives(node, sender, &mut reader, range) {
@@ -85,6 +93,7 @@ impl Subscriber<'_> {
                     }
                     result => result.map_err(io::Error::other)?,
                 };
+                self.check_connection()?;
                 self.send_batch(&parts, available)?;
                 if self.sent.end_lsn < available.end_lsn {
                     continue;
@@ -105,6 +114,11 @@ impl Subscriber<'_> {
                 None => self.connection.sender.send(&Delivery::Keepalive)?,
             }
         }
+    }
+
+    /// Fails if the subscriber has disconnected. A send would report that only one batch later.
+    fn check_connection(&mut self) -> Result<(), NetError> {
+        self.wait_for_request(Instant::now())
     }
 
     /// Returns at `deadline`, or once the subscriber has requested WAL that it has not been sent.
@@ -147,7 +161,7 @@ impl Subscriber<'_> {
         self.sent.end_lsn = start_lsn + bytes.len() as u64;
         self.sent.oldest_snapshot_lsn = available.oldest_snapshot_lsn.min(self.sent.end_lsn);
         let (bytes, skipped_runs) = match filter {
-            Some(filter) if !bytes.is_empty() => self.filter_batch(filter, start_lsn, &bytes),
+            Some(filter) if !bytes.is_empty() => self.filter_batch(filter, start_lsn, &bytes)?,
             _ => (bytes, Vec::new()),
         };
         self.connection.sender.send(&Delivery::Batch {
@@ -163,8 +177,8 @@ impl Subscriber<'_> {
         filter: WalFilter,
         start_lsn: Lsn,
         wal: &[u8],
-    ) -> (Vec<u8>, Vec<SkippedRun>) {
-        let mut index = self.node.record_index.lock();
+    ) -> Result<(Vec<u8>, Vec<SkippedRun>), NetError> {
+        let mut index = self.lock_shared_index()?;
         let summaries = if start_lsn >= index.get_start_lsn() {
             let summaries = index.summarize_records(start_lsn, wal);
             drop(index);
@@ -173,7 +187,24 @@ impl Subscriber<'_> {
             drop(index);
             self.own_index.summarize_records(start_lsn, wal)
         };
-        filter_records(filter, start_lsn, wal, &summaries)
+        Ok(filter_records(filter, start_lsn, wal, &summaries))
+    }
+
+    /// The holder decodes WAL, which can take longer than the subscriber's timeout on a saturated
+    /// node. So the wait sends keepalives, and ends if the subscriber disconnects.
+    fn lock_shared_index(&mut self) -> Result<MutexGuard<'a, RecordIndex>, NetError> {
+        let mut delay = MIN_LOCK_RETRY_DELAY;
+        loop {
+            if let Some(index) = self.node.record_index.try_lock() {
+                return Ok(index);
+            }
+            if delay == KEEPALIVE_INTERVAL {
+                self.check_connection()?;
+                self.connection.sender.send(&Delivery::Keepalive)?;
+            }
+            std::thread::sleep(delay);
+            delay = KEEPALIVE_INTERVAL.min(delay * 2);
+        }
     }
 }
 
@@ -203,8 +234,8 @@ fn read_parts_with_keepalives(
 /// Returns `None` if there is nothing beyond `sent` within the keepalive interval.
 fn wait_for_progress(node: &Node, sent: Progress) -> Option<Progress> {
     let deadline = Instant::now() + KEEPALIVE_INTERVAL;
-    let mut state = node.view.state.lock();
     loop {
+        let state = node.view.state.lock();
         let available = Progress {
             end_lsn: state.commit_lsn,
             oldest_snapshot_lsn: state.announcement.oldest_snapshot_lsn.min(state.commit_lsn),
@@ -214,10 +245,10 @@ fn wait_for_progress(node: &Node, sent: Progress) -> Option<Progress> {
         {
             return Some(available);
         }
-        let wait = node.view.progress.wait_until(&mut state, deadline);
-        if wait.timed_out() {
+        if Instant::now() >= deadline {
             return None;
         }
+        node.view.progress.wait_until(state, deadline);
     }
 }
 

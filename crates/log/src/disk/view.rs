@@ -4,23 +4,47 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::Instant;
 
 use bytes::Bytes;
 use lakeshared_consensus::{Announcement, EntryBuffer, TermHistory};
 use lakeshared_types::Lsn;
-use parking_lot::{Condvar, Mutex};
 
 use super::segment::{FramePosition, Segment, SegmentReader};
+use crate::unfair_mutex::UnfairMutex;
 
 /// A read stops after the entry with which it reaches this size.
 const MAX_READ_BYTES: u64 = 1 << 20;
 
 pub(crate) struct LogView {
-    pub(crate) state: Mutex<ViewState>,
+    pub(crate) state: UnfairMutex<ViewState>,
     /// Signalled when `commit_lsn` or `announcement` advances.
-    pub(crate) progress: Condvar,
+    pub(crate) progress: ProgressSignal,
+}
+
+/// A condition variable whose notifier, the commit path, wakes one thread. That one wakes the rest.
+#[derive(Default)]
+pub(crate) struct ProgressSignal {
+    condition: Condvar,
+    is_broadcast_pending: AtomicBool,
+}
+
+impl ProgressSignal {
+    pub(crate) fn notify_waiters(&self) {
+        self.is_broadcast_pending.store(true, Ordering::SeqCst);
+        self.condition.notify_one();
+    }
+
+    /// Releases `state` until a notification, a spurious wakeup or `deadline`.
+    pub(crate) fn wait_until(&self, state: MutexGuard<'_, ViewState>, deadline: Instant) {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        drop(self.condition.wait_timeout(state, timeout));
+        if self.is_broadcast_pending.swap(false, Ordering::SeqCst) {
+            self.condition.notify_all();
+        }
+    }
 }
 
 pub(crate) struct ViewState {

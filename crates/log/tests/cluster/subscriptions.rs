@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use lakeshared_config::Role;
+use lakeshared_log_client::protocol::{Delivery, Purpose, open_session};
 use lakeshared_log_client::{Subscription, SubscriptionError, SubscriptionOptions, WalBatch};
 use nix::sys::signal::Signal;
 
-use crate::support::{Cluster, ORIGIN_LSN, Writer, assert_log_content, wait_until};
+use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content, wait_until};
 use crate::wait_for_catch_up;
 
 #[test]
@@ -98,6 +100,36 @@ fn request_ends_the_batch_interval() {
 }
 
 #[test]
+fn node_limits_subscriptions_and_frees_disconnected_ones() {
+    const MAX_SUBSCRIPTION_COUNT: usize = 264;
+    let cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.commit(1000);
+    wait_for_catch_up(&cluster, &mut writer, 0, end_lsn);
+    let node = cluster.config.list_nodes(Role::Log)[0].into();
+    let open_subscription = || {
+        let purpose = Purpose::Subscribe {
+            start_lsn: ORIGIN_LSN,
+            min_interval: Duration::from_secs(3600),
+            filter: None,
+        };
+        let mut connection = open_session(&cluster.config, &node, purpose, TIMEOUT).unwrap();
+        let delivery = connection.receiver.receive_within::<Delivery>(TIMEOUT);
+        delivery.is_ok().then_some(connection)
+    };
+    // A node that does not hear from the writer can end some of the subscriptions by itself.
+    let connections: Vec<_> = std::iter::from_fn(open_subscription)
+        .take(3 * MAX_SUBSCRIPTION_COUNT)
+        .collect();
+    assert!((MAX_SUBSCRIPTION_COUNT..3 * MAX_SUBSCRIPTION_COUNT).contains(&connections.len()));
+    wait_until("the node answers", || cluster.fetch_status(0).is_some());
+    drop(connections);
+    wait_until("the node accepts a subscription", || {
+        open_subscription().is_some()
+    });
+}
+
+#[test]
 fn covered_wal_is_trimmed_and_an_empty_node_starts_after_it() {
     let mut cluster = Cluster::start();
     let mut writer = Writer::elect(&cluster.config, 1);
@@ -111,8 +143,7 @@ fn covered_wal_is_trimmed_and_an_empty_node_starts_after_it() {
         (0..3).all(|node| cluster.fetch_status(node).unwrap().start_lsn > ORIGIN_LSN)
     });
     let mut subscription = Subscription::new(&cluster.config, ORIGIN_LSN, Default::default());
-    let Err(SubscriptionError::Trimmed { log_start_lsn, .. }) =
-        subscription.receive_batch(crate::support::TIMEOUT)
+    let Err(SubscriptionError::Trimmed { log_start_lsn, .. }) = subscription.receive_batch(TIMEOUT)
     else {
         panic!("expected the subscription to fail");
     };
