@@ -68,6 +68,13 @@ record hides this.
 Restore depends on that rule, and the delay ends with the next WAL record, so the rule stays. A second
 kind of pin that holds only the history floor was not built. Tests that wait for a deletion now write WAL.
 
+## A postmaster that did not exit
+
+In one seeded-bug run, PostgreSQL kept its port for over 60 s after its supervisor was killed. The log
+fits a dead-end child, which PostgreSQL 17 forks to reject a connection during a shutdown and never
+signals; the processes themselves were not inspected. A client that connects then and sends nothing
+reproduces the symptom until `authentication_timeout`. `0108-dead-end-children.patch` kills such children.
+
 ## A pause that had not begun
 
 In one full test run, a commit became visible although two of three log nodes had been sent SIGSTOP.

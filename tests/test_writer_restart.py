@@ -3,7 +3,9 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import psycopg
@@ -16,7 +18,7 @@ from harness.cluster import (
     reserve_port_range,
     wait_until,
 )
-from harness.writer import list_postgres_pids, query_when_available
+from harness.writer import list_postgres_pids, pause_processes, query_when_available
 
 
 def restart_writer(cluster):
@@ -162,3 +164,22 @@ def test_release_tree_and_data_below_a_private_directory(tmp_path):
             cluster.stop()
     assert tmp_path.stat().st_mode & 0o777 == 0o700
     shutil.rmtree(tmp_path)
+
+
+def test_idle_connection_does_not_delay_an_immediate_shutdown(start_cluster):
+    cluster = start_cluster("--set=authentication_timeout=600")
+    writer = cluster.get_node("writer1")
+    host, _, port = writer.address.rpartition(":")
+    pids = list_postgres_pids(cluster, "writer1")
+    connection = cluster.connect()
+    # The postmaster accepts connections for the 5 s until it kills the paused backend.
+    with pause_processes([connection.info.backend_pid]), socket.socket() as idle_socket:
+        os.kill(writer.pid, signal.SIGKILL)
+        wait_until(
+            lambda: "immediate shutdown request" in cluster.read_log("writer1"),
+            "the shutdown has begun",
+        )
+        with suppress(ConnectionRefusedError):
+            idle_socket.connect((host, int(port)))
+        wait_until(lambda: not any(map(is_process_running, pids)), "PostgreSQL has exited")
+    connection.close()
