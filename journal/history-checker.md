@@ -30,6 +30,10 @@ not built. Network namespaces with `blackhole` routing rules drop real packets. 
 | 130 to 133, with a reader | 372 | No violation |
 | 140, 141 and 1 | 281 | A reader's startup process died of SIGBUS (seed 140). No wrong answer |
 | 300 to 305, after the reader began to allocate its files before writing to them | 522 | No violation |
+| 4, short, with placement changes, joins and evicting scan nodes from here on | 15 | GC stalled: a removed scan node kept its last pin for ten minutes, even while it ran |
+| 400, 401, and 1 twice, after that fix | 434 | No violation |
+| 410 and 411, only `replace_sharded_nodes` | 247 | No violation in 64 placement changes |
+| 500 to 504 | 508 | No violation |
 
 The runs also showed that a writer exited when its disk was full. It now retries, and any exit is a violation.
 
