@@ -12,7 +12,7 @@ turn of all their workers.
 | Round robin | Measured below |
 | Least thread time first | Unmeasured. Equal queries all finish at the end, and a long one can starve |
 | Earliest arrival plus thread time | Unmeasured. With more long queries than threads, they all precede a new one |
-| Levels of thread time, oldest first within a level, and every eighth slice to the longest waiter | Chosen |
+| Levels of thread time, oldest first within a level, and every eighth slice to the longest waiter | Chosen; deadlines later replaced all levels but the first, see `scan-admission.md` |
 
 `contended_dealer_exposure` in the `ledger` example runs a selective query while eight clients run a query
 of about 3 s of CPU, on 8 threads. Median elapsed ms in three alternating rounds, at a load average of

@@ -25,8 +25,27 @@ resident memory to the two nodes, 44 to 49 MiB for each cursor and node. An aggr
 The first guess for a cursor was 16 MiB at its coordinator. That missed the rows that wait in the fragment
 on every other node, so the engine now reserves those too.
 
-With 300 clients on 100 million loans and 16 cores, 74% of the cores were used and nothing was refused, but p99 was
-5.2 s for aggregates and 340 ms for selective queries. On 10 million loans and 8 cores, a third of them used, it was
-94 and 45 ms. The run was not profiled. Candidates are a stall of the host, since commits also fell 11% short;
-hedged calls that make the second follower decode its columns; and the scheduler's preference for short queries,
-which delays the largest aggregates at high utilization.
+## The p99 of 300 clients
+
+The first run with 100 million loans on 16 cores used 74% of them and refused nothing, but its p99 was seconds.
+Logging the start time and freshness wait of the slowest queries showed that they came in bursts with almost no
+wait, so the scan nodes themselves had stalled. Each row is one 60 s run under 20,000 commits a second. The last
+three ran on one cluster, from the bottom up, with the same arrivals and parameters.
+
+| p99, ms | Aggregate | Selective | Large join | Slowest query |
+|---|---|---|---|---|
+| First run: two nodes with 16 threads each on the same cores, new sessions, and 17,718 commits a second | 5,249 | 340 | 5,955 | 9,343 |
+| Each node on its own 8 cores, warm sessions, and another host | 1,850 | 58 | 2,621 | 2,635 |
+| And a hedge warms missing columns slowly | 925 | 82 | 1,049 | 1,210 |
+| And long queries run by deadline | 706 | 69 | 649 | 763 |
+
+- A hedged call on a shard's second follower decoded all of its columns on every core. It now fails if it lacks
+  more than 16 MiB, and the columns load with a quarter of one core.
+- The scheduler had levels of used time, each four times the last. Such a policy slows the largest jobs by about
+  1 / (1 - utilization)^2, and the largest aggregates were among them. A long query now has a deadline: its start,
+  plus twice the time for which it has had the whole pool. The factor was not tuned.
+- The three changes between the first two rows were not separated.
+
+Single runs of 800 queries give a rough p99, and the selective class did not improve. On 2 cores of a machine at a
+load average of 175, alternated runs of the two schedulers without the hedge change gave 3,070 and 1,025 ms for
+aggregates with deadlines, and 1,547 and 663 ms with levels. So the gain of deadlines is not established.
