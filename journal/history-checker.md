@@ -34,6 +34,7 @@ not built. Network namespaces with `blackhole` routing rules drop real packets. 
 | 400, 401, and 1 twice, after that fix | 434 | No violation |
 | 410 and 411, only `replace_sharded_nodes` | 247 | No violation in 64 placement changes |
 | 500 to 504 | 508 | No violation |
+| 600 to 602, shorter, with the limit on subscriber threads and the dead-end patch below | 173 | No violation |
 
 The runs also showed that a writer exited when its disk was full. It now retries, and any exit is a violation.
 
