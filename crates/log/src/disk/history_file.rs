@@ -66,4 +66,14 @@ mod tests {
         assert!(message.contains("this release cannot read"), "{message}");
         assert!(segment_path.exists());
     }
+
+    #[test]
+    fn flipped_version_byte_of_a_segment_counts_as_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        save_history(directory.path(), 1, &TermHistory::default()).unwrap();
+        let segment_path = directory.path().join("damaged.segment");
+        std::fs::write(&segment_path, "LSWALSG3 frames").unwrap();
+        DiskLog::open(directory.path(), 1, Lsn(0), &LogSettings::default()).unwrap();
+        assert!(!segment_path.exists());
+    }
 }

@@ -1,0 +1,32 @@
+# The long differential run with nested queries
+
+## Problem
+
+The planner was rewritten for subqueries and join order after the first run of a million queries, and
+only about 62,000 queries had run since.
+
+## Method
+
+Commit 812a59a, `DIFFERENTIAL_ROUND_COUNT=12 DIFFERENTIAL_QUERIES_PER_STEP=400`, with first seeds
+100000 + 1000 i + 100 j for i below 12 and j below 3, on twelve 8-core machines. 32 of the 36 runs
+finished within 12 minutes, with 1,843,200 queries. The other four (i = 5, and one with i = 4) were stopped.
+
+## Differences
+
+Four rounds were replayed, and their queries run on the page path with other planner settings.
+
+| Seed | Pages | Columns | Cause |
+|---|---|---|---|
+| 108005 | No row | One row | `GROUP BY 1, ROLLUP (2)`, where both columns are the same expression. PostgreSQL 17 feeds that aggregation to a merge join as if it were sorted, and the join ends early. With `enable_mergejoin = off`, pages give the columnar row |
+| 101108 | No error | An interval total overflows | An incremental sort below `LIMIT` never reaches the group. With sorts disabled, pages raise the same error |
+| 104203, 110105 | An error in a `DISTINCT` or grouping expression | No error | The row plan sorts by the expression below the join, so it evaluates it for rows that the join drops. With sorts disabled, pages raise no error |
+| 111202 | Invalid integer text | An interval total overflows | Not replayed. The query has both a failing cast and a sum, and either error can come first. The generator does not list the overflow as possible for an interval aggregate |
+
+The first guess for 108005 was a runtime join filter that drops a build row. Each join of the query agreed
+on both paths when run alone, and the row plan's `EXPLAIN ANALYZE` showed the merge join reading 3 of 10 rows.
+
+## Decision
+
+Nothing changed in the product. The comparison was not relaxed either: five reports in 1.8 million queries
+are cheap to read, and allowing more differences in errors would hide real ones. A long run can therefore
+fail for one of these causes.
