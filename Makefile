@@ -9,11 +9,15 @@ FUZZ_SECONDS ?= 60
 
 .PHONY: build release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
 
-build: postgres
+build: postgres dist/share/NOTICES.rust
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
 	install -m 755 $(CARGO_OUTPUT)/lakeshared dist/bin/lakeshared
 	install -m 755 $(CARGO_OUTPUT)/liblakeshared_extension.so dist/lib/lakeshared.so
-	install -m 644 crates/extension/lakeshared.control crates/extension/*.sql dist/share/extension/
+	install -m 644 crates/postgres/extension/lakeshared.control crates/postgres/extension/*.sql dist/share/extension/
+
+dist/share/NOTICES.rust: scripts/write-license-notices.py Cargo.lock build/postgres.stamp
+	install -m 644 build/postgres/COPYRIGHT dist/share/COPYRIGHT.postgresql
+	python3 $< $@
 
 release: build
 	scripts/pack-release.sh dist build/release
@@ -21,10 +25,8 @@ release: build
 install: build
 	scripts/install-release.sh dist "$(DESTDIR)$(PREFIX)"
 
-demo:
-	bench/run --data-dir demo-data --loans 500000 --payments 1000000 --seconds 10 --rate 2000 \
-		--write-clients 16 --scan-clients 2 --readers 1 --skip-duckdb \
-		--queries $(basename $(notdir $(wildcard bench/ledger/queries/*.sql)))
+demo: build python-environment
+	@$(PYTHON_TOOLS)/python -u -m bench.demo demo-data
 
 test: lint build test-tools seeded-bugs
 	cargo test --workspace

@@ -7,14 +7,11 @@ import argparse
 import statistics
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
 from bench.commits.comparisons import STOCK_SETTINGS
-from bench.commits.runs import run_pgbench
-from bench.load import Load
-from bench.measurement import get_percentile
 from harness.cluster import run_program, run_temporary_cluster
 from harness.ledger import connect_to_dsn, load_ledger, warm_buffers
 from harness.stock import run_stock_server
@@ -65,36 +62,10 @@ def compare_operations(dsns: list[str], path: Path, round_count: int) -> None:
         print(f"  {name:14} {runs}; median ratio {ratio:.2f}")
 
 
-def measure_p99(dsn: str, load: Load, bulk_path: Path | None) -> float:
-    """Returns the write mix's p99 in milliseconds, while `bulk_path` is copied repeatedly."""
-    with ThreadPoolExecutor() as executor, connect_to_dsn(dsn, columnar="off") as connection:
-        future = executor.submit(run_pgbench, dsn, load)
-        while bulk_path and wait([future], timeout=0).not_done:
-            with connection.transaction():
-                connection.execute(CREATE_TABLE)
-                connection.execute(OPERATIONS["COPY"].format(path=bulk_path))
-            connection.execute(DROP_TABLE)
-    transactions = future.result().transactions
-    return get_percentile(sorted(item.latency_milliseconds for item in transactions), 99)
-
-
-def compare_interference(dsns: list[str], path: Path, load: Load, round_count: int) -> None:
-    samples = defaultdict(list)
-    for _ in range(round_count):
-        for name, dsn in zip(["Lakeshared", "PostgreSQL"], dsns, strict=True):
-            samples[name].append((measure_p99(dsn, load, None), measure_p99(dsn, load, path)))
-    for name, pairs in samples.items():
-        ratio = statistics.median(bulk_p99 / p99 for p99, bulk_p99 in pairs)
-        runs = ", ".join(f"{bulk_p99:.2f} / {p99:.2f}" for p99, bulk_p99 in pairs)
-        print(f"  {name:14} {runs}; median ratio {ratio:.2f}")
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--loans", type=int, default=2_000_000, help="rows of the copied table")
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--rate", type=int, default=5000, help="short transactions per second")
-    parser.add_argument("--seconds", type=int, default=4, help="of each latency run; 0 skips them")
     parser.add_argument("--shared-buffers", default="1GB")
     arguments, extra_options = parser.parse_known_args()
     buffers = f"shared_buffers={arguments.shared_buffers}"
@@ -110,10 +81,6 @@ def main() -> None:
         cluster.flush(image_all_stripes=True)
         print("Seconds, Lakeshared / PostgreSQL")
         compare_operations(dsns, path, arguments.rounds)
-        if arguments.seconds:
-            print("p99 of short transactions in ms, with / without a bulk transaction")
-            load = Load(arguments.loans, arguments.seconds, 32, arguments.rate)
-            compare_interference(dsns, path, load, arguments.rounds)
 
 
 if __name__ == "__main__":

@@ -15,20 +15,25 @@ from harness.cluster import Row, run_program
 from harness.ledger import connect_to_dsn
 
 TABLE_NAMES = ["dealers", "loans", "payments"]
+# A partitioned table has no pages itself, and a range of ctid applies to each partition.
+PAGE_COUNT_SQL = """SELECT coalesce(max(pg_relation_size(relid)), pg_relation_size(%(name)s)) / 8192
+                    FROM pg_partition_tree(%(name)s)"""
 # A table is copied in ranges of this many pages, of which this many are on disk at once.
-PAGES_PER_FILE = 16_384
+PAGES_PER_FILE = 4096
 FILES_PER_STEP = 16
 MIN_RUN_COUNT = 5
 SECONDS_PER_QUERY = 5
 
 
 class DuckdbPeer:
-    def __init__(self, cpus: Sequence[int]) -> None:
+    def __init__(self, cpus: Sequence[int], *, is_compressed: bool = False) -> None:
         self.cpus = cpus
         settings = {"threads": len(cpus), "autoinstall_known_extensions": False}
         with self.pin_thread():
             self.database = duckdb.connect(":memory:", config=dict(settings))
         self.database.execute("SET TimeZone = 'UTC'")
+        if is_compressed:
+            self.database.execute("ATTACH ':memory:' AS ledger (COMPRESS); USE ledger")
 
     def close(self) -> None:
         self.database.close()
@@ -54,19 +59,23 @@ class DuckdbPeer:
             seconds = time.perf_counter() - start_time
             return seconds * 1000, (time.process_time() - start_cpu_time) * 1000
 
-    def copy_ledger(self, dsn: str) -> None:
-        """Keeps the physical order of the rows. Nothing may write meanwhile."""
+    def copy_ledger(self, dsn: str, setup: str = "") -> None:
+        """Keeps the physical order of the rows. Each session first runs `setup`.
+
+        Nothing may write meanwhile, unless `setup` selects a snapshot.
+        """
         for name in TABLE_NAMES:
             with connect_to_dsn(dsn, "off") as connection:
-                [(page_count,)] = connection.execute("SELECT pg_relation_size(%s) / 8192", [name])
+                connection.execute(setup)
+                [(page_count,)] = connection.execute(PAGE_COUNT_SQL, {"name": name})
             queries = [
                 f"SELECT * FROM {name} WHERE ctid >= '({page},0)'"
                 f" AND ctid < '({page + PAGES_PER_FILE},0)'"
                 for page in range(0, page_count + 1, PAGES_PER_FILE)
             ]
-            self.copy_rows(dsn, name, queries)
+            self.copy_rows(dsn, name, queries, setup)
 
-    def copy_rows(self, dsn: str, name: str, queries: Sequence[str]) -> None:
+    def copy_rows(self, dsn: str, name: str, queries: Sequence[str], setup: str = "") -> None:
         """Replaces the table `name` with the rows that `queries` read from pages."""
         with connect_to_dsn(dsn, "off") as connection:
             description = connection.execute(f"{queries[0]} LIMIT 0").description or []
@@ -74,7 +83,8 @@ class DuckdbPeer:
         self.database.execute(f"CREATE OR REPLACE TABLE {name} ({columns})")
 
         def export_rows(sql: str, path: Path) -> Path:
-            commands = ["-c", "SET lakeshared.columnar = off", "-c", f"COPY ({sql}) TO STDOUT CSV"]
+            settings = f"SET lakeshared.columnar = off; {setup}"
+            commands = ["-c", settings, "-c", f"COPY ({sql}) TO STDOUT CSV"]
             run_program("psql", "-Xq", "-v", "ON_ERROR_STOP=1", "-o", path, *commands, dsn)
             return path
 
@@ -84,6 +94,7 @@ class DuckdbPeer:
                 for path in executor.map(export_rows, queries[start:], paths):
                     options = "FORMAT csv, HEADER false, AUTO_DETECT false"
                     self.database.execute(f"COPY {name} FROM ? ({options})", [str(path)])
+                self.database.execute("CHECKPOINT")
 
 
 def time_duckdb(dsn: str, queries: Mapping[str, str], cpus: list[int]) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 from bench.duckdb_peer import time_duckdb
 from bench.load import Load, Measurements, run_load
 from bench.measurement import format_latencies, pin_process
+from bench.options import add_ledger_options, create_parser
 from bench.query_suite import start_cluster
 from harness.cluster import Cluster, get_program
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, run_write_mix, warm_buffers
@@ -20,20 +21,10 @@ COMPARISON_TIMEOUT_SECONDS = 3600
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        prog="bench/run",
-        description=__doc__,
-        epilog="Other options, such as --set=shared_buffers=16GB, go to `lakeshared local up`.",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
-        allow_abbrev=False,
-    )
+    parser = create_parser("bench/run", __doc__)
+    add_ledger_options(parser, row_count=20_000_000, rate=20_000)
     add_option = parser.add_argument
-    add_option("--loans", type=int, default=20_000_000, help="rows in loans")
-    add_option("--payments", type=int, default=20_000_000, help="initial rows in payments")
-    add_option("--seed", type=int, default=1, help="seed of the generated rows")
     add_option("--seconds", type=int, default=30, help="duration of each phase")
-    add_option("--rate", type=int, default=20_000, help="offered write commits per second")
-    add_option("--write-clients", type=int, default=128, help="pgbench connections")
     add_option("--scan-clients", type=int, default=1, help="concurrent scan clients")
     add_option("--readers", type=int, default=0, help="with any, scan clients connect to them")
     add_option("--think-seconds", type=float, default=0, help="mean pause between a client's scans")

@@ -41,6 +41,18 @@ def read_core_ticks(cpus: Iterable[int]) -> list[int]:
     return [sum(ticks), ticks[3] + ticks[4], ticks[7]]
 
 
+class StealMeter:
+    def __init__(self) -> None:
+        self.cpus = os.sched_getaffinity(0)
+        self.ticks = read_core_ticks(self.cpus)
+
+    def take_fraction(self) -> float:
+        """Returns the share of CPU time that the hypervisor took since the previous call."""
+        start_ticks, self.ticks = self.ticks, read_core_ticks(self.cpus)
+        total, _, stolen = map(operator.sub, self.ticks, start_ticks)
+        return float(stolen / max(total, 1))
+
+
 @contextlib.contextmanager
 def report_core_usage(groups: Mapping[str, Collection[int]]) -> Iterator[None]:
     """Prints how much of each group's time was idle, and how much the hypervisor took."""

@@ -10,6 +10,7 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 
 from bench.commits.cpu_time import format_cpu_per_commit, read_cpu_microseconds
 from bench.commits.runs import run_pgbench
@@ -67,17 +68,18 @@ def measure_write_mix(cluster: Cluster, title: str, load: Load) -> float:
 
 
 def prepare_ledger(cluster: Cluster, loan_count: int) -> None:
-    load_ledger(cluster.dsn, loan_count, loan_count)
+    load_ledger(cluster.dsn, loan_count, loan_count // 4)
     cluster.flush(image_all_stripes=True)
     warm_buffers(cluster.dsn)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--loans", type=int, default=20_000_000, help="also the initial payments")
+    parser.add_argument("--loans", type=int, default=20_000_000)
     parser.add_argument("--seconds", type=int, default=15, help="duration of each write mix")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--clients", type=int, nargs="+", default=[128])
+    parser.add_argument("--rate", type=int, default=15_000, help="of a last, open-loop run")
     arguments, extra_options = parser.parse_known_args()
     options = ["--readers=0", "--retention=30s", "--set=track_io_timing=on", *extra_options]
     warm_size = f"{max(arguments.loans * WARM_BYTES_PER_LOAN >> 20, 1024)}MB"
@@ -92,12 +94,15 @@ def main() -> None:
         for client_count in arguments.clients:
             print(f"Write mix, {client_count} clients")
             load = Load(arguments.loans, arguments.seconds, client_count, write_rate=None)
+            measure_write_mix(cluster, "warm-up", load)
             ratios = [
                 measure_write_mix(cluster, "128MB", load)
                 / measure_write_mix(warm_cluster, warm_size, load)
                 for _ in range(arguments.rounds)
             ]
             print(f"  median ratio of the rates: {statistics.median(ratios):.2f}")
+            print(f"  with {arguments.rate:,} commits/s offered")
+            measure_write_mix(cluster, "128MB", replace(load, write_rate=arguments.rate))
         measure_reads(cluster, "After writes")
         cluster.flush()
         cluster.restart_from_empty_disks()

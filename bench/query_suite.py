@@ -6,8 +6,8 @@ import os
 import statistics
 import tempfile
 import time
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from decimal import Decimal
 from pathlib import Path
@@ -15,6 +15,7 @@ from pathlib import Path
 import duckdb
 
 from bench.measurement import pin_process, read_cpu_seconds
+from bench.options import create_parser
 from harness.cluster import (
     Cluster,
     Connection,
@@ -23,9 +24,12 @@ from harness.cluster import (
     reserve_port_range,
     run_temporary_cluster,
 )
+from harness.ledger import run_write_mix
 
+MAX_WRITE_SECONDS = 86_400
 # DuckDB computes averages and quotients of decimals in floating point.
 RELATIVE_TOLERANCE = 1e-9
+SESSION_SETTINGS = b"SET lakeshared.aggregate_cache = off; SET TimeZone = 'UTC'"
 
 
 @dataclass(frozen=True)
@@ -37,6 +41,8 @@ class Suite:
     # Fills DuckDB for a scale factor, and leaves CSV files in the directory for `load_cluster`.
     load_duckdb: Callable[[duckdb.DuckDBPyConnection, Path, float], None]
     load_cluster: Callable[[Connection, Path], None]
+    # A pgbench script that creates row versions with unchanged values, so DuckDB needs no copy.
+    write_script: Path
 
 
 @dataclass(frozen=True)
@@ -48,22 +54,24 @@ class Timing:
 
 
 def parse_arguments(suite: Suite) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=f"Times {suite.name} beside in-memory DuckDB, on the cores of this process.",
-        epilog="Other options, such as --scan-nodes=1, go to `lakeshared local up`.",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
-        allow_abbrev=False,
+    parser = create_parser(
+        None, f"Times {suite.name} beside in-memory DuckDB, on the cores of this process."
     )
     add_option = parser.add_argument
     add_option("--scale-factor", type=float, default=1, help="size of the generated data")
     add_option("--runs", type=int, default=5, help="timed runs of each query in each system")
     add_option("--queries", nargs="+", choices=list(suite.queries), metavar="NAME")
     add_option("--mode", default="auto", help="the value of lakeshared.columnar")
+    add_option("--rates", type=int, nargs="+", default=[0], help="commits/s in each comparison")
+    add_option("--reader", action="store_true", help="run the queries on a reader")
     add_option("--data-dir", type=Path, help="keep the cluster running here, and reuse its data")
     arguments, cluster_options = parser.parse_known_args()
     if arguments.runs < 1 or arguments.scale_factor <= 0:
         parser.error("--runs and --scale-factor must be positive")
-    arguments.cluster_options = ["--retention=30s", "--readers=0", *cluster_options]
+    if min(arguments.rates) < 0:
+        parser.error("--rates must not be negative")
+    readers = f"--readers={int(arguments.reader)}"
+    arguments.cluster_options = ["--retention=30s", readers, *cluster_options]
     return arguments
 
 
@@ -98,6 +106,8 @@ def is_value_equal(actual: object, expected: object) -> bool:
         return actual.rstrip(" ") == expected.rstrip(" ")
     if isinstance(actual, int | float | Decimal) and isinstance(expected, float):
         return math.isclose(actual, expected, rel_tol=RELATIVE_TOLERANCE)
+    if isinstance(actual, list) and isinstance(expected, list):
+        return are_rows_equal([tuple(actual)], [tuple(expected)])
     return actual == expected
 
 
@@ -152,27 +162,22 @@ def compare_query(
     return own_timing, peer_timing, is_equal
 
 
-def compare_suite(
-    suite: Suite, arguments: argparse.Namespace, cluster: Cluster, peer: duckdb.DuckDBPyConnection
+def report_comparisons(
+    names: Iterable[str], compare: Callable[[str], tuple[Timing, Timing, bool]]
 ) -> bool:
-    """Prints a table of timings, and returns whether every answer was right."""
-    scan_pids = [node.pid for node in cluster.list_nodes("scan") if node.pid]
+    """Prints a table of the timings from `compare`, and returns whether every answer was right."""
     ratios, cpu_ratios, wrong_names = {}, [], []
     print(f"{'Query':24} {'ms':>8} {'DuckDB':>8} {'ratio':>6} {'CPU ms':>8} {'DuckDB':>8}")
-    with cluster.connect(columnar=arguments.mode) as connection:
-        connection.execute("SET lakeshared.aggregate_cache = off; SET TimeZone = 'UTC'")
-        for name in arguments.queries or suite.queries:
-            own, other, is_equal = compare_query(
-                suite.queries[name], connection, peer, scan_pids, arguments.runs
-            )
-            ratios[name] = own.elapsed / other.elapsed
-            cpu_ratios.append(max(own.cpu, 1) / max(other.cpu, 1))
-            wrong_names += [] if is_equal else [name]
-            print(
-                f"{name:24} {own.elapsed:8.1f} {other.elapsed:8.1f} {ratios[name]:6.2f}"
-                f" {own.cpu:8.0f} {other.cpu:8.0f}{'' if is_equal else '  WRONG ANSWER'}",
-                flush=True,
-            )
+    for name in names:
+        own, other, is_equal = compare(name)
+        ratios[name] = own.elapsed / other.elapsed
+        cpu_ratios.append(max(own.cpu, 1) / max(other.cpu, 1))
+        wrong_names += [] if is_equal else [name]
+        print(
+            f"{name:24} {own.elapsed:8.1f} {other.elapsed:8.1f} {ratios[name]:6.2f}"
+            f" {own.cpu:8.0f} {other.cpu:8.0f}{'' if is_equal else '  WRONG ANSWER'}",
+            flush=True,
+        )
     worst_name = max(ratios, key=lambda name: ratios[name])
     print(
         f"Time relative to DuckDB: geometric mean {statistics.geometric_mean(ratios.values()):.2f}"
@@ -181,6 +186,49 @@ def compare_suite(
     )
     print(f"Wrong answers: {wrong_names}" if wrong_names else "All answers are equal")
     return not wrong_names
+
+
+@contextmanager
+def run_writes(suite: Suite, scale_factor: float, rate: int, cluster: Cluster) -> Iterator[None]:
+    """Runs `suite.write_script` at `rate`, and prints the rate of transactions that wrote."""
+    if not rate:
+        yield
+        return
+    next_xid_sql = "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint"
+    [(first_xid,)], start_time = cluster.query(next_xid_sql), time.monotonic()
+    options = [f"--rate={rate}", f"--define=scale_factor={scale_factor}"]
+    options += ["--client=32", f"--time={MAX_WRITE_SECONDS}"]
+    with run_write_mix(cluster.dsn, 0, *options, scripts=[str(suite.write_script)]) as writes:
+        yield
+        if not writes.is_running():
+            raise RuntimeError(f"the writes ended before the queries: {writes.wait_for_result()}")
+    [(last_xid,)] = cluster.query(next_xid_sql)
+    print(f"{(last_xid - first_xid) / (time.monotonic() - start_time):.0f} commits/s wrote rows")
+
+
+def compare_suite(
+    suite: Suite, arguments: argparse.Namespace, cluster: Cluster, peer: duckdb.DuckDBPyConnection
+) -> bool:
+    scan_pids = [node.pid for node in cluster.list_nodes("scan") if node.pid]
+    connect = cluster.connect_to_reader if arguments.reader else cluster.connect
+    with connect(columnar=arguments.mode) as connection:
+        connection.execute(SESSION_SETTINGS)
+        # The other scan nodes then decode these columns before the timed runs, not during them.
+        for name in arguments.queries or suite.queries:
+            connection.execute(suite.queries[name].encode(), prepare=False)
+        return report_comparisons(
+            arguments.queries or suite.queries,
+            lambda name: compare_query(
+                suite.queries[name], connection, peer, scan_pids, arguments.runs
+            ),
+        )
+
+
+def pin_nodes(cluster: Cluster, roles: Sequence[str], cpus: Sequence[int]) -> None:
+    for node in cluster.list_nodes(*roles):
+        for pid in list_process_tree(node.pid) if node.pid else []:
+            with suppress(FileNotFoundError):
+                pin_process(pid, cpus)
 
 
 def run_suite(suite: Suite) -> int:
@@ -193,8 +241,10 @@ def run_suite(suite: Suite) -> int:
         peer.execute("SET TimeZone = 'UTC'")
         cluster = start_cluster(stack, arguments.data_dir, arguments.cluster_options)
         load_suite(suite, arguments.scale_factor, cluster, peer)
-        for node in cluster.list_nodes("writer", "scan"):
-            for pid in list_process_tree(node.pid) if node.pid else []:
-                pin_process(pid, cpus)
+        pin_nodes(cluster, ["writer", "reader", "scan"], cpus)
         print(f"{suite.name}, scale factor {arguments.scale_factor:g}, {len(cpus)} cores")
-        return 0 if compare_suite(suite, arguments, cluster, peer) else 1
+        are_answers_equal = True
+        for rate in arguments.rates:
+            with run_writes(suite, arguments.scale_factor, rate, cluster):
+                are_answers_equal &= compare_suite(suite, arguments, cluster, peer)
+        return 0 if are_answers_equal else 1

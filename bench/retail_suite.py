@@ -38,4 +38,6 @@ def load_cluster(connection: Connection, directory: Path) -> None:
 
 if __name__ == "__main__":
     queries = read_named_queries(SQL_DIRECTORY / "queries.sql")
-    sys.exit(run_suite(Suite("Retail", "sales_by_customer", queries, load_duckdb, load_cluster)))
+    write_script = SQL_DIRECTORY / "update.sql"
+    suite = Suite("Retail", "sales_by_customer", queries, load_duckdb, load_cluster, write_script)
+    sys.exit(run_suite(suite))

@@ -18,5 +18,6 @@ def load_duckdb(peer: duckdb.DuckDBPyConnection, directory: Path, scale_factor: 
 
 if __name__ == "__main__":
     last_index = "lineitem_l_partkey_l_suppkey_idx"
-    suite = Suite("TPC-H", last_index, read_queries(), load_duckdb, load_data)
+    write_script = SQL_DIRECTORY / "update.sql"
+    suite = Suite("TPC-H", last_index, read_queries(), load_duckdb, load_data, write_script)
     sys.exit(run_suite(suite))

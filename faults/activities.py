@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from faults import schema
 from faults.cluster import EVICTING_NODES, IsolatedCluster
+from faults.feature_clients import CATALOG_REWRITE
 from faults.final_state import connect_to_writer
 from faults.session import Endpoint
 
@@ -13,7 +14,17 @@ CACHE_HITS = "scan node with aggregate cache hits after a scenario"
 EVICTED_COLUMNS = "scan node with evicted columns after a scenario"
 PLACEMENT_CHANGE = "completed placement change"
 PUSHED_JOINS = "run whose joins are pushed down"
-ACTIVITY_KINDS = (CACHE_HITS, EVICTED_COLUMNS, PLACEMENT_CHANGE, PUSHED_JOINS)
+LOG_REPLACEMENT = "replaced log node"
+PREWARMING = "writer that prewarmed its buffers"
+# The kinds that every seed can produce.
+ACTIVITY_KINDS = (
+    CATALOG_REWRITE,
+    LOG_REPLACEMENT,
+    CACHE_HITS,
+    EVICTED_COLUMNS,
+    PLACEMENT_CHANGE,
+    PUSHED_JOINS,
+)
 
 
 def list_scan_activities(cluster: IsolatedCluster) -> Iterator[str]:

@@ -21,6 +21,7 @@ PROCESS_CONTEXT = multiprocessing.get_context("spawn")
 RECONNECT_DELAY = 0.05
 AS_OF_LSN_COUNT = 40
 UNIQUE_VIOLATION = "23505"
+FEATURE_EVENTS = ("nextval", "migration", "documents columnar", "documents pages")
 WRITE_MODES = {"plain": 8, "asynchronous": 4, "cancelled": 3, "subtransactions": 2, "rollback": 1}
 
 
@@ -28,7 +29,7 @@ class Progress:
     """Shared memory with the invocation time of the latest operation that produced each event."""
 
     def __init__(self) -> None:
-        self.events = ["refusal", *RECOVERING_KINDS, *WRITERS]
+        self.events = ["refusal", *RECOVERING_KINDS, *WRITERS, *FEATURE_EVENTS]
         self.latest_writer_lsn = PROCESS_CONTEXT.RawValue("Q", 0)
         self.times = PROCESS_CONTEXT.RawArray("d", len(self.events))
         self.stop_event = PROCESS_CONTEXT.Event()
@@ -125,7 +126,7 @@ class WriteClient(Client):
             write.completed_at = time.monotonic()
             write.error = str(error)
             is_in_doubt = isinstance(error, SessionError) and write.commit_sent_at < float("inf")
-            write.outcome = "unknown" if is_in_doubt else "failed"
+            write.outcome = "unknown" if is_in_doubt or write.is_prepared else "failed"
             self.reset_session(error)
         recorder.append(write)
 
@@ -142,6 +143,9 @@ class WriteClient(Client):
         write.writer, write.writer_start_time = session.server, session.server_start_time
         [[wal_lsn]] = session.execute(schema.build_write(write))
         write.wal_lsn = parse_lsn(wal_lsn)
+        self.end_transaction(session, write)
+
+    def end_transaction(self, session: Session, write: Write) -> None:
         if write.mode == "rollback":
             session.execute("ROLLBACK")
             write.outcome = "failed"

@@ -35,14 +35,15 @@ CLUSTER_OPTIONS = [
     f"--config=scan.query_memory_mib={QUERY_MEMORY_MIB}",
     "--config=scan.table_memory_mib=256",
     "--set=max_connections=300",
+    "--set=temp_buffers=800kB",
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",
 ]
-# The roles whose members can change. Each has two members and one spare node.
+# Each has two members and one spare node. The log has a spare node too.
 SHARDED_ROLES = ("storage", "scan")
 SPARE_NODE_ENTRY = """
 [[nodes]]
-name = "{role}3"
+name = "{name}"
 role = "{role}"
 address = "127.0.0.1:{port}"
 metrics_address = "127.0.0.1:{metrics_port}"
@@ -115,17 +116,26 @@ class Node:
 
 
 class IsolatedCluster:
-    def __init__(self, directory: Path, shared_buffers: str) -> None:
+    def __init__(
+        self, directory: Path, shared_buffers: str, log_node_count: int, placement: str
+    ) -> None:
         self.local = Cluster(directory)
-        self.local.start(*CLUSTER_OPTIONS, f"--set=shared_buffers={shared_buffers}")
+        self.local.start(
+            *CLUSTER_OPTIONS,
+            f"--set=shared_buffers={shared_buffers}",
+            f"--log-nodes={log_node_count}",
+            f"--config=scan.placement={placement}",
+        )
         self.local.stop()
         config_text = self.local.config_path.read_text()
-        for index, role in enumerate(SHARDED_ROLES):
+        spare_names = {role: f"{role}3" for role in SHARDED_ROLES}
+        spare_names["log"] = f"log{log_node_count + 1}"
+        for index, (role, name) in enumerate(spare_names.items()):
             port_number = FIRST_SPARE_PORT + 2 * index
             config_text += SPARE_NODE_ENTRY.format(
-                role=role, port=port_number, metrics_port=port_number + 1
+                name=name, role=role, port=port_number, metrics_port=port_number + 1
             )
-            (directory / "nodes" / f"{role}3").mkdir()
+            (directory / "nodes" / name).mkdir()
         self.nodes: dict[str, Node] = {}
         self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": []}
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
@@ -140,7 +150,7 @@ class IsolatedCluster:
                 )
                 self.endpoints[node.role].append(Endpoint(node.name, dsn))
         self.local.config_path.write_text(config_text)
-        self.spare_nodes = [self.nodes[f"{role}3"] for role in SHARDED_ROLES]
+        self.spare_nodes = [self.nodes[name] for name in spare_names.values()]
         self.limit_table_memory(config_text)
         for node in self.nodes.values():
             node.start()
@@ -158,6 +168,14 @@ class IsolatedCluster:
 
     def list_nodes(self, *roles: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.role in roles]
+
+    def list_members(self, role: str) -> list[Node]:
+        return [node for node in self.list_nodes(role) if node not in self.spare_nodes]
+
+    def take_spare_nodes(self, *roles: str) -> list[Node]:
+        nodes = [node for node in self.spare_nodes if node.role in roles]
+        self.spare_nodes = [node for node in self.spare_nodes if node not in nodes]
+        return nodes
 
     def get_reports(self, role: str) -> list[dict[str, Any]]:
         return [item for item in self.local.get_node_reports().values() if item["role"] == role]

@@ -5,8 +5,9 @@ from pathlib import Path
 
 import duckdb
 
-from faults import schema
-from faults.history import FinalState, Rows
+from faults import feature_schema, schema
+from faults.feature_clients import consume_changes
+from faults.history import FinalState, Recorder, Rows
 from faults.rules import RECOVERY_TIMEOUT
 from faults.session import Endpoint, Session, SessionError, StatementError
 from harness.cluster import Cluster, wait_until
@@ -29,6 +30,17 @@ def connect_to_writer(endpoints: list[Endpoint]) -> Session:
 def create_tables(endpoints: list[Endpoint]) -> None:
     session = connect_to_writer(endpoints)
     session.execute(schema.CREATE_TABLES)
+    session.execute(feature_schema.CREATE_OBJECTS)
+    session.execute(feature_schema.CREATE_SLOT)
+    session.close()
+
+
+def finish_workload(endpoints: list[Endpoint], recorder: Recorder) -> None:
+    """Ends the transactions that are still prepared, and reads the rest of the slot."""
+    session = connect_to_writer(endpoints)
+    feature_schema.resolve_prepared_transactions(session)
+    while consume_changes(session, recorder):
+        pass
     session.close()
 
 

@@ -4,7 +4,7 @@ import json
 import math
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
+from typing import Literal, get_args
 
 Outcome = Literal["ok", "failed", "unknown"]
 Rows = list[list[int]]
@@ -29,6 +29,7 @@ class Write:
     writer: str = ""
     writer_start_time: str = ""  # Distinguishes successive PostgreSQL instances on `writer`.
     wal_lsn: int = 0  # The WAL insert position before COMMIT, so below the commit record's LSN.
+    is_prepared: bool = False  # PREPARE TRANSACTION succeeded, so the transaction has to commit.
     error: str = ""
 
 
@@ -95,11 +96,69 @@ class FinalState:
     accounts: Rows
 
 
-Record = Write | Read | Fault | Recovery | Incident | Activity | FinalState
-RECORD_TYPES = {
-    record_type.__name__: record_type
-    for record_type in (Write, Read, Fault, Recovery, Incident, Activity, FinalState)
-}
+@dataclass
+class Ticket:
+    """The result of a committed `nextval`."""
+
+    value: int
+    completed_at: float
+
+
+@dataclass
+class Delivery:
+    """The (lane, sequence, token) rows that one call read from a logical slot."""
+
+    entries: Rows
+    received_at: float
+
+
+@dataclass
+class Revision:
+    """A committed schema change, or a read of the changed table. See `faults.feature_schema`."""
+
+    kind: str
+    server: str
+    number: int
+    invoked_at: float
+    completed_at: float
+    totals: list[int] = field(default_factory=list)  # Empty for a schema change.
+
+
+@dataclass
+class LogMembers:
+    """Log nodes that may have been the members in an interval. During a change, two overlap."""
+
+    nodes: list[str]
+    started_at: float = 0
+    ended_at: float = math.inf
+
+
+@dataclass
+class Publication:
+    """One version of a shard's manifest in the object store."""
+
+    shard: int
+    sequence_number: int
+    owner: str
+    generation: int
+    covered_lsn: int
+
+
+Record = (
+    Write
+    | Read
+    | Fault
+    | Recovery
+    | Incident
+    | Activity
+    | FinalState
+    | Ticket
+    | Delivery
+    | Revision
+    | LogMembers
+    | Publication
+)
+RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
 
 @dataclass
@@ -111,6 +170,11 @@ class History:
     incidents: list[Incident] = field(default_factory=list)
     activities: list[Activity] = field(default_factory=list)
     final_states: list[FinalState] = field(default_factory=list)
+    tickets: list[Ticket] = field(default_factory=list)
+    deliveries: list[Delivery] = field(default_factory=list)
+    revisions: list[Revision] = field(default_factory=list)
+    log_members: list[LogMembers] = field(default_factory=list)
+    publications: list[Publication] = field(default_factory=list)
 
     def list_acknowledged_writes(self) -> list[Write]:
         return [write for write in self.writes if write.outcome == "ok"]
@@ -135,6 +199,7 @@ def load_history(directory: Path) -> History:
     history = History()
     writes: dict[int, Write] = {}
     reads: dict[tuple[str, float], Read] = {}
+    log_members: dict[float, LogMembers] = {}
     for path in sorted(directory.glob("*.jsonl")):
         for line in path.read_text().splitlines():
             fields = json.loads(line)
@@ -153,6 +218,17 @@ def load_history(directory: Path) -> History:
                     history.activities.append(record)
                 case FinalState():
                     history.final_states.append(record)
+                case Ticket():
+                    history.tickets.append(record)
+                case Delivery():
+                    history.deliveries.append(record)
+                case Revision():
+                    history.revisions.append(record)
+                case LogMembers():
+                    log_members[record.started_at] = record
+                case Publication():
+                    history.publications.append(record)
+    history.log_members = list(log_members.values())
     history.writes = sorted(writes.values(), key=lambda write: write.invoked_at)
     history.reads = sorted(reads.values(), key=lambda read: read.invoked_at)
     return history

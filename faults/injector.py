@@ -44,6 +44,7 @@ class Injector:
         self.recorder = recorder
         self.random = random.Random(f"{seed} injector")
         self.scenario = ""
+        self.remount_lock = threading.Lock()  # Held while a power loss unmounts a disk.
 
     def inject_fault(self, kind: str, *nodes: Node) -> AbstractContextManager[None]:
         """Only `kill`, `power_loss` and `empty_disk` take more than one node."""
@@ -113,7 +114,8 @@ class Injector:
         with self.record_fault(kind, *nodes, are_stopped=True):
             for node in nodes:
                 if kind == "power_loss":
-                    node.disk.discard_unsynced_writes()
+                    with self.remount_lock:
+                        node.disk.discard_unsynced_writes()
                 elif kind == "empty_disk":
                     node.disk.replace_contents(None)
                 elif kind == "initial_disk":

@@ -9,12 +9,12 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import TypeVar
 
-from faults.activities import PLACEMENT_CHANGE, list_scan_activities
-from faults.clients import Progress
+from faults.activities import LOG_REPLACEMENT, PLACEMENT_CHANGE, list_scan_activities
+from faults.clients import FEATURE_EVENTS, Progress
 from faults.cluster import CACHE_ROLES, SHARDED_ROLES, Node
-from faults.history import Activity, Recovery
+from faults.history import Activity, LogMembers, Recovery
 from faults.injector import DISK_LOSS_KINDS, KINDS_BY_ROLE, Injector, print_event
-from faults.placement import PlacementChange
+from faults.membership import MembershipChange
 from faults.rules import RECOVERING_KINDS, RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
 from harness.cluster import wait_until
 
@@ -27,6 +27,7 @@ SCENARIO_COUNTS = {
     "replace_shard_owner": 1,
     "resume_former_shard_owner": 1,
     "replace_sharded_nodes": 1,
+    "replace_log_node": 1,
     "stall_scan_nodes": 1,
     "lose_all_caches": 1,
     "lose_power_everywhere": 1,
@@ -55,6 +56,8 @@ class Nemesis:
         self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
         writer_kinds = [*ISOLATING_KINDS, "partition_from_log", "kill", "terminate"]
         self.writer_kinds = shuffle_repeatedly(writer_kinds, self.random)
+        self.log_members = LogMembers([node.name for node in self.cluster.list_members("log")])
+        injector.recorder.append(self.log_members)
 
     def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
@@ -67,6 +70,9 @@ class Nemesis:
             self.wait_for_recovery()
             for kind in list_scan_activities(self.cluster):
                 self.injector.recorder.append(Activity(kind))
+        end_time = time.monotonic()
+        for event in FEATURE_EVENTS:
+            self.wait_for_event(event, end_time)
         self.wait_for_redundancy()
         self.wait_for_garbage_collection()
 
@@ -98,7 +104,11 @@ class Nemesis:
         """
 
         def get_log_states() -> list[dict[str, int]]:
-            return [report.get("log", {}) for report in self.cluster.get_reports("log")]
+            return [
+                report.get("log", {})
+                for report in self.cluster.get_reports("log")
+                if report["name"] in self.log_members.nodes
+            ]
 
         def is_wal_published() -> bool:
             return all(
@@ -131,13 +141,16 @@ class Nemesis:
 
     def shuffle_nodes(self, role: str) -> list[Node]:
         """Returns the members of `role` in random order."""
-        nodes = [n for n in self.cluster.list_nodes(role) if n not in self.cluster.spare_nodes]
+        nodes = self.cluster.list_members(role)
         return self.random.sample(nodes, len(nodes))
 
-    def combine_faults(self, target_node: Node | None = None) -> None:
+    def combine_faults(
+        self, target_node: Node | None = None, start_operation: Callable[[], None] = lambda: None
+    ) -> None:
         """Overlaps up to four faults on different nodes. At most one log disk is lost.
 
-        `target_node`, a storage or scan node, gets an additional fault.
+        `target_node`, a storage or scan node, gets an additional fault. `start_operation` is called
+        once all faults are in force.
         """
         candidates = {role: self.shuffle_nodes(role) for role in KINDS_BY_ROLE}
         candidates["writer"] = self.get_writers()
@@ -157,6 +170,7 @@ class Nemesis:
         for stack, (kind, node) in zip(stacks, faults, strict=True):
             stack.enter_context(self.inject_fault(kind, node))
             self.sleep_between(0, 0.7)
+        start_operation()
         # A long fault outlasts the retention period, so a node returns to a trimmed log.
         self.sleep_between(*((8, 14) if self.random.random() < 0.15 else (0, 4)))
         for stack in self.random.sample(stacks, len(stacks)):
@@ -172,12 +186,15 @@ class Nemesis:
             self.sleep_between(1, 3)
 
     def lose_log_majority(self) -> None:
-        """Writes have to be refused, and to resume when one of two log nodes returns."""
+        """Writes have to be refused, and to resume when the last of the lost log nodes returns."""
         self.wait_for_redundancy()
-        first_node, second_node, _ = self.shuffle_nodes("log")
-        first_kind, second_kind = self.random.choices([*ISOLATING_KINDS, "kill", "power_loss"], k=2)
-        with self.inject_fault(first_kind, first_node):
-            with self.inject_fault(second_kind, second_node):
+        nodes = self.shuffle_nodes("log")
+        last_node, *other_nodes = nodes[: len(nodes) // 2 + 1]
+        kinds = [*ISOLATING_KINDS, "kill", "power_loss"]
+        with ExitStack() as stack:
+            for node in other_nodes:
+                stack.enter_context(self.inject_fault(self.random.choice(kinds), node))
+            with self.inject_fault(self.random.choice(kinds), last_node):
                 start_time = time.monotonic()
                 # The `refusal` rule reports a timeout.
                 with contextlib.suppress(TimeoutError):
@@ -190,20 +207,22 @@ class Nemesis:
             self.wait_for_recovery()
 
     def leave_stale_log_majority(self) -> None:
-        """Leaves a new writer with two log nodes that both lack acknowledged commits."""
+        """Leaves a new writer with a majority of log nodes that all lack acknowledged commits."""
         self.wait_for_redundancy()
-        lagging_node, damaged_node, complete_node = self.shuffle_nodes("log")
+        damaged_node, *nodes = self.shuffle_nodes("log")
+        lagging_nodes, complete_nodes = nodes[::2], nodes[1::2]
         writer = self.get_writers()[0]
         with ExitStack() as stack:
-            with (
-                self.inject_fault("pause", lagging_node),
-                self.inject_fault("partition", lagging_node),
-                self.inject_fault("blocked_uploads", self.cluster.nodes["store"]),
-            ):
+            with ExitStack() as lag_stack:
+                for node, kind in itertools.product(lagging_nodes, ["pause", "partition"]):
+                    lag_stack.enter_context(self.inject_fault(kind, node))
+                store = self.cluster.nodes["store"]
+                lag_stack.enter_context(self.inject_fault("blocked_uploads", store))
                 with self.inject_fault("rolled_back_disk", damaged_node):
                     self.sleep_between(0.5, 1.5)
                     stack.enter_context(self.inject_fault("kill", writer))
-                    stack.enter_context(self.inject_fault("partition", complete_node))
+                    for node in complete_nodes:
+                        stack.enter_context(self.inject_fault("partition", node))
                 if self.random.random() < 0.5:
                     with self.inject_fault("empty_disk", damaged_node):
                         pass
@@ -236,15 +255,40 @@ class Nemesis:
     def replace_sharded_nodes(self) -> None:
         """Adds the spare storage and scan nodes, then removes one previous member of each role."""
         removed_nodes = [self.shuffle_nodes(role)[0] for role in SHARDED_ROLES]
-        added_nodes, self.cluster.spare_nodes = self.cluster.spare_nodes, []
+        added_nodes = self.cluster.take_spare_nodes(*SHARDED_ROLES)
         self.change_placement("add-nodes", added_nodes)
         self.change_placement("remove-nodes", removed_nodes)
-        self.cluster.spare_nodes = removed_nodes
+        self.cluster.spare_nodes += removed_nodes
+
+    def replace_log_node(self) -> None:
+        """Swaps a member for the spare node, while faults keep other nodes from noticing."""
+        self.wait_for_redundancy()
+        removed_node, *kept_nodes = self.shuffle_nodes("log")
+        [added_node] = self.cluster.take_spare_nodes("log")
+        self.cluster.spare_nodes += [removed_node, added_node]
+        new_members = LogMembers(
+            [node.name for node in [*kept_nodes, added_node]], time.monotonic()
+        )
+        self.injector.recorder.append(new_members)
+        print_event(f"set-log-members {new_members.nodes}")
+        change = MembershipChange(self.cluster.local, "set-log-members", new_members.nodes)
+        self.combine_faults(start_operation=change.start_command)
+        self.wait_until(change.poll_and_retry, "set-log-members succeeds")
+        with self.inject_fault("empty_disk", removed_node):
+            self.wait_for_recovery()
+        self.log_members.ended_at = time.monotonic()
+        self.injector.recorder.append(self.log_members)
+        self.log_members = new_members
+        self.cluster.spare_nodes.remove(added_node)
+        self.injector.recorder.append(Activity(LOG_REPLACEMENT))
 
     def change_placement(self, subcommand: str, nodes: list[Node]) -> None:
         """Injects faults while the command runs, and repeats it if it fails or is killed."""
         print_event(f"{subcommand} {[node.name for node in nodes]}")
-        change = PlacementChange(self.cluster.local, subcommand, [node.name for node in nodes])
+        change = MembershipChange(
+            self.cluster.local, subcommand, [*(node.name for node in nodes), "--drain-timeout=5s"]
+        )
+        change.start_command()
         self.sleep_between(0, 2.5)
         if self.random.random() < 0.3:
             change.kill_command()

@@ -3,11 +3,11 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
-from faults.history import Fault, History, Write
+from faults.history import Fault, History, LogMembers, Write
 
 WRITERS = ("writer1", "writer2")
-LOG_NODES = ("log1", "log2", "log3")
 
 
 @dataclass
@@ -28,14 +28,23 @@ def is_unreachable(writer: str, log_node: str, faults: list[Fault]) -> bool:
     )
 
 
-def is_majority(node_count: int) -> bool:
-    return 2 * node_count > len(LOG_NODES)
+def is_majority(nodes: list[str], members: LogMembers) -> bool:
+    return 2 * len(set(nodes) & set(members.nodes)) > len(members.nodes)
 
 
-def is_majority_lost(faults: list[Fault]) -> bool:
+def list_log_members(history: History, start: float, end: float) -> list[LogMembers]:
+    """Returns the sets of members that may have been in force between `start` and `end`."""
+    return [
+        item for item in history.log_members if item.started_at <= end and start <= item.ended_at
+    ]
+
+
+def is_majority_lost(members: LogMembers, faults: list[Fault]) -> bool:
     """Returns whether `faults` leave no writer with a majority."""
     return not any(
-        is_majority(sum(not is_unreachable(writer, node, faults) for node in LOG_NODES))
+        is_majority(
+            [node for node in members.nodes if not is_unreachable(writer, node, faults)], members
+        )
         for writer in WRITERS
     )
 
@@ -60,8 +69,10 @@ def list_refusal_outages(history: History) -> list[Outage]:
     writer_faults = [fault for fault in history.faults if set(fault.stopped_nodes) & set(WRITERS)]
     return [
         outage
-        for outage in find_outages(history.faults, is_majority_lost)
-        if not any(
+        for members in history.log_members
+        for outage in find_outages(history.faults, partial(is_majority_lost, members))
+        if list_log_members(history, outage.started_at, outage.ended_at) == [members]
+        and not any(
             fault.started_at < outage.ended_at and outage.started_at < fault.ended_at
             for fault in writer_faults
         )

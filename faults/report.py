@@ -36,6 +36,10 @@ class Report:
                 self.add_operation("write", write)
         for read in history.reads:
             self.add_operation(f"{get_read_kind(read)} read", read)
+        self.operation_counts["nextval ok"] += len(history.tickets)
+        self.operation_counts["prepare ok"] += sum(write.is_prepared for write in history.writes)
+        self.operation_counts["slot read ok"] += len(history.deliveries)
+        self.operation_counts.update(f"documents {item.kind} ok" for item in history.revisions)
         self.add_durations(history)
 
     def add_operation(self, kind: str, operation: Write | Read) -> None:

@@ -2,11 +2,12 @@
 
 import bisect
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from faults.history import History, Read, Write
+from faults.feature_rules import check_schema_changes, check_sequences, check_slots
+from faults.history import History, Publication, Read, Write
 from faults.model import (
     EMPTY_POSITIONS,
     Entry,
@@ -19,11 +20,11 @@ from faults.model import (
     merge_positions,
 )
 from faults.outages import (
-    LOG_NODES,
     WRITERS,
     find_outages,
     is_majority,
     is_unreachable,
+    list_log_members,
     list_refusal_outages,
     measure_refusal_delay,
 )
@@ -44,7 +45,7 @@ Messages = Iterator[str]
 def get_read_kind(read: Read) -> str:
     if read.as_of:
         return "as_of"
-    return read.path if read.server in WRITERS or read.path == LSN_PATH else "reader"
+    return read.path if read.server in WRITERS or read.path not in READ_PATHS else "reader"
 
 
 class Evidence:
@@ -81,6 +82,14 @@ def check_durability(evidence: Evidence) -> Messages:
         for write in evidence.acknowledged_writes:
             if write.token not in tokens:
                 yield f"the final state from {state.source} lacks {write}"
+
+
+def check_prepared_transactions(evidence: Evidence) -> Messages:
+    """A transaction whose PREPARE was acknowledged survives until its client commits it."""
+    committed_tokens = {write.token for _, write in evidence.list_committed_writes()}
+    for write in evidence.history.writes if evidence.model else []:
+        if write.is_prepared and write.token not in committed_tokens:
+            yield f"the final state lacks {write}"
 
 
 def check_provenance(evidence: Evidence) -> Messages:
@@ -180,6 +189,18 @@ def check_commit_order(evidence: Evidence) -> Messages:
                 yield f"{write} had not committed, but is in {read}"
 
 
+def check_slot_order(evidence: Evidence) -> Messages:
+    """A slot delivers an entry only after all that committed before it."""
+    dependencies = compute_dependencies(evidence)
+    positions = EMPTY_POSITIONS
+    for delivery in sorted(evidence.history.deliveries, key=lambda item: item.received_at):
+        for lane, sequence, _ in delivery.entries:
+            expected = dependencies.get((lane, sequence), EMPTY_POSITIONS)
+            if missing := find_missing_entries(expected, positions):
+                yield f"entry {lane, sequence} was delivered before {missing}"
+            positions = merge_positions(positions, build_positions(lane, sequence))
+
+
 def check_snapshot_contents(evidence: Evidence) -> Messages:
     """Every row and total that a read returns is the effect of exactly its snapshot's commits."""
     if evidence.model is None:
@@ -259,22 +280,24 @@ def find_writes_without_majority(
 
     The writer need not reach the nodes of its majority at the same time.
     """
+    log_nodes = sorted({node for members in evidence.history.log_members for node in members.nodes})
     outages = {
         (writer, node): find_outages(evidence.history.faults, partial(is_unreachable, writer, node))
         for writer in WRITERS
-        for node in LOG_NODES
+        for node in log_nodes
     }
     for write in evidence.acknowledged_writes:
         start, end = get_interval(write)
         reachable_nodes = [
             node
-            for node in LOG_NODES
+            for node in log_nodes
             if not any(
                 outage.started_at <= start and end <= outage.ended_at
                 for outage in outages[write.writer, node]
             )
         ]
-        if not is_majority(len(reachable_nodes)):
+        memberships = list_log_members(evidence.history, start, end)
+        if not any(is_majority(reachable_nodes, members) for members in memberships):
             yield f"only {reachable_nodes} were reachable from {start} to {end} for {write}"
 
 
@@ -328,6 +351,30 @@ def check_final_states(evidence: Evidence) -> Messages:
                     break
 
 
+def check_manifest_order(evidence: Evidence) -> Messages:
+    """No manifest replaces a newer one, and each new owner has a higher generation."""
+    publications: dict[int, Publication] = {}
+    rollback_counts: Counter[int] = Counter()
+    power_loss_count = sum(
+        fault.kind == "power_loss" and "store" in fault.nodes for fault in evidence.history.faults
+    )
+    for publication in evidence.history.publications:
+        previous = publications.get(publication.shard, publication)
+        publications[publication.shard] = publication
+        if publication != previous and publication.sequence_number <= previous.sequence_number:
+            # Each power loss can undo a PUT that the store had not acknowledged.
+            rollback_counts[publication.shard] += 1
+            if rollback_counts[publication.shard] > power_loss_count:
+                yield f"{publication} replaced {previous} without a power loss"
+            continue
+        min_generation = previous.generation + (publication.owner != previous.owner)
+        if (
+            publication.covered_lsn < previous.covered_lsn
+            or publication.generation < min_generation
+        ):
+            yield f"{publication} replaced {previous}"
+
+
 def list_success_intervals(history: History) -> dict[str, list[tuple[float, float]]]:
     """Returns the sorted invocation and completion times, for each of `RECOVERING_KINDS`."""
     intervals: dict[str, list[tuple[float, float]]] = {kind: [] for kind in RECOVERING_KINDS}
@@ -376,6 +423,12 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "refusal": check_refusal,
     "snapshot_retention": check_snapshot_retention,
     "final_states": check_final_states,
+    "manifest_order": check_manifest_order,
+    "prepared_transactions": check_prepared_transactions,
+    "sequences": lambda evidence: check_sequences(evidence.history),
+    "slots": lambda evidence: check_slots(evidence.history),
+    "slot_order": check_slot_order,
+    "schema_changes": lambda evidence: check_schema_changes(evidence.history),
     "progress": check_progress,
     "incidents": check_incidents,
 }

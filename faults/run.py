@@ -8,15 +8,16 @@ import time
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from faults.activities import PUSHED_JOINS, are_joins_pushed_down
+from faults.activities import PREWARMING, PUSHED_JOINS, are_joins_pushed_down
 from faults.cluster import CACHE_ROLES, IsolatedCluster
-from faults.final_state import READ_ERRORS, create_tables, read_final_states
+from faults.final_state import READ_ERRORS, create_tables, finish_workload, read_final_states
 from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
 from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
+from faults.manifests import record_publications
 from faults.nemesis import SCENARIO_COUNTS, Nemesis
 from faults.rules import check_history
-from faults.workload import run_workload
+from faults.workload import has_large_buffers, run_workload
 from harness.cluster import REPOSITORY_ROOT
 
 
@@ -50,7 +51,10 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
     cluster, recorder = injector.cluster, injector.recorder
     writers, readers = cluster.endpoints["writer"], cluster.endpoints["reader"]
     create_tables(writers)
-    with run_workload(writers, readers, options.seed, history_directory) as progress:
+    with (
+        run_workload(writers, readers, options.seed, history_directory) as progress,
+        record_publications(injector, history_directory),
+    ):
         try:
             Nemesis(injector, progress, options.seed).run_scenarios(
                 options.scenarios, options.scenario_count
@@ -64,6 +68,7 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
     with injector.inject_fault("empty_disk", *cluster.list_nodes(*CACHE_ROLES)):
         pass
     try:
+        finish_workload(writers, recorder)
         for state in read_final_states(writers, cluster.local):
             recorder.append(state)
         if are_joins_pushed_down(writers):
@@ -77,14 +82,21 @@ def main(options: RunOptions, output_directory: Path) -> None:
     prepare_namespaces()
     history_directory = output_directory / "history"
     recorder = Recorder(history_directory, "nemesis")
-    # With 2MB most reads need storage nodes. With 32MB a deposed writer can answer them by itself.
-    shared_buffers = "32MB" if options.seed % 3 == 0 else "2MB"
-    cluster = IsolatedCluster(output_directory / "cluster", shared_buffers)
+    # With 2MB most reads need storage nodes. With 256MB a deposed writer can answer them itself.
+    shared_buffers = "256MB" if has_large_buffers(options.seed) else "2MB"
+    log_node_count = 3 if options.seed % 2 else 5
+    # With tables this small, only `fan_out` exchanges rows between scan nodes.
+    placement = "fan_out" if options.seed // 2 % 2 else "adaptive"
+    cluster = IsolatedCluster(
+        output_directory / "cluster", shared_buffers, log_node_count, placement
+    )
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
     for node in cluster.nodes.values():
         node.pause()
         for message in node.find_crash_messages():
             recorder.append(Incident(time.monotonic(), f"{node.name} logged: {message}"))
+        for _ in range(node.log_path.read_bytes().count(b"finished prewarming")):
+            recorder.append(Activity(PREWARMING))
     if check_history(load_history(history_directory)):
         # The disks disappear with the namespaces.
         run_command(

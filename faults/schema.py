@@ -33,12 +33,18 @@ CREATE_TABLES = f"""
 READ_PATHS = ("index", "pages", "columnar", "auto", "join")
 # Reads only the snapshot's LSN. It needs no page, so a writer that is cut off can still run it.
 LSN_PATH = "lsn"
+# Uses the value indexes of scan nodes, and a CTE with two readers.
+EQUALITY_PATH = "equality"
+# Reads balances from a temporary table. It needs a REPEATABLE READ transaction.
+TEMP_TABLE_PATH = "temp_table"
 COLUMNAR_SETTINGS = {
     "index": "off",
     "pages": "off",
     "columnar": "require",
     "auto": "auto",
     "join": "require",
+    EQUALITY_PATH: "require",
+    TEMP_TABLE_PATH: "prefer",
 }
 
 # Each query returns an array of integers for each row. Those that start with `lane` and the lane's
@@ -59,11 +65,39 @@ JOIN_QUERIES = {
     "recent_totals": """SELECT ARRAY[count(*), coalesce(sum(entries.token), 0)]
                         FROM recent_entries JOIN entries USING (lane, sequence)""",
 }
+SHARED_CTE_QUERIES = {
+    **SCAN_QUERIES,
+    "recent_totals": """WITH totals AS (SELECT lane, count(*) AS entry_count, sum(token) AS tokens
+                                        FROM recent_entries GROUP BY lane)
+                        SELECT ARRAY[coalesce(sum(a.entry_count), 0), coalesce(sum(b.tokens), 0)]
+                        FROM totals a JOIN totals b USING (lane)""",
+}
+TEMP_TABLE_QUERIES = {
+    **SCAN_QUERIES,
+    "account_totals": """SELECT ARRAY[count(*), sum(c.balance), sum(c.balance * account_id),
+                                      sum(version)]
+                         FROM accounts JOIN account_copies c USING (account_id, version)""",
+}
+# Unchanged rows remain from the session's earlier transactions.
+REFRESH_TEMP_TABLE = """
+    CREATE TEMP TABLE IF NOT EXISTS account_copies (LIKE accounts INCLUDING ALL);
+    MERGE INTO account_copies c USING accounts a ON a.account_id = c.account_id
+    WHEN MATCHED AND a.version <> c.version THEN UPDATE SET balance = a.balance, version = a.version
+    WHEN NOT MATCHED THEN INSERT VALUES (a.*);
+    SAVEPOINT attempt; UPDATE account_copies SET balance = 0 WHERE account_id % 500 = 1;
+    ROLLBACK TO attempt;
+"""
 INDEX_QUERIES = {
     "last_entries": f"""SELECT ARRAY[last_entry.lane, sequence, token]
                         FROM generate_series(0, {MAX_LANE_COUNT - 1}) lane_index,
                         LATERAL (SELECT * FROM entries WHERE lane = lane_index
                                  ORDER BY sequence DESC LIMIT 1) last_entry""",
+}
+QUERIES_BY_PATH = {
+    "index": INDEX_QUERIES,
+    "join": JOIN_QUERIES,
+    EQUALITY_PATH: SHARED_CTE_QUERIES,
+    TEMP_TABLE_PATH: TEMP_TABLE_QUERIES,
 }
 
 
@@ -76,21 +110,28 @@ def build_path_settings(path: str) -> str:
     )
 
 
+def build_account_query(path: str, account_ids: list[int]) -> str:
+    prefix = f"SELECT ARRAY[{ACCOUNT_COLUMNS}] FROM accounts WHERE account_id"
+    if path == EQUALITY_PATH:
+        return " UNION ALL ".join(f"{prefix} = {account_id}" for account_id in account_ids)
+    return f"{prefix} IN ({', '.join(map(str, account_ids))})"
+
+
 def build_read(path: str, account_ids: list[int]) -> str:
     """Returns SQL for one row: the snapshot's LSN and a JSON object of results by query name."""
     if path == LSN_PATH:
         return "SELECT lakeshared.snapshot_lsn(), '{}'"
     queries = {
-        **{"index": INDEX_QUERIES, "join": JOIN_QUERIES}.get(path, SCAN_QUERIES),
-        "accounts": f"""SELECT ARRAY[{ACCOUNT_COLUMNS}] FROM accounts
-                        WHERE account_id IN ({", ".join(map(str, account_ids))})""",
+        **QUERIES_BY_PATH.get(path, SCAN_QUERIES),
+        "accounts": build_account_query(path, account_ids),
     }
     results = ", ".join(
         f"'{name}', (SELECT coalesce(json_agg(item), '[]') FROM ({query}) items (item))"
         for name, query in queries.items()
     )
     statement = f"SELECT lakeshared.snapshot_lsn(), json_build_object({results})"
-    return build_path_settings(path) + statement
+    preparation = REFRESH_TEMP_TABLE if path == TEMP_TABLE_PATH else ""
+    return build_path_settings(path) + preparation + statement
 
 
 def build_write(write: Write) -> str:

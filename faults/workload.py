@@ -14,7 +14,15 @@ from faults.clients import (
     ReadClient,
     WriteClient,
 )
-from faults.schema import LSN_PATH, READ_PATHS
+from faults.feature_clients import (
+    DocumentClient,
+    MigrationClient,
+    PaddingClient,
+    SequenceClient,
+    SlotClient,
+    TwoPhaseClient,
+)
+from faults.schema import EQUALITY_PATH, LSN_PATH, READ_PATHS, TEMP_TABLE_PATH
 from faults.session import Endpoint
 
 PROCESS_COUNT = 4
@@ -25,6 +33,10 @@ PINNED_TIMEOUT = 60
 # A busy client is blocked in an earlier statement when its paused writer is replaced. Only a client
 # that was idle at the time can send a later one, so some pinned clients think for seconds.
 IDLE_THINK_TIME = 6
+
+
+def has_large_buffers(seed: int) -> bool:
+    return seed % 3 == 0
 
 
 def create_writer_clients(endpoints: list[Endpoint], seed: int, progress: Progress) -> list[Client]:
@@ -50,6 +62,19 @@ def create_writer_clients(endpoints: list[Endpoint], seed: int, progress: Progre
                 clients.append(ReadClient(options, seed, progress, (path,)))
         options = create_pinned_options(endpoint, "long-snapshot", 1)
         clients.append(ReadClient(options, seed, progress, READ_PATHS, max_snapshot_age=40))
+        options = create_pinned_options(endpoint, "sequence", 0.05)
+        clients.append(SequenceClient(options, seed, progress))
+        if has_large_buffers(seed):
+            options = create_pinned_options(endpoint, "padding", 5)
+            clients.append(PaddingClient(options, seed, progress))
+    clients += [
+        TwoPhaseClient(
+            create_failover_options("two-phase", 0.1), seed, progress, len(write_options)
+        ),
+        SlotClient(create_failover_options("slot", 4), seed, progress),
+        MigrationClient(create_failover_options("migration", 3), seed, progress),
+        DocumentClient(create_failover_options("documents", 0.3), seed, progress),
+    ]
     return clients + [
         WriteClient(options, seed, progress, lane) for lane, options in enumerate(write_options)
     ]
@@ -66,7 +91,11 @@ def create_reader_clients(endpoint: Endpoint, seed: int, progress: Progress) -> 
         create_client("read-lsn", 0.05, LSN_PATH),
         create_client("read-all", 1, *READ_PATHS, max_age=0.001),
         create_client("long-snapshot", 1, *READ_PATHS, max_age=40),
+        create_client("equality", 0.5, EQUALITY_PATH),
+        create_client("long-equality", 1, EQUALITY_PATH, max_age=20),
+        create_client("temp-table", 0.5, TEMP_TABLE_PATH, "index", max_age=0.001),
         AsOfClient(create_pinned_options(endpoint, "as-of", 0.3), seed, progress),
+        DocumentClient(create_pinned_options(endpoint, "documents", 0.3), seed, progress),
     ]
 
 

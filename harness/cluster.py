@@ -107,6 +107,8 @@ def reserve_port_range() -> Iterator[int]:
 
 
 def open_connection(dsn: str, dbname: str, columnar: str | None) -> Connection:
+    if not dsn:
+        raise ValueError("dsn is empty, so libpq would connect to its default server")
     options = f"-c lakeshared.columnar={columnar}" if columnar else None
     return psycopg.connect(dsn, dbname=dbname, options=options, autocommit=True)
 
@@ -246,6 +248,15 @@ class Cluster:
 
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")
+
+
+def open_deployed_cluster(config_path: Path) -> Cluster:
+    """The result supports SQL and administration commands, but cannot start or stop nodes."""
+    cluster = Cluster(config_path.parent)
+    cluster.config_path = config_path
+    cluster.dsn = cluster.run_admin_command("dsn").strip()
+    cluster.reader_dsn = cluster.run_admin_command("dsn", "--reader").strip()
+    return cluster
 
 
 @contextmanager

@@ -3,13 +3,19 @@
 import re
 import subprocess
 import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import psycopg
 
 from harness.cluster import REPOSITORY_ROOT, Connection
 
 SQL_DIRECTORY = REPOSITORY_ROOT / "tests" / "tpch"
 TABLES = ["region", "nation", "supplier", "customer", "part", "partsupp", "orders", "lineitem"]
-COPY_CHUNK_BYTES = 1 << 20
+COPY_CHUNK_BYTES = 4 << 20
+COPY_SESSION_COUNT = 12
 
 
 def read_named_queries(path: Path) -> dict[str, str]:
@@ -28,15 +34,34 @@ def generate_data(directory: Path, scale_factor: float) -> None:
     subprocess.run([generator, "csv", *options], check=True)
 
 
-def copy_csv_files(connection: Connection, directory: Path, tables: list[str]) -> None:
+def read_csv_chunks(directory: Path, tables: list[str]) -> Iterator[tuple[str, bytes]]:
+    """Yields a table and some of its lines, after the header. No value may contain a newline."""
     for table in tables:
-        statement = f"COPY {table} FROM STDIN (FORMAT csv, HEADER match)".encode()
-        with (
-            connection.cursor().copy(statement) as copy,
-            (directory / f"{table}.csv").open("rb") as file,
-        ):
+        with (directory / f"{table}.csv").open("rb") as file:
+            header = file.readline()
             while chunk := file.read(COPY_CHUNK_BYTES):
-                copy.write(chunk)
+                yield table, header + chunk + file.readline()
+
+
+def copy_csv_files(connection: Connection, directory: Path, tables: list[str]) -> None:
+    """Sessions take the chunks in order, so each table stays nearly in the order of its file."""
+    chunks, lock = read_csv_chunks(directory, tables), threading.Lock()
+    dsn, password = connection.info.dsn, connection.info.password
+
+    def take_chunk() -> tuple[str, bytes] | None:
+        with lock:
+            return next(chunks, None)
+
+    def run_session() -> None:
+        with psycopg.connect(dsn, password=password, autocommit=True) as session:
+            for table, chunk in iter(take_chunk, None):
+                statement = f"COPY {table} FROM STDIN (FORMAT csv, HEADER match)".encode()
+                with session.cursor().copy(statement) as copy:
+                    copy.write(chunk)
+
+    with ThreadPoolExecutor(COPY_SESSION_COUNT) as executor:
+        for result in [executor.submit(run_session) for _ in range(COPY_SESSION_COUNT)]:
+            result.result()
 
 
 def load_data(connection: Connection, directory: Path) -> None:

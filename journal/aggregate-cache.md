@@ -45,3 +45,11 @@ from 11.5 and 16.3 ms to 2.6 and 6.2 ms.
 The goal was a factor of 10 in elapsed time, and it is missed. What remains is proportional to the number
 of segments: listing and checking them on the calling thread, and reading two bitmaps for each. Getting
 below that needs a log of changed rows for each table, so that a query does not visit every segment.
+
+## Two scan nodes
+
+With 100 million loans, `monthly_collections` took 23 ms with the cache and 14 ms without. A hedge for another node's shards replaced the
+node's own blocks, which could explain that, and an entry now keeps the blocks of other shards. But in the next run `delinquency_by_dealer` was slower
+with the cache, 61 against 39 ms, so the cause is not established. The benchmark times only the third to seventh runs, and the second node builds its blocks in the third.
+
+On one node, the profile of a cached query is flat: merging the groups of the blocks, visiting each segment, and waking threads.

@@ -35,6 +35,15 @@ Builds alternated on one cluster. A cell lists the medians of separate starts. E
 The second scan stays behind. PostgreSQL has written hint bits by then, and here each read looks up the transaction
 status again. Setting them in storage was not tried: a page would no longer be a function of its own records alone.
 
+## Chunks of a parallel scan
+
+On an idle machine the two scans later took 2.4 and 3.8 times PostgreSQL's time, and the backends were idle for a third of it. PostgreSQL's ramp-down
+cuts this table into about 600 chunks, and each began with a round trip. Two hooks now let the library choose about 100 chunks and prefetch each
+from its start. That gave 1.58 and 1.68 instead of 2.04 and 2.89 on 8 cores. Two 32-core machines gave 1.29 and 2.03, and 1.85 and 2.56.
+
+The backends' own CPU time is now the limit: about 450 ms, where PostgreSQL's three processes have 330. Two copies and a checksum are 15% of the samples, and hint bits about 12%.
+A scan is slower still while storage nodes turn the new stripes into Parquet. Receiving directly into shared buffers was not tried.
+
 ## Wrong guesses
 
 - Letting PostgreSQL's read stream announce a parallel scan's blocks looked exact. But its look-ahead is limited to the 32
@@ -51,7 +60,14 @@ transaction was already 10 to 50 ms, so this needs an idle machine. Nothing was 
 
 ## A disk cache on the writer
 
-Not built. With 128 MB of shared buffers the write mix kept 0.71 and 0.72 of its warm rate with saturated cores (two runs of
-three rounds), above the goal of 0.6. A commit then reads one page and takes about 160 µs more CPU time, on top of about 330:
-half in the writer and half in storage. A cache could save most of that, but it would write a page for each commit, 330 MB/s at 40,000
-commits/s, where an eviction now writes nothing (estimated). Storage nodes on other machines and larger ledgers were not measured.
+`experiments/page-reads` has a direct-mapped file that takes every page that the writer reads or evicts. The ledger had 1 GB or more, and
+`shared_buffers` was 128 MB.
+
+| Commits/s | No cache | The file in the kernel's page cache | The file with `O_DIRECT` |
+|---|---|---|---|
+| 8 cores, alternating; autovacuum ran in three of the four runs with a cache | 7,400; 7,700 | 14,200; 9,400 | 10,000; 6,000 |
+| 32 cores, one run, before [ingest was fixed](storage-cache.md#two-regressions) | 24,600 | 48,000 | |
+
+The writer has no such cache. It clearly wins only where memory holds it, and the same memory in `shared_buffers` gives 62,900 commits/s. On the
+device it shows no consistent gain, and it would write at least 330 MB/s at 40,000 commits/s, where an eviction now writes nothing. Without it, the mix now reaches 38,800/s,
+0.63 of its warm rate. Storage nodes were on the same machine. Measure again where a round trip takes much longer than a read of the local device.

@@ -30,3 +30,27 @@ on both paths when run alone, and the row plan's `EXPLAIN ANALYZE` showed the me
 Nothing changed in the product. The comparison was not relaxed either: five reports in 1.8 million queries
 are cheap to read, and allowing more differences in errors would hide real ones. A long run can therefore
 fail for one of these causes.
+
+## The run with large tables
+
+The test missed a wrong display scale in top-N, for two reasons. Its tables had at most 3,000 rows, which is less than one
+batch, and it ignored the scales of outputs under `LIMIT`, since tied rows can differ in them. One round in seven now queries 20,000
+to 260,000 rows with a unique tie-breaker, two thirds of the time within 4 or 16 MB. The generator also gained the kernels that it
+lacked: numeric powers, logarithms and chained quotients, bit operators, `date_bin`, enum labels, float variances, regressions and `array_agg`.
+
+Commit 7c16b8e, `python -m harness.differential --seconds 540 --processes 12` on eight 8-core machines, with the first seeds 450000 and
+920000 to 980000 in steps of 10000. Of 1,100,933 queries, scan nodes answered 1,006,660, and 28,303 used a large table. Twenty rounds were
+still in their 400 large queries three minutes after the deadline, and their sessions were terminated. A round now has at most 100.
+
+| Seed | Pages | Columns | Cause |
+|---|---|---|---|
+| 450012, 450035, 950026 | An error in `ln`, `power` or `width_bucket` | No error | The row plan sorts by the expression below the join, as above |
+| 980077 | Three rows with a NULL key from `DISTINCT ON` | One | `GROUP BY 1, ROLLUP (2)` of one expression is taken as sorted, as above |
+
+Each was replayed. With sorts disabled, pages raise no error and return as many rows as columns.
+
+After later changes to aggregation and scheduling, 268,655 more queries ran at commit f0f6da0, with no wrong value. Seed 1000012 overflowed an
+interval total below `LIMIT` only on columns. As with 101108, pages raise the same error once they reach the group, here without the `LIMIT`.
+
+The small tables have few distinct values, so it rarely tests a last digit. `tests/test_decimals.py` does: it found the wrong scale and
+[the two rounding and scale faults of the limb kernels](decimal-vectors.md#limbs).

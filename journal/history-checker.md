@@ -61,6 +61,27 @@ The runs also showed that a writer exited when its disk was full. It now retries
 | Stale aggregate cache | 1338 in one run | |
 | No freshness wait | 20, 0 by `freshness` | Three other rules reported it in both runs, but scan nodes rarely lag. A scenario now cuts them off from the log |
 
+A later review counted the reports of each test's expected rule on a loaded machine: unordered visibility 43, 32 and 43; GC 25;
+freshness 439 and 606; fencing 42; lease 400; early acknowledgement 587; aggregate cache 1,004. It also found that no run had
+prewarmed a writer, because the tables were below the minimum of 4,096 pages. Every third seed now has a padding table.
+
+### Observing the manifests
+
+The test for missing fencing expected `progress`, a distant effect of the bug. An overwritten
+manifest did not always leave the cluster stuck. A follower adopted it after it had dropped the newer changes from memory, and
+served pages without them. Whether that damage stopped a client before the run ended was chance: CI had a run with 83 wrong
+answers and no `progress` violation, and so did one of twelve local runs. Three runs without the bug had no violation.
+
+| Option | Result |
+|---|---|
+| Accept any rule, or `final_states` | Weaker, since a run that is stuck for any reason has no final state. It also still needs lasting damage |
+| More repetitions | Longer, and still chance |
+| Read the manifests every 10 ms, and report a decreasing covered LSN or generation | Chosen. It reports the overwrite itself, in 11 of 11 runs, including the one without `progress`. Every fault run now has the rule |
+
+The wrong pages were a weakness of the product too: a store that returns an old manifest would cause them. A storage node now
+refuses a manifest that covers less than the one that it serves. Two unfenced owners still cause wrong answers, presumably
+because each continues from the other's manifest with its own state.
+
 ## Garbage collection on an idle cluster
 
 `test_long_scans.py` once timed out under load while it waited for the deletion of replaced images. The
@@ -88,3 +109,28 @@ scheduled, so under load a log node still stored and acknowledged the commit. An
 confirmed it by starving the nodes' main threads: the old helper failed three times out of three, and
 in the run that was inspected all three nodes' segments held the record. `pause_processes` now waits
 until every thread is stopped, and passes under the same conditions. The assertions are unchanged.
+
+## DDL, two-phase commit, sequences, slots and log members
+
+Release 0.1.0 passed 508 faults, and still repeated a sequence value, lost slots and crashed on an added column. No
+client used those features. Each now has a client whose results check themselves:
+
+| Feature | Design | Rejected |
+|---|---|---|
+| Two-phase commit | One more lane. The decision is part of the transaction's name, so any later session can finish it | Hot accounts, since a prepared transaction would block the other lanes |
+| DDL | A separate table whose rows follow from a revision number | DDL on the main tables, which the 40-second snapshots would block |
+| Slots | Peek, record, then advance. The final state lists what had to arrive | `get_changes`, which loses rows with the connection |
+| Log members | Each set of members has an interval, and during a change either majority counts | Requiring both, since the moment of the change is unknown to clients |
+
+The first run on 0.1.0 reported the missing slot. A review then found three gaps. The new clients recorded only
+successes, so they could have failed throughout. The slot's order was checked only within a lane. And the new default
+placement kept the small tables on one scan node, which ended the coverage of the exchange without any edit to a test.
+
+Seeds 700 to 705 then ran 621 faults without a violation, on an overloaded machine:
+
+| Seconds | Samples | Median | Maximum |
+|---|---|---|---|
+| From a writer's fault to the standby's first commit | 19 | 2.57 | 2.73 |
+| From the loss of the log majority to the first error | 22 | 3.80 | 3.88 |
+| From the end of faults to the next commit | 252 | 0.02 | 3.09 |
+| From the end of faults to the next read on a reader | 252 | 0.12 | 3.14 |

@@ -31,6 +31,22 @@ Images store `jsonb` and arrays as PostgreSQL's bytes. Publishing those would re
 so such columns become text and their table is copied. That is the main cost of this design. A text form in the
 images would remove it, but storage nodes have no output functions.
 
+An unconstrained `numeric` was first published as text too, and `max(total)` in DuckDB returned '9999.99'
+instead of 15900.54. A fixed `decimal(38,18)` would keep the schema stable, but it refuses ordinary results of
+`avg`, whose scale is often 20. So one more scan finds the scale, at the price that it can differ between snapshots.
+
+`--exclude-column` first reused the images, which contain the column. It now copies the table.
+
+Images of format version 1 store every decimal in 8 or 16 bytes. The specification's Parquet appendix requires
+`INT32` up to 9 digits and the shortest fixed length above 18. PyIceberg accepts both, so no test noticed.
+Version 2 follows the specification, and a publication compares each image's physical types with the prescribed ones.
+
+## The version hint
+
+An unconditional PUT followed by a check of the record looked sufficient. It is not: a PUT that timed out can land
+after later publications and an expiry. The hint is now replaced by a PUT that is conditional on an ETag read before
+the record.
+
 ## Garbage collection
 
 A pin at the snapshot's LSN would keep every later version of every table for the snapshot's life. A *hold*

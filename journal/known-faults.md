@@ -38,11 +38,11 @@ generates most of these kinds.
 
 | Fault | Test |
 |---|---|
-| A failed flush advances the durable position | `crates/log`: `full_disk_is_retried_and_other_failures_are_final`; `crates/storage`: `crash_or_pause_at_each_write_loses_nothing` |
-| A late delete removes a newer object; a manifest names a file that a merge deleted (2) | `crates/storage`: `random_faults_lose_nothing`, with delayed requests |
-| A node with an empty log causes a truncation | `crates/log`: `commits_survive_a_restart_of_all_nodes_with_one_empty_and_one_old_disk` |
-| A delayed election message truncates valid WAL | `crates/consensus`: `simulated_faults_violate_no_invariant` |
-| An interrupted truncation leaves stale WAL | `crates/log`: `recovery_drops_entries_that_the_history_assigns_to_another_term`, `frames_after_a_torn_one_do_not_return` |
+| A failed flush advances the durable position | `crates/roles/log`: `full_disk_is_retried_and_other_failures_are_final`; `crates/roles/storage`: `crash_or_pause_at_each_write_loses_nothing` |
+| A late delete removes a newer object; a manifest names a file that a merge deleted (2) | `crates/roles/storage`: `random_faults_lose_nothing`, with delayed requests |
+| A node with an empty log causes a truncation | `crates/roles/log`: `commits_survive_a_restart_of_all_nodes_with_one_empty_and_one_old_disk` |
+| A delayed election message truncates valid WAL | `crates/core/consensus`: `simulated_faults_violate_no_invariant` |
+| An interrupted truncation leaves stale WAL | `crates/roles/log`: `recovery_drops_entries_that_the_history_assigns_to_another_term`, `frames_after_a_torn_one_do_not_return` |
 | A WAL switch stalls uploads | `storage_edge_cases.py`: `restart_with_the_log_ending_at_a_segment_boundary` |
 | A cancelled commit is visible without a majority | `writer_failover.py`: `unacknowledged_commit_ignores_cancel_and_termination_and_stays_invisible` |
 | Eviction loses a combo command ID, a speculative token or the all-visible flag (3) | `pages.py`: `command_ids_survive_eviction`, `speculative_insertion_keeps_its_token`, `all_visible_flag_survives_eviction` |

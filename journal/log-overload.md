@@ -23,3 +23,16 @@ the rest. The effect on commit latency is unmeasured.
 
 The writer's lease expired in every run, before and after. Three nodes on one contended core cannot serve 256 subscribers and the
 writer in time. A lower priority for subscriber threads is untried; they share locks with the commit path.
+
+## Lower priority for subscribers
+
+Subscriber threads now raise their nice value until together they weigh as much as two threads for each CPU. A node with few
+subscriptions is unaffected. The same experiment, with one more session that commits every 20 ms, and a load average of 100 to 500:
+
+| Version | Lease expiries in each run | The 3 million rows | p99 of the other session, ms |
+|---|---|---|---|
+| Before | 11; 4; 4 | Failed each time | 1,676; 2,119; 2,297 |
+| After | 0; 0 | Loaded in 108 and 127 s | 119; 80 |
+
+A third run of the new version gave no result within its 200 s. The first draft counted the CPUs once, and so still lost the
+lease when the nodes were pinned after their start. The count is now read twice a second; the runs above pinned them from the start.

@@ -73,3 +73,17 @@ relation's catalog rows at both LSNs, and a difference is a serialization failur
   refuses tablespaces that are plain directories. The randomized feature workload found it at once.
 - `CLOSE` and `DEALLOCATE` were exempt from the freshness wait because they read nothing. They do take the
   snapshot of a `REPEATABLE READ` transaction, which was then stale. A test now covers both.
+- The comparison of access lists did not err only toward refusing. A policy can read a table, so deleting
+  a row removes access with no catalog change at all. `as_of` now needs a grant. A predefined role or a
+  function would have needed a migration in every database of an existing cluster; `GRANT SET ON PARAMETER`
+  needs none. The setting stays user-settable and each statement checks the grant, because a superuser-only
+  setting is checked only at `SET`, and a role that lost the grant could not `RESET` it.
+- A `REPEATABLE READ` transaction kept the privileges of its snapshot. Failing it whenever access narrows
+  would let any `REVOKE` abort every report, and always using the newest catalogs would give up surviving
+  `TRUNCATE`. The comparison now decides only *when* the view moves; PostgreSQL then checks privileges itself.
+- A pin renewed every quarter of the retention period protects fresh snapshots, but not one that starts
+  near the end of retention. Such a statement now waits for a pin of its own LSN.
+- The test for "did this database exist then" read the newest `pg_database` file at the earlier LSN, which
+  failed after `VACUUM FULL`. It now takes the file from the relation map of that LSN.
+- The first trigger ignored objects that had vanished, and memberships that were new. An independent check then read a
+  dropped view and a dropped foreign server in an open transaction, and evaded a restrictive policy.

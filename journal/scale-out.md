@@ -2,7 +2,7 @@
 
 Every earlier figure came from one machine. The question was whether 300 million rows, 300 scan clients and a
 saturated writer work with one node on each machine. The machines and the final figures are in
-[benchmarks](../docs/benchmarks.md#separate-machines). This file has what went wrong on the way.
+[benchmarks](release-figures.md#separate-machines). This file has what went wrong on the way.
 
 ## Loading
 

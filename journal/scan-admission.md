@@ -1,5 +1,7 @@
 # What a scan node does under overload
 
+Superseded by `query-scheduling.md` and `memory-grants.md`.
+
 ## Problem
 
 Memory was limited for each query, but not for the node: 80 open cursors once took 12 GB. Every failure of

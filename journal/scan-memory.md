@@ -56,7 +56,12 @@ row group instead of one for each file; that was not built or measured.
   table was unloaded a minute later. They are now sealed when the node is over its limit.
 - With 100 million loans, a scan that streams from the object store takes 611 ms with 30 to 100 ms of latency
   and 199 ms without, so a window of 32 MiB does not hide the latency. It also raised resident memory from 0.9
-  to 2.6 GiB, probably through the allocator's pages for the 256 fetching threads. Neither is fixed.
+  to 2.6 GiB, probably through the allocator's pages for the 256 fetching threads.
+- That window counted decoded bytes, although it holds compressed chunks. It now counts those, up to 128 MiB with 512 threads.
+- A corrupt file was repaired only if a scan loaded its column into memory. A streamed column failed its query, and the test
+  hid that by retrying. Rebuilding the column in place was rejected, since a reloaded table has other segments. The fragment
+  runs again, with the duplicate filter of failover. The first version then failed twice under load: it kept the 250 ms wait of a first
+  attempt, and it did not wait for the image that storage needs after a flush between a table's creation and its descriptor.
 
 Plain LRU was not tried. A repeated scan of more than the memory evicts each column just before it needs it,
 so a scan evicts only columns that have been idle for 5 s, and streams the rest.

@@ -47,7 +47,7 @@ right after each, and the CLOG was down to one segment.
   Nothing depends on those records, so its flushes stay local.
 - **There is no clean shutdown.** A shutdown checkpoint panics if WAL advances while it flushes
   buffers, and writing out a visibility map page inserts WAL. The data directory is never reused, so
-  every stop is an immediate shutdown.
+  every stop was an immediate shutdown, until [clean-stop.md](clean-stop.md).
 - **Root and private directories.** PostgreSQL's account cannot traverse a mode-0700 parent.
   `CAP_DAC_READ_SEARCH` would let it read every file on the machine, and a mount namespace needs a
   capability that containers lack. The inherited working directory, named `/proc/self/cwd`, needs

@@ -15,7 +15,7 @@ command -v cargo-fuzz > /dev/null ||
   cargo install --locked --root "$output_directory/tools" cargo-fuzz@0.13.2
 
 # Sanitizers need a nightly toolchain. The dev profile is optimized, and checks for overflow.
-cargo fuzz build --fuzz-dir crates/fuzz --dev --sanitizer none \
+cargo fuzz build --fuzz-dir crates/tools/fuzz --dev --sanitizer none \
   --target-dir "$target_directory" fuzz_target
 program=$(echo "$target_directory"/*/debug/fuzz_target)
 

@@ -15,4 +15,3 @@ mkdir -p "$output_directory/share/lakeshared"
 copy_files "$dist_directory"/{bin,include,lib,share} "$output_directory"
 copy_files "$root"/{CHANGELOG.md,README.md,docs,monitoring,systemd} \
   "$output_directory/share/lakeshared"
-copy_files "$root/build/postgres/COPYRIGHT" "$output_directory/share/COPYRIGHT.postgresql"

@@ -48,6 +48,18 @@ def cluster(start_module_cluster):
     return start_module_cluster()
 
 
+@pytest.fixture
+def writer(cluster):
+    with cluster.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def reader(cluster):
+    with cluster.connect_to_reader() as connection:
+        yield connection
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport():
     """Attaches the end of each node's log to a failure."""

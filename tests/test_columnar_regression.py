@@ -8,12 +8,31 @@ import difflib
 import re
 import tomllib
 
+import pytest
+
 from harness.suites import EXCEPTIONS_DIRECTORY, REGRESSION_DRIVER, copy_suite, run_suite
 
 EXCEPTIONS = tomllib.loads((EXCEPTIONS_DIRECTORY / "columnar.toml").read_text())["exception"]
 # A result in psql's aligned format: the header, a separator, the rows and their count.
 TABLE_PATTERN = re.compile(r"^(.*)\n-[-+]*\n((?:(?!-[-+]*$).*\n)*?)(\(\d+ rows?\))$", flags=re.M)
+NOTICES_PATTERN = re.compile(r"^(NOTICE: .*\n)+", flags=re.M)
 MIN_COLUMNAR_PLAN_COUNT = 200
+CLUSTER_OPTIONS = {
+    # With one node, one stripe for each table and no compaction, the order of rows is reproducible.
+    # Windows, array_agg, LIMIT and notices depend on it.
+    "one_node": [
+        "--scan-nodes=1",
+        "--config=scan.compaction_interval=1h",
+        "--config=shard_map.blocks_per_stripe=4096",
+    ],
+    # The tables of a join are on different nodes, and their rows move between segments.
+    "three_nodes": [
+        "--scan-nodes=3",
+        "--config=scan.placement=fan_out",
+        "--config=scan.compaction_interval=50ms",
+        "--config=shard_map.blocks_per_stripe=512",
+    ],
+}
 
 
 def normalize_table(table_match):
@@ -45,12 +64,21 @@ def list_differences(expected, actual):
     return differences
 
 
-def list_unexpected_differences(directory, name):
+def read_output(path, layout):
+    def sort_notices(notices_match):
+        return "".join(sorted(notices_match[0].splitlines(keepends=True)))
+
+    text = path.read_text(errors="replace")
+    return text if layout == "one_node" else NOTICES_PATTERN.sub(sort_notices, text)
+
+
+def list_unexpected_differences(directory, name, layout):
     """Compares with the closest of the test's alternative expected outputs."""
-    actual = (directory / "results" / f"{name}.out").read_text(errors="replace")
-    patterns = [entry["tests"][name] for entry in EXCEPTIONS if name in entry["tests"]]
+    actual = read_output(directory / "results" / f"{name}.out", layout)
+    entries = [entry for entry in EXCEPTIONS if entry.get("layout", layout) == layout]
+    patterns = [entry["tests"][name] for entry in entries if name in entry["tests"]]
     paths = [*directory.glob(f"expected/{name}.out"), *directory.glob(f"expected/{name}_[0-9].out")]
-    alternatives = (list_differences(path.read_text(errors="replace"), actual) for path in paths)
+    alternatives = (list_differences(read_output(path, layout), actual) for path in paths)
     return [
         f"{name}: {statement}\n" + "\n".join(changes[:12])
         for statement, changes in min(alternatives, key=lambda found: len(str(found)))
@@ -58,23 +86,20 @@ def list_unexpected_differences(directory, name):
     ]
 
 
-def test_regression_suite_with_columnar_scans(start_cluster):
+@pytest.mark.parametrize("layout", CLUSTER_OPTIONS)
+def test_regression_suite_with_columnar_scans(start_cluster, layout):
     cluster = start_cluster(
         "--set=max_prepared_transactions=10",
         "--set=lakeshared.columnar=prefer",
         "--config=log.lease=20s",
-        # With one node, one stripe for each table and no compaction, the order of rows is
-        # reproducible. Windows, array_agg, LIMIT and notices depend on it.
-        "--scan-nodes=1",
-        "--config=scan.compaction_interval=1h",
-        "--config=shard_map.blocks_per_stripe=4096",
+        *CLUSTER_OPTIONS[layout],
     )
     with copy_suite(REGRESSION_DRIVER.parent) as directory:
         lines = re.findall(r"^test: (.*)", (directory / "parallel_schedule").read_text(), re.M)
         arguments = ["--schedule=parallel_schedule", f"--dlpath={directory}"]
         names = run_suite(cluster, REGRESSION_DRIVER, directory, arguments, " ".join(lines).split())
         differences = [
-            text for name in names for text in list_unexpected_differences(directory, name)
+            text for name in names for text in list_unexpected_differences(directory, name, layout)
         ]
         output = (directory / "regression.diffs").read_text(errors="replace")
     assert not differences, "\n\n".join(differences)

@@ -1,21 +1,21 @@
 """Columnar scans give the values, scales, types and errors of the page path.
 
-DIFFERENTIAL_ROUND_COUNT, DIFFERENTIAL_QUERIES_PER_STEP and DIFFERENTIAL_FIRST_SEED select a longer
-or a different run.
+`python -m harness.differential` makes a longer run.
 """
 
-import os
+import random
+import re
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.differential.compare import describe_difference, get_outcome
 from harness.differential.queries import Query
-from harness.differential.runner import SHAPE_PATTERNS, Report, Round
+from harness.differential.runner import CLUSTER_OPTIONS, SHAPE_PATTERNS, Report, Round
 
-ROUND_COUNT = int(os.environ.get("DIFFERENTIAL_ROUND_COUNT", 36))
-FIRST_SEED = int(os.environ.get("DIFFERENTIAL_FIRST_SEED", 1))
-CLUSTER_COUNT = 3
+ROUND_COUNT = 36
+FIRST_SEED = 1
+CLUSTER_COUNT = len(CLUSTER_OPTIONS)
 # The least fraction of all queries that must test each feature.
 MIN_FRACTIONS = {
     "columnar": 0.6,
@@ -24,6 +24,7 @@ MIN_FRACTIONS = {
     "image": 0.1,
     "tail": 0.1,
     "top-N": 0.05,
+    "after a migration": 0.002,
     **dict.fromkeys(SHAPE_PATTERNS, 0.002),
 }
 
@@ -35,18 +36,50 @@ def test_random_queries_match_the_page_path(start_cluster):
             Round(cluster, seed, report).run()
         return report
 
-    clusters = [start_cluster("--config=log.lease=20s") for _ in range(CLUSTER_COUNT)]
+    clusters = [start_cluster(*options) for options in CLUSTER_OPTIONS]
     total = Report()
     with ThreadPoolExecutor(CLUSTER_COUNT) as executor:
         for report in executor.map(run_rounds, clusters, range(CLUSTER_COUNT)):
-            total.differences += report.differences
-            total.counts += report.counts
+            total.add_report(report)
 
-    print("\n".join(f"{count:7} {kind}" for kind, count in sorted(total.counts.items())))
+    print(total.format_counts())
     shortest_differences = "\n".join(sorted(total.differences, key=len)[:10])
     assert not total.differences, f"{len(total.differences)} differences:\n{shortest_differences}"
     for kind, min_fraction in MIN_FRACTIONS.items():
         assert total.counts[kind] >= min_fraction * total.counts["queries"], kind
+
+
+def generate_large_join(rng):
+    keys = f"a.{rng.choice(['wide', 'narrow'])} = b.{rng.choice(['wide', 'narrow'])}"
+    condition = keys + rng.choice(["", " AND a.id < b.id", " AND a.label = b.label"])
+    subquery = f"EXISTS (SELECT FROM items b WHERE {condition} AND b.id <> a.id)"
+    if kind := rng.choice(["INNER", "LEFT", "RIGHT", "FULL", "", ""]):
+        source, value = f"items a {kind} JOIN items b ON {condition}", "b.id + length(b.label)"
+    else:
+        source, value = f"items a WHERE {rng.choice(['', 'NOT'])} {subquery}", "a.id"
+    return f"SELECT a.label, count(*), sum({value}) FROM {source} GROUP BY 1"
+
+
+def test_joins_in_passes_match_the_page_path(start_cluster, monkeypatch):
+    monkeypatch.setenv("LAKESHARED_LOG", "info,lakeshared_engine=debug")
+    cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
+    cluster.query(
+        """CREATE TABLE items AS
+           SELECT id, nullif(hashint4(id) % 40000, id % 500)::bigint AS wide, id % 5 || '' AS label,
+                  CASE WHEN id % 50 > 0 THEN id - 30000 END::smallint AS narrow
+           FROM generate_series(1, 60000) id"""
+    )
+    cluster.query("ANALYZE items")
+    rng, query_count = random.Random(FIRST_SEED), 20
+    with cluster.connect(columnar="off") as pages, cluster.connect(columnar="require") as scans:
+        scans.execute("SET lakeshared.scan_memory_limit = '3MB'")
+        for _ in range(query_count):
+            sql = generate_large_join(rng)
+            expected, actual = (get_outcome(session, sql, set()) for session in (pages, scans))
+            assert not expected.sqlstate
+            assert describe_difference(Query(), expected, actual) is None, sql
+    log = (cluster.directory / "logs" / "scan1.log").read_text()
+    assert len(re.findall(r"Scan\(\S+\) \w+Join", log)) > 2 * query_count
 
 
 def test_a_round_detects_a_seeded_time_zone_bug(cluster):

@@ -16,13 +16,17 @@ SCAN_NODES = ["scan1", "scan2", "scan3"]
 
 # Both inputs, and the distinct pairs, exceed the memory of a query.
 LARGE_JOIN = """SELECT count(*), count(DISTINCT b.id), sum(a.id - b.id)
-                FROM items a JOIN items b ON a.code = b.code"""
+                FROM items a JOIN items b ON {key} = b.code"""
+# A scanned key is joined in passes, and a computed one in hash partitions.
+LARGE_JOIN_KEYS = ["a.code", "a.code + 0"]
 LARGE_JOIN_ROW = (ROW_COUNT, ROW_COUNT, 0)
 
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster("--scan-nodes=3", "--config=scan.query_memory_mib=16")
+    cluster = start_module_cluster(
+        "--scan-nodes=3", "--config=scan.query_memory_mib=16", "--config=scan.placement=fan_out"
+    )
     cluster.query(
         f"""CREATE TABLE items AS
             SELECT id, hashint8extended(id, 0) AS code, repeat(md5(id::text), 5) AS note
@@ -50,13 +54,16 @@ def wait_until_spill_files_close(cluster):
     wait_until(lambda: not any(map(has_spill_file, pids)), "the stored rows are freed")
 
 
-def run_large_join(cluster):
+def run_large_join(cluster, key):
     with cluster.connect(columnar="require") as connection:
-        return connection.execute(LARGE_JOIN).fetchone()
+        # The stored rows of each fragment exceed a quarter of this, and so spill.
+        connection.execute("SET lakeshared.scan_memory_limit = '6MB'")
+        return connection.execute(LARGE_JOIN.format(key=key)).fetchone()
 
 
-def test_join_and_distinct_count_larger_than_memory(cluster):
-    assert run_large_join(cluster) == LARGE_JOIN_ROW
+@pytest.mark.parametrize("key", LARGE_JOIN_KEYS)
+def test_join_and_distinct_count_larger_than_memory(cluster, key):
+    assert run_large_join(cluster, key) == LARGE_JOIN_ROW
     wait_until_spill_files_close(cluster)
 
 
@@ -79,7 +86,8 @@ def test_large_outer_join_returns_each_row_once(cluster):
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_joins_survive_the_loss_of_a_node_that_holds_their_rows(cluster, fault):
+@pytest.mark.parametrize("key", LARGE_JOIN_KEYS)
+def test_joins_survive_the_loss_of_a_node_that_holds_their_rows(cluster, fault, key):
     wait_until_spill_files_close(cluster)
     pid = cluster.get_node("scan2").pid
     results = []
@@ -87,7 +95,7 @@ def test_joins_survive_the_loss_of_a_node_that_holds_their_rows(cluster, fault):
 
         def is_holding_rows():
             if sum(not result.done() for result in results) < 3:
-                results.append(executor.submit(run_large_join, cluster))
+                results.append(executor.submit(run_large_join, cluster, key))
             return has_spill_file(pid)
 
         wait_until(is_holding_rows, "scan2 holds intermediate rows")

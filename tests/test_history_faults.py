@@ -5,6 +5,7 @@ import os
 import pytest
 
 from faults.activities import ACTIVITY_KINDS
+from faults.feature_clients import SCHEMA_CHANGE_WEIGHTS
 from faults.injector import KINDS_BY_ROLE
 from faults.nemesis import SCENARIO_COUNTS
 from faults.report import Report
@@ -24,5 +25,15 @@ def test_guarantees_hold_under_every_kind_of_fault(tmp_path):
     assert set(report.role_counts) == set(KINDS_BY_ROLE)
     assert set(report.activity_counts) == set(ACTIVITY_KINDS)
     assert report.operation_counts["write unknown"] > 0
+    assert report.operation_counts["equality read ok"] > 0
+    assert report.operation_counts["temp_table read ok"] > 0
+    assert any(write.is_prepared and write.outcome == "unknown" for write in history.writes)
+    assert history.tickets and history.deliveries
+    assert len({item.owner for item in history.publications}) > 1
+    assert {item.kind for item in history.revisions} == {
+        *SCHEMA_CHANGE_WEIGHTS,
+        "columnar",
+        "pages",
+    }
     assert report.durations["writer failover"]
     assert report.durations["first refusal without a majority"]

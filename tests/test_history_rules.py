@@ -5,13 +5,18 @@ from dataclasses import replace
 import pytest
 
 from faults.history import (
+    Delivery,
     Fault,
     FinalState,
     History,
     Incident,
+    LogMembers,
+    Publication,
     Read,
     Recorder,
     Recovery,
+    Revision,
+    Ticket,
     Write,
     load_history,
 )
@@ -100,7 +105,60 @@ def history():
         ],
         recoveries=[Recovery(0)],
         final_states=build_final_states([11, 22, 33]),
+        publications=[
+            Publication(0, 1, "storage1", 1, 100),
+            Publication(1, 1, "storage2", 1, 40),
+            Publication(0, 2, "storage1", 1, 200),
+            Publication(0, 3, "storage2", 2, 200),
+        ],
+        tickets=[Ticket(1, 10), Ticket(21, 11)],
+        deliveries=[Delivery([ENTRIES[token][:3] for token in (11, 11, 22, 33)], 30)],
+        revisions=[
+            Revision("add_column", "writer1", 1, 10, 20),
+            Revision("columnar", "reader1", 0, 15, 25, [7000, 1000]),
+            Revision("columnar", "reader1", 1, 26, 27, [7000, 8000]),
+        ],
+        log_members=[LogMembers(["log1", "log2", "log3"])],
     )
+
+
+def lose_prepared_transaction(history):
+    history.writes.append(build_write(44, 40, 41, outcome="unknown", is_prepared=True))
+
+
+def repeat_sequence_value(history):
+    history.tickets.append(Ticket(1, 40))
+
+
+def skip_decoded_entry(history):
+    history.deliveries[0].entries.pop()
+
+
+def decode_uncommitted_entry(history):
+    history.deliveries[0].entries.append([3, 1, 44])
+
+
+def decode_out_of_order(history):
+    history.deliveries[0].entries.reverse()
+
+
+def read_stale_revision(history):
+    history.revisions.append(Revision("pages", "reader1", 0, 30, 31, [7000, 1000]))
+
+
+def ignore_column_default(history):
+    history.revisions.append(Revision("columnar", "reader1", 1, 30, 31, [7000, 2000]))
+
+
+def commit_with_two_of_five_nodes(history):
+    history.log_members[0].nodes += ["log4", "log5"]
+    history.faults.append(Fault("kill", [], 9.5, 25, stopped_nodes=["log3", "log4", "log5"]))
+
+
+def commit_with_replaced_members(history):
+    history.log_members[0].ended_at = 5
+    history.log_members.append(LogMembers(["log2", "log3", "log4"], 4))
+    history.faults.append(Fault("kill", [], 9.5, 25, stopped_nodes=["log3", "log4"]))
 
 
 def lose_acknowledged_commit(history):
@@ -158,6 +216,7 @@ def read_update_without_its_predecessor(history):
 
 
 def read_commit_without_earlier_acknowledged_one(history):
+    history.deliveries[0].entries.insert(0, ENTRIES[22][:3])
     history.writes[1].completed_at = 13
     history.writes[0].commit_sent_at = 14
     history.reads[1].completed_at = 15
@@ -257,6 +316,22 @@ def recover_too_late(history):
     history.recoveries.append(Recovery(-200))
 
 
+def publish_lower_covered_lsn(history):
+    history.publications.append(Publication(0, 4, "storage2", 2, 100))
+
+
+def publish_in_former_generation(history):
+    history.publications.append(Publication(0, 4, "storage2", 1, 300))
+
+
+def publish_in_generation_of_other_owner(history):
+    history.publications.append(Publication(0, 4, "storage1", 2, 300))
+
+
+def publish_earlier_sequence_number(history):
+    history.publications.append(Publication(0, 2, "storage1", 1, 200))
+
+
 def crash_node(history):
     history.incidents.append(Incident(5, "log1 exited with -6"))
 
@@ -296,9 +371,22 @@ VIOLATIONS = {
     refuse_old_snapshot: {"snapshot_retention"},
     omit_row_from_parquet: {"final_states"},
     omit_final_states: {"final_states"},
+    publish_lower_covered_lsn: {"manifest_order"},
+    publish_in_former_generation: {"manifest_order"},
+    publish_in_generation_of_other_owner: {"manifest_order"},
+    publish_earlier_sequence_number: {"manifest_order"},
     stop_scanning: {"progress"},
     recover_too_late: {"progress"},
     crash_node: {"incidents"},
+    lose_prepared_transaction: {"prepared_transactions"},
+    repeat_sequence_value: {"sequences"},
+    skip_decoded_entry: {"slots"},
+    decode_uncommitted_entry: {"slots"},
+    decode_out_of_order: {"slot_order"},
+    read_stale_revision: {"schema_changes"},
+    ignore_column_default: {"schema_changes"},
+    commit_with_two_of_five_nodes: {"majority"},
+    commit_with_replaced_members: {"majority"},
 }
 
 
@@ -331,6 +419,12 @@ def test_commit_sent_before_a_fault_may_be_acknowledged_during_it(history):
 
 def test_snapshot_of_a_deposed_writer_may_be_refused(history):
     refuse_old_snapshot(history, completed_at=40)
+    assert check_history(history) == {}
+
+
+def test_power_loss_of_the_store_may_undo_a_manifest(history):
+    history.faults.append(Fault("power_loss", ["store"], 5, 6))
+    publish_earlier_sequence_number(history)
     assert check_history(history) == {}
 
 

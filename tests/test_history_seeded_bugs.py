@@ -16,7 +16,7 @@ CORES_PER_CLUSTER = 8
 
 # By bug: the scenario that exposes it, how often that runs, and the rule that must report it.
 SEEDED_BUGS = {
-    "no_manifest_fencing": ("replace_shard_owner", 8, "progress"),
+    "no_manifest_fencing": ("replace_shard_owner", 8, "manifest_order"),
     "gc_ignores_pins": ("replace_shard_owner", 5, "snapshot_retention"),
     "no_lease_check": ("replace_writer", 7, "lsn_freshness"),
     "early_acknowledgement": ("lose_log_majority", 2, "majority"),

@@ -2,11 +2,16 @@
 
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
+import duckdb
 import pytest
+from pyarrow.parquet import ParquetFile
+from pyiceberg.table import StaticTable
 
-from harness.cluster import wait_until
+from harness.cluster import run_program, wait_until
 from harness.iceberg import find_table, open_table
+from harness.store_proxy import record_store_requests
 from harness.transfers import create_accounts, run_load
 
 # Without autovacuum, only the tests' own changes make storage write new images.
@@ -26,6 +31,12 @@ def count_rows(rows):
 
 def read_iceberg_rows(table, **scan_options):
     return count_rows(row.values() for row in table.scan(**scan_options).to_arrow().to_pylist())
+
+
+def open_data_files(cluster, name):
+    table = open_table(cluster, name)
+    paths = [task.file.file_path for task in table.scan().plan_files()]
+    return [ParquetFile(table.io.new_input(path).open()) for path in paths]
 
 
 def publish_and_compare(cluster, name, *options, columns="*"):
@@ -75,12 +86,60 @@ def test_other_types_become_their_text_form(cluster):
     )
     cluster.flush(image_all_stripes=True)
     columns = ", ".join(f"{name}::text" for name in "janimp")
-    assert publish_and_compare(cluster, "other/../'types", columns=columns) == (0, 2)
+    options = ["--text-column=n", "--text-column=i"]
+    assert publish_and_compare(cluster, "other/../'types", *options, columns=columns) == (0, 2)
+
+
+def test_numbers_without_a_usable_modifier_become_decimals(cluster):
+    cluster.query(
+        """CREATE TABLE totals (total numeric, wide numeric(60, 40), rounded numeric(5, -2),
+            tiny numeric(2, 5), price money, object_id oid, xact_id xid8, absent numeric);
+        INSERT INTO totals VALUES (9999.99, 9.5, 900, 0.00009, 9, 9, '9', NULL),
+            (15900.5, 10.25, 1000, 0.0001, 1000.01, 4294967295, '18446744073709551615', NULL),
+            (-1::numeric / 3, NULL, NULL, NULL, NULL, NULL, NULL, NULL)"""
+    )
+    cluster.flush(image_all_stripes=True)
+    cluster.run_admin_command("iceberg", "publish", "totals")
+    rows = open_table(cluster, "totals").scan().to_arrow()
+    expected_rows = cluster.query(
+        """SELECT total, wide, rounded, tiny, price::numeric, object_id, xact_id::text::numeric,
+            absent FROM totals ORDER BY 1"""
+    )
+    assert [tuple(row.values()) for row in rows.sort_by("total").to_pylist()] == expected_rows
+    assert duckdb.from_arrow(rows).max("total").fetchall() == [(Decimal("15900.5"),)]
+
+
+@pytest.mark.parametrize("type_name", ["interval", "timetz", "pg_lsn"])
+def test_quantity_without_an_iceberg_type_is_refused(cluster, type_name):
+    cluster.query(f"CREATE TABLE with_{type_name} (value {type_name})")
+    with pytest.raises(RuntimeError, match=f"has the type {type_name}.* --text-column"):
+        cluster.run_admin_command("iceberg", "publish", f"with_{type_name}")
+
+
+def test_reused_decimals_have_the_physical_types_of_the_specification(cluster):
+    types = {1: "INT32", 9: "INT32", 10: "INT64", 18: "INT64", 19: 9, 22: 10, 35: 15, 38: 16}
+    values = [f"(sign * {'9' * digits})::numeric({digits}) AS n{digits}" for digits in types]
+    cluster.query(
+        f"CREATE TABLE widths AS SELECT {', '.join(values)} FROM generate_series(-1, 1) sign"
+    )
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "widths") == (3, 0)
+    [data_file] = open_data_files(cluster, "widths")
+    columns = [data_file.schema.column(index) for index in range(len(types))]
+    assert [max(column.length, 0) or column.physical_type for column in columns] == list(
+        types.values()
+    )
 
 
 @pytest.mark.parametrize(
     "name, value",
-    [("day", "'infinity'::date"), ("number", "'NaN'::numeric(5, 2)"), ("t", "'24:00'::time")],
+    [
+        ("huge", "1.5e40"),
+        ("unbounded", "'Infinity'::numeric"),
+        ("day", "'infinity'::date"),
+        ("number", "'NaN'::numeric(5, 2)"),
+        ("t", "'24:00'::time"),
+    ],
 )
 def test_value_outside_the_iceberg_type_is_an_error(cluster, name, value):
     table = f"special_{name}"
@@ -92,13 +151,43 @@ def test_value_outside_the_iceberg_type_is_an_error(cluster, name, value):
     publish_and_compare(cluster, table, f"--text-column={name}", columns=f"{name}::text")
 
 
-def test_excluded_column_does_not_prevent_reuse(cluster):
-    cluster.query("CREATE TABLE mixed AS SELECT '{}'::jsonb AS document, 1 AS id")
-    cluster.flush(image_all_stripes=True)
-    assert publish_and_compare(cluster, "mixed", "--exclude-column=document", columns="id") == (
-        1,
-        0,
+def test_excluded_column_is_in_no_file_of_the_snapshot(cluster):
+    cluster.query(
+        """CREATE TABLE parties (id int); CREATE TABLE people (ssn text) INHERITS (parties);
+        INSERT INTO people VALUES (1, '000-12-3456')"""
     )
+    cluster.flush(image_all_stripes=True)
+    for name, other_name in [("people", "parties"), ("parties", "people")]:
+        publish_and_compare(cluster, name, other_name, "--exclude-column=ssn", columns="id")
+        assert [file.schema.names for file in open_data_files(cluster, name)] == [["id"]]
+
+
+def test_expiry_keeps_the_metadata_files_of_kept_snapshots(cluster):
+    cluster.query("CREATE TABLE growing (id int)")
+    locations = []
+    for row_id in range(3):
+        cluster.query("INSERT INTO growing VALUES (%s)", [row_id])
+        cluster.run_admin_command("iceberg", "publish", "growing")
+        locations.append(find_table(cluster, "growing")["metadata_location"])
+    cluster.run_admin_command("iceberg", "expire", "public.growing", "--keep=2")
+    properties = open_table(cluster, "growing").io.properties
+    tables = [StaticTable.from_metadata(location, properties) for location in locations[1:]]
+    assert [table.scan().to_arrow().num_rows for table in tables] == [2, 3]
+    with pytest.raises(FileNotFoundError):
+        StaticTable.from_metadata(locations[0], properties)
+
+
+def test_delayed_upload_does_not_revert_the_version_hint(cluster):
+    cluster.query("CREATE TABLE hinted AS SELECT 1 AS id")
+    with record_store_requests(cluster) as (config_path, requests):
+        for _ in range(3):
+            run_program("lakeshared", "iceberg", "publish", "hinted", "--config", config_path)
+    cluster.run_admin_command("iceberg", "expire", "public.hinted", "--keep=1")
+    uploads = [item for item in requests if item.method == "PUT" and "version-hint" in item.path]
+    assert len(uploads) >= 3
+    for upload in uploads:
+        upload.send_to_store()
+        assert open_table(cluster, "hinted").scan().to_arrow().num_rows == 1
 
 
 def test_schema_changes_and_rewrites(cluster):

@@ -3,7 +3,9 @@
 import hashlib
 import shutil
 import subprocess
+from functools import partial
 
+import psycopg
 import pytest
 
 from harness.cluster import get_program
@@ -57,6 +59,65 @@ def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
                 connection.execute("SELECT lakeshared.snapshot_lsn()")
                 assert connection.execute(query).fetchall() == [(100000, 50000)]
     check_databases(cluster)
+
+
+def test_reading_a_table_from_minimal_wal_level_logs_no_pages(start_cluster):
+    with create_data_directory() as directory:
+        with (directory.path / "postgresql.conf").open("a") as settings:
+            settings.write("wal_level = minimal\nmax_wal_senders = 0\n")
+        directory.run_sql("postgres", "CREATE TABLE loans AS SELECT generate_series(1, 300000) id")
+        cluster = start_cluster(
+            "--store-latency-ms=0..2", "--set=shared_buffers=2MB", f"--import={directory.path}"
+        )
+    with cluster.connect(columnar="off") as connection:
+        sql = "SELECT count(*) FROM loans"
+        [([explanation],)] = connection.execute(f"EXPLAIN (ANALYZE, WAL, FORMAT JSON) {sql}")
+        # The table has 1,328 pages.
+        assert explanation["Plan"]["WAL FPI"] < 10
+        assert connection.execute(sql).fetchall() == [(300000,)]
+
+
+def test_import_keeps_access_rules_and_md5_roles_and_detaches_subscriptions(start_cluster):
+    with create_data_directory() as directory:
+        directory.run_sql(
+            "postgres",
+            """CREATE ROLE modern LOGIN PASSWORD 'secret'; SET password_encryption = md5;
+            CREATE ROLE legacy LOGIN PASSWORD 'secret'; CREATE ROLE absent LOGIN PASSWORD 'secret';
+            CREATE SUBSCRIPTION feed CONNECTION 'host=/nonexistent' PUBLICATION events
+                WITH (connect = false);
+            ALTER SUBSCRIPTION feed ENABLE""",
+        )
+        # As in Debian's layout, the file is outside the data directory.
+        hba_path = directory.path.parent / "rules.conf"
+        (directory.path / "postmaster.opts").write_text(f'postgres "-c" "hba_file={hba_path}"')
+        options = ["--store-latency-ms=0..2", "--readers=1"]
+        hba_path.write_text("host all all all ldap")
+        with pytest.raises(RuntimeError, match=r"(?s)hba_file.*authentication method ldap"):
+            start_cluster(*options, f"--import={directory.path}")
+        hba_path.write_text("host template1 all all reject\nhost all legacy, modern all trust\n")
+        imported = start_cluster(*options, f"--import={directory.path}")
+
+    assert imported.query("SELECT subenabled, subslotname FROM pg_subscription") == [(False, None)]
+    restored = start_cluster(*options, "--set=ssl=on", f"--restore={imported.config_path}")
+    assert restored.query("SELECT error FROM pg_hba_file_rules WHERE error IS NOT NULL") == []
+    for dsn in [imported.dsn, imported.reader_dsn, restored.dsn]:
+        connect = partial(psycopg.connect, dsn, password="secret", channel_binding="prefer")
+        for user, method in [("legacy", "md5"), ("modern", "scram-sha-256")]:
+            with connect(user=user, require_auth=method) as connection:
+                assert connection.execute("SELECT current_user").fetchone() == (user,)
+        for message, arguments in [
+            ("rejects connection", {"user": "modern", "dbname": "template1"}),
+            ("no pg_hba.conf entry", {"user": "absent"}),
+            ("password authentication failed", {"user": "legacy", "password": "wrong"}),
+        ]:
+            with pytest.raises(psycopg.OperationalError, match=message):
+                connect(**arguments)
+
+
+def test_md5_role_logs_in_under_the_default_rules(cluster):
+    cluster.query("SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'secret'")
+    with psycopg.connect(cluster.dsn, user="legacy", password="secret") as connection:
+        assert connection.execute("SELECT system_user").fetchone() == ("md5:legacy",)
 
 
 def test_unusable_directories_are_refused_with_the_cause(deployment):

@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from threading import Event
 
 import psycopg
@@ -79,7 +80,7 @@ def test_pg_recvlogical_streams_commits(dsns):
     assert output.splitlines() == ["BEGIN", insertion, "COMMIT"]
 
 
-def test_publication_stops_with_an_error_after_restart(cluster, dsns):
+def test_publication_continues_after_restart(cluster, dsns):
     publisher, subscriber = dsns
     insert_events(publisher, 1, 1000)
     subscribe(publisher, subscriber, "outbound")
@@ -87,10 +88,9 @@ def test_publication_stops_with_an_error_after_restart(cluster, dsns):
     assert_replicated(publisher, subscriber, 3000)
 
     cluster.restart_from_empty_disks()
-    options = [f"--dbname={publisher}", "--slot=outbound", "--start", "--file=-", "--no-loop"]
-    with pytest.raises(RuntimeError, match='replication slot "outbound" does not exist'):
-        run_program("pg_recvlogical", *options, timeout=120)
-    run_sql(subscriber, "ALTER SUBSCRIPTION outbound DISABLE")
+    insert_events(publisher, 3001, 3001)
+    assert_replicated(publisher, subscriber, 3001)
+    run_sql(subscriber, "DROP SUBSCRIPTION outbound")
 
 
 def test_subscription_applies_each_transaction_once(cluster, dsns):
@@ -113,6 +113,44 @@ def test_subscription_applies_each_transaction_once(cluster, dsns):
     totals = "SELECT count(*), sum(id) FROM events"
     assert run_sql(columnar_subscriber, totals) == run_sql(publisher, totals)
     run_sql(subscriber, "DROP SUBSCRIPTION inbound")
+
+
+def test_restored_copy_neither_consumes_nor_drops_the_slots_of_its_source(
+    cluster, dsns, start_cluster
+):
+    subscriber, publisher = dsns
+    subscribe(publisher, subscriber, "shared")
+    run_sql(subscriber, "VACUUM FULL pg_subscription")
+    # The duplicate key keeps the table's synchronization unfinished.
+    for dsn in dsns:
+        run_sql(dsn, "CREATE TABLE unsynchronized (id int PRIMARY KEY)")
+        run_sql(dsn, "INSERT INTO unsynchronized VALUES (1)")
+    run_sql(publisher, "ALTER PUBLICATION events ADD TABLE unsynchronized")
+    run_sql(subscriber, "ALTER SUBSCRIPTION shared REFRESH PUBLICATION")
+    [(lsn,)] = run_sql(subscriber, "SELECT lakeshared.snapshot_lsn()")
+    run_sql(subscriber, "ALTER SUBSCRIPTION shared DISABLE")
+    list_workers = "SELECT pid FROM pg_stat_subscription WHERE subname = 'shared' AND pid > 0"
+    wait_until(lambda: not run_sql(subscriber, list_workers), "the workers have exited")
+    [(sync_slot, database)] = run_sql(
+        subscriber,
+        """SELECT format('pg_%s_sync_%s_%s', srsubid, srrelid, system_identifier),
+        current_database() FROM pg_subscription_rel, pg_control_system() WHERE srsubstate <> 'r'""",
+    )
+    with suppress(psycopg.errors.DuplicateObject):
+        run_sql(publisher, f"SELECT pg_create_logical_replication_slot('{sync_slot}', 'pgoutput')")
+    insert_events(publisher, 1, 100)
+
+    options = ["--store-latency-ms=0..2", f"--restore={cluster.config_path}", f"--to-lsn={lsn}"]
+    copy = f"{start_cluster(*options).dsn} dbname={database}"
+    select_state = "SELECT subenabled, subslotname, subpublications FROM pg_subscription"
+    assert run_sql(copy, f"{select_state} WHERE subname = 'shared'") == [(False, None, ["events"])]
+    run_sql(copy, "DROP SUBSCRIPTION shared")
+    slots = run_sql(publisher, "SELECT slot_name FROM pg_replication_slots")
+    assert {("shared",), (sync_slot,)} <= set(slots)
+    run_sql(subscriber, "DELETE FROM unsynchronized; ALTER SUBSCRIPTION shared ENABLE")
+    assert_replicated(publisher, subscriber, 100)
+    assert run_sql(copy, SELECT_EVENTS) == []
+    run_sql(subscriber, "DROP SUBSCRIPTION shared")
 
 
 def test_documented_move_from_a_server_under_load(dsns):

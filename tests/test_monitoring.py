@@ -1,11 +1,8 @@
 """`lakeshared status`, the SQL views, the HTTP endpoints, the alert rules and the dashboard."""
 
 import json
-import os
 import re
-import signal
 import subprocess
-from contextlib import contextmanager
 from http.client import HTTPConnection
 
 import psycopg
@@ -13,6 +10,7 @@ import pytest
 from psycopg.conninfo import make_conninfo
 
 from harness.cluster import REPOSITORY_ROOT, list_process_tree, parse_lsn, wait_until
+from harness.writer import pause_processes
 
 ALERTS_PATH = REPOSITORY_ROOT / "monitoring" / "alerts.yml"
 DASHBOARD_PATH = REPOSITORY_ROOT / "monitoring" / "grafana-dashboard.json"
@@ -61,17 +59,6 @@ def wait_for_healthy_reports(cluster):
         return reports if all(report["problem"] is None for report in reports.values()) else None
 
     return wait_until(get_healthy_reports, "all nodes are healthy")
-
-
-@contextmanager
-def pause_processes(pids):
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 def list_dashboard_expressions():

@@ -108,11 +108,11 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         ("SELECT * FROM items", {"Relations": "items"}),
         ("SELECT FROM items WHERE kind IN (1, 2)", {"Pushed Filter": "kind = ANY"}),
         (
-            "SELECT upper(name) FROM items WHERE name ~ '7(?!.)' AND id < 500",
+            "SELECT upper(name) FROM items WHERE name COLLATE unicode ~ '7(?!.)' AND id < 500",
             {"Pushed Filter": "id < 500", "Filter": "~", "Not Pushed Down": "regular expression"},
         ),
         ("SELECT stddev(price) FROM items", {"Pushed Aggregates": "stddev"}),
-        ("SELECT bit_or(id) FROM items", {"Not Pushed Down": "aggregation: .* bit_or"}),
+        ("SELECT sum(id::money) FROM items", {"Not Pushed Down": "aggregation: .* sum"}),
         (
             "SELECT percentile_cont(0.25) WITHIN GROUP (ORDER BY price) FROM items GROUP BY kind",
             {"Pushed Aggregates": "percentile_cont"},
@@ -135,15 +135,17 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
             {"Pushed Sort Key": "name"},
         ),
         (
-            "SELECT id FROM items WHERE name ~ '7(?=.)' ORDER BY id LIMIT 3",
+            "SELECT id FROM items WHERE name COLLATE unicode ~ '7(?=.)' ORDER BY id LIMIT 3",
             {"Not Pushed Down": "LIMIT: .* filters"},
         ),
         (
-            "SELECT kind FROM items GROUP BY 1 HAVING max(name) ~ '9(?=1)' ORDER BY 1 DESC LIMIT 1",
+            "SELECT kind FROM items GROUP BY 1 HAVING max(name) COLLATE unicode ~ '9(?=1)'"
+            " ORDER BY 1 DESC LIMIT 1",
             {"Filter": "~", "Not Pushed Down": "HAVING: .* regular expression"},
         ),
         (
-            "SELECT id FROM items JOIN kinds USING (kind) WHERE name ~ right(label, 1)",
+            "SELECT id FROM items JOIN kinds USING (kind)"
+            " WHERE name COLLATE unicode ~ right(label, 1)",
             {"Relations": "INNER JOIN", "Filter": "~", "Not Pushed Down": "join filter: "},
         ),
         (
@@ -179,7 +181,7 @@ def test_ledger_queries_are_pushed_down_whole_in_auto_mode(cluster):
         ),
         ("SELECT * FROM items FULL JOIN kinds USING (kind)", {"Relations": "FULL JOIN"}),
         (
-            "SELECT id, c FROM items LEFT JOIN (SELECT kind, 1 AS c FROM kinds) k USING (kind)",
+            "SELECT id, c FROM items FULL JOIN (SELECT kind, 1 AS c FROM kinds) k USING (kind)",
             {"Not Pushed Down": "join: "},
         ),
         (
@@ -234,7 +236,7 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
     ]:
         scan = assert_same_rows(columnar, pages, f"SELECT sum(price), max(id) FROM {source}")
         assert scan["Relations"] == expected_relations
-    assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name ~ '(?=1)'")
+    assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name COLLATE unicode ~ '(?=1)'")
     with expect_require_error("written"), columnar.transaction():
         columnar.execute("INSERT INTO parts VALUES (1, 7, 1, 'own')")
         columnar.execute("SELECT count(*) FROM parts")
@@ -347,7 +349,7 @@ def test_a_failing_stable_function_raises_its_error_only_if_a_row_reaches_it(col
     sql = "SELECT sum(CASE WHEN id > {} THEN current_setting('test.missing')::int END) FROM items"
     with columnar.transaction():
         assert fetch_rows(columnar, sql.format(1000)) == [(None,)]
-        assert "test.missing" in get_row_path_reason(columnar, sql.format(1000))
+        assert get_row_path_reason(columnar, sql.format(1000)) is None
     with pytest.raises(errors.UndefinedObject):
         columnar.execute(sql.format(999))
     columnar.execute("""
@@ -460,8 +462,8 @@ def test_a_guarded_constant_raises_no_error(columnar):
         ("day = moment", True),
         ("moment::timestamptz > current_date - 1", True),
         ("moment AT TIME ZONE 'Europe/Berlin' > now()", True),
-        ("moment AT TIME ZONE 'CET' > now()", False),
-        ("moment > now()", False),
+        ("moment AT TIME ZONE 'CET' > now()", True),
+        ("moment > now()", True),
         ("label = ANY (string_to_array(current_user, 'g')::varchar[])", True),
     ],
 )
@@ -500,7 +502,7 @@ def test_privileges_row_security_and_security_barriers_hold(columnar, pages):
     pages.execute("""
         CREATE ROLE analyst; GRANT SELECT (id, kind, name) ON items TO analyst;
         CREATE VIEW odd_kinds WITH (security_barrier)
-        AS SELECT * FROM kinds WHERE label ~ '[13579](?!.)';
+        AS SELECT * FROM kinds WHERE label COLLATE unicode ~ '[13579](?!.)';
         GRANT SELECT ON odd_kinds TO analyst;
         ALTER TABLE items ENABLE ROW LEVEL SECURITY;
         CREATE POLICY nonzero_kinds ON items USING (kind <> current_setting('test.kind')::int)

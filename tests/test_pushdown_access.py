@@ -84,6 +84,7 @@ HIDDEN_ROW_QUERIES = {
     "reduction": "SELECT sum((SELECT sum(g.note::int) FROM many_guesses g WHERE g.id = r.id))"
     " FROM {} r WHERE id < 20",
 }
+ROWS_READ_SQL = "SELECT sum(seq_tup_read) FROM pg_stat_xact_user_tables"
 # 10^15 pairs, which no machine finishes.
 ENDLESS_SQL = """
     SELECT count(*) FROM numbers a JOIN numbers b USING (zero) JOIN numbers c USING (zero)
@@ -251,6 +252,22 @@ def test_explain_does_not_count_the_hidden_rows_that_match(clerk, name):
         for note in ("secret7", "absent")
     ]
     assert matching_scan["Rows Removed by Filter"] == other_scan["Rows Removed by Filter"]
+
+
+@pytest.mark.parametrize("name", ["policy_arithmetic", "barrier_arithmetic", "parts"])
+@pytest.mark.parametrize("outputs", ["count(*)", "id, random()"])
+def test_row_counts_do_not_show_the_bounds_of_hidden_values(clerk, name, outputs):
+    def observe_counts(bound):
+        with clerk.transaction():
+            [before] = clerk.execute(ROWS_READ_SQL).fetchone()
+            scans = list_columnar_scans(clerk, f"SELECT {outputs} FROM {name} WHERE id < {bound}")
+            [after] = clerk.execute(ROWS_READ_SQL).fetchone()
+        assert "Snapshot LSN" in scans[0]
+        assert not {"Image Rows", "Tail Rows", "Aggregate Cache Rows"} & scans[0].keys()
+        return after - before
+
+    # The smallest ID is 1, and is hidden.
+    assert observe_counts(2) == observe_counts(1)
 
 
 def test_a_cached_plan_follows_the_role_and_its_grants(cluster, clerk):

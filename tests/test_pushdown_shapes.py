@@ -24,6 +24,8 @@ SETUP_SQL = """
     ANALYZE
 """
 OF_BUYER = "FROM orders o WHERE o.buyer_id = b.buyer_id"
+FLAGGED_JOIN = """LEFT JOIN (SELECT buyer_id, 1 AS flag, coalesce(nullif(quantity, 0), 9) AS size
+    FROM orders) o USING (buyer_id)"""
 TOTALS = "SELECT buyer_id, sum(amount) AS total FROM orders GROUP BY 1"
 
 
@@ -148,7 +150,39 @@ def compare_and_list_scans(columnar, pages, sql):
         (
             "SELECT DISTINCT ON (quantity) quantity, order_id FROM orders"
             " ORDER BY quantity, buyer_id DESC, order_id",
-            r"max\(buyer_id\)",
+            "PARTITION BY quantity ORDER BY buyer_id, order_id KEEP",
+        ),
+        (
+            "SELECT b.buyer_id, name, sum(value) FROM buyers b JOIN events ON value = buyer_id"
+            " GROUP BY 1",
+            "Pushed Group Key",
+        ),
+        ("SELECT 'all', sum(amount) FROM orders GROUP BY 1", "Pushed Aggregates"),
+        (
+            "SELECT count(*) FROM (SELECT 'none', count(*) FROM orders WHERE amount < 0"
+            " GROUP BY 1) s",
+            "GROUP BY",
+        ),
+        (f"SELECT name, flag, size FROM buyers {FLAGGED_JOIN}", "JOIN"),
+        (f"SELECT size, sum(flag) FROM buyers {FLAGGED_JOIN} GROUP BY 1", "Pushed Group Key"),
+        (f"SELECT count(*) FROM buyers {FLAGGED_JOIN} WHERE flag IS NULL", "Pushed Aggregates"),
+        (
+            f"SELECT count(label) FROM buyers {FLAGGED_JOIN}"
+            " LEFT JOIN regions r ON r.region_id = flag",
+            "Pushed Aggregates",
+        ),
+        (
+            f"SELECT max(n) FROM (SELECT sum((SELECT count(*) {OF_BUYER})) AS n FROM buyers b"
+            " GROUP BY region_id) s",
+            r"max\(",
+        ),
+        (
+            f"SELECT name, (SELECT count(*) {OF_BUYER} AND quantity < b.region_id) FROM buyers b",
+            "outer_values",
+        ),
+        (
+            f"SELECT count(*) FROM ({TOTALS} HAVING sum(amount) > (SELECT 350)) t",
+            r"HAVING .*InitPlan",
         ),
     ],
 )
@@ -167,7 +201,7 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
             "filter: .* more than equalities",
         ),
         (
-            f"SELECT (SELECT amount {OF_BUYER} ORDER BY order_id LIMIT 1) FROM buyers b",
+            f"SELECT (SELECT amount {OF_BUYER} AND order_id < 99 LIMIT 1) FROM buyers b",
             "select list: .* LIMIT",
         ),
         (
@@ -182,9 +216,8 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
             "join: .* floating-point",
         ),
         (
-            "SELECT count(*) FROM (SELECT rank() OVER (ORDER BY amount) FROM orders) o"
-            " WHERE rank = 1",
-            "aggregation: .* window functions",
+            "SELECT count(*) FROM (SELECT row_number() OVER () FROM orders) o WHERE row_number = 1",
+            "aggregation: .* order of its input",
         ),
         (
             "SELECT count(*) FROM orders JOIN (VALUES (1), (2)) v (quantity) USING (quantity)",
@@ -193,6 +226,7 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
     ],
 )
 def test_explain_gives_the_reason_for_what_stays_in_postgres(columnar, pages, sql, expected_reason):
+    columnar.execute("SET lakeshared.max_local_input_rows = 0")
     scans = compare_and_list_scans(columnar, pages, sql)
     assert any(re.search(expected_reason, scan.get("Not Pushed Down", "")) for scan in scans)
 
@@ -260,3 +294,39 @@ def test_explain_analyze_shows_the_use_of_the_aggregate_cache(columnar, pages):
     assert wait_until(count_cached_rows, "a scan uses the aggregate cache") <= 60000
     columnar.execute("SET lakeshared.aggregate_cache = off")
     assert count_cached_rows() == 0
+
+
+@pytest.mark.parametrize("condition", ["c.id + 1 = b.id", "c.id = b.id", "is_equal(c.id, b.id)"])
+def test_a_subquerys_constant_is_null_after_reordered_outer_joins(cluster, pages, condition):
+    pages.execute("""
+        CREATE TABLE IF NOT EXISTS ids AS SELECT generate_series(1, 150000) AS id;
+        CREATE UNIQUE INDEX IF NOT EXISTS ids_key ON ids (id);
+        CREATE OR REPLACE FUNCTION is_equal(int, int) RETURNS bool LANGUAGE plpgsql STABLE STRICT
+        AS 'BEGIN RETURN $1 = $2; END';
+        ANALYZE ids
+    """)
+    sql = f"""
+        SELECT count(flag) FROM ids a
+        LEFT JOIN (SELECT * FROM ids WHERE id + 0 <= 100) b ON a.id = b.id
+        LEFT JOIN (SELECT id, 1 AS flag FROM ids WHERE id + 0 <= 10) c ON {condition}
+    """
+    with cluster.connect(columnar="prefer") as connection:
+        assert connection.execute(sql).fetchall() == [(10,)]
+
+
+def test_a_null_outer_value_can_satisfy_a_correlated_condition(cluster, pages):
+    sql = f"""
+        SELECT sum((SELECT count(*) {OF_BUYER}
+            AND JSON_EXISTS(to_jsonb(quantity), '$ ? (@ != $a)' PASSING b.region_id AS a)))
+        FROM buyers b WHERE region_id IS NULL
+    """
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET lakeshared.columnar_startup_cost = 0")
+        assert connection.execute(sql).fetchall() == pages.execute(sql).fetchall() != [(0,)]
+
+
+def test_correlated_regr_count_of_no_rows_is_zero(cluster, pages):
+    sql = f"""SELECT count((SELECT regr_count(quantity, quantity) {OF_BUYER} AND quantity < 0))
+              FROM buyers b"""
+    with cluster.connect(columnar="require") as connection:
+        assert connection.execute(sql).fetchall() == pages.execute(sql).fetchall() != [(0,)]

@@ -25,12 +25,6 @@ def cluster(start_module_cluster):
 
 
 @pytest.fixture
-def writer(cluster):
-    with cluster.connect() as connection:
-        yield connection
-
-
-@pytest.fixture
 def reader(cluster):
     with cluster.connect_to_reader(columnar="off") as connection:
         yield connection
@@ -288,7 +282,7 @@ def test_unsupported_statements_fail_clearly(writer, reader):
     for sql, error in [
         ("DELETE FROM loans", errors.ReadOnlySqlTransaction),
         ("SELECT FROM loans FOR UPDATE", errors.ReadOnlySqlTransaction),
-        ("CREATE TEMP TABLE t ()", errors.ReadOnlySqlTransaction),
+        ("CREATE TABLE t ()", errors.ReadOnlySqlTransaction),
         ("TABLE scratch", errors.FeatureNotSupported),
         ("SELECT pg_current_snapshot()", errors.FeatureNotSupported),
     ]:

@@ -21,18 +21,6 @@ def cluster(start_module_cluster):
     return start_module_cluster("--readers=1", "--retention=30m")
 
 
-@pytest.fixture
-def writer(cluster):
-    with cluster.connect() as connection:
-        yield connection
-
-
-@pytest.fixture
-def reader(cluster):
-    with cluster.connect_to_reader() as connection:
-        yield connection
-
-
 def commit_change(writer, sql):
     """Returns an LSN that includes the change."""
     writer.execute(sql)
@@ -161,35 +149,15 @@ def test_invalid_positions_fail_clearly(cluster, writer, reader):
 
 
 @pytest.mark.parametrize(
-    "restriction",
-    [
-        "REVOKE SELECT ON secrets FROM analysts",
-        "REVOKE analysts FROM analyst",
-        "REVOKE USAGE ON SCHEMA public FROM PUBLIC",
-        "ALTER TABLE secrets ENABLE ROW LEVEL SECURITY",
-        "ALTER ROLE analyst NOBYPASSRLS",
-        "CREATE OR REPLACE VIEW some_secrets AS TABLE secrets LIMIT 0",
-    ],
+    "rewrite",
+    ["VACUUM FULL pg_database", "VACUUM FULL pg_authid", "REINDEX SYSTEM", "VACUUM FULL"],
 )
-def test_earlier_position_does_not_restore_lost_access(writer, reader, restriction):
-    lsn = commit_change(
-        writer,
-        """DROP TABLE IF EXISTS secrets CASCADE; DROP ROLE IF EXISTS analyst, analysts;
-           CREATE ROLE analysts; CREATE ROLE analyst BYPASSRLS IN ROLE analysts;
-           CREATE TABLE secrets AS SELECT 1 AS id; CREATE VIEW some_secrets AS TABLE secrets;
-           GRANT SELECT ON secrets TO analysts; GRANT USAGE ON SCHEMA public TO PUBLIC""",
-    )
-    writer.execute("UPDATE secrets SET id = 2; GRANT INSERT ON secrets TO analysts")
-    writer.execute("VACUUM FULL ANALYZE secrets")
-    reader.execute("SET ROLE analyst; SET debug_parallel_query = on")
-    with reader.transaction():
-        reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
-        assert query_as_of(reader, lsn, "TABLE secrets") == [(1,)]
-    writer.execute(restriction)
-    with pytest.raises(errors.InsufficientPrivilege, match="only a superuser"):
-        reader.execute("TABLE public.secrets")
-    reader.execute("RESET ROLE")
-    assert reader.execute("TABLE secrets").fetchall() == [(1,)]
+def test_position_before_a_catalog_rewrite_is_served(writer, reader, rewrite):
+    lsn = commit_change(writer, "DROP TABLE IF EXISTS kept; CREATE TABLE kept AS SELECT 1 AS id")
+    writer.execute("UPDATE kept SET id = 2")
+    writer.execute(rewrite)
+    assert query_as_of(reader, lsn, "TABLE kept") == [(1,)]
+    assert query_as_of(reader, "", "TABLE kept") == [(2,)]
 
 
 def test_position_before_a_catalog_rewrite_is_refused_after_a_restart(cluster, writer, reader):
@@ -221,3 +189,36 @@ def test_position_is_exact_until_it_leaves_retention(start_cluster):
             return None
 
         assert wait_until(find_sqlstate, "the position has expired") == "72000"
+
+
+def test_transaction_at_the_end_of_retention_keeps_its_position(start_cluster):
+    cluster = start_cluster(
+        "--readers=1", "--retention=8s", "--config=storage.flush_interval=200ms"
+    )
+    with cluster.connect() as writer, cluster.connect_to_reader() as reader:
+        lsns = [commit_change(writer, "CREATE TABLE counter AS SELECT 0 AS value")]
+
+        def update_counter(duration_seconds: float) -> None:
+            deadline = time.monotonic() + duration_seconds
+            while time.monotonic() < deadline:
+                lsns.append(commit_change(writer, "UPDATE counter SET value = value + 1"))
+                time.sleep(0.05)
+
+        def begin_transaction(lsn: str) -> bool:
+            reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+            try:
+                reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            except errors.DatabaseError as error:
+                if error.sqlstate != "72000":
+                    raise
+                reader.execute("ROLLBACK")
+                return False
+            return True
+
+        update_counter(10)
+        for _ in range(2):
+            value = next(index for index, lsn in enumerate(lsns) if begin_transaction(lsn))
+            update_counter(3)
+            assert reader.execute("TABLE counter").fetchall() == [(value,)]
+            reader.execute("COMMIT")
+            update_counter(3)

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import list_process_tree, wait_until
+from harness.cluster import list_process_tree, parse_lsn, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 from harness.writer import get_active_writer, pause_processes, query_when_available
 
@@ -42,6 +42,20 @@ def list_events(connection):
         results.append([name for (name,) in connection.execute(LIST_EVENTS)])
     assert results[0] == results[1]
     return results[0]
+
+
+def wait_until_storage_has_snapshot(cluster, connection):
+    [(lsn,)] = connection.execute("SELECT lakeshared.snapshot_lsn()::text")
+
+    def is_applied():
+        reports = [
+            item for item in cluster.get_node_reports().values() if item["role"] == "storage"
+        ]
+        return min(
+            shard["applied_lsn"] for item in reports for shard in item["shards"]
+        ) >= parse_lsn(lsn)
+
+    wait_until(is_applied, f"storage has applied the log through {lsn}")
 
 
 def list_node_pids(cluster, *names):
@@ -140,6 +154,8 @@ def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
             return "could not establish freshness" in str(error)
         return False
 
+    # Storage follows the log asynchronously, and cannot catch up while every log node is paused.
+    wait_until_storage_has_snapshot(cluster, held)
     names = [node.name for node in cluster.list_nodes(role)]
     with pause_processes(list_node_pids(cluster, *names)):
         wait_until(is_refused, "the writer's lease has expired")
@@ -149,6 +165,23 @@ def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
     query_when_available(cluster, "SELECT 1")
     wait_until(lambda: not is_refused(), "the reader answers again")
     held.close()
+
+
+def test_read_fails_while_storage_lacks_its_wal(start_cluster):
+    cluster = start_cluster(
+        "--readers=1", "--config=storage.request_timeout=10s", "--config=storage.flush_interval=1h"
+    )
+    cluster.query("CREATE TABLE events AS SELECT 'old' AS name")
+    with cluster.connect_to_reader(columnar="off") as held:
+        held.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT reading")
+        cluster.kill_nodes("storage1", "storage2", empty_disks=True)
+        with pause_processes(list_node_pids(cluster, "log1", "log2", "log3")):
+            cluster.start_node("storage1")
+            with pytest.raises(errors.IoError, match="no storage node answered"):
+                held.execute(LIST_EVENTS)
+        cluster.start()
+        held.execute("ROLLBACK TO reading")
+        assert held.execute(LIST_EVENTS).fetchall() == [("old",)]
 
 
 def test_statement_waits_for_stalled_replay_and_then_fails(cluster, reader):

@@ -38,6 +38,13 @@ def test_main_job_uses_no_file_of_the_checkout(release_directory, monkeypatch):
     assert f" {REPOSITORY_ROOT}/" not in mappings
 
 
+def test_release_includes_license_notices(release_directory):
+    assert "PostgreSQL Global" in (release_directory / "share/COPYRIGHT.postgresql").read_text()
+    notices = (release_directory / "share/NOTICES.rust").read_text()
+    for text in ["\nparquet ", "\npgrx ", "Apache License", "Permission is hereby granted"]:
+        assert text in notices
+
+
 def test_release_includes_the_manual_and_the_units(release_directory):
     for name in ["docs/deployment.md", "systemd/lakeshared@.service"]:
         assert (release_directory / "share/lakeshared" / name).is_file()

@@ -87,7 +87,9 @@ def test_every_node_is_replaced_under_load_without_an_error(deployment):
     with run_load(deployment.connect, partial(deployment.connect, "--reader")) as load:
         start_new_nodes(deployment, "storage3", "scan3")
         deployment.run_command("add-nodes", "storage3", "scan3")
-        wait_for_shard_counts(get_reports, dict.fromkeys([*old_names, "storage3", "scan3"], 4))
+        storage_counts = dict.fromkeys(["storage1", "storage2", "storage3"], 4)
+        scan_counts = dict.fromkeys(["scan1", "scan2", "scan3"], SHARD_COUNT)
+        wait_for_shard_counts(get_reports, storage_counts | scan_counts)
         load.wait_for_progress()
 
         # A failed node can be removed. The writer and the reader have never read the new addresses.

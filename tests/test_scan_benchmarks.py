@@ -5,6 +5,7 @@ from contextlib import closing
 from dataclasses import replace
 
 from bench.duckdb_peer import DuckdbPeer
+from bench.ledger_suite import run_benchmark
 from bench.scans.loading import load_ledger_concurrently
 from bench.scans.oracle import Oracle, get_answer
 from harness.ledger import QUERIES, run_write_mix
@@ -31,3 +32,9 @@ def test_oracle_accepts_answers_under_writes_and_rejects_a_stale_one(cluster):
         cluster.query("UPDATE loans SET balance = balance - 0.01 WHERE loan_id = 1")
         answer = get_answer(connection, sql)
         assert oracle.count_wrong_answers([answer, replace(answer, rows=stale_rows)]) == 1
+
+
+def test_ledger_suite_gives_the_answers_of_duckdb():
+    sizes = ["--loans=3000", "--payments=10000", "--runs=1", "--write-rate=100"]
+    options = ["--mode=prefer", "--store-latency-ms=0..2", "--set=shared_buffers=128MB"]
+    assert run_benchmark([*sizes, *options]) == 0

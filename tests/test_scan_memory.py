@@ -1,8 +1,9 @@
-"""Scan nodes with less memory and disk than their tables need, and with too many queries."""
+"""Scan nodes with less memory and disk than their tables need."""
 
-from concurrent.futures import ThreadPoolExecutor
+import hashlib
+import shutil
+from contextlib import suppress
 
-import psycopg
 import pytest
 
 from harness.cluster import wait_until
@@ -51,7 +52,7 @@ def connection(cluster):
 
 
 def restart_from_images(cluster, **settings):
-    defaults = {"file_cache_mib": 8192, "column_cache_mib": 8192, "total_query_memory_mib": 0}
+    defaults = {"file_cache_mib": 8192, "column_cache_mib": 8192}
     cluster.flush(image_all_stripes=True)
     cluster.kill_nodes("scan1", empty_disks=True)
     cluster.start(*(f"--config=scan.{key}={value}" for key, value in (defaults | settings).items()))
@@ -83,6 +84,15 @@ def test_table_beyond_the_memory_is_scanned_with_its_tail(cluster, connection, c
     wait_for_eviction(cluster)
 
 
+def test_added_columns_are_scanned_beside_evicted_columns(cluster, connection):
+    added_columns = ", ".join(f"ADD extra_{index} int DEFAULT {index}" for index in range(8))
+    cluster.query(f"ALTER TABLE entries {added_columns}")
+    wait_for_eviction(cluster)
+    queries = {"totals": "SELECT max(label), sum(extra_0), sum(extra_7) FROM entries"}
+    assert compare_scan_paths(connection, queries) == []
+    assert "panicked" not in cluster.read_log("scan1")
+
+
 def test_update_of_every_row_is_exact_and_within_the_memory(cluster, connection):
     old_totals = connection.execute(QUERIES["totals"]).fetchall()
     with cluster.connect() as writer:
@@ -111,21 +121,45 @@ def test_images_stay_readable_after_garbage_collection(cluster, connection):
     assert compare_scan_paths(connection, QUERIES) == []
 
 
-def test_corrupt_evicted_columns_are_loaded_again(cluster, connection):
+def corrupt_cache_files(data_directory):
+    for path in [*data_directory.glob("columns/*"), *data_directory.glob("files/**/*")]:
+        # The node deletes files concurrently.
+        with suppress(FileNotFoundError, IsADirectoryError), path.open("r+b") as file:
+            file.write(b"\xff" * path.stat().st_size)
+
+
+def delete_cache_directories(data_directory):
+    for name in ["columns", "files", "spill"]:
+        shutil.rmtree(data_directory / name, ignore_errors=True)
+
+
+@pytest.mark.parametrize("damage_cache", [corrupt_cache_files, delete_cache_directories])
+def test_scans_succeed_after_cache_files_are_lost(cluster, connection, damage_cache):
+    restart_from_images(cluster)
+    cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 3 > 0")
     assert compare_scan_paths(connection, QUERIES) == []
+    reload_count = cluster.read_log("scan1").count("loading a table again")
+    for name, sql in QUERIES.items():
+        wait_for_eviction(cluster)
+        damage_cache(cluster.get_node("scan1").data_directory)
+        assert compare_scan_paths(connection, {name: sql}) == []
+    assert cluster.read_log("scan1").count("loading a table again") > reload_count
+
+
+def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster, connection):
+    # The result exceeds all buffers between the scan node and the client.
+    sql = f"SELECT id, {' || '.join(['label'] * 8)} FROM entries"
+    assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(ROW_COUNT,)]
     wait_for_eviction(cluster)
-    for path in (cluster.get_node("scan1").data_directory / "columns").iterdir():
-        path.write_bytes(b"corrupt")
-
-    def is_scannable():
-        try:
-            assert compare_scan_paths(connection, QUERIES) == []
-        except psycopg.errors.SystemError:
-            return False
-        return True
-
-    wait_until(is_scannable, "the table is loaded again")
-    assert "loading a table again" in cluster.read_log("scan1")
+    reload_count = cluster.read_log("scan1").count("loading a table again")
+    with connection.transaction(), connection.cursor("entry_rows") as cursor:
+        rows = cursor.execute(sql).fetchmany(1000)
+        corrupt_cache_files(cluster.get_node("scan1").data_directory)
+        rows += cursor.fetchall()
+    assert sorted(rows) == [
+        (id, hashlib.md5(str(id).encode()).hexdigest() * 8) for id in range(1, ROW_COUNT + 1)
+    ]
+    assert cluster.read_log("scan1").count("loading a table again") > reload_count
 
 
 def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):
@@ -144,25 +178,3 @@ def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):
             row_count = get_scan_status(cluster)["counters"]["scanned_row_count"] - row_count
             assert 0 < row_count < ROW_COUNT * 3 // 4, sql
         restart_from_images(cluster)
-
-
-def test_overload_queues_then_fails_without_the_row_path(cluster, connection):
-    def list_states():
-        return [query["state"] for query in get_scan_status(cluster)["queries"]]
-
-    def count_rows(columnar):
-        with cluster.connect(columnar=columnar) as client:
-            return client.execute("SELECT count(*) FROM entries").fetchall()
-
-    # Each query is charged 16 MiB and a quarter stays free, so only one is admitted at a time.
-    restart_from_images(cluster, total_query_memory_mib=42)
-    with ThreadPoolExecutor() as executor:
-        with connection.transaction():
-            connection.execute("DECLARE all_rows CURSOR FOR SELECT *, label, label FROM entries")
-            connection.execute("FETCH 1 FROM all_rows")
-            queued_result = executor.submit(count_rows, "require")
-            wait_until(lambda: list_states() == ["Sending", "Queued"], "a query is queued")
-            with pytest.raises(psycopg.errors.InsufficientResources, match="max_queued_queries"):
-                count_rows("prefer")
-        assert queued_result.result() == [(ROW_COUNT,)]
-    assert get_scan_status(cluster)["counters"]["overload_count"] == 1

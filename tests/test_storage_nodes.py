@@ -113,6 +113,30 @@ def test_node_behind_the_trimmed_log_reloads_from_the_manifest(start_cluster):
     assert "was trimmed" in cluster.read_log("storage1")
 
 
+def test_follower_refuses_a_rolled_back_manifest(start_cluster):
+    cluster = start_cluster("--set=shared_buffers=2MB")
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    cluster.flush()
+    manifest_paths = cluster.bucket_directory.glob("shards/*/manifest")
+    old_manifests = {path: path.read_bytes() for path in manifest_paths}
+    cluster.query("UPDATE loans SET days_past_due = days_past_due + 1")
+    update_lsn = parse_lsn(cluster.query("SELECT lakeshared.snapshot_lsn()::text")[0][0])
+    expected_rows = read_ledger(cluster, "off")
+    cluster.flush()
+    wait_until(
+        lambda: min(s["covered_lsn"] for s in get_shards(cluster, "storage2")) >= update_lsn,
+        "storage2 serves the update from published files",
+    )
+
+    cluster.kill_nodes("storage1")
+    for path, content in old_manifests.items():
+        path.write_bytes(content)
+    wait_until(
+        lambda: "outdated manifest" in cluster.read_log("storage2"), "storage2 refuses a manifest"
+    )
+    assert read_ledger(cluster, "off") == expected_rows
+
+
 def test_blocked_uploads_pause_ingest_at_the_memory_limit(start_cluster):
     cluster = start_cluster(
         "--config=storage.flush_size_mib=1", "--config=storage.unpublished_memory_mib=16"
@@ -152,7 +176,7 @@ def test_corrupt_cache_files_are_never_served(start_cluster):
     expected_rows = read_ledger(cluster, "off")
 
     for node in cluster.list_nodes("storage"):
-        for path in [node.data_directory / "hydrated-images", *node.data_directory.glob("files/*")]:
+        for path in node.data_directory.glob("files/*"):
             with path.open("r+b") as file:
                 for offset in range(10, path.stat().st_size, 500):
                     os.pwrite(file.fileno(), b"\xff\x00", offset)
@@ -177,8 +201,9 @@ def test_small_disk_cache_stays_bounded(start_cluster):
             sum(range(160_001)),
         )
     for node in cluster.list_nodes("storage"):
-        # Each node serves 40 MiB. Images that are being written or read can exceed the capacity.
-        assert (node.data_directory / "hydrated-images").stat().st_size < 20 * MIB
+        # Each node serves 40 MiB.
+        paths = node.data_directory.glob("files/*")
+        assert 0 < sum(path.stat().st_blocks * 512 for path in paths) < 9 * MIB
 
 
 @pytest.mark.parametrize("stopped_node", [None, "storage1"])
@@ -197,3 +222,27 @@ def test_rewritten_table_is_imaged_before_the_flush_interval(start_cluster, stop
 
     with cluster.connect(columnar="require") as connection:
         assert wait_until(scan_entries, "the table is scannable") == (sum(range(300_001)),)
+
+
+def test_many_shards_share_threads_and_stay_exact_across_restarts(start_cluster):
+    cluster = start_cluster(
+        "--config=shard_map.shard_count=96",
+        "--config=shard_map.blocks_per_stripe=16",
+        "--set=shared_buffers=2MB",
+        "--scan-nodes=1",
+    )
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    with run_payments(cluster) as write_mix, cluster.connect() as connection:
+        # The shards of each subscription start again from different LSNs.
+        for name in ["storage1", "scan1", "storage2", "scan1"]:
+            cluster.kill_nodes(name)
+            cluster.start()
+            assert compare_scan_paths(connection, QUERIES) == []
+        assert write_mix.is_running()
+
+    def count_threads(role):
+        return sum(len(os.listdir(f"/proc/{node.pid}/task")) for node in cluster.list_nodes(role))
+
+    wait_until(lambda: count_threads("log") < 96, "log nodes have fewer threads than shards", 30)
+    wait_until(lambda: count_threads("storage") < 2 * 96, "each storage node has too", 30)
+    check_ledger_in_object_store(cluster)

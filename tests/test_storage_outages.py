@@ -1,10 +1,12 @@
-"""Scans stay fresh and exact while nothing reaches the object store."""
+"""Scans, transactions and health checks while nothing reaches the object store."""
 
 import time
 from contextlib import closing
 
 import pytest
+from psycopg import errors
 
+from harness.cluster import wait_until
 from harness.ledger import QUERIES, FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
 
 LOAN_COUNT = 50_000
@@ -48,3 +50,40 @@ def test_scans_stay_fresh_during_outage(start_cluster, outage):
         cluster.flush()
         with cluster.connect() as connection:
             assert compare_scan_paths(connection, QUERIES) == []
+
+
+def list_degraded_nodes(cluster):
+    reports = cluster.get_node_reports()
+    return sorted(name for name, report in reports.items() if report["health"] == "degraded")
+
+
+def test_storage_at_its_memory_limit_refuses_transactions(start_cluster):
+    cluster = start_cluster(
+        "--config=storage.flush_size_mib=1",
+        "--config=storage.unpublished_memory_mib=16",
+        "--config=writer.backpressure_timeout=1s",
+        "--set=shared_buffers=16MB",
+        "--set=autovacuum=off",
+    )
+    with cluster.connect(columnar="off") as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        connection.execute("CREATE TABLE entries (id int, padding text); CREATE TABLE ticks ()")
+        connection.execute("INSERT INTO ticks DEFAULT VALUES; SELECT count(*) FROM entries")
+        cluster.flush()
+        assert list_degraded_nodes(cluster) == []
+        cluster.set_store_faults(block_uploads=True)
+        connection.execute(
+            "INSERT INTO entries SELECT id, repeat('x', 500) FROM generate_series(1, 60000) id"
+        )
+        # The evicted pages need WAL that storage has no memory for.
+        with pytest.raises(errors.InsufficientResources, match="cannot publish"):
+            connection.execute("SELECT count(*) FROM entries")
+        with pytest.raises(errors.InsufficientResources):
+            for _ in range(100_000):
+                connection.execute("INSERT INTO ticks DEFAULT VALUES")
+        assert list_degraded_nodes(cluster) == ["storage1", "storage2", "writer1"]
+
+        cluster.set_store_faults()
+        wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")
+        connection.execute("INSERT INTO entries VALUES (0, '')")
+        assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(60001,)]

@@ -7,7 +7,7 @@ import pytest
 
 from harness.cluster import run_program, wait_until
 from harness.data_directory import MULTIXACTS_PER_SEGMENT, XIDS_PER_SEGMENT, create_data_directory
-from harness.features.checks import build_orphan_filter, check_node_logs, compare_rows, fetch_rows
+from harness.features.checks import check_node_logs, compare_rows, fetch_rows
 from harness.features.workload import CLUSTER_OPTIONS, Workload
 
 SEED = int(os.environ.get("FEATURES_SEED", 1))
@@ -127,23 +127,20 @@ def test_counters_pass_the_boundary(start_cluster, boundary):
         check_spanning_rows(connection, [1, 3])
 
     workload.clean_up()
-    check_node_logs(cluster)
-    # Killing the writer can interrupt the creation of a table or of a database.
-    is_orphaned = build_orphan_filter(cluster)
     wait_until(
         lambda: freeze_databases(cluster) or old_segments.isdisjoint(list_segments(cluster)),
         "vacuum has truncated the CLOG and the multixacts",
     )
     with workload.run_sessions():
         workload.wait_for_comparisons(3)
-    workload.check_final_state(is_orphaned)
+    workload.check_final_state()
     assert old_segments.isdisjoint(list_segments(cluster))
     with cluster.connect() as connection:
         check_spanning_rows(connection, [1, 3])
 
 
-def test_table_of_a_crashed_transaction_is_imaged_after_clog_truncation(start_cluster):
-    """No catalog refers to the table, so vacuum never freezes it."""
+def test_table_of_a_crashed_transaction_is_gone_before_clog_truncation(start_cluster):
+    """No catalog refers to the table, so vacuum would never freeze it."""
     with create_data_directory() as directory:
         directory.advance_counters(XIDS_PER_SEGMENT - 1000, MULTIXACTS_PER_SEGMENT - 1000, 1000)
         cluster = start_cluster(f"--import={directory.path}")
@@ -154,19 +151,10 @@ def test_table_of_a_crashed_transaction_is_imaged_after_clog_truncation(start_cl
         cluster.query("CREATE TABLE committed ()")
         cluster.kill_nodes("writer1")
     cluster.start()
-    is_orphaned = build_orphan_filter(cluster)
     consume_ids(cluster)
     wait_until(
         lambda: freeze_databases(cluster) or "pg_xact/0000" not in list_segments(cluster),
         "vacuum has truncated the CLOG",
     )
     run_program("lakeshared", "flush", "--image", "--config", cluster.config_path, timeout=120)
-    assert "status is truncated" in cluster.read_log("storage1") + cluster.read_log("storage2")
-    check_node_logs(cluster, is_orphaned)
-    with pytest.raises(AssertionError, match="status is truncated"):
-        check_node_logs(cluster)
-
-    cluster.query("CREATE TABLE later ()")
-    for table in ["committed", "later"]:
-        sql = "SELECT oid, pg_relation_filenode(%s) FROM pg_database WHERE datname = 'postgres'"
-        assert not is_orphaned(*cluster.query(sql, [table])[0])
+    check_node_logs(cluster)

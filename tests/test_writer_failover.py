@@ -122,6 +122,17 @@ def test_sequence_value_is_not_committed_before_the_record_that_covers_it(start_
     logger.close()
 
 
+def test_cached_sequence_value_is_not_committed_before_the_record_that_covers_it(start_cluster):
+    cluster = start_cluster("--config=log.lease=4s")
+    cluster.query("CREATE SEQUENCE ids CACHE 10")
+    with cluster.connect() as connection:
+        connection.execute("SELECT nextval('ids'), setval('ids', 1, false)")
+        with pause_processes(node.pid for node in cluster.list_nodes("log")):
+            connection.execute("BEGIN; SELECT nextval('ids'); ROLLBACK")
+            with pytest.raises(psycopg.OperationalError, match="outcome is unknown"):
+                connection.execute("SELECT nextval('ids')")
+
+
 def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
     cluster = start_event_cluster(
         start_cluster,
@@ -133,6 +144,11 @@ def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
             for _ in range(1000):
                 connection.execute(WRITE_WAL)
         assert connection.execute(LIST_IDS).fetchall() == [(None,)]
+    assert "disks are full" in cluster.get_node_reports()["writer1"]["problem"]
+    wait_until(
+        lambda: cluster.get_node_reports()["log1"]["problem"] == "the data disk is full",
+        "log1 is degraded",
+    )
 
 
 def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cluster):

@@ -1,5 +1,6 @@
 """Closed-loop runs that alternate between a cluster and PostgreSQL on its local disk."""
 
+import operator
 import statistics
 import subprocess
 import tempfile
@@ -7,12 +8,18 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
+from functools import partial
 
 import psycopg
 
-from bench.commits.cpu_time import format_cpu_per_commit, read_cpu_microseconds
+from bench.commits.cpu_time import (
+    format_cpu_per_commit,
+    read_cpu_microseconds,
+    read_stock_cpu_microseconds,
+)
 from bench.commits.runs import ORDER_SCRIPTS, ORDERS_DIRECTORY, run_pgbench
 from bench.load import Load
+from bench.measurement import StealMeter
 from harness.cluster import Cluster, get_program, run_program, wait_until
 from harness.ledger import WRITE_SCRIPTS, warm_buffers
 
@@ -41,17 +48,23 @@ def compare_runs(
     round_count: int,
     scripts: Sequence[str] = WRITE_SCRIPTS,
 ) -> None:
-    ratios = []
-    for _ in range(round_count):
-        start_cpu = read_cpu_microseconds(cluster)
-        run = run_pgbench(cluster.dsn, load, scripts)
-        used_cpu = read_cpu_microseconds(cluster) - start_cpu
-        print(f"  Lakeshared {run.format_summary()}")
-        print(f"    {format_cpu_per_commit(used_cpu, run.commit_count)}")
-        stock_run = run_pgbench(stock_dsn, load, scripts)
-        print(f"  PostgreSQL {stock_run.format_summary()}")
-        ratios.append(run.commits_per_second / stock_run.commits_per_second)
-    print(f"  median ratio of the rates: {statistics.median(ratios):.2f}")
+    with psycopg.connect(stock_dsn) as connection:
+        [(status,)] = connection.execute("SHOW huge_pages_status")
+        [(pid_file,)] = connection.execute("SELECT pg_read_file('postmaster.pid')")
+    stock_pid = int(pid_file.split()[0])
+    systems = [
+        ("Lakeshared", cluster.dsn, partial(read_cpu_microseconds, cluster)),
+        ("PostgreSQL", stock_dsn, partial(read_stock_cpu_microseconds, stock_pid)),
+    ]
+    rates, steal_meter = [], StealMeter()
+    for name, dsn, read_cpu in systems * round_count:
+        start_cpu = read_cpu()
+        run = run_pgbench(dsn, load, scripts)
+        print(f"  {name} {run.format_summary()}; {steal_meter.take_fraction():.0%} stolen")
+        print(f"    {format_cpu_per_commit(read_cpu() - start_cpu, run.commit_count)}")
+        rates.append(run.commits_per_second)
+    ratios = map(operator.truediv, rates[::2], rates[1::2])
+    print(f"  median ratio of the rates: {statistics.median(ratios):.2f}; huge pages {status}")
 
 
 @contextmanager

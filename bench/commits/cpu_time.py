@@ -29,6 +29,15 @@ def read_cpu_microseconds(cluster: Cluster) -> Counter[str]:
     return Counter({role: round(value * 1e6) for role, value in seconds.items()})
 
 
+def read_stock_cpu_microseconds(postmaster_pid: int) -> Counter[str]:
+    """Like `read_cpu_microseconds`, for a PostgreSQL server with local files."""
+    microseconds = Counter(clients=round(read_process_seconds(os.getpid())[1] * 1e6))
+    for pid in list_process_tree(postmaster_pid):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            microseconds["server"] += round(sum(read_process_seconds(pid)) * 1e6)
+    return microseconds
+
+
 def format_cpu_per_commit(microseconds: Counter[str], commit_count: int) -> str:
     parts = (f"{role} {value / commit_count:.1f}" for role, value in microseconds.most_common())
     return f"CPU µs per commit: {', '.join(parts)}"

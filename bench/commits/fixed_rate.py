@@ -1,95 +1,100 @@
-"""Open-loop runs, in which a latency counts from the transaction's scheduled start."""
+"""A long open-loop run, in which a latency counts from the transaction's scheduled start."""
 
-import os
-import statistics
+import shutil
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from dataclasses import dataclass, replace
+from collections import Counter
+from contextlib import closing
+from pathlib import Path
 
-from bench.commits.runs import format_transactions, group_by_interval, run_pgbench
-from bench.load import Load, run_load
-from bench.measurement import format_latencies, get_percentile, pin_process
-from harness.cluster import Cluster, list_process_tree
-from harness.ledger import QUERIES
+from bench.commits.runs import Transaction, format_transactions, run_pgbench
+from bench.load import Load
+from bench.measurement import StealMeter
+from harness.cluster import Cluster
+from harness.ledger import FreshnessChecker
 
-REPORT_INTERVAL_COUNT = 10
-LAG_SAMPLE_SECONDS = 1
-THINK_SECONDS = 10
-MIB = 1 << 20
-
-
-@dataclass(frozen=True)
-class Lag:
-    """Bytes of WAL by which the slowest storage shard is behind the log."""
-
-    sample_time: float
-    ingest_bytes: int
-    publication_bytes: int
+MIN_REPORT_COUNT = 5
+MAX_REPORT_SECONDS = 60
+MAINTENANCE_SQL = """
+    SELECT (SELECT num_timed + num_requested FROM pg_stat_checkpointer),
+           sum(autovacuum_count), min(relfrozenxid::text::bigint)
+    FROM pg_stat_user_tables JOIN pg_class ON oid = relid
+    WHERE relid IN ('loans'::regclass, 'payments'::regclass)"""
 
 
-def measure_lag(cluster: Cluster) -> Lag:
-    reports = cluster.get_node_reports()
-    end_lsn = max(reports[node.name]["log"]["commit_lsn"] for node in cluster.list_nodes("log"))
-    shards = [s for node in cluster.list_nodes("storage") for s in reports[node.name]["shards"]]
-    ingest_bytes, publication_bytes = (
-        max(end_lsn - min(shard[key] for shard in shards), 0)
-        for key in ["applied_lsn", "covered_lsn"]
-    )
-    return Lag(time.time(), ingest_bytes, publication_bytes)
+def read_available_memory_gib() -> int:
+    fields = Path("/proc/meminfo").read_text().split()
+    return int(fields[fields.index("MemAvailable:") + 1]) >> 20
+
+
+def list_images(cluster: Cluster) -> set[Path]:
+    return {path for table in ["loans", "payments"] for path in cluster.list_parquet_files(table)}
+
+
+class ProgressReport:
+    """Prints the latencies and the highest lags, in WAL, of each interval."""
+
+    def __init__(self, cluster: Cluster, interval_seconds: float) -> None:
+        self.cluster = cluster
+        self.interval_seconds = interval_seconds
+        self.images = list_images(cluster)
+        self.lags: Counter[str] = Counter()
+        self.problems: Counter[str] = Counter()
+        self.steal_meter = StealMeter()
+        self.reported_count = 0
+        self.start_time = time.monotonic()
+        self.report_time = self.start_time + interval_seconds
+
+    def sample_nodes(self) -> None:
+        for name, report in self.cluster.get_node_reports().items():
+            self.lags |= Counter({report["role"]: report["applied_lag_bytes"] or 0})
+            self.lags |= Counter(unpublished=report["published_lag_bytes"] or 0)
+            if report["problem"]:
+                self.problems[f"{name}: {report['problem']}"] += 1
+
+    def observe_run(self, transactions: list[Transaction]) -> None:
+        self.sample_nodes()
+        if time.monotonic() < self.report_time:
+            return
+        lags = (
+            f"{name} {self.lags[name] / 2**20:.1f}" for name in ["storage", "scan", "unpublished"]
+        )
+        print(
+            f"  {self.report_time - self.start_time:4.0f} s:"
+            f" {format_transactions(transactions[self.reported_count :])};"
+            f" lag in MiB: {', '.join(lags)}; {self.steal_meter.take_fraction():.1%} stolen;"
+            f" free GiB: disk {shutil.disk_usage(self.cluster.directory).free >> 30},"
+            f" memory {read_available_memory_gib()}",
+            flush=True,
+        )
+        for problem, sample_count in self.problems.items():
+            print(f"    {problem} ({sample_count} samples)")
+        self.problems.clear()
+        self.images |= list_images(self.cluster)
+        self.lags.clear()
+        self.reported_count = len(transactions)
+        self.report_time += self.interval_seconds
 
 
 def measure_sustained_rate(cluster: Cluster, load: Load) -> None:
-    lags = []
-    with ThreadPoolExecutor() as executor:
-        future = executor.submit(run_pgbench, cluster.dsn, load)
-        while wait([future], LAG_SAMPLE_SECONDS).not_done:
-            lags.append(measure_lag(cluster))
-    run = future.result()
-    start_time = min(transaction.end_time for transaction in run.transactions)
-    interval_seconds = load.seconds / REPORT_INTERVAL_COUNT
-    groups = group_by_interval(run.transactions, start_time, interval_seconds)
-    for index in range(REPORT_INTERVAL_COUNT):
-        samples = [s for s in lags if (s.sample_time - start_time) // interval_seconds == index]
-        ingest_mib = max((sample.ingest_bytes for sample in samples), default=0) / MIB
-        publication_mib = max((sample.publication_bytes for sample in samples), default=0) / MIB
+    """The first check makes the scan nodes load the tables, so that they apply every change."""
+    with closing(FreshnessChecker(cluster)) as checker:
+        violations = checker.find_violations()
+        [start_counts] = cluster.query(MAINTENANCE_SQL)
+        progress = ProgressReport(cluster, min(load.seconds / MIN_REPORT_COUNT, MAX_REPORT_SECONDS))
+        start_image_count = len(progress.images)
+        run = run_pgbench(cluster.dsn, load, observe_run=progress.observe_run)
+        print(f"  total: {run.commit_count:,} commits, {run.format_summary()}", flush=True)
+        [end_counts] = cluster.query(MAINTENANCE_SQL)
+        checkpoint_count, vacuum_count, xid_count = (
+            end - start for start, end in zip(start_counts, end_counts, strict=True)
+        )
         print(
-            f"  {index * interval_seconds:4.0f} s: {format_transactions(groups[index])};"
-            f" lag {ingest_mib:.1f} MiB, unpublished {publication_mib:.0f} MiB"
+            f"  {checkpoint_count} checkpoints, {vacuum_count} autovacuums,"
+            f" {len(progress.images) - start_image_count} new Parquet images,"
+            f" relfrozenxid advanced by {xid_count:,}",
+            flush=True,
         )
-    print(f"  total: {run.format_summary()}")
-
-
-def pin_roles(cluster: Cluster, roles: list[str], cpus: list[int]) -> None:
-    for node in cluster.list_nodes(*roles):
-        for pid in list_process_tree(node.pid) if node.pid else []:
-            pin_process(pid, cpus)
-
-
-def compare_scan_phases(
-    cluster: Cluster, load: Load, round_count: int, scan_client_count: int, scan_core_count: int
-) -> None:
-    """Readers and scan nodes get the last `scan_core_count` cores, and the rest get the others."""
-    cpus = sorted(os.sched_getaffinity(0))
-    pin_roles(cluster, [], cpus[:-scan_core_count])
-    pin_roles(cluster, ["reader", "scan"], cpus[-scan_core_count:])
-    os.sched_setaffinity(0, cpus[:-scan_core_count])
-    with cluster.connect_to_reader(columnar="require") as connection:
-        for sql in QUERIES.values():
-            connection.execute(sql)
-    p99_values: dict[int, list[float]] = {0: [], scan_client_count: []}
-    for client_count in [0, scan_client_count] * round_count:
-        phase = replace(
-            load, scan_client_count=client_count, think_seconds=THINK_SECONDS, queries=QUERIES
-        )
-        result = run_load(cluster, phase)
-        if result.violations:
-            raise RuntimeError(f"wrong answers: {result.violations}")
-        p99_values[client_count].append(get_percentile(sorted(result.commit_latencies), 99))
-        print(
-            f"  {client_count} scan clients, {len(result.freshness_waits)} scans:"
-            f" {result.commits_per_second:,.0f}/s, {format_latencies(result.commit_latencies)}"
-        )
-    p99_without_scans, p99_with_scans = map(statistics.median, p99_values.values())
-    print(f"  ratio of the median p99 values: {p99_with_scans / p99_without_scans:.2f}")
-    pin_roles(cluster, [], cpus)
-    os.sched_setaffinity(0, cpus)
+        checker.commit_payment()
+        if violations := violations + checker.find_violations():
+            raise RuntimeError(f"wrong answers: {violations}")
+        print("  a scan reconciles the ledger")

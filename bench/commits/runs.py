@@ -1,9 +1,11 @@
 """One pgbench run, with the completion time and latency of its transactions."""
 
 import tempfile
-from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 
 from bench.load import Load
@@ -13,6 +15,8 @@ from harness.ledger import WRITE_SCRIPTS, run_write_mix
 
 ORDERS_DIRECTORY = REPOSITORY_ROOT / "bench" / "orders"
 ORDER_SCRIPTS = (f"{ORDERS_DIRECTORY}/place_order.sql@70", f"{ORDERS_DIRECTORY}/ship_order.sql@30")
+# Files here cause no writeback on the disk under test.
+TMPFS_DIRECTORY = "/dev/shm"
 # A run that is longer than this logs a random sample of its transactions.
 MAX_UNSAMPLED_SECONDS = 60
 
@@ -30,6 +34,14 @@ class Run:
     commit_count: int
     commits_per_second: float
     transactions: list[Transaction]
+
+    def list_latencies(self, start_time: float, end_time: float) -> list[float]:
+        """Returns the sorted milliseconds of the transactions that ended in that period."""
+        return sorted(
+            transaction.latency_milliseconds
+            for transaction in self.transactions
+            if start_time <= transaction.end_time < end_time
+        )
 
     def format_summary(self) -> str:
         return f"{self.commits_per_second:,.0f}/s, {format_transactions(self.transactions)}"
@@ -49,28 +61,58 @@ def group_by_interval(
     return groups
 
 
-def read_transaction_logs(directory: Path) -> list[Transaction]:
-    transactions = []
-    for path in directory.iterdir():
-        with path.open() as lines:
-            for line in lines:
-                _, _, latency, _, seconds, microseconds, *_ = line.split()
-                end_time = int(seconds) + int(microseconds) / 1e6
-                transactions.append(Transaction(end_time, int(latency) / 1000))
-    return transactions
+class TransactionLogs:
+    """The log files that a running pgbench writes in `directory`."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.offsets: Counter[Path] = Counter()
+        self.transactions: list[Transaction] = []
+
+    def read_transactions(self) -> list[Transaction]:
+        """Returns the results of all earlier calls, followed by the new transactions."""
+        for path in self.directory.iterdir():
+            with path.open("rb") as lines:
+                offset = lines.seek(self.offsets[path])
+                for line in takewhile(lambda line: line.endswith(b"\n"), lines):
+                    offset += len(line)
+                    _, _, latency, _, seconds, microseconds, *_ = line.split()
+                    end_time = int(seconds) + int(microseconds) / 1e6
+                    self.transactions.append(Transaction(end_time, int(latency) / 1000))
+            self.offsets[path] = offset
+        return self.transactions
 
 
-def run_pgbench(dsn: str, load: Load, scripts: Sequence[str] = WRITE_SCRIPTS) -> Run:
-    """The order book has as many customers as `load` has loans."""
-    with tempfile.TemporaryDirectory() as log_directory:
+def get_sampling_rate(seconds: int) -> float:
+    return min(MAX_UNSAMPLED_SECONDS / seconds, 1)
+
+
+def run_pgbench(
+    dsn: str,
+    load: Load,
+    scripts: Sequence[str] = WRITE_SCRIPTS,
+    observe_run: Callable[[list[Transaction]], None] | None = None,
+) -> Run:
+    """The order book has as many customers as `load` has loans.
+
+    `observe_run` gets the transactions so far, once a second.
+    """
+    with tempfile.TemporaryDirectory(dir=TMPFS_DIRECTORY) as log_directory:
         options = [
             *load.list_pgbench_options(),
             f"--define=customers={load.loan_count}",
             "--log",
             f"--log-prefix={log_directory}/log",
-            f"--sampling-rate={min(MAX_UNSAMPLED_SECONDS / load.seconds, 1)}",
+            f"--sampling-rate={get_sampling_rate(load.seconds)}",
         ]
-        with run_write_mix(dsn, load.loan_count, *options, scripts=scripts) as write_mix:
-            result = write_mix.wait_for_result()
-        transactions = read_transaction_logs(Path(log_directory))
-    return Run(result.commit_count, result.commits_per_second, transactions)
+        logs = TransactionLogs(Path(log_directory))
+        with (
+            ThreadPoolExecutor() as executor,
+            run_write_mix(dsn, load.loan_count, *options, scripts=scripts) as write_mix,
+        ):
+            future = executor.submit(write_mix.wait_for_result)
+            while observe_run and not future.done():
+                wait([future], timeout=1)
+                observe_run(logs.read_transactions())
+            result = future.result()
+        return Run(result.commit_count, result.commits_per_second, logs.read_transactions())

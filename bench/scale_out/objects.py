@@ -14,7 +14,7 @@ REQUEST_LOG_FILTER = "info,requests=debug"
 
 
 def get_object_kind(key: str) -> str:
-    """Returns a name from the key layout in docs/formats.md, such as `manifest` or `tables`."""
+    """Returns a name from the key layout in docs/internals/formats.md, such as `manifest`."""
     segments = key.split("/")
     return segments[2] if segments[0] == "shards" and len(segments) > 2 else segments[0]
 

@@ -6,6 +6,7 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
+from bench.options import add_ledger_options, create_parser
 from bench.query_suite import start_cluster
 from bench.scans.bulk_update import measure_bulk_update
 from bench.scans.clients import measure_clients
@@ -34,20 +35,10 @@ CLUSTER_OPTIONS = [
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        prog="python -m bench.scans",
-        description=__doc__,
-        epilog="Other options, such as --set=shared_buffers=32GB, go to `lakeshared local up`.",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
-        allow_abbrev=False,
-    )
+    parser = create_parser("python -m bench.scans", __doc__)
+    add_ledger_options(parser, row_count=20_000_000, rate=20_000)
     add_option = parser.add_argument
     add_option("scenarios", nargs="+", choices=list(SCENARIOS), help="run in the given order")
-    add_option("--loans", type=int, default=20_000_000, help="rows in loans")
-    add_option("--payments", type=int, default=20_000_000, help="initial rows in payments")
-    add_option("--seed", type=int, default=1, help="seed of the rows and the query parameters")
-    add_option("--rate", type=int, default=20_000, help="offered write commits per second")
-    add_option("--write-clients", type=int, default=128, help="pgbench connections")
     add_option("--runs", type=int, default=5, help="timed runs of each query in `queries`")
     add_option("--seconds", type=int, default=60, help="duration of `clients` and `hot-row`")
     add_option("--clients", type=int, default=300, help="scan clients in `clients`")

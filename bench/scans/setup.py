@@ -7,10 +7,10 @@ from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
 from functools import cached_property
 
-from bench.commits.fixed_rate import pin_roles
 from bench.duckdb_peer import DuckdbPeer
 from bench.load import Load
 from bench.measurement import pin_process, read_cpu_seconds
+from bench.query_suite import pin_nodes
 from bench.scans.loading import load_ledger_concurrently
 from bench.scans.oracle import Oracle
 from harness.cluster import Cluster, Connection, Row, wait_until
@@ -45,7 +45,7 @@ class Setup:
         other_cpus = sorted(os.sched_getaffinity(0) - set(scan_cpus)) or scan_cpus
         os.sched_setaffinity(0, other_cpus)
         if cluster:
-            pin_roles(cluster, [], other_cpus)
+            pin_nodes(cluster, [], other_cpus)
         self.pin_scan_nodes()
 
     def connect(self, columnar: str = "require", aggregate_cache: str = "off") -> Connection:

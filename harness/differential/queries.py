@@ -7,12 +7,11 @@ from dataclasses import dataclass, field
 from harness.differential.functions import (
     CALL_TEMPLATES,
     DATETIME_OVERFLOW,
+    DIVISION_BY_ZERO,
     LITERALS,
     VALUE_OUT_OF_RANGE,
 )
 from harness.differential.schema import COLUMN_TYPES, TYPES_BY_NAME, ColumnType, Table
-
-DIVISION_BY_ZERO = "22012"
 
 NUMBER_FAMILIES = ("integer", "numeric", "float")
 TIME_FAMILIES = ("date", "timestamp", "timestamptz")
@@ -30,6 +29,11 @@ TIME_ZONES = (
     "CET-1CEST,M3.5.0,M10.5.0/3",
 )
 VARIANCES = ("variance", "var_pop", "stddev", "stddev_pop")
+BIT_AGGREGATES = ("bit_and", "bit_or", "bit_xor")
+FLOAT_AGGREGATES = (
+    *(f"{function}(t0.id::float8)" for function in VARIANCES),
+    *(f"{function}(t0.id % 7, t0.id)" for function in ("covar_pop", "regr_avgx", "regr_syy")),
+)
 LIKE_PATTERNS = ("a%", "%b%", "_", "a\\%", "a\\_c", "%", "", "_b_", "%語", "a\\\\b", "%a%c")
 
 
@@ -49,6 +53,8 @@ class Query:
     possible_sqlstates: set[str] = field(default_factory=set)
     # SQL does not define which conditions run for a row that another condition rejects.
     has_fallible_condition: bool = False
+    # The value of lakeshared.scan_memory_limit.
+    memory_limit: str = "0"
 
 
 class QueryGenerator:
@@ -225,10 +231,19 @@ class QueryGenerator:
         return "integer" if family in NUMBER_FAMILIES else family
 
     def generate_aggregate(self) -> Expression:
+        if self.rng.random() < 0.03:
+            # The last digits depend on the order of the rows. The factor moves results off ties.
+            return Expression(f"({self.rng.choice(FLOAT_AGGREGATES)} * pi())::int8")
         family = self.choose_family()
         argument = self.generate(family, 2)
         functions = {
-            "integer": ["sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
+            "integer": [
+                "sum",
+                "avg",
+                "min",
+                "max",
+                *map(self.rng.choice, [VARIANCES, BIT_AGGREGATES]),
+            ],
             "numeric": ["sum", "sum", "avg", "min", "max", self.rng.choice(VARIANCES)],
             "bool": ["bool_and", "bool_or"],
             "interval": ["sum", "avg", "min", "max"],
@@ -250,6 +265,9 @@ class QueryGenerator:
             order = f"{argument.sql} {self.rng.choice(['', 'DESC'])}"
             fraction = self.rng.choice([0, 0.1, 0.5, 0.5, 0.99, 1])
             sql = f"{function}({fraction}) WITHIN GROUP (ORDER BY {order})"
+        elif choice < 0.34 and argument.is_canonical and family != "enum":
+            function = "array_agg"
+            sql = f"array_agg({'DISTINCT ' * is_distinct}{argument.sql} ORDER BY {argument.sql})"
         else:
             sql = f"{function}({'DISTINCT ' * is_distinct}{argument.sql})"
         if self.rng.random() < 0.25:

@@ -1,6 +1,5 @@
 """One round of the differential test: a new schema, then writes and queries in turn."""
 
-import os
 import random
 import re
 from collections import Counter
@@ -18,23 +17,41 @@ from harness.differential.compare import (
     get_outcome,
     list_columnar_scans,
 )
+from harness.differential.large_tables import LargeTableGenerator, create_large_table
+from harness.differential.migrations import generate_migration
+from harness.differential.operators import generate_query
 from harness.differential.queries import TIME_ZONES, Query
 from harness.differential.schema import CREATE_TYPES_SQL, DATABASE_LOCALES, Table
-from harness.differential.shapes import KEYED_TABLE_NAME, generate_query
+from harness.differential.shapes import KEYED_TABLE_NAME
 
 STEP_COUNT = 12
-QUERIES_PER_STEP = int(os.environ.get("DIFFERENTIAL_QUERIES_PER_STEP", 12))
+# One round in this many has a large table.
+LARGE_TABLE_INTERVAL = 7
+MAX_LARGE_QUERY_COUNT = 100
+OUT_OF_MEMORY = "53000"
+# Only `fan_out` makes nodes exchange the rows of small tables.
+CLUSTER_OPTIONS = [
+    ["--config=log.lease=20s", f"--config=scan.placement={placement}"]
+    for placement in ["fan_out", "adaptive", "fan_out"]
+]
+TAKE_SNAPSHOT_SQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1"
 # How EXPLAIN shows each kind of plan.
 SHAPE_PATTERNS = {
     "subquery in FROM": r"\) t\d",
     "subquery in an expression": r"\) subplan_",
     "NOT IN": "NULL AWARE MARK",
     "right join": "RIGHT",
+    "outer values": r"\) outer_values",
+    "local input": r"\(InitPlan \d+\) ",
+    "extremes": r"\) extremes",
     "UNION ALL": "UNION ALL",
     "grouping sets": "Pushed Grouping Sets",
     "semi-join reduction": r"\) keys",
     "partial aggregation": "PARTIALLY AGGREGATED",
-    "DISTINCT ON": r"\) groups",
+    "first rows of each group": "KEEP",
+    "unnest": "UNNEST",
+    "window function": "COMPUTE",
+    "set operation": r"\) operands",
 }
 
 
@@ -70,6 +87,13 @@ class Report:
     # How many queries had each kind of outcome.
     counts: Counter[str] = field(default_factory=Counter)
 
+    def add_report(self, other: "Report") -> None:
+        self.differences += other.differences
+        self.counts += other.counts
+
+    def format_counts(self) -> str:
+        return "\n".join(f"{count:7} {kind}" for kind, count in sorted(self.counts.items()))
+
 
 class Round:
     """`columnar_setup_sql` runs before each columnar query, so that a test can seed a bug."""
@@ -85,7 +109,7 @@ class Round:
             for n in range(3)
         ]
 
-    def run(self) -> None:
+    def run(self, queries_per_step: int = 12) -> None:
         schema = f"round_{self.seed}"
         database = list(DATABASE_LOCALES)[self.seed % len(DATABASE_LOCALES)]
         create_database(self.cluster, database)
@@ -98,7 +122,9 @@ class Round:
                 # Otherwise psycopg deallocates all prepared statements after a rollback.
                 connection.prepare_threshold = None
                 connection.execute(f"SET search_path = {schema}")
-            reader.execute("SET plan_cache_mode = force_generic_plan")
+            reader.execute(
+                "SET plan_cache_mode = force_generic_plan; SET lakeshared.columnar_startup_cost = 0"
+            )
             writer.execute(CREATE_TYPES_SQL)
             for table in self.tables:
                 writer.execute(table.generate_create().encode())
@@ -107,9 +133,36 @@ class Round:
             for _ in range(STEP_COUNT):
                 self.change_storage(writer, reader)
                 with self.write_concurrently(writer, reader):
-                    for _ in range(QUERIES_PER_STEP):
-                        self.check_query(reader, generate_query(self.rng, query_tables))
+                    for _ in range(queries_per_step):
+                        mode = "auto" if self.rng.random() < 0.03 else "require"
+                        self.check_query(reader, generate_query(self.rng, query_tables), mode)
+            self.check_migration(writer, reader)
+            if self.seed % LARGE_TABLE_INTERVAL == 0:
+                self.check_large_table(
+                    writer, reader, min(2 * queries_per_step, MAX_LARGE_QUERY_COUNT)
+                )
             writer.execute(f"DROP SCHEMA {schema} CASCADE")
+
+    def check_large_table(self, writer: Connection, reader: Connection, query_count: int) -> None:
+        table = create_large_table(writer, self.rng)
+        if self.rng.random() < 0.5:
+            self.reload_scan_nodes()
+        writer.execute(f"UPDATE {table.name} SET c0 = c0 WHERE id % 101 = 0".encode())
+        for _ in range(query_count):
+            self.check_query(reader, LargeTableGenerator(self.rng, [table]).generate_query())
+            self.report.counts["large table"] += 1
+
+    def check_migration(self, writer: Connection, reader: Connection) -> None:
+        """Queries a snapshot whose rows violate constraints that were added after it."""
+        migration = generate_migration(self.rng)
+        writer.execute(migration.setup_sql.encode())
+        with reader.transaction():
+            reader.execute(TAKE_SNAPSHOT_SQL)
+            for statement in migration.statements:
+                writer.execute(statement.encode())
+            for query in migration.queries:
+                self.check_query(reader, query, mode="prefer")
+                self.report.counts["after a migration"] += 1
 
     def change_storage(self, writer: Connection, reader: Connection) -> None:
         table, choice = self.rng.choice(self.tables), self.rng.random()
@@ -140,7 +193,9 @@ class Round:
         with ExitStack() as stack:
             if self.rng.random() < 0.3:
                 stack.enter_context(reader.transaction())
-                reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+                reader.execute(TAKE_SNAPSHOT_SQL)
+                if self.rng.random() < 0.5:
+                    writer.execute(self.rng.choice(self.tables).generate_schema_change().encode())
             for _ in range(self.rng.randint(1, 3)):
                 with writer.transaction(force_rollback=self.rng.random() < 0.2):
                     self.write_in_savepoints(writer)
@@ -154,34 +209,44 @@ class Round:
             with writer.transaction(force_rollback=self.rng.random() < 0.2):
                 writer.execute(self.rng.choice(self.tables).generate_write().encode())
 
-    def check_query(self, reader: Connection, query: Query) -> None:
+    def check_query(self, reader: Connection, query: Query, mode: str = "require") -> None:
         time_zone = self.rng.choice(TIME_ZONES)
         sql = query.sql
-        reader.execute(f"SET lakeshared.columnar = off; SET TimeZone = '{time_zone}'")
+        reader.execute(
+            f"SET lakeshared.columnar = off; SET TimeZone = '{time_zone}';"
+            f" SET lakeshared.scan_memory_limit = '{query.memory_limit}'"
+        )
         if query.parameters:
             reader.execute(f"DEALLOCATE ALL; PREPARE statement AS {sql}".encode())
             sql = f"EXECUTE statement ({', '.join(query.parameters)})"
         expected = get_outcome(reader, sql, query.ambiguous_column_indexes)
-        reader.execute(f"SET lakeshared.columnar = require; {self.columnar_setup_sql}".encode())
+        reader.execute(f"SET lakeshared.columnar = {mode}; {self.columnar_setup_sql}".encode())
         actual = get_outcome(reader, sql, query.ambiguous_column_indexes)
         if actual.message.startswith(REQUIRE_ERROR_PREFIX):
             self.count_outcome("refused", actual.message.partition("pages: ")[2])
+        elif actual.sqlstate == OUT_OF_MEMORY and query.memory_limit != "0":
+            self.count_outcome("refused", f"more memory than {query.memory_limit}")
         elif actual.sqlstate in query.possible_sqlstates and has_limit_node(reader, sql):
             self.count_outcome("error", "beyond the rows that the page path reads")
         elif difference := describe_difference(query, expected, actual):
             self.report.differences.append(
-                f"seed {self.seed}, time zone {time_zone}: {query.sql:.2000}"
-                f" with {query.parameters!s:.600}\n  {difference}"
+                f"seed {self.seed}, time zone {time_zone}, memory {query.memory_limit}:"
+                f" {query.sql:.2000} with {query.parameters!s:.600}\n  {difference}"
             )
         elif actual.sqlstate:
             self.count_outcome("error", actual.sqlstate)
         else:
-            self.count_plan(reader, sql)
+            # Whether a query fits a small memory limit depends on how its threads share the rows.
+            is_limited = query.memory_limit != "0"
+            with suppress(*[psycopg.errors.InsufficientResources] * is_limited):
+                self.count_plan(reader, sql)
         self.report.counts["queries"] += 1
 
     def count_outcome(self, kind: str, detail: str) -> None:
         self.report.counts[kind] += 1
-        self.report.counts[f"{kind}: {re.sub(r'[0-9]+/[0-9/]+', 'N', detail)}"] += 1
+        self.report.counts[
+            f"{kind}: {re.sub(r'[0-9]+/[0-9/]+|(?<=about )[0-9]+', 'N', detail)}"
+        ] += 1
 
     def count_plan(self, reader: Connection, sql: str) -> None:
         """A fallback gives the right answer without testing the scan nodes, so it is counted."""

@@ -144,7 +144,9 @@ CREATE_TYPES_SQL = """
     CREATE TYPE mood AS ENUM ('happy');
     ALTER TYPE mood ADD VALUE 'sad' BEFORE 'happy';
     ALTER TYPE mood ADD VALUE 'calm' AFTER 'sad';
-    CREATE DOMAIN small_count AS int4 CHECK (VALUE < 1000)
+    CREATE DOMAIN small_count AS int4 CHECK (VALUE < 1000);
+    CREATE FUNCTION is_listed(int4) RETURNS bool LANGUAGE plpgsql STABLE
+    AS 'BEGIN RETURN $1 % 11 <> 3; END'
 """
 
 

@@ -36,6 +36,10 @@ class ShapeGenerator(QueryGenerator):
         self.columns, self.allows_errors = outer_state
 
     def limit_table(self, name: str) -> str:
+        if self.rng.random() < 0.08:
+            # Only PostgreSQL can evaluate this, so in a join it is a local input.
+            condition = SMALL_TABLE_CONDITION if self.has_small_tables else "true"
+            return f"(SELECT * FROM {name} WHERE {condition} AND is_listed(id))"
         return (
             f"(SELECT * FROM {name} WHERE {SMALL_TABLE_CONDITION})"
             if self.has_small_tables
@@ -66,7 +70,12 @@ class ShapeGenerator(QueryGenerator):
             columns = {"id": TYPES_BY_NAME["int4"], "a": self.columns[name]}
             key = self.rng.choice([f"{alias}.id", f"{alias}.id % 16"])
             select_list = f"{key} AS id, {name} AS a"
-            match self.rng.randrange(6):
+            match self.rng.randrange(8):
+                case 6:
+                    # Below an outer join, `b` and `c` are placeholders.
+                    columns |= dict.fromkeys("bc", TYPES_BY_NAME["int4"])
+                    outputs = f"{select_list}, 1 AS b, ({name} IS NULL)::int4 AS c"
+                    return f"SELECT {outputs} FROM {source}", columns
                 case 0:
                     return f"SELECT DISTINCT {select_list} FROM {source}", columns
                 case 1:
@@ -83,7 +92,8 @@ class ShapeGenerator(QueryGenerator):
                     other_branch = f"SELECT {other_list} FROM {other_source} {grouping}"
                     return f"SELECT {select_list} FROM {source} UNION ALL {other_branch}", columns
             keys = self.rng.choice(["1, 2", "1, 2", "1, ROLLUP (2)"])
-            having = self.rng.choice(["", "", f"HAVING min({alias}.id) > 3"])
+            bound = self.rng.choice(["3", f"(SELECT min(id) + 3 FROM {table.name})"])
+            having = self.rng.choice(["", "", f"HAVING min({alias}.id) > {bound}"])
             columns |= {"b": TYPES_BY_NAME["int8"], "c": TYPES_BY_NAME["int8"]}
             select_list += (
                 f", count({self.rng.choice(list(self.columns))}) AS b, sum({alias}.id) AS c"
@@ -143,7 +153,7 @@ class ShapeGenerator(QueryGenerator):
             self.columns |= other_columns
         if self.has_small_tables:
             operators = self.rng.choices(
-                [[], ["="], ["=", "="], ["=", "<>"], ["<"]], [2, 6, 2, 1, 1]
+                [[], ["="], ["=", "="], ["=", "<>"], ["<"]], [2, 6, 2, 3, 1]
             )[0]
             conditions += [self.compare_with_outer_row(outer_columns, name) for name in operators]
         if self.rng.random() < 0.5:
@@ -268,7 +278,7 @@ class ShapeGenerator(QueryGenerator):
         self.query.sql = f"SELECT {', '.join(output.sql for output in outputs)} FROM {source}"
         self.mark_ambiguous_columns(outputs)
 
-    def generate_query(self) -> Query:
+    def generate_main_query(self) -> None:
         choice = self.rng.random()
         if choice < 0.15:
             self.generate_grouping_sets(self.generate_source())
@@ -284,6 +294,9 @@ class ShapeGenerator(QueryGenerator):
             self.generate_star_aggregation()
         else:
             super().generate_query()
+
+    def generate_query(self) -> Query:
+        self.generate_main_query()
         definitions = [
             f"{name} AS {self.rng.choice(['', 'MATERIALIZED'])} ({sql})"
             for name, (sql, _) in self.ctes.items()
@@ -291,8 +304,3 @@ class ShapeGenerator(QueryGenerator):
         if definitions:
             self.query.sql = f"WITH {', '.join(definitions)} {self.query.sql}"
         return self.query
-
-
-def generate_query(rng: random.Random, tables: list[Table]) -> Query:
-    """Half of the queries concentrate on expressions, and the others on the shape of the plan."""
-    return rng.choice([QueryGenerator, ShapeGenerator])(rng, tables).generate_query()

@@ -3,7 +3,6 @@
 import re
 import time
 from collections import Counter
-from collections.abc import Callable
 from random import Random
 
 import psycopg
@@ -19,10 +18,6 @@ REWRITE_REFUSALS = re.compile("not yet written as Parquet|older than the table's
 LOGGED_ERROR = re.compile(
     "^.*(?:panicked|PANIC|terminated by signal|Z +ERROR |status is truncated).*$", re.MULTILINE
 )
-TRUNCATED_STATUS_WARNING = re.compile(r"WARN .*status is truncated.* of \d+/(\d+)/(\d+)\b")
-
-# Takes a database OID and a relfilenumber.
-RelationFilter = Callable[[int, int], bool]
 
 
 class MismatchError(AssertionError):
@@ -106,40 +101,8 @@ def check_visibility_maps(cluster: Cluster) -> None:
     compare_rows("tuples that contradict the visibility map", wrong_tuples, [])
 
 
-def build_orphan_filter(cluster: Cluster) -> RelationFilter:
-    """Matches the relations that were created before this call and that no catalog has now.
-
-    Storage images one of them later only if a crashed transaction left it. No transaction may be
-    running. Of the existing databases, only `postgres` is considered.
-    """
-    with cluster.connect() as connection, connection.transaction(force_rollback=True):
-        connection.execute("CREATE TEMPORARY TABLE oid_marker ()")
-        [(next_oid,)] = connection.execute("SELECT 'oid_marker'::regclass::oid")
-        rows = connection.execute("SELECT oid, datname FROM pg_database")
-        databases = {row[0]: row[1] for row in rows}
-        rows = connection.execute("SELECT pg_relation_filenode(oid) FROM pg_class")
-        live_numbers = {number for (number,) in rows}
-
-    def is_orphaned(database_oid: int, relfilenumber: int) -> bool:
-        if database_oid not in databases:
-            return bool(database_oid < next_oid)
-        is_unlisted = relfilenumber < next_oid and relfilenumber not in live_numbers
-        return bool(databases[database_oid] == "postgres" and is_unlisted)
-
-    return is_orphaned
-
-
-def is_orphan_warning(line: str, is_orphaned: RelationFilter | None) -> bool:
-    match = TRUNCATED_STATUS_WARNING.search(line)
-    return bool(match and is_orphaned and is_orphaned(int(match[1]), int(match[2])))
-
-
-def check_node_logs(cluster: Cluster, is_orphaned: RelationFilter | None = None) -> None:
-    """A node recovers from some of its own bugs by loading again, which only its log shows.
-
-    Vacuum never freezes an orphaned relation, so its transaction status can be truncated.
-    """
+def check_node_logs(cluster: Cluster) -> None:
+    """A node recovers from some of its own bugs by loading again, which only its log shows."""
     for node in cluster.list_nodes():
         lines = LOGGED_ERROR.findall(cluster.read_log(node.name))
-        lines = [line for line in lines if not is_orphan_warning(line, is_orphaned)]
         assert not lines, f"{node.name} logged {len(lines)} errors, first {lines[0]}"

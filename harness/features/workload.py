@@ -14,7 +14,6 @@ from psycopg import errors
 from harness.cluster import Cluster, Connection, wait_until
 from harness.features import accounts
 from harness.features.checks import (
-    RelationFilter,
     check_accounts,
     check_node_logs,
     check_table,
@@ -213,7 +212,7 @@ class Workload:
         self.finish_prepared_transactions(Random(self.seed), ["postgres", TEMPLATE_NAME, COPY_NAME])
         self.cluster.query(f"DROP DATABASE IF EXISTS {COPY_NAME} (FORCE)")
 
-    def check_final_state(self, is_orphaned: RelationFilter | None = None) -> None:
+    def check_final_state(self) -> None:
         """Checks what the object store and the log alone hold, after imaging every stripe."""
         random = Random(self.seed)
         self.clean_up()
@@ -225,7 +224,7 @@ class Workload:
                 wait_for_columnar_check(connection, random, table)
         check_databases(self.cluster)
         check_visibility_maps(self.cluster)
-        check_node_logs(self.cluster, is_orphaned)
+        check_node_logs(self.cluster)
 
 
 def wait_for_columnar_check(connection: Connection, random: Random, table: ModelTable) -> None:

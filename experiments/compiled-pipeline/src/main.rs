@@ -3,14 +3,14 @@
 //!
 //! Usage: `cargo run --release --manifest-path experiments/compiled-pipeline/Cargo.toml [ROWS [THREADS]]`
 
-#[path = "../../../crates/engine/src/tests/builders.rs"]
+#[path = "../../../crates/query/engine/src/tests/builders.rs"]
 mod builders;
-#[path = "../../../crates/engine/src/tests/cluster.rs"]
+#[path = "../../../crates/query/engine/src/tests/cluster.rs"]
 mod cluster;
 mod compiler;
-#[path = "../../../crates/engine/examples/ledger/queries.rs"]
+#[path = "../../../crates/query/engine/examples/ledger/queries.rs"]
 mod queries;
-#[path = "../../../crates/engine/examples/ledger/tables.rs"]
+#[path = "../../../crates/query/engine/examples/ledger/tables.rs"]
 #[expect(dead_code, reason = "the example uses the rest")]
 mod tables;
 

@@ -1,0 +1,1 @@
+"""Benchmarks of storage nodes that serve a ledger far larger than shared buffers."""

@@ -1,0 +1,26 @@
+//! The cluster configuration file, which every node reads at start, and the use of a node's disk.
+
+mod balance;
+mod cluster;
+mod disk_space;
+mod log;
+mod node;
+mod placement;
+mod placement_cell;
+mod scan;
+mod storage;
+mod store;
+mod validation;
+mod writeback;
+mod writer;
+
+pub use cluster::{ClusterConfig, ConfigError, LogFormat, NodeConfig, Role, Secret, split_address};
+pub use disk_space::{DiskSpace, MIN_FREE_DISK_BYTES, is_disk_full, measure_disk_space};
+pub use log::LogSettings;
+pub use node::NodeContext;
+pub use placement::{ChangePhase, Placement, SHARDED_ROLES};
+pub use scan::{ScanPlacement, ScanSettings};
+pub use storage::StorageSettings;
+pub use store::{ObjectStoreConfig, TestStoreSettings};
+pub use writeback::{PendingWrite, free_deleted_file, write_with_writeback};
+pub use writer::WriterSettings;

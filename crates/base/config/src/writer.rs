@@ -1,0 +1,75 @@
+//! Settings of the writer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Secret;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WriterSettings {
+    /// The password that the role `postgres` receives when the cluster is created.
+    pub superuser_password: Option<Secret>,
+    /// How long after the lease expires statements wait for a log majority before they fail.
+    #[serde(with = "humantime_serde")]
+    pub majority_timeout: Duration,
+    /// A transaction that has written over 1 MiB of WAL waits while storage has this much to apply.
+    pub bulk_ingest_lag_mib: u32,
+    /// The same limit for the WAL that the manifests do not cover yet.
+    pub bulk_publication_lag_mib: u32,
+    /// Such a transaction also waits while a majority of log nodes has less free space than this.
+    pub bulk_log_reserve_mib: u32,
+    /// The same three limits for all writes.
+    pub max_ingest_lag_mib: u32,
+    pub max_publication_lag_mib: u32,
+    pub min_log_reserve_mib: u32,
+    /// A write fails after it has waited this long at one of the limits for all writes.
+    #[serde(with = "humantime_serde")]
+    pub backpressure_timeout: Duration,
+    /// How long a clean stop can take to end all sessions and upload the unlogged relations. After
+    /// that, it counts as a crash, which empties them.
+    #[serde(with = "humantime_serde")]
+    pub shutdown_timeout: Duration,
+    /// How many processes load the previous writer's cached pages at start.
+    pub prewarm_workers: u16,
+    /// Settings whose `ALTER SYSTEM` values a starting writer omits, such as one that prevents the
+    /// start.
+    pub ignored_system_settings: Vec<String>,
+    /// PostgreSQL settings, by name. Readers use them too.
+    pub postgres: BTreeMap<String, String>,
+}
+
+impl WriterSettings {
+    /// The environment variable in which the launcher passes the won term to PostgreSQL, as JSON.
+    pub const HANDOVER_VARIABLE: &str = "LAKESHARED_HANDOVER";
+    /// PostgreSQL creates this file in its data directory once its first record is committed.
+    pub const LOG_EXTENDED_FILE: &str = "lakeshared_log_extended";
+    /// A clean shutdown writes the end of the log to this file, in little-endian order.
+    pub const SHUTDOWN_LSN_FILE: &str = "lakeshared_shutdown_lsn";
+    /// Exists in a database's directory if autovacuum's counters cover earlier writers' changes.
+    pub const COMPLETE_COUNTERS_FILE: &str = "lakeshared_complete_counters";
+    /// The file that `ALTER SYSTEM` writes.
+    pub const SYSTEM_SETTINGS_FILE: &str = "postgresql.auto.conf";
+}
+
+impl Default for WriterSettings {
+    fn default() -> WriterSettings {
+        WriterSettings {
+            superuser_password: None,
+            majority_timeout: Duration::from_secs(2),
+            bulk_ingest_lag_mib: 128,
+            bulk_publication_lag_mib: 2048,
+            bulk_log_reserve_mib: 256,
+            max_ingest_lag_mib: 4096,
+            max_publication_lag_mib: 8192,
+            min_log_reserve_mib: 32,
+            backpressure_timeout: Duration::from_secs(10),
+            shutdown_timeout: Duration::from_secs(300),
+            prewarm_workers: 8,
+            ignored_system_settings: Vec::new(),
+            postgres: BTreeMap::new(),
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A connection attempt for callers with their own event loop.
+
+use std::io;
+use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use socket2::{Domain, Socket, Type};
+
+use crate::handshake::ClientHandshake;
+use crate::{Connection, NetError, Service};
+
+/// Yields an attempt on each IP address of a host.
+type Attempts = Box<dyn Iterator<Item = Result<ClientHandshake, NetError>> + Send>;
+
+/// Connects and authenticates without blocking, except to resolve the host's name.
+pub struct Connector {
+    handshake: ClientHandshake,
+    remaining_attempts: Attempts,
+}
+
+impl Connector {
+    /// `timeout` bounds each step.
+    pub fn start(
+        address: &str,
+        service: Service,
+        secret: &str,
+        timeout: Duration,
+    ) -> Result<Connector, NetError> {
+        let secret = secret.to_owned();
+        let start_attempt =
+            move |address| ClientHandshake::start(open_stream(address)?, service, &secret, timeout);
+        let mut attempts: Attempts = Box::new(address.to_socket_addrs()?.map(start_attempt));
+        let error = io::Error::other(format!("{address} has no IP address"));
+        Ok(Connector {
+            handshake: start_next_attempt(&mut attempts, error.into())?,
+            remaining_attempts: attempts,
+        })
+    }
+
+    /// Returns the non-blocking connection, or `None` if the caller must wait until the socket is
+    /// readable. Any other result is final.
+    pub fn poll_connection(&mut self) -> Result<Option<Connection>, NetError> {
+        self.handshake.poll_connection().or_else(|error| {
+            self.handshake = start_next_attempt(&mut self.remaining_attempts, error)?;
+            Ok(None)
+        })
+    }
+}
+
+impl AsFd for Connector {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.handshake.stream.as_fd()
+    }
+}
+
+fn start_next_attempt(
+    attempts: &mut Attempts,
+    mut last_error: NetError,
+) -> Result<ClientHandshake, NetError> {
+    for result in attempts {
+        match result {
+            Ok(handshake) => return Ok(handshake),
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
+}
+
+/// A later failure to connect is the error of the stream's first read.
+fn open_stream(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    match socket.connect(&address.into()) {
+        Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
+        _ => Ok(socket.into()),
+    }
+}

@@ -1,0 +1,220 @@
+//! The start of a connection: TLS where it is required, then mutual challenge-response
+//! authentication with the cluster secret, which is all that protects a loopback connection.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsHandshake, TlsSession, is_retryable, requires_tls};
+use crate::{Connection, NetError, Service};
+
+/// The message size limit before the peer is authenticated.
+pub(crate) const MAX_HANDSHAKE_BYTES: usize = 1024;
+const SERVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// The server's first byte. The client waits for it, because PostgreSQL would otherwise read the
+/// start of the handshake together with a preamble.
+const GREETING: u8 = b'S';
+/// The first byte from a client that does not use TLS.
+const PLAINTEXT_MARKER: u8 = b'L';
+const FOREIGN_PEER_MESSAGE: &str = "the peer does not speak the protocol of Lakeshared nodes";
+
+type Nonce = [u8; 16];
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ServerChallenge {
+    service_name: String,
+    service_version: u32,
+    nonce: Nonce,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClientProof {
+    nonce: Nonce,
+    proof: [u8; 32],
+}
+
+/// `None` refuses the client.
+pub(crate) type ServerProof = Option<[u8; 32]>;
+
+/// The result compares in constant time.
+fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {
+    let key = blake3::derive_key("lakeshared node authentication 1", secret.as_bytes());
+    blake3::keyed_hash(&key, &[side.as_bytes(), &server, &client].concat())
+}
+
+pub(crate) fn build_secret_error() -> NetError {
+    NetError::Handshake("the peer has a different cluster_secret".to_owned())
+}
+
+fn peek_byte(stream: &TcpStream, timeout: Duration) -> Result<u8, NetError> {
+    let (mut byte, start_time) = ([0], Instant::now());
+    stream.set_read_timeout(Some(timeout))?;
+    loop {
+        match stream.peek(&mut byte) {
+            Ok(0) => return Err(NetError::Closed),
+            Ok(_) => break,
+            Err(error) if !is_retryable(&error) => return Err(error.into()),
+            Err(_) if start_time.elapsed() >= timeout => return Err(NetError::Timeout),
+            Err(_) => {}
+        }
+    }
+    stream.set_read_timeout(None)?;
+    Ok(byte[0])
+}
+
+pub(crate) fn negotiate_server_tls(
+    mut stream: &TcpStream,
+    secret: &str,
+) -> Result<Option<TlsSession>, NetError> {
+    stream.write_all(&[GREETING])?;
+    let address = stream.local_addr()?;
+    let message = match peek_byte(stream, SERVER_TIMEOUT)? {
+        HANDSHAKE_RECORD_TYPE => {
+            return TlsSession::accept(stream, secret, SERVER_TIMEOUT).map(Some);
+        }
+        PLAINTEXT_MARKER if !requires_tls(address.ip()) => {
+            stream.read_exact(&mut [0])?;
+            return Ok(None);
+        }
+        PLAINTEXT_MARKER => format!("connections to {address} require TLS"),
+        _ => FOREIGN_PEER_MESSAGE.to_owned(),
+    };
+    Err(NetError::Handshake(message))
+}
+
+/// What a client expects from the server next.
+enum ClientStep {
+    Greeting,
+    Tls(TlsHandshake),
+    Challenge(Connection),
+    Proof(Connection, blake3::Hash),
+}
+
+/// The client's side, for both blocking and non-blocking sockets. Its messages are far smaller than
+/// a socket's send buffer, so it waits only to read.
+pub(crate) struct ClientHandshake {
+    pub(crate) stream: Arc<TcpStream>,
+    service: Service,
+    secret: String,
+    step: ClientStep,
+    step_timeout: Duration,
+    step_start_time: Instant,
+}
+
+impl ClientHandshake {
+    pub(crate) fn start(
+        stream: TcpStream,
+        service: Service,
+        secret: &str,
+        step_timeout: Duration,
+    ) -> Result<ClientHandshake, NetError> {
+        stream.set_read_timeout(Some(step_timeout))?;
+        Ok(ClientHandshake {
+            stream: Arc::new(stream),
+            service,
+            secret: secret.to_owned(),
+            step: ClientStep::Greeting,
+            step_timeout,
+            step_start_time: Instant::now(),
+        })
+    }
+
+    /// Returns `None` if a read would block or is interrupted. Any other result is final.
+    pub(crate) fn poll_connection(&mut self) -> Result<Option<Connection>, NetError> {
+        self.step = loop {
+            self.step = match std::mem::replace(&mut self.step, ClientStep::Greeting) {
+                ClientStep::Greeting => match self.receive_greeting()? {
+                    Some(step) => step,
+                    None => break ClientStep::Greeting,
+                },
+                ClientStep::Tls(mut tls) => {
+                    while !tls.is_complete() && tls.transfer_records(&self.stream)? {}
+                    if !tls.is_complete() {
+                        break ClientStep::Tls(tls);
+                    }
+                    let session = Some(tls.into_session());
+                    ClientStep::Challenge(Connection::new(self.stream.clone(), session)?)
+                }
+                ClientStep::Challenge(mut connection) => match connection.receiver.try_receive()? {
+                    Some(challenge) => self.answer_challenge(connection, &challenge)?,
+                    None => break ClientStep::Challenge(connection),
+                },
+                ClientStep::Proof(mut connection, expected_proof) => {
+                    match connection.receiver.try_receive::<ServerProof>()? {
+                        Some(Some(proof)) if expected_proof == proof => {}
+                        Some(_) => return Err(build_secret_error()),
+                        None => break ClientStep::Proof(connection, expected_proof),
+                    }
+                    self.stream.set_read_timeout(None)?;
+                    connection.lift_size_limit();
+                    return Ok(Some(connection));
+                }
+            };
+            self.step_start_time = Instant::now();
+        };
+        match self.step_start_time.elapsed() < self.step_timeout {
+            true => Ok(None),
+            false => Err(NetError::Timeout),
+        }
+    }
+
+    fn receive_greeting(&self) -> Result<Option<ClientStep>, NetError> {
+        let (mut stream, mut byte) = (&*self.stream, [0]);
+        match stream.read(&mut byte) {
+            Ok(0) => return Err(NetError::Closed),
+            Ok(_) if byte == [GREETING] => {}
+            Ok(_) => return Err(NetError::Handshake(FOREIGN_PEER_MESSAGE.to_owned())),
+            Err(error) if is_retryable(&error) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        }
+        if requires_tls(stream.peer_addr()?.ip()) {
+            return Ok(Some(ClientStep::Tls(TlsHandshake::start_client(
+                &self.secret,
+            )?)));
+        }
+        stream.write_all(&[PLAINTEXT_MARKER])?;
+        let connection = Connection::new(self.stream.clone(), None)?;
+        Ok(Some(ClientStep::Challenge(connection)))
+    }
+
+    fn answer_challenge(
+        &self,
+        mut connection: Connection,
+        challenge: &ServerChallenge,
+    ) -> Result<ClientStep, NetError> {
+        let Service { name, version } = self.service;
+        if (challenge.service_name.as_str(), challenge.service_version) != (name, version) {
+            return Err(NetError::Handshake(format!(
+                "expected protocol {name} version {version}, but the peer speaks {} version {}",
+                challenge.service_name, challenge.service_version
+            )));
+        }
+        let nonce = rand::random();
+        let proof = compute_proof(&self.secret, "client", challenge.nonce, nonce).into();
+        connection.sender.send(&ClientProof { nonce, proof })?;
+        let expected_proof = compute_proof(&self.secret, "server", challenge.nonce, nonce);
+        Ok(ClientStep::Proof(connection, expected_proof))
+    }
+}
+
+pub(crate) fn run_server_handshake(
+    connection: &mut Connection,
+    service: Service,
+    secret: &str,
+) -> Result<(), NetError> {
+    let nonce = rand::random();
+    connection.sender.send(&ServerChallenge {
+        service_name: service.name.to_owned(),
+        service_version: service.version,
+        nonce,
+    })?;
+    let client: ClientProof = connection.receiver.receive_within(SERVER_TIMEOUT)?;
+    let is_valid = compute_proof(secret, "client", nonce, client.nonce) == client.proof;
+    let proof: ServerProof =
+        is_valid.then(|| compute_proof(secret, "server", nonce, client.nonce).into());
+    connection.sender.send(&proof)?;
+    is_valid.then_some(()).ok_or_else(build_secret_error)
+}

@@ -1,0 +1,45 @@
+//! Authenticated, checksummed message connections between nodes.
+//!
+//! A frame is a little-endian `u32` payload length, a `u32` CRC-32C of the payload, and the
+//! payload: one postcard-encoded message. Sockets are blocking unless a caller opts out, and a
+//! server runs one thread per connection. Off loopback, the frames travel in TLS 1.3.
+
+mod certificate;
+mod connection;
+mod connector;
+mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod handshake;
+mod server;
+mod tls;
+
+pub use certificate::{CertificateAuthority, Identity};
+pub use connection::{Connection, Receiver, Sender};
+pub use connector::Connector;
+pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
+pub use lakeshared_types::Service;
+pub use server::{bind_listener, serve_connections};
+pub use tls::{build_crypto_provider, is_tls_host};
+
+#[derive(Debug, thiserror::Error)]
+pub enum NetError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("timed out waiting for the peer")]
+    Timeout,
+    #[error("a message of {byte_count} bytes exceeds the limit of {limit} bytes")]
+    TooLarge { byte_count: usize, limit: usize },
+    #[error("a message failed its checksum")]
+    Checksum,
+    #[error("malformed message: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error("handshake failed: {0}")]
+    Handshake(String),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("cannot issue a certificate: {0}")]
+    Certificate(#[from] rcgen::Error),
+}

@@ -1,0 +1,16 @@
+//! Identifiers, the shard map, table descriptors and the panic policy.
+
+mod descriptor;
+pub mod failover;
+mod panic;
+mod position;
+mod relation;
+mod service;
+mod shard;
+
+pub use descriptor::{ColumnDescriptor, ColumnLayout, Datum, TableDescriptor, type_oids};
+pub use panic::{PanicError, PanicPolicyGuard, abort_on_panic, catch_panic, install_abort_hook};
+pub use position::{FullXid, Generation, Lsn, ParseLsnError, Term, Xid};
+pub use relation::{BlockNumber, Fork, ForkId, Oid, PAGE_SIZE, Page, PageId, RelationId};
+pub use service::Service;
+pub use shard::{ShardId, ShardMap, StripeId};

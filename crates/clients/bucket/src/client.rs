@@ -1,0 +1,239 @@
+//! Blocking operations on immutable objects.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use lakeshared_config::ObjectStoreConfig;
+use object_store::aws::AmazonS3Builder;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+
+use crate::retry::{Attempt, AttemptError};
+use crate::{BucketError, RetryPolicy};
+
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+/// The number of concurrent requests of one batch operation.
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+
+/// The large ranges in flight. At 100 ms for each request, this allows 1.3 GB a second. More would
+/// only queue in the network, ahead of the small requests.
+const MAX_DOWNLOAD_MIB: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    pub name: String,
+    pub byte_count: u64,
+    pub modification_time: SystemTime,
+}
+
+/// A handle that any number of threads can share. Its methods block, so they must not be called
+/// from asynchronous code. Object names are paths with `/` as the separator.
+#[derive(Clone)]
+pub struct Bucket {
+    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) runtime: Arc<Runtime>,
+    pub(crate) retry_policy: RetryPolicy,
+    download_permits: Arc<Semaphore>,
+}
+
+impl Bucket {
+    /// Creates an S3 client. It sends no request.
+    pub fn connect(config: &ObjectStoreConfig) -> Result<Bucket, BucketError> {
+        // The library's retries are off: conditional writes must see each failed attempt.
+        let no_retries = RetryConfig {
+            max_retries: 0,
+            ..RetryConfig::default()
+        };
+        let client_options = ClientOptions::new()
+            .with_allow_http(config.endpoint.starts_with("http://"))
+            .with_timeout_disabled();
+        let mut builder = AmazonS3Builder::new()
+            .with_endpoint(&config.endpoint)
+            .with_region(&config.region)
+            .with_bucket_name(&config.bucket)
+            .with_client_options(client_options)
+            .with_retry(no_retries);
+        // Without keys, even empty ones, the library asks the instance metadata service.
+        if !config.use_instance_role {
+            builder = builder
+                .with_access_key_id(&config.access_key_id)
+                .with_secret_access_key(&config.secret_access_key.0);
+        }
+        let store = builder
+            .build()
+            .map_err(|error| BucketError::Setup(error.to_string()))?;
+        Bucket::new(Arc::new(PrefixStore::new(store, config.prefix.as_str())))
+    }
+
+    pub fn new(store: Arc<dyn ObjectStore>) -> Result<Bucket, BucketError> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(RUNTIME_THREAD_COUNT)
+            .thread_name("bucket")
+            .enable_all()
+            .build()
+            .map_err(|error| BucketError::Setup(error.to_string()))?;
+        Ok(Bucket {
+            store,
+            runtime: Arc::new(runtime),
+            retry_policy: RetryPolicy::default(),
+            download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_MIB)),
+        })
+    }
+
+    /// Creates an empty bucket in this process's memory.
+    pub fn create_in_memory() -> Result<Bucket, BucketError> {
+        Bucket::new(Arc::new(InMemory::new()))
+    }
+
+    /// Returns a handle to the same objects that uses `retry_policy`.
+    #[must_use]
+    pub fn with_retry_policy(&self, retry_policy: RetryPolicy) -> Bucket {
+        Bucket {
+            retry_policy,
+            ..self.clone()
+        }
+    }
+
+    pub fn get_object(&self, name: &str) -> Result<Bytes, BucketError> {
+        self.runtime
+            .block_on(self.download_bytes(name, GetOptions::default()))
+    }
+
+    /// Returns fewer bytes than `range` has if the object ends inside it.
+    pub fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        self.runtime.block_on(self.download_range(name, range))
+    }
+
+    /// Like [`Self::get_range`] for each of `ranges`, with `concurrency` requests at a time. It starts no thread.
+    pub fn get_ranges<'a>(
+        &self,
+        ranges: impl Iterator<Item = (&'a str, Range<u64>)>,
+        concurrency: usize,
+    ) -> Result<Vec<Bytes>, BucketError> {
+        let downloads = futures::stream::iter(ranges)
+            .map(|(name, range)| self.download_range(name, range))
+            .buffered(concurrency.max(1));
+        self.runtime.block_on(downloads.try_collect())
+    }
+
+    async fn download_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        // Ranges below 1 MiB, which page reads wait for, take no permit.
+        let _permit = match ((range.end - range.start) >> 20).min(MAX_DOWNLOAD_MIB as u64) {
+            0 => None,
+            mebibytes => Some(self.download_permits.acquire_many(mebibytes as u32).await),
+        };
+        self.download_bytes(name, GetOptions::default().with_range(Some(range)))
+            .await
+    }
+
+    /// Stores an immutable object. An abandoned attempt can land at any later time, so every call
+    /// with the same `name` must pass the same `content`.
+    pub fn put_object(&self, name: &str, content: Bytes) -> Result<(), BucketError> {
+        self.runtime.block_on(self.upload_object(name, &content))
+    }
+
+    /// Like [`Self::put_object`] for each of `objects`, with `concurrency` requests at a time. After an
+    /// error, any subset of them may be stored.
+    pub fn put_objects(
+        &self,
+        objects: &[(String, Bytes)],
+        concurrency: usize,
+    ) -> Result<(), BucketError> {
+        let uploads = futures::stream::iter(objects)
+            .map(|(name, content)| self.upload_object(name, content))
+            .buffer_unordered(concurrency.max(1));
+        self.runtime.block_on(uploads.try_collect())
+    }
+
+    async fn upload_object(&self, name: &str, content: &Bytes) -> Result<(), BucketError> {
+        let path = Path::from(name);
+        let upload = self.retry_policy.retry_operation(name, |attempt| {
+            let request = self.store.put(&path, content.clone().into());
+            attempt.run_request(content.len() as u64, request)
+        });
+        upload.await.map(drop)
+    }
+
+    /// Returns the objects at any depth below `directory`, sorted by name.
+    pub fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>, BucketError> {
+        let path = &Path::from(directory);
+        let list_once = |attempt: Attempt| async move {
+            let mut stream = self.store.list(Some(path));
+            let mut objects = Vec::new();
+            while let Some(object) = attempt.run_request(0, stream.try_next()).await? {
+                objects.push(ObjectInfo {
+                    name: object.location.into(),
+                    byte_count: object.size,
+                    modification_time: object.last_modified.into(),
+                });
+            }
+            objects.sort_by(|left, right| left.name.cmp(&right.name));
+            Ok(objects)
+        };
+        let listing = self.retry_policy.retry_operation(directory, list_once);
+        self.runtime.block_on(listing)
+    }
+
+    /// Succeeds also if the object does not exist.
+    pub fn delete_object(&self, name: &str) -> Result<(), BucketError> {
+        self.delete_objects(&[name])
+    }
+
+    /// Deletes the objects concurrently. After an error, any subset of them may be deleted.
+    pub fn delete_objects(&self, names: &[impl AsRef<str>]) -> Result<(), BucketError> {
+        let deletions = futures::stream::iter(names)
+            .map(|name| self.delete_with_retries(name.as_ref()))
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS);
+        self.runtime.block_on(deletions.try_collect())
+    }
+
+    async fn delete_with_retries(&self, name: &str) -> Result<(), BucketError> {
+        let path = Path::from(name);
+        let delete_once = |attempt: Attempt| attempt.run_request(0, self.store.delete(&path));
+        match self.retry_policy.retry_operation(name, delete_once).await {
+            Err(BucketError::NotFound { .. }) => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn download_bytes(&self, name: &str, options: GetOptions) -> Result<Bytes, BucketError> {
+        let download = self.retry_policy.retry_operation(name, |attempt| {
+            self.download_once(name, options.clone(), attempt)
+        });
+        Ok(download.await?.0)
+    }
+
+    /// Returns the content and the ETag.
+    pub(crate) async fn download_once(
+        &self,
+        name: &str,
+        options: GetOptions,
+        attempt: Attempt,
+    ) -> Result<(Bytes, Option<String>), AttemptError> {
+        let path = Path::from(name);
+        let request = self.store.get_opts(&path, options);
+        let response = attempt.run_request(0, request).await?;
+        let etag = response.meta.e_tag.clone();
+        let mut content = Vec::new();
+        // The size is only a hint, so an absurd one must not abort the process.
+        let _ = content.try_reserve_exact((response.range.end - response.range.start) as usize);
+        // The timeout applies to each piece. When many downloads share a link, a timeout on the whole
+        // body would discard all of them shortly before their end.
+        let mut pieces = response.into_stream();
+        while let Some(piece) = attempt.run_request(0, pieces.try_next()).await? {
+            content.extend_from_slice(&piece);
+        }
+        Ok((content.into(), etag))
+    }
+}

@@ -1,0 +1,308 @@
+//! Small mutable objects that change only by compare-and-swap.
+//!
+//! A conditional PUT that fails may still have landed, and its retry is then refused because of
+//! its own success. Each write therefore has a random ID, and a record lists the IDs of its latest
+//! writes. A writer repeats the identical PUT until it succeeds or the record has changed, and then
+//! looks for its ID. The ID also keeps an ETag from ever recurring.
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{GetOptions, PutMode, UpdateVersion};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::retry::{Attempt, AttemptError};
+use crate::{Bucket, BucketError};
+
+const MAGIC: &[u8; 4] = b"LSR1";
+const WRITE_HISTORY_LENGTH: usize = 16;
+
+/// A value that is stored as a record, in postcard encoding.
+pub trait Record: Serialize + DeserializeOwned {
+    /// Must change whenever the serialized form changes.
+    const FORMAT_VERSION: u32;
+
+    /// Converts a value's encoding in the earlier `version` to the current encoding. Returns `None`
+    /// if that version is unknown.
+    fn upgrade_encoding(_version: u32, _encoding: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+}
+
+/// The state of a record that a compare-and-swap expects.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordVersion {
+    etag: String,
+    history: WriteHistory,
+}
+
+impl RecordVersion {
+    /// Returns 1 for a new record, and one more after each write.
+    pub fn get_sequence_number(&self) -> u64 {
+        self.history.sequence_number
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Versioned<T> {
+    pub value: T,
+    pub version: RecordVersion,
+}
+
+#[derive(Debug)]
+pub enum RecordUpdate<T> {
+    Unchanged,
+    Changed(Versioned<T>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct WriteHistory {
+    sequence_number: u64,
+    /// Newest first.
+    write_ids: Vec<[u8; 16]>,
+}
+
+impl WriteHistory {
+    fn add_write(&self) -> WriteHistory {
+        let earlier_ids = self.write_ids.iter().copied();
+        let write_ids = std::iter::once(rand::random()).chain(earlier_ids);
+        WriteHistory {
+            sequence_number: self.sequence_number + 1,
+            write_ids: write_ids.take(WRITE_HISTORY_LENGTH).collect(),
+        }
+    }
+
+    /// Tells whether the newest write of `candidate` landed, if this history reaches back to it.
+    fn contains_write(&self, candidate: &WriteHistory) -> Option<bool> {
+        let Some(age) = self.sequence_number.checked_sub(candidate.sequence_number) else {
+            return Some(false);
+        };
+        let write_id = self.write_ids.get(age as usize)?;
+        Some(candidate.write_ids.first() == Some(write_id))
+    }
+}
+
+fn encode_record<T: Record>(history: &WriteHistory, value: &T) -> Bytes {
+    let mut content = postcard::to_extend(&(T::FORMAT_VERSION, history, value), MAGIC.to_vec())
+        .expect("a record is serializable");
+    content.extend(crc32c::crc32c(&content).to_le_bytes());
+    content.into()
+}
+
+fn decode_record<T: Record>(content: &[u8]) -> Result<(WriteHistory, T), String> {
+    let (content, checksum) = content.split_last_chunk().ok_or("it is too short")?;
+    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
+        return Err("its checksum does not match".to_owned());
+    }
+    let content = content.strip_prefix(MAGIC).ok_or("it is not a record")?;
+    let (version, content): (u32, _) =
+        postcard::take_from_bytes(content).map_err(|error| error.to_string())?;
+    if version == T::FORMAT_VERSION {
+        return postcard::from_bytes(content).map_err(|error| error.to_string());
+    }
+    let upgraded = (postcard::take_from_bytes(content).ok())
+        .and_then(|(history, encoding)| Some((history, T::upgrade_encoding(version, encoding)?)));
+    let Some((history, encoding)) = upgraded else {
+        return Err(format!(
+            "its format version is {version}, but this release reads {}",
+            T::FORMAT_VERSION
+        ));
+    };
+    let value = postcard::from_bytes(&encoding).map_err(|error| error.to_string())?;
+    Ok((history, value))
+}
+
+fn parse_download<T: Record>(
+    name: &str,
+    (content, etag): (Bytes, Option<String>),
+) -> Result<Versioned<T>, BucketError> {
+    let (history, value) = decode_record(&content).map_err(|message| BucketError::Corrupt {
+        name: name.into(),
+        message,
+    })?;
+    let version = build_version(name, etag, history)?;
+    Ok(Versioned { value, version })
+}
+
+fn build_version(
+    name: &str,
+    etag: Option<String>,
+    history: WriteHistory,
+) -> Result<RecordVersion, BucketError> {
+    let etag = etag.ok_or_else(|| BucketError::Unavailable {
+        name: name.into(),
+        message: "the response has no ETag".to_owned(),
+    })?;
+    Ok(RecordVersion { etag, history })
+}
+
+enum PutOutcome {
+    Stored {
+        etag: Option<String>,
+    },
+    /// The only attempt was refused.
+    Refused,
+    /// The record has changed to this download, possibly by an earlier attempt.
+    Superseded((Bytes, Option<String>)),
+}
+
+impl Bucket {
+    /// Returns `None` if the record does not exist.
+    pub fn read_record<T: Record>(&self, name: &str) -> Result<Option<Versioned<T>>, BucketError> {
+        let download = self.download_if_exists(name)?;
+        download
+            .map(|download| parse_download(name, download))
+            .transpose()
+    }
+
+    /// Sends one conditional GET, which transfers the record only if it is not at `known_version`.
+    pub fn poll_record<T: Record>(
+        &self,
+        name: &str,
+        known_version: &RecordVersion,
+    ) -> Result<RecordUpdate<T>, BucketError> {
+        let poll_once = |attempt| async move {
+            let options = GetOptions::default().with_if_none_match(Some(&known_version.etag));
+            match self.download_once(name, options, attempt).await {
+                Err(AttemptError::Store(object_store::Error::NotModified { .. })) => Ok(None),
+                result => result.map(Some),
+            }
+        };
+        let poll = self.retry_policy.retry_operation(name, poll_once);
+        match self.runtime.block_on(poll)? {
+            Some(download) => parse_download(name, download).map(RecordUpdate::Changed),
+            None => Ok(RecordUpdate::Unchanged),
+        }
+    }
+
+    /// Writes the record if it does not exist. The errors are those of [`Bucket::swap_record`].
+    pub fn create_record<T: Record>(
+        &self,
+        name: &str,
+        value: &T,
+    ) -> Result<RecordVersion, BucketError> {
+        self.write_record(name, None, value)
+    }
+
+    /// Replaces the record if it is at `expected_version`.
+    ///
+    /// `Ok` means that this write landed exactly once; another write may have replaced it since.
+    /// [`BucketError::Conflict`] means that it never lands. Other errors leave that unknown.
+    pub fn swap_record<T: Record>(
+        &self,
+        name: &str,
+        expected_version: &RecordVersion,
+        value: &T,
+    ) -> Result<RecordVersion, BucketError> {
+        self.write_record(name, Some(expected_version), value)
+    }
+
+    /// Makes the plain object `name` hold the result of `read_content`, unless that is `None`.
+    ///
+    /// `read_content` must never return an earlier content again. Each PUT is conditional on an
+    /// ETag that was read before its content, so a delayed PUT cannot replace newer content.
+    pub fn synchronize_object(
+        &self,
+        name: &str,
+        read_content: impl Fn() -> Result<Option<Bytes>, BucketError>,
+    ) -> Result<(), BucketError> {
+        loop {
+            let (old_content, etag) = self.download_if_exists(name)?.unzip();
+            let content = read_content()?.filter(|content| Some(content) != old_content.as_ref());
+            let (Some(content), etag) = (content, etag.flatten()) else {
+                return Ok(());
+            };
+            let put = self.retry_policy.retry_operation(name, |attempt| {
+                self.put_record_once(name, etag.as_ref(), content.clone(), attempt)
+            });
+            if let PutOutcome::Stored { .. } = self.runtime.block_on(put)? {
+                return Ok(());
+            }
+        }
+    }
+
+    fn download_if_exists(
+        &self,
+        name: &str,
+    ) -> Result<Option<(Bytes, Option<String>)>, BucketError> {
+        let download = self.retry_policy.retry_operation(name, |attempt| {
+            self.download_once(name, GetOptions::default(), attempt)
+        });
+        match self.runtime.block_on(download) {
+            Err(BucketError::NotFound { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    fn write_record<T: Record>(
+        &self,
+        name: &str,
+        expected_version: Option<&RecordVersion>,
+        value: &T,
+    ) -> Result<RecordVersion, BucketError> {
+        let history = match expected_version {
+            Some(version) => version.history.add_write(),
+            None => WriteHistory::default().add_write(),
+        };
+        let content = encode_record(&history, value);
+        let expected_etag = expected_version.map(|version| &version.etag);
+        let put = self.retry_policy.retry_operation(name, |attempt| {
+            self.put_record_once(name, expected_etag, content.clone(), attempt)
+        });
+        let current = match self.runtime.block_on(put)? {
+            PutOutcome::Stored { etag } => return build_version(name, etag, history),
+            PutOutcome::Refused => return Err(BucketError::Conflict { name: name.into() }),
+            PutOutcome::Superseded(download) => parse_download::<T>(name, download)?.version,
+        };
+        match current.history.contains_write(&history) {
+            Some(true) if current.history == history => Ok(current),
+            // The ETag of this write is lost. Any that is not current makes the next swap conflict.
+            Some(true) => build_version(name, Some("\"superseded\"".to_owned()), history),
+            Some(false) => Err(BucketError::Conflict { name: name.into() }),
+            None => Err(BucketError::Unavailable {
+                name: name.into(),
+                message: format!("more than {WRITE_HISTORY_LENGTH} writes followed a failed PUT"),
+            }),
+        }
+    }
+
+    async fn put_record_once(
+        &self,
+        name: &str,
+        expected_etag: Option<&String>,
+        content: Bytes,
+        attempt: Attempt,
+    ) -> Result<PutOutcome, AttemptError> {
+        use object_store::Error;
+        let mode = expected_etag.map_or(PutMode::Create, |etag| {
+            PutMode::Update(UpdateVersion {
+                e_tag: Some(etag.clone()),
+                version: None,
+            })
+        });
+        let (path, byte_count) = (Path::from(name), content.len() as u64);
+        let request = self.store.put_opts(&path, content.into(), mode.into());
+        let refusal = match attempt.run_request(byte_count, request).await {
+            Ok(result) => return Ok(PutOutcome::Stored { etag: result.e_tag }),
+            Err(AttemptError::Store(Error::Precondition { .. })) if attempt.is_first => {
+                return Ok(PutOutcome::Refused);
+            }
+            Err(AttemptError::Store(
+                error @ (Error::Precondition { .. } | Error::AlreadyExists { .. }),
+            )) => AttemptError::Store(error),
+            Err(error) => return Err(error),
+        };
+        // HTTP 409 also arrives as a refusal. It only means that two requests overlapped, so the
+        // write is decided only if the record has left the expected state.
+        let download = self.download_once(name, GetOptions::default(), attempt);
+        match download.await {
+            Ok((_, etag)) if etag.as_ref() == expected_etag => Err(refusal),
+            Ok(_) if attempt.is_first => Ok(PutOutcome::Refused),
+            Ok(download) => Ok(PutOutcome::Superseded(download)),
+            Err(AttemptError::Store(Error::NotFound { .. })) if expected_etag.is_none() => {
+                Err(refusal)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}

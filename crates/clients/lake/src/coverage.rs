@@ -1,0 +1,104 @@
+//! Tracking of the LSN that every shard's manifest covers.
+
+use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion};
+use lakeshared_types::{Lsn, ShardId};
+
+use crate::files::get_manifest_name;
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
+use crate::{LakeError, Manifest, ManifestWatcher};
+
+/// Each round of a poll reads up to this many times as many manifests as the round before.
+const ROUND_GROWTH_FACTOR: usize = 4;
+
+#[derive(Clone)]
+struct ShardCoverage {
+    shard: ShardId,
+    /// A lower bound, because a covered LSN never decreases.
+    covered_lsn: Lsn,
+    slot_lsn: Option<Lsn>,
+    version: Option<RecordVersion>,
+}
+
+/// Reads only the manifests that can hold the minimum back: each about once per flush, however
+/// often it is polled.
+pub struct CoverageWatcher {
+    bucket: Bucket,
+    /// In ascending order of covered LSN.
+    shards: Vec<ShardCoverage>,
+}
+
+impl CoverageWatcher {
+    pub fn new(bucket: Bucket, shards: impl IntoIterator<Item = ShardId>) -> CoverageWatcher {
+        let shards = shards.into_iter().map(|shard| ShardCoverage {
+            shard,
+            covered_lsn: Lsn::INVALID,
+            slot_lsn: None,
+            version: None,
+        });
+        CoverageWatcher {
+            bucket,
+            shards: shards.collect(),
+        }
+    }
+
+    /// Returns an LSN that every shard has covered, without a request.
+    pub fn get_known_lsn(&self) -> Lsn {
+        (self.shards.first()).map_or(Lsn::INVALID, |shard| shard.covered_lsn)
+    }
+
+    /// Returns an LSN below which no shard and no replication slot needs WAL, without a request.
+    pub fn get_unneeded_lsn(&self) -> Lsn {
+        let slot_lsn = self.shards.first().and_then(|shard| shard.slot_lsn);
+        self.get_known_lsn().min(slot_lsn.unwrap_or(Lsn::MAX))
+    }
+
+    /// Returns an LSN that every shard has covered. It is at least the minimum at the call's start.
+    pub fn poll_min_covered_lsn(&mut self) -> Result<Lsn, LakeError> {
+        let (mut min_polled_lsn, mut round_size) = (Lsn::MAX, 1);
+        loop {
+            let is_candidate = |shard: &ShardCoverage| shard.covered_lsn < min_polled_lsn;
+            let count = self.shards.partition_point(is_candidate).min(round_size);
+            if count == 0 {
+                return Ok(self.get_known_lsn());
+            }
+            let poll_shard = |shard: &ShardCoverage| self.poll_shard(shard);
+            let polled = map_concurrently(&self.shards[..count], READ_THREAD_COUNT, poll_shard)?;
+            let lsns = polled.iter().map(|shard| shard.covered_lsn);
+            min_polled_lsn = lsns.fold(min_polled_lsn, Lsn::min);
+            self.shards.splice(..count, polled);
+            self.shards.sort_by_key(|shard| shard.covered_lsn);
+            round_size = round_size.saturating_mul(ROUND_GROWTH_FACTOR);
+        }
+    }
+
+    fn poll_shard(&self, known: &ShardCoverage) -> Result<ShardCoverage, LakeError> {
+        let shard = known.shard;
+        let (covered_lsn, slot_lsn, version) = match &known.version {
+            None => {
+                let watcher = ManifestWatcher::open(&self.bucket, shard)?;
+                (
+                    watcher.manifest.covered_lsn,
+                    watcher.manifest.slot_lsn,
+                    watcher.version,
+                )
+            }
+            Some(version) => {
+                let name = get_manifest_name(shard);
+                match self.bucket.poll_record::<Manifest>(&name, version)? {
+                    RecordUpdate::Unchanged => return Ok(known.clone()),
+                    RecordUpdate::Changed(record) => (
+                        record.value.covered_lsn,
+                        record.value.slot_lsn,
+                        record.version,
+                    ),
+                }
+            }
+        };
+        Ok(ShardCoverage {
+            shard,
+            covered_lsn,
+            slot_lsn,
+            version: Some(version),
+        })
+    }
+}

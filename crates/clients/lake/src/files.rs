@@ -1,0 +1,192 @@
+//! Object names, references to immutable files, and uploads.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lakeshared_bucket::Bucket;
+use lakeshared_types::{Generation, Lsn, ShardId, StripeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{EncodedLogFile, LakeError, LogFileEntry};
+
+/// An immutable object.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileRef {
+    pub name: String,
+    pub byte_count: u64,
+    /// The CRC-32C of the whole content.
+    pub checksum: u32,
+}
+
+impl FileRef {
+    pub fn get_whole_extent(&self) -> Extent {
+        Extent {
+            offset: 0,
+            byte_count: self.byte_count,
+            checksum: self.checksum,
+        }
+    }
+
+    /// Downloads and verifies the file without a cache.
+    pub fn download_content(&self, bucket: &Bucket) -> Result<Bytes, LakeError> {
+        // The second attempt covers corruption in transit.
+        for _ in 0..2 {
+            let content = bucket.get_object(&self.name)?;
+            if self.get_whole_extent().matches_content(&content) {
+                return Ok(content);
+            }
+        }
+        let message = "its length or checksum differs from the manifest's";
+        Err(LakeError::report_corruption(&self.name, message))
+    }
+}
+
+/// A checksummed byte range of a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub byte_count: u64,
+    pub checksum: u32,
+}
+
+impl Extent {
+    /// Appends `content` to `file` and returns where it is.
+    pub(crate) fn append_content(file: &mut Vec<u8>, content: &[u8]) -> Extent {
+        let offset = file.len() as u64;
+        file.extend_from_slice(content);
+        Extent {
+            offset,
+            byte_count: content.len() as u64,
+            checksum: crc32c::crc32c(content),
+        }
+    }
+
+    pub fn get_range(self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.byte_count)
+    }
+
+    pub fn matches_content(self, content: &[u8]) -> bool {
+        content.len() as u64 == self.byte_count && crc_fast::crc32_iscsi(content) == self.checksum
+    }
+}
+
+/// What a file holds. It determines the file's name.
+#[derive(Clone, Copy, Debug)]
+pub enum FileKind<'a> {
+    Log { start_lsn: Lsn, end_lsn: Lsn },
+    PageImages { lsn: Lsn },
+    ParquetImage { stripe: StripeId, lsn: Lsn },
+    StateChunk { name: &'a str },
+}
+
+/// Uploads files for one generation of a shard. Threads can use clones of it concurrently.
+#[derive(Clone)]
+pub struct FileUploader {
+    bucket: Bucket,
+    shard: ShardId,
+    generation: Generation,
+}
+
+impl FileUploader {
+    /// An import passes generation 0. An owner calls [`crate::ShardOwner::create_uploader`].
+    pub fn new(bucket: Bucket, shard: ShardId, generation: Generation) -> FileUploader {
+        FileUploader {
+            bucket,
+            shard,
+            generation,
+        }
+    }
+
+    /// Stores `content` under a new name. Readers see it only once a manifest names it.
+    pub fn upload_file(&self, kind: FileKind<'_>, content: Bytes) -> Result<FileRef, LakeError> {
+        let mut batch = self.start_batch();
+        let file = batch.add_file(kind, content);
+        batch.upload_files(1).map(|()| file)
+    }
+
+    pub fn upload_log_file(&self, log_file: &EncodedLogFile) -> Result<LogFileEntry, LakeError> {
+        let mut batch = self.start_batch();
+        let entry = batch.add_log_file(log_file);
+        batch.upload_files(1).map(|()| entry)
+    }
+
+    pub fn start_batch(&self) -> UploadBatch<'_> {
+        UploadBatch {
+            uploader: self,
+            objects: Vec::new(),
+        }
+    }
+
+    fn generate_name(&self, kind: FileKind<'_>) -> String {
+        let (stem, extension) = match kind {
+            FileKind::Log { start_lsn, end_lsn } => (
+                format!("log/{:016X}-{:016X}", start_lsn.0, end_lsn.0),
+                "log",
+            ),
+            FileKind::PageImages { lsn } => (format!("pages/{:016X}", lsn.0), "pages"),
+            FileKind::ParquetImage { stripe, lsn } => {
+                let (relation, index) = (stripe.fork.relation, stripe.index);
+                let stem = format!("tables/{relation}/{index:06}-{:016X}", lsn.0);
+                (stem, "parquet")
+            }
+            FileKind::StateChunk { name } => {
+                let name = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
+                (format!("state/{name}"), "state")
+            }
+        };
+        let directory = get_shard_directory(self.shard);
+        let (generation, unique_id) = (self.generation, rand::random::<u64>());
+        format!("{directory}/{stem}-g{generation}-{unique_id:016x}.{extension}")
+    }
+}
+
+/// Files that have their names, and exist only once [`Self::upload_files`] has succeeded.
+#[must_use]
+pub struct UploadBatch<'a> {
+    uploader: &'a FileUploader,
+    objects: Vec<(String, Bytes)>,
+}
+
+impl UploadBatch<'_> {
+    pub fn add_file(&mut self, kind: FileKind<'_>, content: Bytes) -> FileRef {
+        let file = FileRef {
+            name: self.uploader.generate_name(kind),
+            byte_count: content.len() as u64,
+            checksum: crc32c::crc32c(&content),
+        };
+        self.objects.push((file.name.clone(), content));
+        file
+    }
+
+    pub fn add_log_file(&mut self, log_file: &EncodedLogFile) -> LogFileEntry {
+        let (start_lsn, end_lsn) = (log_file.start_lsn, log_file.end_lsn);
+        let kind = FileKind::Log { start_lsn, end_lsn };
+        LogFileEntry {
+            start_lsn,
+            end_lsn,
+            file: self.add_file(kind, log_file.content.clone()),
+            index: log_file.index,
+        }
+    }
+
+    pub fn upload_files(self, concurrency: usize) -> Result<(), LakeError> {
+        Ok(self
+            .uploader
+            .bucket
+            .put_objects(&self.objects, concurrency)?)
+    }
+}
+
+pub fn get_shard_directory(shard: ShardId) -> String {
+    format!("shards/{:04}", shard.0)
+}
+
+pub(crate) fn get_manifest_name(shard: ShardId) -> String {
+    format!("{}/manifest", get_shard_directory(shard))
+}
+
+/// Returns the generation that uploaded the file, or `None` for any other object.
+pub(crate) fn parse_generation(name: &str) -> Option<Generation> {
+    let generation = name.rsplit('-').nth(1)?.strip_prefix('g')?;
+    generation.parse().ok().map(Generation)
+}

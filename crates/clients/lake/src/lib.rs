@@ -1,0 +1,43 @@
+//! The objects that hold a shard's data, and the protocols that publish and delete them.
+//!
+//! A shard's owner uploads immutable files with a [`FileUploader`] and names them in the
+//! [`Manifest`] with [`ShardOwner::publish`]. Readers follow it with a [`ManifestWatcher`], read
+//! files through a [`FileCache`], and keep history from deletion with a [`PinHolder`].
+
+mod cache;
+mod coverage;
+mod error;
+mod files;
+mod gc;
+mod history;
+mod history_pin;
+mod holds;
+mod log_file;
+mod manifest;
+mod owner;
+mod page_image;
+mod pins;
+mod threads;
+mod watcher;
+
+pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
+pub use coverage::CoverageWatcher;
+pub use error::LakeError;
+pub use files::{Extent, FileKind, FileRef, FileUploader, UploadBatch, get_shard_directory};
+pub use history::{ShardReader, StripeEvent, StripeHistory};
+pub use history_pin::HistoryPin;
+pub use holds::{HoldCache, release_holds};
+#[cfg(feature = "fuzzing")]
+pub use log_file::fuzzing;
+pub use log_file::{
+    EncodedLogFile, LogChunk, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange,
+    StripeSummary, Truncation, merge_log_files,
+};
+pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, TableEntry};
+pub use owner::{ShardOwner, create_manifest};
+pub use page_image::{
+    PageImageWriter, decode_page_image, decompress_page_frames, locate_page_frames,
+};
+pub use pins::{PIN_LIFETIME, PinHolder, compute_renewal_interval, renew_pin_forever};
+pub use threads::{join_thread, map_concurrently};
+pub use watcher::{ManifestWatcher, read_manifest, read_manifests};

@@ -1,0 +1,175 @@
+//! Durable pins, which keep history from garbage collection.
+
+use std::time::{Duration, SystemTime};
+
+use lakeshared_bucket::{Bucket, BucketError, Record, RecordVersion};
+use lakeshared_types::{Lsn, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::LakeError;
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
+use crate::watcher::read_manifests;
+
+const PIN_DIRECTORY: &str = "pins";
+/// How long the pin of a stopped node delays garbage collection.
+pub const PIN_LIFETIME: Duration = Duration::from_secs(600);
+const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pin {
+    lsn: Lsn,
+    expiry_time: SystemTime,
+}
+
+impl Record for Pin {
+    const FORMAT_VERSION: u32 = 1;
+}
+
+/// A node's one pin. While a pin at an LSN is valid, each manifest keeps the history from that LSN
+/// on, and the files of each manifest that covered that LSN stay in the object store.
+///
+/// An expired pin protects nothing: reads then fail with a missing file or an LSN outside
+/// retention. Clocks that differ only make a pin expire earlier or later.
+pub struct PinHolder {
+    bucket: Bucket,
+    name: String,
+    shards: Vec<ShardId>,
+    lifetime: Duration,
+    version: Option<RecordVersion>,
+    /// A pin that passed validation, and that every later write has kept or extended.
+    valid_pin: Option<Pin>,
+}
+
+impl PinHolder {
+    /// `shards` are those that the node reads. The pin expires `lifetime` after each renewal.
+    pub fn new(
+        bucket: Bucket,
+        node_name: &str,
+        shards: Vec<ShardId>,
+        lifetime: Duration,
+    ) -> PinHolder {
+        PinHolder {
+            bucket,
+            name: format!("{PIN_DIRECTORY}/{node_name}"),
+            shards,
+            lifetime,
+            version: None,
+            valid_pin: None,
+        }
+    }
+
+    /// Sets or renews the pin. If `lsn` is below a shard's horizon and the previous pin did not
+    /// protect it, this fails with [`LakeError::OutsideRetention`] and the previous pin holds.
+    pub fn renew_pin(&mut self, lsn: Lsn, now: SystemTime) -> Result<(), LakeError> {
+        let pin = Pin {
+            lsn,
+            expiry_time: now + self.lifetime,
+        };
+        // The margin covers the write, which must land before the previous pin expires.
+        let is_protected = self.valid_pin.is_some_and(|previous| {
+            previous.lsn <= lsn && now + self.lifetime / 4 < previous.expiry_time
+        });
+        if let Some(previous) = &mut self.valid_pin {
+            // The write can land even if it fails.
+            previous.lsn = previous.lsn.max(lsn);
+        }
+        self.write_pin(pin)?;
+        if !is_protected {
+            self.check_horizons(lsn)?;
+        }
+        self.valid_pin = Some(pin);
+        Ok(())
+    }
+
+    /// Ends the pin. It sends no request if this holder has none.
+    pub fn release_pin(&mut self) -> Result<(), LakeError> {
+        self.valid_pin = None;
+        if self.version.is_some() {
+            // A DELETE that timed out could land late and remove a later pin.
+            self.write_pin(Pin {
+                lsn: Lsn::MAX,
+                expiry_time: SystemTime::UNIX_EPOCH,
+            })?;
+            self.version = None;
+        }
+        Ok(())
+    }
+
+    /// Removes a pin whose name is never used again.
+    pub(crate) fn delete_pin(self) -> Result<(), BucketError> {
+        self.bucket.delete_object(&self.name)
+    }
+
+    /// Writes conditionally, so that a delayed earlier write cannot replace this one.
+    fn write_pin(&mut self, pin: Pin) -> Result<(), BucketError> {
+        loop {
+            let result = match &self.version {
+                Some(version) => self.bucket.swap_record(&self.name, version, &pin),
+                None => self.bucket.create_record(&self.name, &pin),
+            };
+            match result {
+                Ok(version) => {
+                    self.version = Some(version);
+                    return Ok(());
+                }
+                Err(BucketError::Conflict { .. } | BucketError::NotFound { .. }) => {
+                    let record = self.bucket.read_record::<Pin>(&self.name)?;
+                    self.version = record.map(|record| record.version);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn check_horizons(&self, lsn: Lsn) -> Result<(), LakeError> {
+        let manifests = read_manifests(&self.bucket, &self.shards)?;
+        let newest = manifests.iter().max_by_key(|manifest| manifest.gc.horizon);
+        match newest.filter(|manifest| lsn < manifest.gc.horizon) {
+            Some(manifest) => Err(LakeError::OutsideRetention {
+                shard: manifest.shard,
+                lsn,
+                oldest_lsn: manifest.gc.horizon,
+            }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// At this interval, a new snapshot is pinned well before `retention` would stop protecting it.
+pub fn compute_renewal_interval(retention: Duration) -> Duration {
+    (retention / 4).clamp(MIN_RENEWAL_INTERVAL, MAX_RENEWAL_INTERVAL)
+}
+
+/// Keeps the pin of `node_name` at the LSN of its oldest snapshot, whenever that is known.
+pub fn renew_pin_forever(
+    bucket: Bucket,
+    node_name: &str,
+    shards: Vec<ShardId>,
+    retention: Duration,
+    get_oldest_lsn: impl Fn() -> Option<Lsn>,
+) -> ! {
+    let mut holder = PinHolder::new(bucket, node_name, shards, PIN_LIFETIME);
+    loop {
+        std::thread::sleep(compute_renewal_interval(retention));
+        let Some(lsn) = get_oldest_lsn() else {
+            continue;
+        };
+        match holder.renew_pin(lsn, SystemTime::now()) {
+            // The pin is stored and keeps whatever history remains, which each read checks.
+            Ok(()) | Err(LakeError::OutsideRetention { .. }) => {}
+            Err(error) => tracing::warn!(%error, %lsn, "cannot renew the pin"),
+        }
+    }
+}
+
+/// Returns the lowest LSN of a pin that has not expired, or `Lsn::MAX` if there is none.
+pub(crate) fn read_min_pinned_lsn(bucket: &Bucket, now: SystemTime) -> Result<Lsn, LakeError> {
+    let objects = bucket.list_objects(PIN_DIRECTORY)?;
+    let records = map_concurrently(&objects, READ_THREAD_COUNT, |object| {
+        bucket.read_record::<Pin>(&object.name)
+    })?;
+    let pins = records.into_iter().flatten().map(|record| record.value);
+    let live_pins = pins.filter(|pin| now < pin.expiry_time);
+    Ok(live_pins.map(|pin| pin.lsn).min().unwrap_or(Lsn::MAX))
+}

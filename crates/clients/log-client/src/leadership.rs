@@ -1,0 +1,186 @@
+//! The launcher's side of a term: the election, and the lease while PostgreSQL starts.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use lakeshared_bucket::Bucket;
+use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
+use lakeshared_net::NetError;
+use lakeshared_types::{Lsn, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::background::spawn_without_signals;
+use crate::event_loop::{EventLoop, build_settings};
+use crate::protocol::{Purpose, open_session};
+use crate::{LogNode, LogRecord, ProposerError};
+
+const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
+const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// What [`crate::Proposer::resume`] needs to continue a term. It holds no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    pub(crate) term: TermHandover,
+    pub(crate) nodes: Vec<LogNode>,
+}
+
+impl Handover {
+    pub fn get_term(&self) -> Term {
+        self.term.ballot.term
+    }
+
+    /// Returns the LSN at which the first appended entry starts.
+    pub fn get_log_end(&self) -> Lsn {
+        self.term.log_end
+    }
+}
+
+/// A won election. A thread renews the lease until a [`crate::Proposer`] resumes the term, another
+/// writer wins, or this value is dropped.
+pub struct Leadership {
+    handover: Handover,
+    config: ClusterConfig,
+    /// The thread stops when this is dropped.
+    is_deposed: Arc<AtomicBool>,
+    lease_thread: JoinHandle<()>,
+}
+
+impl Leadership {
+    /// Blocks until this process has won an election and the log end is committed and announced to
+    /// subscribers. While another writer holds the lease, or no majority is reachable, it retries.
+    pub fn campaign(config: &ClusterConfig) -> Result<Leadership, ProposerError> {
+        let bucket = Bucket::connect(&config.object_store)?;
+        let (mut event_loop, term) = loop {
+            let (settings, writer) = (build_settings(&config.log), WriterId(rand::random()));
+            let record = LogRecord::wait_until_readable(&bucket)?;
+            let proposer = Proposer::new(settings, writer, record.registry.membership);
+            let mut event_loop = EventLoop::new(config, record.nodes, proposer)?;
+            if let Some(term) = win_term(&mut event_loop)? {
+                break (event_loop, term);
+            }
+        };
+        event_loop.send_requests();
+        tracing::info!(term = %term.ballot.term, log_end = %term.log_end, "won an election");
+
+        let nodes = event_loop.list_known_nodes();
+        let is_deposed = Arc::new(AtomicBool::new(false));
+        let flag = Arc::downgrade(&is_deposed);
+        let lease_thread =
+            spawn_without_signals("log-lease", move || renew_lease(event_loop, &flag))?;
+        Ok(Leadership {
+            handover: Handover { term, nodes },
+            config: config.clone(),
+            is_deposed,
+            lease_thread,
+        })
+    }
+
+    pub fn get_handover(&self) -> Handover {
+        self.handover.clone()
+    }
+
+    /// Returns whether the term was lost before it was resumed.
+    pub fn is_deposed(&self) -> bool {
+        self.is_deposed.load(Ordering::Relaxed)
+    }
+
+    /// Lets another writer win at once, instead of after the lease. No process that trusts the
+    /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
+    /// within 0.2 s keeps its lease until it expires.
+    pub fn release(self) {
+        drop(self.is_deposed);
+        // A heartbeat after the release would renew the lease. A panic has been reported already.
+        let _ = self.lease_thread.join();
+        send_to_all_nodes(&self.config, &self.handover, Request::Release);
+    }
+
+    /// Keeps other writers from winning while `action` runs, after the proposer has stopped.
+    pub fn hold_lease_during<T>(&self, action: impl FnOnce() -> T) -> T {
+        let (completion_sender, completion_receiver) = mpsc::channel::<()>();
+        let interval = self.config.log.get_heartbeat_interval();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                while completion_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                    send_to_all_nodes(&self.config, &self.handover, Request::Hold);
+                }
+            });
+            let _completion_sender = completion_sender;
+            action()
+        })
+    }
+}
+
+fn send_to_all_nodes(
+    config: &ClusterConfig,
+    handover: &Handover,
+    build_request: fn(WriterId) -> Request,
+) {
+    let mut nodes = LogNode::list_configured(config);
+    let is_unconfigured = |node: &&LogNode| config.get_node(&node.name).is_err();
+    nodes.extend(handover.nodes.iter().filter(is_unconfigured).cloned());
+    let request = &build_request(handover.term.ballot.writer);
+    std::thread::scope(|scope| {
+        for node in &nodes {
+            scope.spawn(move || {
+                if let Err(error) = send_lease_request(config, node, request) {
+                    tracing::debug!(node.name, %error, ?request, "cannot change the lease");
+                }
+            });
+        }
+    });
+}
+
+fn send_lease_request(
+    config: &ClusterConfig,
+    node: &LogNode,
+    request: &Request,
+) -> Result<(), NetError> {
+    let mut connection = open_session(config, node, Purpose::Propose, LEASE_REQUEST_TIMEOUT)?;
+    connection.sender.send(request)?;
+    let reply = connection
+        .receiver
+        .receive_within::<Reply>(LEASE_REQUEST_TIMEOUT);
+    reply.map(drop)
+}
+
+/// Returns `None` if no known member is reachable, because all of them may have been replaced.
+fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, ProposerError> {
+    let mut diagnosis_time = Instant::now();
+    loop {
+        event_loop.poll(None, Duration::MAX)?;
+        if let Some(term) = event_loop.proposer.hand_over() {
+            return Ok(Some(term));
+        }
+        if event_loop.proposer.is_deposed() {
+            return Err(ProposerError::Deposed);
+        }
+        if diagnosis_time.elapsed() < DIAGNOSIS_INTERVAL {
+            continue;
+        }
+        if !event_loop.has_connection() {
+            tracing::warn!("cannot elect a writer: no log node is reachable");
+            return Ok(None);
+        }
+        if let Some(obstacle) = event_loop.proposer.diagnose_election() {
+            diagnosis_time = Instant::now();
+            tracing::warn!("cannot elect a writer: {obstacle}");
+        }
+    }
+}
+
+fn renew_lease(mut event_loop: EventLoop, is_deposed: &Weak<AtomicBool>) {
+    while is_deposed.strong_count() > 0 && !event_loop.proposer.is_finished() {
+        if let Err(error) = event_loop.poll(None, Duration::MAX) {
+            tracing::error!(%error, "cannot renew the lease");
+            break;
+        }
+    }
+    let was_resumed = event_loop.proposer.is_finished() && !event_loop.proposer.is_deposed();
+    if let Some(is_deposed) = is_deposed.upgrade() {
+        is_deposed.store(!was_resumed, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,36 @@
+//! The log protocol, the writer's proposer and WAL subscriptions.
+//!
+//! - Readers get committed WAL through a [`Subscription`]. Storage and scan nodes get one shard's
+//!   part of it through a [`ShardSubscription`].
+//! - The writer's launcher wins a term with [`Leadership::campaign`] and passes a [`Handover`] to
+//!   the process that appends, which drives a [`Proposer`].
+//! - Operators use [`fetch_node_status`] and [`change_members`].
+
+mod administration;
+mod background;
+mod busy_poll;
+mod clock;
+mod discovery;
+mod event_loop;
+mod home_node;
+mod leadership;
+mod proposer;
+pub mod protocol;
+mod record;
+mod requester;
+mod shard_batch;
+mod subscription;
+
+pub use administration::{MembershipError, change_members, fetch_node_status, list_members};
+pub use background::spawn_without_signals;
+pub use busy_poll::{BusyPoll, get_cpu_count};
+pub use clock::read_boot_clock;
+pub use leadership::{Handover, Leadership};
+pub use proposer::{Proposer, ProposerError, ProposerState};
+pub use protocol::{FilterScope, NodeStatus, WalFilter};
+pub use record::{LogNode, LogRecord};
+pub use requester::LsnRequester;
+pub use shard_batch::{BatchPosition, ShardBatch};
+pub use subscription::{
+    ShardSubscription, Subscription, SubscriptionError, SubscriptionOptions, WalBatch,
+};

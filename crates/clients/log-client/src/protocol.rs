@@ -1,0 +1,146 @@
+//! What log nodes and their clients send to each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeshared_config::ClusterConfig;
+use lakeshared_net::{Connection, NetError, Service};
+use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, ShardId, Term, Xid};
+use serde::{Deserialize, Serialize};
+
+use crate::LogNode;
+
+pub const LOG_SERVICE: Service = Service {
+    name: "log",
+    version: 2,
+};
+
+/// A log node sends a subscriber something at least this often, or once in its `min_interval`.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The first message on a connection.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    /// The node that the client means to reach, so that a wrong address cannot count a node twice.
+    pub node_name: String,
+    pub purpose: Purpose,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Consensus requests and replies follow.
+    Propose,
+    /// The node sends [`Delivery`] messages. The client can send an LSN, which makes the node
+    /// deliver the WAL through it without waiting for `min_interval`.
+    Subscribe {
+        start_lsn: Lsn,
+        min_interval: Duration,
+        filter: Option<WalFilter>,
+    },
+    /// The node answers each LSN with a `LogExcerpt` that starts there or, if that part is trimmed,
+    /// at the start of its log.
+    Fetch,
+    /// The node sends one [`NodeStatus`].
+    Status,
+    /// The node rereads the registry from the object store, and sends one [`NodeStatus`].
+    ReloadRegistry,
+}
+
+/// Selects the records that change pages of some shards, and all records that register no page. A
+/// subscriber can also receive others.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WalFilter {
+    /// The union of [`get_shard_bit`] over the shards.
+    pub shard_bits: u64,
+    pub scope: FilterScope,
+}
+
+/// Shards whose numbers differ by a multiple of 64 receive each other's records.
+pub fn get_shard_bit(shard: ShardId) -> u64 {
+    1 << (shard.0 % 64)
+}
+
+impl WalFilter {
+    pub fn new(shards: impl IntoIterator<Item = ShardId>, scope: FilterScope) -> WalFilter {
+        let shard_bits = shards
+            .into_iter()
+            .fold(0, |bits, shard| bits | get_shard_bit(shard));
+        WalFilter { shard_bits, scope }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FilterScope {
+    /// All of the shard's pages, and the sizes of all forks.
+    Pages,
+    /// Only main forks, without the records of the built-in index types.
+    Tables,
+}
+
+/// Consecutive records that a filter removed. Distances are smaller on the wire than LSNs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkippedRun {
+    /// The position in the batch's bytes from which the run was removed.
+    pub offset: u64,
+    pub byte_count: u64,
+    /// From the start of the record before the run to the start of the run.
+    pub previous_record_distance: u64,
+    /// From the start of the run's last record to the end of the run.
+    pub last_record_distance: u64,
+    pub newest_xid: Xid,
+    /// The size to which the last record extends a fork.
+    pub extension: Option<(ForkId, BlockNumber)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Delivery {
+    Members(Vec<LogNode>),
+    Batch {
+        start_lsn: Lsn,
+        /// The raw WAL from `start_lsn`, without `skipped_runs`.
+        bytes: Bytes,
+        skipped_runs: Vec<SkippedRun>,
+        oldest_snapshot_lsn: Lsn,
+    },
+    /// There is nothing new.
+    Keepalive,
+    /// The node is behind the writer, or does not hear from one. Another node may have more.
+    Lagging,
+    Trimmed {
+        log_start_lsn: Lsn,
+    },
+    /// Part of a large batch, which ends with the next `Batch` that is not empty.
+    Fragment {
+        start_lsn: Lsn,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub term: Term,
+    pub generation: Generation,
+    pub start_lsn: Lsn,
+    pub flush_lsn: Lsn,
+    /// The LSN through which subscribers are served.
+    pub commit_lsn: Lsn,
+    pub is_verified: bool,
+    /// Segments that failed their checksums and are not repaired yet.
+    pub corrupt_segment_count: usize,
+    /// The node has at most `writer.min_log_reserve_mib` of space for WAL.
+    pub is_disk_full: bool,
+}
+
+/// Connects to `node` and sends [`Hello`]. `timeout` bounds each step.
+pub fn open_session(
+    config: &ClusterConfig,
+    node: &LogNode,
+    purpose: Purpose,
+    timeout: Duration,
+) -> Result<Connection, NetError> {
+    let (address, secret) = (node.resolve_address(config), &config.cluster_secret.0);
+    let mut connection = Connection::connect(address, LOG_SERVICE, secret, timeout)?;
+    let node_name = node.name.clone();
+    connection.sender.send(&Hello { node_name, purpose })?;
+    Ok(connection)
+}

@@ -1,0 +1,353 @@
+//! The index with which single heap pages are decoded from a few small parts of an image.
+//!
+//! It has the same purpose as Parquet's offset index. It also has a checksum for each Parquet page,
+//! the rows of each heap page and the descriptor, so a read needs neither the footer nor page headers.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crc_fast::crc32_iscsi as compute_crc32c;
+use lakeshared_types::{BlockNumber, Page, TableDescriptor};
+use parquet::basic::{Compression, Encoding, PageType};
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::file::serialized_reader::SerializedPageReader;
+use serde::{Deserialize, Serialize};
+
+use crate::column_pages::{PageDecoder, PageKind};
+use crate::decoder::PageRows;
+use crate::encodings::take_prefix;
+use crate::error::{Result, report_invalid};
+use crate::file::FORMAT_VERSION;
+use crate::plain::PlainColumn;
+use crate::schema::{FileColumn, Hidden, list_file_columns};
+
+/// The index holds a copy of each distinct page of up to this size, which saves a read for every
+/// column that is nearly constant.
+const MAX_INLINE_BYTES: usize = 64;
+/// The columns that only scans read.
+const SCAN_COLUMNS: [Hidden; 4] = [
+    Hidden::Visible,
+    Hidden::Block,
+    Hidden::PendingInserter,
+    Hidden::PendingDeleter,
+];
+
+thread_local! {
+    static DECODER: RefCell<PageDecoder> = RefCell::default();
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImagePart {
+    pub offset: u64,
+    pub byte_count: u32,
+    /// The CRC-32C of the bytes.
+    #[serde(with = "postcard::fixint::le")]
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Location {
+    /// An index into `StoredIndex::inline_pages`.
+    Inline(u32),
+    File(ImagePart),
+}
+
+/// One Parquet page, without its header.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct ColumnPage {
+    kind: PageKind,
+    value_count: u16,
+    location: Location,
+    /// The number of the column's rows through this page.
+    #[serde(skip)]
+    end_row: u32,
+    /// The index of the last dictionary among the pages through this one.
+    #[serde(skip)]
+    dictionary_index: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeapPage {
+    row_count: u16,
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u32,
+    /// The number of rows through this page.
+    #[serde(skip)]
+    end_row: u32,
+}
+
+impl HeapPage {
+    pub(crate) fn new(page: &Page, row_count: usize) -> HeapPage {
+        HeapPage {
+            row_count: row_count as u16,
+            checksum: compute_crc32c(page),
+            end_row: 0,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredIndex {
+    format_version: u32,
+    descriptor: TableDescriptor,
+    first_block: BlockNumber,
+    heap_pages: Vec<HeapPage>,
+    /// Each column's pages in file order, over all row groups.
+    columns: Vec<Vec<ColumnPage>>,
+    inline_pages: Vec<Bytes>,
+}
+
+/// `content` is a file with `row_groups`.
+pub(crate) fn encode_page_index(
+    content: &Bytes,
+    row_groups: &[RowGroupMetaData],
+    descriptor: &TableDescriptor,
+    first_block: BlockNumber,
+    heap_pages: Vec<HeapPage>,
+) -> Result<Vec<u8>> {
+    let mut index = StoredIndex {
+        format_version: FORMAT_VERSION,
+        descriptor: descriptor.clone(),
+        first_block,
+        heap_pages,
+        columns: vec![Vec::new(); list_file_columns(descriptor, FORMAT_VERSION).len()],
+        inline_pages: Vec::new(),
+    };
+    let mut inline_indexes = HashMap::new();
+    for row_group in row_groups {
+        for (chunk, pages) in row_group.columns().iter().zip(&mut index.columns) {
+            for (mut page, payload) in list_chunk_pages(content, chunk)? {
+                if payload.len() <= MAX_INLINE_BYTES {
+                    let inline_index = inline_indexes.entry(payload.clone()).or_insert_with(|| {
+                        index.inline_pages.push(payload);
+                        index.inline_pages.len() as u32 - 1
+                    });
+                    page.location = Location::Inline(*inline_index);
+                }
+                pages.push(page);
+            }
+        }
+    }
+    postcard::to_stdvec(&index).map_err(report_invalid)
+}
+
+/// Returns each page with its compressed payload.
+fn list_chunk_pages(
+    content: &Bytes,
+    chunk: &ColumnChunkMetaData,
+) -> Result<Vec<(ColumnPage, Bytes)>> {
+    // The library does not tell where a payload is. It returns the stored bytes if the chunk claims
+    // to be uncompressed, and their first occurrence after the previous payload is as good as any.
+    let raw_chunk = chunk
+        .clone()
+        .into_builder()
+        .set_compression(Compression::UNCOMPRESSED)
+        .build()?;
+    let row_count = chunk.num_values() as usize;
+    let mut position = chunk.byte_range().0 as usize;
+    let mut pages = Vec::new();
+    for page in SerializedPageReader::new(Arc::new(content.clone()), &raw_chunk, row_count, None)? {
+        let page = page?;
+        let payload = page.buffer().clone();
+        let header_length = memchr::memmem::find(&content[position..], &payload);
+        position += header_length.ok_or_else(|| report_invalid("a page is not in its file"))?;
+        let part = ImagePart {
+            offset: position as u64,
+            byte_count: payload.len() as u32,
+            checksum: compute_crc32c(&payload),
+        };
+        position += payload.len();
+        let column_page = ColumnPage {
+            kind: match (page.page_type(), page.encoding()) {
+                (PageType::DICTIONARY_PAGE, _) => PageKind::Dictionary,
+                (PageType::DATA_PAGE, Encoding::PLAIN) => PageKind::Plain,
+                (PageType::DATA_PAGE, Encoding::DELTA_BINARY_PACKED) => PageKind::Delta,
+                (PageType::DATA_PAGE, Encoding::RLE_DICTIONARY) => PageKind::DictionaryIndexes,
+                other => return Err(report_invalid(format!("a page is a {other:?}"))),
+            },
+            value_count: page.num_values().try_into().map_err(report_invalid)?,
+            location: Location::File(part),
+            end_row: 0,
+            dictionary_index: 0,
+        };
+        pages.push((column_page, payload));
+    }
+    Ok(pages)
+}
+
+/// A parsed index. Threads can use it concurrently.
+pub struct PageIndex {
+    stored: StoredIndex,
+    columns: Vec<FileColumn>,
+}
+
+impl PageIndex {
+    /// `content` is the bytes in [`crate::EncodedImage::index_range`], which the caller has verified.
+    pub fn parse(content: &[u8]) -> Result<PageIndex> {
+        let mut stored: StoredIndex = postcard::from_bytes(content).map_err(report_invalid)?;
+        let version = stored.format_version;
+        if version != FORMAT_VERSION {
+            return Err(report_invalid(format!(
+                "its index has format version {version}, but this release reads {FORMAT_VERSION}"
+            )));
+        }
+        let columns = list_file_columns(&stored.descriptor, version);
+        let mut row_count = 0_u32;
+        for page in &mut stored.heap_pages {
+            row_count = row_count.saturating_add(page.row_count.into());
+            page.end_row = row_count;
+        }
+        let mut is_valid = columns.len() == stored.columns.len()
+            && row_count < u32::MAX
+            && stored.heap_pages.iter().all(|page| page.row_count > 0);
+        for pages in &mut stored.columns {
+            let (mut end_row, mut dictionary_index) = (0_u32, 0);
+            for (page, index) in pages.iter_mut().zip(0..) {
+                if page.kind == PageKind::Dictionary {
+                    dictionary_index = index;
+                }
+                page.dictionary_index = dictionary_index;
+                end_row = end_row.saturating_add(page.get_row_count());
+                page.end_row = end_row;
+            }
+            is_valid &= end_row == row_count;
+        }
+        if !is_valid {
+            return Err(report_invalid(
+                "its index has inconsistent row or column counts",
+            ));
+        }
+        Ok(PageIndex { stored, columns })
+    }
+
+    /// Returns the approximate memory use.
+    pub fn get_byte_count(&self) -> usize {
+        const BYTES_PER_COLUMN: usize = 512;
+        let stored = &self.stored;
+        let get_column_bytes = |pages: &Vec<ColumnPage>| size_of_val(&**pages) + BYTES_PER_COLUMN;
+        stored.columns.iter().map(get_column_bytes).sum::<usize>()
+            + size_of_val(&*stored.heap_pages)
+            + stored.inline_pages.len() * (size_of::<Bytes>() + MAX_INLINE_BYTES)
+    }
+
+    /// Fills `pages` from page `first_index` of the image on. `read_parts` is called once, and must
+    /// return the verified bytes of each part.
+    pub fn read_pages<E: From<crate::ImageError>>(
+        &self,
+        first_index: usize,
+        pages: &mut [Page],
+        read_parts: impl FnOnce(&[ImagePart]) -> std::result::Result<Vec<Bytes>, E>,
+    ) -> std::result::Result<(), E> {
+        let indexes = first_index..first_index.saturating_add(pages.len());
+        let heap_pages = self.stored.heap_pages.get(indexes.clone());
+        let heap_pages =
+            heap_pages.ok_or_else(|| report_invalid(format!("it lacks pages {indexes:?}")))?;
+        let (Some(first), Some(last)) = (heap_pages.first(), heap_pages.last()) else {
+            return Ok(());
+        };
+        let rows = first.end_row - u32::from(first.row_count)..last.end_row;
+        let attribute_count = self.stored.descriptor.columns.len();
+        let scan_columns = SCAN_COLUMNS.map(|column| attribute_count + column as usize);
+        let mut selection = Vec::with_capacity(2 * self.columns.len());
+        for (index, pages) in self.stored.columns.iter().enumerate() {
+            if !scan_columns.contains(&index) {
+                selection.extend(select_pages(pages, &rows).map(|page| (index, page)));
+            }
+        }
+        let mut parts = Vec::with_capacity(selection.len());
+        parts.extend(
+            selection
+                .iter()
+                .filter_map(|(_, page)| match page.location {
+                    Location::File(part) => Some(part),
+                    Location::Inline(_) => None,
+                }),
+        );
+        let contents = read_parts(&parts)?;
+        let page_rows = DECODER.with_borrow_mut(|decoder| {
+            self.decode_columns(decoder, &selection, &rows, &contents)
+        })?;
+        for ((index, heap_page), page) in indexes.zip(heap_pages).zip(pages) {
+            let block = self.stored.first_block.wrapping_add(index as u32);
+            let end_row = (heap_page.end_row - rows.start) as usize;
+            page.fill(0);
+            page_rows.rebuild_page(
+                block,
+                end_row - usize::from(heap_page.row_count)..end_row,
+                page,
+            )?;
+            if compute_crc32c(page) != heap_page.checksum {
+                return Err(report_invalid(format!("block {block} fails its checksum")).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// `selection` has pages with their column indexes, and `contents` the parts of those in the file.
+    fn decode_columns(
+        &self,
+        decoder: &mut PageDecoder,
+        selection: &[(usize, &ColumnPage)],
+        rows: &Range<u32>,
+        contents: &[Bytes],
+    ) -> Result<PageRows> {
+        let (mut selection, mut contents) = (selection.iter().peekable(), contents.iter());
+        PageRows::read(&self.stored.descriptor, &self.columns, |index| {
+            let column = &self.columns[index];
+            let mut output = PlainColumn::new(column.codec.get_physical_type());
+            while let Some((_, page)) = selection.next_if(|entry| entry.0 == index) {
+                let content = match page.location {
+                    Location::File(_) => contents.next(),
+                    Location::Inline(index) => self.stored.inline_pages.get(index as usize),
+                };
+                let content = content.ok_or_else(|| report_invalid("a page is missing"))?;
+                let mut rows = rows.start as usize..rows.end as usize;
+                take_prefix(&mut rows, (page.end_row - page.get_row_count()) as usize);
+                let rows = take_prefix(&mut rows, page.get_row_count() as usize);
+                decoder.decode_page(column, page.kind, content, rows, &mut output)?;
+            }
+            Ok(output)
+        })
+    }
+}
+
+impl ColumnPage {
+    fn get_row_count(&self) -> u32 {
+        match self.kind {
+            PageKind::Dictionary => 0,
+            _ => self.value_count.into(),
+        }
+    }
+}
+
+/// Returns the pages that hold `rows`, which must exist, with the dictionaries that they use.
+fn select_pages<'a>(
+    pages: &'a [ColumnPage],
+    rows: &Range<u32>,
+) -> impl Iterator<Item = &'a ColumnPage> {
+    // Pages have nearly equal row counts, so interpolation touches fewer cache lines than bisection.
+    let row_count = pages[pages.len() - 1].end_row as usize;
+    let estimate = rows.start as usize * pages.len() / row_count;
+    let find_page = |row: u32| {
+        let later_count = pages[..estimate]
+            .iter()
+            .rev()
+            .take_while(|page| row < page.end_row)
+            .count();
+        estimate - later_count
+            + pages[estimate..]
+                .iter()
+                .take_while(|page| page.end_row <= row)
+                .count()
+    };
+    let (first_index, last_index) = (find_page(rows.start), find_page(rows.end - 1));
+    let first_page = &pages[first_index];
+    let dictionary = (first_page.kind == PageKind::DictionaryIndexes)
+        .then(|| &pages[first_page.dictionary_index as usize]);
+    dictionary
+        .into_iter()
+        .chain(&pages[first_index..=last_index])
+}

@@ -1,0 +1,44 @@
+//! PostgreSQL state outside relation pages: transaction status, counters and relation sizes.
+//!
+//! [`read_data_directory`] creates a [`SystemState`], [`SystemState::apply`] advances it by one WAL
+//! record, [`SystemState::list_chunks`] and [`SystemState::encode_base_backup`] serialize it, and
+//! [`SystemState::write_start_files`] turns it into a writer's data directory.
+
+mod apply;
+mod buffer_list;
+mod changes;
+mod chunks;
+mod compression;
+mod control;
+mod creations;
+mod error;
+mod identity;
+mod import;
+mod layout;
+mod multixact;
+mod origins;
+mod relations;
+mod slots;
+mod slru;
+mod start_files;
+mod state;
+mod stored_files;
+#[cfg(test)]
+mod tests;
+mod transactions;
+mod unlogged_lsn;
+mod versioned;
+
+pub use apply::is_status_truncation;
+pub use buffer_list::{BufferGroup, BufferList};
+pub use changes::StateChange;
+pub use chunks::Chunk;
+pub use compression::decompress_lz4;
+pub use control::Counters;
+pub use creations::AbortRecords;
+pub use error::StateError;
+pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};
+pub use relations::{ForkState, RelationState};
+pub use state::{Effect, SystemState};
+pub use transactions::TransactionStatus;
+pub use unlogged_lsn::{read_unlogged_lsn, write_unlogged_lsn};

@@ -1,0 +1,134 @@
+//! WAL streaming and commit visibility in LSN order. `docs/internals/writer.md` describes the protocol.
+
+mod bulk_rate;
+mod busy_backend;
+mod change_estimates;
+mod ffi;
+mod huge_pages;
+mod lease;
+mod limits;
+mod prewarm;
+mod publisher;
+mod shared;
+mod shutdown;
+mod slot;
+mod snapshot;
+mod streamer;
+mod system_settings;
+mod throttle;
+mod wait;
+mod wal_reader;
+mod wal_writeback;
+
+use std::sync::OnceLock;
+
+use anyhow::Context;
+use lakeshared_config::{NodeContext, WriterSettings};
+use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
+use pgrx::prelude::*;
+
+use crate::ffi::CommitHooks;
+pub use crate::lease::read_leased_visible_lsn;
+pub use crate::limits::is_write_limit_reached;
+use crate::shared::Shared;
+
+/// About 10 µs, which is less than a sleep and a wake-up cost. See journal/commit-throughput.md.
+const LOCK_SPIN_COUNT: i32 = 500;
+
+static COMMIT_HOOKS: CommitHooks = CommitHooks {
+    get_flushed_lsn: wait::get_flushed_lsn,
+    wait_for_flush: wait::wait_for_flush,
+    begin_commit: wait::begin_commit,
+    finish_commit: wait::finish_commit,
+    get_snapshot_lsn: snapshot::get_snapshot_lsn,
+    check_snapshot: lease::check_lease,
+    import_snapshot: snapshot::import_snapshot,
+    wal_inserted: throttle::observe_insertion,
+    process_interrupts: throttle::process_interrupts,
+    shut_down: shutdown::write_last_checkpoint,
+    store_settings: system_settings::store_settings,
+    begin_autovacuum: change_estimates::estimate_lost_counters,
+};
+
+struct Installation {
+    node: &'static NodeContext,
+    previous_request_hook: pg_sys::shmem_request_hook_type,
+    previous_startup_hook: pg_sys::shmem_startup_hook_type,
+}
+
+static INSTALLATION: OnceLock<Installation> = OnceLock::new();
+
+/// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
+pub fn install_hooks(node: &'static NodeContext) {
+    // SAFETY: the postmaster has one thread, and has not forked yet.
+    unsafe {
+        // The logical replication launcher takes the first worker slot.
+        if pg_sys::max_worker_processes < 2 {
+            error!("max_worker_processes must be at least 2");
+        }
+        INSTALLATION.get_or_init(|| Installation {
+            node,
+            previous_request_hook: pg_sys::shmem_request_hook,
+            previous_startup_hook: pg_sys::shmem_startup_hook,
+        });
+        pg_sys::shmem_request_hook = Some(request_shared_memory);
+        pg_sys::shmem_startup_hook = Some(initialize_shared_memory);
+        pg_sys::RegisterXactCallback(
+            Some(throttle::handle_transaction_event),
+            std::ptr::null_mut(),
+        );
+    }
+    bulk_rate::define_setting();
+    busy_backend::define_settings();
+    let builder = BackgroundWorkerBuilder::new("lakeshared streamer")
+        .set_library("lakeshared")
+        .set_function("lakeshared_run_streamer")
+        .enable_shmem_access(None)
+        .set_start_time(BgWorkerStartTime::RecoveryFinished)
+        .set_restart_time(None);
+    let mut worker: pg_sys::BackgroundWorker = (&builder).into();
+    worker.bgw_flags |= ffi::BGWORKER_FLUSHES_WAL;
+    // SAFETY: PostgreSQL copies the structure.
+    unsafe { pg_sys::RegisterBackgroundWorker(&mut worker) };
+}
+
+/// Returns the end of the WAL of earlier writers.
+pub fn get_term_start_lsn() -> lakeshared_types::Lsn {
+    shared::get_shared().handover.get_log_end()
+}
+
+fn get_installation() -> &'static Installation {
+    INSTALLATION.get().expect("install_hooks has run")
+}
+
+#[pg_guard]
+extern "C-unwind" fn request_shared_memory() {
+    // SAFETY: PostgreSQL calls this at the stage at which both calls are allowed.
+    unsafe {
+        if let Some(hook) = get_installation().previous_request_hook {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| hook());
+        }
+        pg_sys::RequestAddinShmemSpace(shared::get_shared_memory_size());
+    }
+}
+
+#[pg_guard]
+extern "C-unwind" fn initialize_shared_memory() {
+    if let Err(error) = create_shared_state(get_installation().node) {
+        error!("{error:#}");
+    }
+    // SAFETY: the postmaster has not forked yet, and the hooks' shared state now exists.
+    unsafe {
+        ffi::commit_hooks = &COMMIT_HOOKS;
+        ffi::lwlock_spin_count = LOCK_SPIN_COUNT;
+        if let Some(hook) = get_installation().previous_startup_hook {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| hook());
+        }
+    }
+}
+
+fn create_shared_state(node: &'static NodeContext) -> anyhow::Result<()> {
+    let variable = WriterSettings::HANDOVER_VARIABLE;
+    let handover = std::env::var(variable).with_context(|| format!("cannot read {variable}"))?;
+    Shared::create(&node.config, serde_json::from_str(&handover)?)
+}

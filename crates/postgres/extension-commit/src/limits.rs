@@ -1,0 +1,105 @@
+//! Derives the LSNs at which writes wait from the progress of storage and the log's free space.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use lakeshared_config::ClusterConfig;
+use lakeshared_log_client::spawn_without_signals;
+use lakeshared_storage_client::ProgressMonitor;
+
+use crate::shared::{Shared, get_shared};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A shard that does not answer keeps its last position, so its lag grows.
+struct ShardProgress {
+    applied_lsn: AtomicU64,
+    covered_lsn: AtomicU64,
+    /// Zero while the shard's followers have no memory for more WAL, and otherwise `u64::MAX`.
+    accepted_lsn: AtomicU64,
+}
+
+pub(crate) struct WriteLimits {
+    shared: &'static Shared,
+    shards: Arc<[ShardProgress]>,
+}
+
+impl WriteLimits {
+    /// Starts a thread that polls storage. It never calls PostgreSQL.
+    pub(crate) fn start(shared: &'static Shared) -> std::io::Result<WriteLimits> {
+        let create_progress = |_| ShardProgress {
+            applied_lsn: shared.handover.get_log_end().0.into(),
+            covered_lsn: shared.handover.get_log_end().0.into(),
+            accepted_lsn: u64::MAX.into(),
+        };
+        let shards: Arc<[_]> = shared
+            .config
+            .shard_map
+            .list_shards()
+            .map(create_progress)
+            .collect();
+        let thread_shards = shards.clone();
+        spawn_without_signals("storage-monitor", move || {
+            monitor_storage(shared.config, &thread_shards)
+        })?;
+        Ok(WriteLimits { shared, shards })
+    }
+
+    pub(crate) fn update(&self, log_free_bytes: u64) {
+        let log_full_lsn = self.shared.get_visible_lsn().saturating_add(log_free_bytes);
+        let compute_limit = |limits_mib: [u32; 3]| {
+            let [ingest_lag, publication_lag, log_reserve] =
+                limits_mib.map(|mib| u64::from(mib) << 20);
+            (self.shards.iter())
+                .flat_map(|shard| {
+                    [
+                        shard.applied_lsn.load(Relaxed) + ingest_lag,
+                        shard.covered_lsn.load(Relaxed) + publication_lag,
+                        shard.accepted_lsn.load(Relaxed),
+                    ]
+                })
+                .fold(log_full_lsn.saturating_sub(log_reserve), u64::min)
+        };
+        let (settings, positions) = (&self.shared.config.writer, self.shared.positions);
+        let write_limit = compute_limit([
+            settings.max_ingest_lag_mib,
+            settings.max_publication_lag_mib,
+            settings.min_log_reserve_mib,
+        ]);
+        let bulk_limit = compute_limit([
+            settings.bulk_ingest_lag_mib,
+            settings.bulk_publication_lag_mib,
+            settings.bulk_log_reserve_mib,
+        ]);
+        positions.write_limit_lsn.store(write_limit, Relaxed);
+        positions
+            .bulk_limit_lsn
+            .store(bulk_limit.min(write_limit), Relaxed);
+    }
+}
+
+/// Returns whether every write now waits, and fails after `writer.backpressure_timeout`.
+pub fn is_write_limit_reached() -> bool {
+    // SAFETY: any process of a running writer can read the insert position.
+    let insert_lsn = unsafe { pgrx::pg_sys::GetXLogInsertRecPtr() };
+    insert_lsn > get_shared().positions.write_limit_lsn.load(Relaxed)
+}
+
+fn monitor_storage(config: &ClusterConfig, shards: &[ShardProgress]) -> ! {
+    let mut monitor = ProgressMonitor::new(config);
+    loop {
+        monitor.poll_nodes();
+        for best in monitor.list_best_progress() {
+            let Some(progress) = shards.get(usize::from(best.shard.0)) else {
+                continue;
+            };
+            let accepted_lsn = if best.is_backlogged { 0 } else { u64::MAX };
+            progress.applied_lsn.fetch_max(best.applied_lsn.0, Relaxed);
+            progress.covered_lsn.store(best.covered_lsn.0, Relaxed);
+            progress.accepted_lsn.store(accepted_lsn, Relaxed);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}

@@ -1,0 +1,146 @@
+//! Refills the shared buffers of a new writer with the pages that its predecessor held.
+//!
+//! The streamer's process publishes the list of cached pages in the object store. At start, a leader
+//! process downloads it, and runs loaders in one database after another. The list is only a hint:
+//! every page is read like any other, under its relation's lock. See journal/writer-prewarm.md.
+
+mod loader;
+mod publication;
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_log_client::spawn_without_signals;
+use lakeshared_pgstate::BufferList;
+use pgrx::bgworkers::{
+    BackgroundWorkerBuilder, BackgroundWorkerStatus, BgWorkerStartTime, DynamicBackgroundWorker,
+};
+use pgrx::prelude::*;
+
+use crate::ffi::{die, exit_if_postmaster_died};
+use crate::shared::{Shared, get_shared};
+
+const OBJECT_NAME: &str = "hints/writer-buffers";
+/// The leader's copy of the object, for the loaders.
+const FILE_NAME: &str = "lakeshared_buffer_list";
+/// A database with fewer cached pages (32 MB) warms up within a second by itself.
+const MIN_PAGE_COUNT: usize = 4096;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(crate) struct PrewarmState {
+    /// While this is set, the buffers are not worth publishing.
+    is_running: AtomicBool,
+    /// How many buffers the loaders are about to fill.
+    pub(crate) page_count: AtomicUsize,
+    /// The index of the next group that a loader claims.
+    next_group: AtomicUsize,
+}
+
+/// The streamer calls this once.
+pub(crate) fn start_prewarming(shared: &'static Shared) -> std::io::Result<()> {
+    if shared.config.writer.prewarm_workers > 0 {
+        start_worker("lakeshared_run_prewarm_leader", 0, 0);
+        spawn_without_signals("buffer-list", move || publication::publish_lists(shared))?;
+    }
+    Ok(())
+}
+
+/// Returns `None` if no worker slot is free.
+fn start_worker(
+    function: &str,
+    argument: usize,
+    notified_pid: i32,
+) -> Option<DynamicBackgroundWorker> {
+    BackgroundWorkerBuilder::new("lakeshared prewarm")
+        .set_library("lakeshared")
+        .set_function(function)
+        .enable_spi_access()
+        .set_start_time(BgWorkerStartTime::RecoveryFinished)
+        .set_argument(Some(argument.into()))
+        .set_notify_pid(notified_pid)
+        .load_dynamic()
+        .ok()
+}
+
+fn accept_signals() {
+    // SAFETY: `die` is PostgreSQL's handler for backends, which defers the exit to an interrupt check.
+    unsafe {
+        pg_sys::pqsignal(libc::SIGTERM, Some(die));
+        pg_sys::BackgroundWorkerUnblockSignals();
+    }
+}
+
+fn wait_until(is_done: impl Fn() -> bool) {
+    while !is_done() {
+        check_for_interrupts!();
+        exit_if_postmaster_died();
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+#[unsafe(no_mangle)]
+#[pg_guard]
+extern "C-unwind" fn lakeshared_run_prewarm_leader(_argument: pg_sys::Datum) {
+    extern "C-unwind" fn handle_exit(_code: i32, _argument: pg_sys::Datum) {
+        get_shared()
+            .positions
+            .prewarm
+            .is_running
+            .store(false, SeqCst);
+    }
+    // SAFETY: the callback has the required signature.
+    unsafe { pg_sys::before_shmem_exit(Some(handle_exit), pg_sys::Datum::null()) };
+    get_shared()
+        .positions
+        .prewarm
+        .is_running
+        .store(true, SeqCst);
+    accept_signals();
+    if let Err(error) = load_databases(get_shared()) {
+        warning!("could not prewarm the shared buffers: {error:#}");
+    }
+}
+
+fn load_databases(shared: &'static Shared) -> anyhow::Result<()> {
+    let download = spawn_without_signals("download", || {
+        Bucket::connect(&shared.config.object_store)?.get_object(OBJECT_NAME)
+    })?;
+    wait_until(|| download.is_finished());
+    let object = match download.join().expect("the download does not panic") {
+        Err(BucketError::NotFound { .. }) => return Ok(()),
+        result => result?,
+    };
+    let list = BufferList::decode_object(&object)?;
+    std::fs::write(FILE_NAME, object)?;
+    let state = &shared.positions.prewarm;
+    state.page_count.store(list.count_pages(), SeqCst);
+    let mut end_index = 0;
+    for groups in list
+        .groups
+        .chunk_by(|left, right| left.get_database() == right.get_database())
+    {
+        let start_index = end_index;
+        end_index += groups.len();
+        let page_count: usize = groups.iter().map(|group| group.count_pages()).sum();
+        // Database 0 holds the shared catalogs.
+        if page_count < MIN_PAGE_COUNT || groups[0].get_database() == 0 {
+            continue;
+        }
+        state.next_group.store(start_index, SeqCst);
+        let pid = std::process::id().cast_signed();
+        let loaders: Vec<_> = (0..shared.config.writer.prewarm_workers)
+            .map_while(|_| start_worker("lakeshared_run_prewarm_loader", end_index, pid))
+            .collect();
+        let has_stopped = |loader: &DynamicBackgroundWorker| {
+            matches!(loader.pid(), Err(BackgroundWorkerStatus::Stopped))
+        };
+        wait_until(|| loaders.iter().all(has_stopped));
+    }
+    log!(
+        "finished prewarming from a list of {} pages",
+        list.count_pages()
+    );
+    Ok(())
+}

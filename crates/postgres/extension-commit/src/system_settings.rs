@@ -1,0 +1,52 @@
+//! Makes `ALTER SYSTEM` durable.
+
+use std::ffi::{CStr, CString, OsStr, c_char};
+use std::os::unix::ffi::OsStrExt;
+
+use lakeshared_config::WriterSettings;
+use lakeshared_extension_pages::stored_files::{flush_through, store_file};
+use pgrx::prelude::*;
+
+use crate::lease::wait_for_lease;
+
+/// Returns once a log majority holds the contents of `path` as `postgresql.auto.conf`.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn store_settings(path: *const c_char) {
+    // SAFETY: PostgreSQL passes a C string.
+    let path = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
+    let contents = std::fs::read(path)
+        .unwrap_or_else(|error| error!("could not read {}: {error}", path.display()));
+    String::from_utf8_lossy(&contents)
+        .lines()
+        .for_each(check_line);
+    wait_for_lease();
+    flush_through(store_file(WriterSettings::SYSTEM_SETTINGS_FILE, &contents));
+}
+
+/// Raises an error if `line` changes a setting that the launcher's command line would override.
+fn check_line(line: &str) {
+    let Some((name, value)) = line.split_once(" = ") else {
+        return;
+    };
+    let c_name = CString::new(name).unwrap_or_default();
+    // SAFETY: the name outlives the calls, and a setting that exists has a value.
+    let fixed_value = unsafe {
+        let setting =
+            pg_sys::find_option(c_name.as_ptr(), false, true, pg_sys::PGERROR as i32).as_ref();
+        if setting.is_none_or(|setting| setting.source != pg_sys::GucSource::PGC_S_ARGV) {
+            return;
+        }
+        CStr::from_ptr(pg_sys::GetConfigOption(c_name.as_ptr(), false, false)).to_string_lossy()
+    };
+    // The launcher merges the libraries into its command line.
+    if name != "shared_preload_libraries"
+        && !value.trim_matches('\'').eq_ignore_ascii_case(&fixed_value)
+    {
+        let message = format!("parameter \"{name}\" must be \"{fixed_value}\" on this writer");
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_CANT_CHANGE_RUNTIME_PARAM,
+            message
+        );
+    }
+}

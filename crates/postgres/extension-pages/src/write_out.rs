@@ -1,0 +1,90 @@
+//! What happens instead of writing a page.
+
+use lakeshared_pgformat::page::{
+    MAX_UNLOGGED_PAGE_LSN, PAGE_HEADER_SIZE, PageHeader, get_line_pointer,
+};
+use lakeshared_types::{Fork, PAGE_SIZE, Page, PageId};
+use pgrx::pg_sys;
+
+use crate::shared_state::get_shared_state;
+use crate::wal::{self, is_all_zeros};
+use crate::written_lsn::LsnKey;
+
+/// The special space of a sequence page: `SEQ_MAGIC` and padding.
+const SEQUENCE_SPECIAL_SPACE: [u8; 8] = 0x1717_u64.to_le_bytes();
+const SEQUENCE_TUPLE_SIZE: usize = 41;
+/// The position of `log_cnt` in a sequence tuple.
+const LOG_COUNT_OFFSET: usize = 32;
+
+/// Makes the page's current contents readable from storage.
+///
+/// # Safety
+/// `buffer` must point to a page that is private or share-locked.
+pub unsafe fn write_page(page_id: PageId, buffer: *mut Page) {
+    // SAFETY: under a share lock, the header fields that are used here do not change.
+    let header = PageHeader::read(unsafe { &*buffer });
+    // SAFETY: the caller's guarantee.
+    let lsn = match unsafe { copy_unlogged_page(page_id, buffer, &header) } {
+        Some(mut page) => wal::log_verbatim_page(page_id, &mut page),
+        None => header.lsn,
+    };
+    let written_lsns = &get_shared_state().written_lsns;
+    written_lsns.advance(LsnKey::Page(page_id), lsn);
+}
+
+/// Returns a copy of the page if it has changes, other than hints, that the WAL lacks.
+unsafe fn copy_unlogged_page(
+    page_id: PageId,
+    buffer: *mut Page,
+    header: &PageHeader,
+) -> Option<Box<Page>> {
+    // SAFETY: concurrent changes are limited to hints, for which any value is valid.
+    let copy_page = || Box::new(unsafe { buffer.read() });
+    if page_id.fork.fork != Fork::Main || header.lsn <= MAX_UNLOGGED_PAGE_LSN {
+        let page = copy_page();
+        let is_empty = is_all_zeros(&page[..])
+            || (page_id.fork.fork == Fork::Main && is_empty_heap_page(&page, header));
+        return (!is_empty).then_some(page);
+    }
+    // SAFETY: the caller's guarantee.
+    unsafe { discard_prelogged_values(page_id, buffer) }.then(copy_page)
+}
+
+/// The heap initializes a new page without logging it, and accepts zeros in its place.
+fn is_empty_heap_page(page: &Page, header: &PageHeader) -> bool {
+    usize::from(header.special) == PAGE_SIZE
+        && usize::from(header.lower) == PAGE_HEADER_SIZE
+        && is_all_zeros(&page[PAGE_HEADER_SIZE..])
+}
+
+/// If `buffer` is a sequence whose WAL is ahead of it, zeroes its `log_cnt` and returns true.
+///
+/// Logging the page then keeps an eviction from skipping values. The buffer can stay in use, and
+/// the zero makes its next `nextval` log again, without which a crash would repeat values.
+unsafe fn discard_prelogged_values(page_id: PageId, buffer: *mut Page) -> bool {
+    // SAFETY: the caller's guarantee.
+    let position = find_log_count(page_id, unsafe { &*buffer });
+    let Some(position) = position.filter(|_| is_shared_buffer(buffer)) else {
+        return false;
+    };
+    // SAFETY: the field is aligned and inside the page. Its users take an exclusive lock, and
+    // only one process at a time writes a buffer out.
+    unsafe { buffer.byte_add(position).cast::<i64>().replace(0) > 0 }
+}
+
+/// Returns the position of `log_cnt` if the page is a sequence.
+fn find_log_count(page_id: PageId, page: &Page) -> Option<usize> {
+    // A GIN page can have the same special space, but not in block 0.
+    let special_space = page.get(usize::from(PageHeader::read(page).special)..)?;
+    if page_id.block != 0 || special_space != SEQUENCE_SPECIAL_SPACE {
+        return None;
+    }
+    let tuple_range = get_line_pointer(page, 1).ok()?.get_range().ok()?;
+    (tuple_range.len() == SEQUENCE_TUPLE_SIZE).then_some(tuple_range.start + LOG_COUNT_OFFSET)
+}
+
+fn is_shared_buffer(buffer: *mut Page) -> bool {
+    // SAFETY: both variables are constant once shared memory exists.
+    let (start, buffer_count) = unsafe { (pg_sys::BufferBlocks.addr(), pg_sys::NBuffers) };
+    (start..start + buffer_count as usize * PAGE_SIZE).contains(&buffer.addr())
+}

@@ -1,0 +1,251 @@
+//! The executor callbacks of ColumnarScan.
+
+mod activity;
+mod catalog;
+mod constants;
+mod deparse;
+mod explain;
+mod hidden_rows;
+mod local_input;
+pub mod rows;
+mod scan;
+mod snapshot;
+mod switch;
+
+use std::ffi::{CStr, c_int};
+use std::fmt::Display;
+use std::ptr;
+
+use lakeshared_plan::ScanError;
+use pgrx::PgMemoryContexts;
+use pgrx::pg_sys::panic::ErrorReport;
+use pgrx::pg_sys::{CustomScanState, Oid, ScanState, TupleTableSlot};
+use pgrx::prelude::*;
+
+use self::scan::ColumnarScan;
+pub use self::switch::install_executor_hooks;
+use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
+use crate::unguarded;
+
+pub const SCAN_NAME: &CStr = c"ColumnarScan";
+
+pub static SCAN_METHODS: SyncWrapper<pg_sys::CustomScanMethods> =
+    SyncWrapper(pg_sys::CustomScanMethods {
+        CustomName: SCAN_NAME.as_ptr(),
+        CreateCustomScanState: Some(create_state),
+    });
+
+static EXECUTION_METHODS: SyncWrapper<pg_sys::CustomExecMethods> =
+    SyncWrapper(pg_sys::CustomExecMethods {
+        CustomName: SCAN_NAME.as_ptr(),
+        BeginCustomScan: Some(begin_scan),
+        ExecCustomScan: Some(fetch_row),
+        EndCustomScan: Some(end_scan),
+        ReScanCustomScan: Some(restart_scan),
+        ExplainCustomScan: Some(explain_scan),
+        MarkPosCustomScan: None,
+        RestrPosCustomScan: None,
+        EstimateDSMCustomScan: None,
+        InitializeDSMCustomScan: None,
+        ReInitializeDSMCustomScan: None,
+        InitializeWorkerCustomScan: None,
+        ShutdownCustomScan: None,
+    });
+
+#[repr(C)]
+struct ColumnarScanState {
+    base: CustomScanState,
+    /// The query's memory context drops it, so an error also closes its connection.
+    scan: *mut ColumnarScan,
+}
+
+/// Lets PostgreSQL read a serialized plan that contains a ColumnarScan.
+pub fn register_scan_methods() {
+    catalog::register_invalidation_callback();
+    // SAFETY: The table is static.
+    unsafe { pg_sys::RegisterCustomScanMethods(&SCAN_METHODS.0) };
+}
+
+fn raise_error(code: PgSqlErrorCode, message: String) -> ! {
+    ErrorReport::new(code, message, "ColumnarScan").report(PgLogLevel::ERROR);
+    unreachable!("an error report does not return")
+}
+
+pub fn raise_required_error(relation_oid: Oid, reason: &dyn Display) -> ! {
+    let name = get_relation_name(relation_oid);
+    raise_error(
+        PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
+        format!(
+            "lakeshared.columnar is \"require\", but \"{name}\" would be scanned from pages: {reason}"
+        ),
+    )
+}
+
+fn raise_scan_error(error: ScanError) -> ! {
+    let code = match &error {
+        ScanError::Sql { sqlstate, message } => {
+            raise_error(parse_sqlstate(sqlstate), message.clone())
+        }
+        ScanError::Refused(_) => PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
+        ScanError::Unavailable(_) => PgSqlErrorCode::ERRCODE_SYSTEM_ERROR,
+        ScanError::Overloaded(_) => PgSqlErrorCode::ERRCODE_INSUFFICIENT_RESOURCES,
+        ScanError::Cancelled => PgSqlErrorCode::ERRCODE_QUERY_CANCELED,
+        ScanError::Internal(_) => PgSqlErrorCode::ERRCODE_INTERNAL_ERROR,
+    };
+    raise_error(code, format!("columnar scan failed: {error}"))
+}
+
+/// `ExecProcNode`. Returns `None` after the last row.
+///
+/// # Safety
+/// `plan` must be initialized, and the caller must follow the rules of [`crate::unguarded`].
+unsafe fn fetch_next_row(plan: Pointer<pg_sys::PlanState>) -> Option<Pointer<TupleTableSlot>> {
+    // SAFETY: The caller guarantees the plan and the absence of destructors.
+    let slot = unsafe {
+        if !plan.read().chgParam.is_null() {
+            unguarded::ExecReScan(plan.as_ptr());
+        }
+        Pointer::from_nullable(plan.read().ExecProcNode?(plan.as_ptr()))
+    };
+    slot.filter(|slot| u32::from(slot.read().tts_flags) & pg_sys::TTS_FLAG_EMPTY == 0)
+}
+
+pub fn is_columnar_scan(node: Pointer<pg_sys::PlanState>) -> bool {
+    // SAFETY: The tag identifies the type of the node.
+    let get_methods = || unsafe { (*node.as_ptr().cast::<CustomScanState>()).methods };
+    node.read().type_ == pg_sys::NodeTag::T_CustomScanState
+        && ptr::eq(get_methods(), &EXECUTION_METHODS.0)
+}
+
+/// Returns the inputs and subplans of `node`, without the row path of a ColumnarScan.
+pub fn list_plan_inputs(node: Pointer<pg_sys::PlanState>) -> Vec<Pointer<pg_sys::PlanState>> {
+    unsafe extern "C-unwind" fn collect(
+        node: *mut pg_sys::PlanState,
+        output: *mut std::ffi::c_void,
+    ) -> bool {
+        // SAFETY: `output` is the vector below, and `node` is part of the tree.
+        unsafe {
+            (*output.cast::<Vec<Pointer<pg_sys::PlanState>>>()).extend(Pointer::from_nullable(node))
+        };
+        false
+    }
+    let mut inputs = Vec::new();
+    // SAFETY: The walker calls `collect` with `inputs` before it returns. No node is running.
+    unsafe {
+        pg_sys::planstate_tree_walker_impl(node.as_ptr(), Some(collect), (&raw mut inputs).cast());
+        if is_columnar_scan(node) {
+            let row_plan = get_scan(node.as_ptr().cast()).row_plan.as_ptr();
+            inputs.retain(|input: &Pointer<_>| input.as_ptr() != row_plan);
+        }
+    }
+    inputs
+}
+
+/// Packs five characters as `MAKE_SQLSTATE` does.
+fn parse_sqlstate(sqlstate: &str) -> PgSqlErrorCode {
+    let digits = sqlstate.bytes().take(5).rev();
+    let code = digits.fold(0, |code, digit| {
+        code << 6 | i32::from(digit.wrapping_sub(b'0') & 0x3F)
+    });
+    code.into()
+}
+
+/// # Safety
+/// `node` must come from `create_state`, and `begin_scan` must have returned.
+unsafe fn get_scan<'a>(node: *mut CustomScanState) -> &'a mut ColumnarScan {
+    // SAFETY: The executor never enters one node twice at the same time.
+    unsafe { &mut *(*node.cast::<ColumnarScanState>()).scan }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn create_state(_plan: *mut pg_sys::CustomScan) -> *mut pg_sys::Node {
+    let mut base = CustomScanState {
+        methods: &EXECUTION_METHODS.0,
+        ..CustomScanState::default()
+    };
+    base.ss.ps.type_ = pg_sys::NodeTag::T_CustomScanState;
+    Pointer::allocate(ColumnarScanState {
+        base,
+        scan: ptr::null_mut(),
+    })
+    .as_ptr()
+    .cast()
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn begin_scan(
+    node: *mut CustomScanState,
+    executor: *mut pg_sys::EState,
+    flags: c_int,
+) {
+    // SAFETY: The node comes from `create_state`, and lives in the query's memory context.
+    unsafe {
+        let scan = ColumnarScan::new(Pointer::new(node), flags);
+        let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
+        (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
+    }
+}
+
+/// This follows the rules of [`crate::unguarded`].
+unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut TupleTableSlot {
+    // SAFETY: The executor has begun the node, which starts with a scan state.
+    unsafe {
+        let scan = get_scan(node);
+        if !scan.is_started() {
+            switch::observe_scan_start(scan.was_started, || scan.start());
+        }
+        match scan.get_row_path_reason() {
+            Some(_) => scan.fetch_from_row_path(),
+            None => unguarded::ExecScan(node.cast(), Some(fetch_scan_row), Some(recheck_scan_row)),
+        }
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn fetch_scan_row(node: *mut ScanState) -> *mut TupleTableSlot {
+    // SAFETY: `fetch_row` passed the node.
+    unsafe {
+        get_scan(node.cast()).store_next_row();
+        (*node).ss_ScanTupleSlot
+    }
+}
+
+/// A ColumnarScan never reads a table with row marks, so in EvalPlanQual it scans as usual.
+#[pg_guard]
+unsafe extern "C-unwind" fn recheck_scan_row(
+    node: *mut ScanState,
+    _slot: *mut TupleTableSlot,
+) -> bool {
+    // SAFETY: `fetch_row` passed the node.
+    unsafe { get_scan(node.cast()) }.store_next_row()
+}
+
+/// This follows the rules of [`crate::unguarded`].
+unsafe extern "C-unwind" fn restart_scan(node: *mut CustomScanState) {
+    // SAFETY: The executor has begun the node.
+    unsafe { get_scan(node).restart() };
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn end_scan(node: *mut CustomScanState) {
+    // SAFETY: The executor has begun the node.
+    unsafe { get_scan(node) }.end();
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn explain_scan(
+    node: *mut CustomScanState,
+    ancestors: *mut pg_sys::List,
+    state: *mut pg_sys::ExplainState,
+) {
+    // SAFETY: The executor has begun the node, whose plan is a custom scan.
+    unsafe {
+        let plan = Pointer::new((*node).ss.ps.plan.cast());
+        let scan = get_scan(node);
+        explain::explain_scan(scan, plan, ancestors, Pointer::new(state));
+        // EXPLAIN prints the children next. An unused row path would look like a page read.
+        if scan.get_row_path_reason().is_none() && !(*state).verbose {
+            (*node).custom_ps = ptr::null_mut();
+        }
+    }
+}

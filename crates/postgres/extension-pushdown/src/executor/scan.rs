@@ -1,0 +1,498 @@
+//! The state machine of one ColumnarScan.
+
+use std::cell::Cell;
+use std::ptr;
+
+use lakeshared_plan::{
+    MISSING_VALUE_SQLSTATE, Plan, Query, ResultBatch, ScanError, ScanStatistics,
+};
+use lakeshared_types::Lsn;
+use pgrx::pg_sys::{CustomScanState, NodeTag, PlanState, TupleTableSlot};
+use pgrx::prelude::*;
+use pgrx::{PgMemoryContexts, PgTupleDesc};
+
+use super::activity::count_table_reads;
+use super::catalog::{check_catalog_facts, get_catalog_version};
+use super::constants::RuntimeConstant;
+use super::hidden_rows::{has_row_security, may_test_toasted_value};
+use super::local_input::LocalInputs;
+use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
+use super::snapshot::get_scan_lsn;
+use super::{fetch_next_row, raise_required_error, raise_scan_error};
+use crate::client::{RemoteScan, ScanEvent};
+use crate::fragment::Fragment;
+use crate::nodes::{Pointer, has_security_barrier, read_list};
+use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE, record_freshness_wait};
+use crate::source::Input;
+use crate::translate::{ConstantValue, Translation, translate_fragment};
+use crate::unguarded::{self, run_guarded};
+
+thread_local! {
+    /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
+    /// including those inside row paths, do not wait for the same timeout again.
+    static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
+}
+
+struct RowStream {
+    remote_scan: RemoteScan,
+    batch: DecodedBatch,
+    next_row_index: usize,
+}
+
+impl RowStream {
+    fn start_batch(
+        &mut self,
+        batch: ResultBatch,
+        layouts: &[OutputLayout],
+    ) -> Result<(), ScanError> {
+        self.next_row_index = 0;
+        (self.batch.decode(batch, layouts))
+            .map_err(|MalformedBatch| ScanError::Internal("a result batch is malformed".to_owned()))
+    }
+}
+
+enum Phase {
+    NotStarted,
+    Streaming(Box<RowStream>),
+    Finished,
+    /// Rescans stay on the row path, because it shares subplans with the node's own expressions.
+    RowPath {
+        reason: String,
+    },
+}
+
+/// What PostgreSQL must compute before the next attempt to send the query.
+#[derive(Clone, Copy)]
+enum Prerequisite {
+    Constant { index: usize },
+    LocalInputs,
+}
+
+pub struct ColumnarScan {
+    node: Pointer<CustomScanState>,
+    pub fragment: Fragment,
+    pub row_plan: Pointer<PlanState>,
+    runtime_constants: Vec<RuntimeConstant>,
+    local_inputs: LocalInputs,
+    /// Whether the next start is a rescan.
+    pub was_started: bool,
+    /// One for each output of the fragment.
+    output_layouts: Vec<OutputLayout>,
+    /// It is decided at executor start, since later writes are invisible to the snapshot.
+    lsn: Result<Lsn, String>,
+    /// The catalog version in which the facts of `fragment` were last checked.
+    checked_catalog_version: Option<u64>,
+    phase: Phase,
+    /// The totals of the scans that completed, one for each rescan.
+    pub statistics: Option<ScanStatistics>,
+}
+
+impl ColumnarScan {
+    pub fn new(node: Pointer<CustomScanState>, flags: i32) -> ColumnarScan {
+        // SAFETY: The node is initialized up to its begin callback, and `create_scan_plan` made its
+        // plan, which has one child.
+        unsafe {
+            let (plan, executor) = (
+                &*node.read().ss.ps.plan.cast::<pg_sys::CustomScan>(),
+                node.read().ss.ps.state,
+            );
+            let fragment = Fragment::decode(plan.custom_private);
+            super::explain::name_set_operation_columns(plan, &fragment);
+            let row_plan = read_list::<pg_sys::Plan>(plan.custom_plans)[0];
+            let row_plan = pg_sys::ExecInitNode(row_plan.as_ptr(), executor, flags);
+            (*node.as_ptr()).custom_ps = pg_sys::lappend(ptr::null_mut(), row_plan.cast());
+            let constants = pg_sys::ExecInitExprList(plan.custom_exprs, node.as_ptr().cast());
+            let columns = PgTupleDesc::from_pg_unchecked(
+                (*node.read().ss.ss_ScanTupleSlot).tts_tupleDescriptor,
+            );
+            let output_layouts = (columns.iter())
+                .map(|column| OutputLayout {
+                    is_by_value: column.attbyval,
+                    length: column.attlen,
+                })
+                .collect();
+            let lsn = match Pointer::from_nullable((*executor).es_snapshot) {
+                Some(snapshot) => {
+                    let tables = fragment.source.list_tables().into_iter();
+                    get_scan_lsn(tables.flat_map(|table| &table.leaf_oids).copied(), snapshot)
+                }
+                None => Err("the query has no snapshot".to_owned()),
+            };
+            let context = Pointer::new(node.read().ss.ps.ps_ExprContext);
+            let runtime_constants = (read_list(constants).into_iter())
+                .map(|state| RuntimeConstant::new(state, context))
+                .collect();
+            ColumnarScan {
+                node,
+                fragment,
+                row_plan: Pointer::new(row_plan),
+                runtime_constants,
+                local_inputs: LocalInputs::default(),
+                was_started: false,
+                output_layouts,
+                lsn,
+                checked_catalog_version: None,
+                phase: Phase::NotStarted,
+                statistics: None,
+            }
+        }
+    }
+
+    /// Returns the LSN if the node has sent its query to a scan node.
+    pub fn get_used_lsn(&self) -> Option<Lsn> {
+        let is_used = self.statistics.is_some() || matches!(self.phase, Phase::Streaming(_));
+        self.lsn.clone().ok().filter(|_| is_used)
+    }
+
+    pub fn get_row_path_reason(&self) -> Option<&str> {
+        match &self.phase {
+            Phase::RowPath { reason } => Some(reason),
+            _ => None,
+        }
+    }
+
+    pub fn is_started(&self) -> bool {
+        !matches!(self.phase, Phase::NotStarted)
+    }
+
+    /// Sends the query, or selects the row path.
+    ///
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn start(&mut self) {
+        self.was_started = true;
+        // SAFETY: The caller guarantees the absence of destructors.
+        unsafe {
+            run_guarded(|| {
+                self.check_catalog();
+                let executor = Pointer::new(self.node.read().ss.ps.state);
+                self.local_inputs = LocalInputs::new(&self.fragment.source, executor);
+            });
+            if self.lsn.is_ok() {
+                (self.runtime_constants.iter_mut())
+                    .for_each(|constant| constant.evaluate_speculatively());
+            }
+            while !self.is_started() {
+                match run_guarded(|| self.attempt_scan()) {
+                    Some(Prerequisite::Constant { index }) => {
+                        match self.runtime_constants[index].error_message.take() {
+                            Some(reason) => self.phase = Phase::RowPath { reason },
+                            None => self.runtime_constants[index].evaluate(),
+                        }
+                    }
+                    Some(Prerequisite::LocalInputs) if !self.local_inputs.run_subplans() => {
+                        let reason = "an input from PostgreSQL exceeds lakeshared.max_local_input_rows or 128 MiB";
+                        self.phase = Phase::RowPath {
+                            reason: reason.to_owned(),
+                        };
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.local_inputs = LocalInputs::default();
+    }
+
+    fn check_catalog(&mut self) {
+        let version = get_catalog_version();
+        if self.lsn.is_ok() && self.checked_catalog_version.replace(version) != Some(version) {
+            // SAFETY: A node with an LSN has an executor state with a snapshot.
+            let snapshot = unsafe { Pointer::new((*self.node.read().ss.ps.state).es_snapshot) };
+            if let Err(reason) = check_catalog_facts(&self.fragment, snapshot) {
+                self.lsn = Err(reason);
+            }
+        }
+    }
+
+    /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
+    pub fn store_next_row(&mut self) -> bool {
+        while let Phase::Streaming(stream) = &mut self.phase {
+            if stream.next_row_index < stream.batch.get_row_count() {
+                store_row(self.node, stream, self.output_layouts.len());
+                return true;
+            }
+            match stream.remote_scan.receive_event() {
+                Ok(ScanEvent::Batch(batch)) => (stream.start_batch(batch, &self.output_layouts))
+                    .unwrap_or_else(|error| raise_scan_error(error)),
+                Ok(ScanEvent::Done(statistics)) => self.finish_scan(statistics),
+                Err(error) => raise_scan_error(error),
+            }
+        }
+        // SAFETY: The slot belongs to the node.
+        unsafe { pg_sys::ExecClearTuple(self.node.read().ss.ss_ScanTupleSlot) };
+        false
+    }
+
+    /// Sends the query or a probe, or selects the row path.
+    fn attempt_scan(&mut self) -> Option<Prerequisite> {
+        // SAFETY: The function reads a global variable.
+        let statement_time = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
+        let is_required = MODE.get() == ColumnarMode::Require;
+        if !is_required && UNAVAILABLE_STATEMENT_TIME.get() == statement_time {
+            self.use_row_path("the scan nodes are unavailable".to_owned());
+            return None;
+        }
+        if self.lsn.is_ok()
+            && self.has_barrier_view()
+            && may_test_toasted_value(&self.fragment.source)
+        {
+            let reason = "a condition may read a hidden value in a TOAST table".to_owned();
+            self.phase = Phase::RowPath { reason };
+            return None;
+        }
+        match self.send_next_plan() {
+            Ok(prerequisite) => return prerequisite,
+            Err(ScanError::Sql { sqlstate, message }) if sqlstate == MISSING_VALUE_SQLSTATE => {
+                let index = message.parse().expect("the message is a constant's index");
+                return Some(Prerequisite::Constant { index });
+            }
+            // The message, and in `require` mode the failure itself, can depend on a hidden row.
+            Err(ScanError::Refused(_) | ScanError::Sql { .. })
+                if self.lsn.is_ok() && self.has_hidden_rows() =>
+            {
+                let reason = "scan nodes refused or failed, possibly for a hidden row".to_owned();
+                self.phase = Phase::RowPath { reason };
+            }
+            Err(ScanError::Refused(reason)) => self.use_row_path(reason),
+            // Scan nodes may evaluate an expression for rows that PostgreSQL never reaches, so the
+            // row path decides whether the query fails.
+            Err(ScanError::Sql { message, .. }) if !is_required || !self.is_plain_table_scan() => {
+                let reason = format!("a scan node raised an error: {message}");
+                self.phase = Phase::RowPath { reason };
+            }
+            Err(ScanError::Unavailable(reason)) if !is_required => {
+                UNAVAILABLE_STATEMENT_TIME.set(statement_time);
+                self.use_row_path(reason);
+            }
+            Err(error) => raise_scan_error(error),
+        }
+        None
+    }
+
+    /// PostgreSQL tests a condition without columns before it reads the inputs of its join. Returns
+    /// the index of the first one that is not known to be true, if it can guard a subquery.
+    fn find_unpassed_gate(&self) -> Option<usize> {
+        if !(self.runtime_constants.iter()).any(RuntimeConstant::has_pending_subquery)
+            && !self.local_inputs.has_pending_subplans()
+        {
+            return None;
+        }
+        let constants = &self.fragment.runtime_constants;
+        (self.fragment.source.list_conditions().iter())
+            .filter_map(|condition| constants.iter().position(|&node| node == condition.clause))
+            .find(|&index| {
+                let value = self.runtime_constants[index].value;
+                !matches!(value, ConstantValue::Known(Some(datum)) if datum.value() != 0)
+            })
+    }
+
+    /// The result is that of [`ColumnarScan::attempt_scan`].
+    fn send_next_plan(&mut self) -> Result<Option<Prerequisite>, ScanError> {
+        let lsn = self.lsn.clone().map_err(ScanError::Refused)?;
+        let values: Vec<_> = (self.runtime_constants.iter())
+            .map(|constant| constant.value)
+            .collect();
+        if let Some(index) = self.find_unpassed_gate() {
+            if let ConstantValue::Missing = values[index] {
+                return Ok(Some(Prerequisite::Constant { index }));
+            }
+            let reason = "a condition without columns is not true".to_owned();
+            self.phase = Phase::RowPath { reason };
+            return Ok(None);
+        }
+        if self.local_inputs.has_pending_subplans() {
+            return Ok(Some(Prerequisite::LocalInputs));
+        }
+        // SAFETY: These are the values of the fragment's constants, and the context is the node's.
+        let translation = unsafe {
+            let context = self.node.read().ss.ps.ps_ExprContext;
+            let mut row_memory = PgMemoryContexts::For((*context).ecxt_per_tuple_memory);
+            row_memory.switch_to(|_| {
+                translate_fragment(&self.fragment, values, self.local_inputs.rows.clone())
+            })
+        };
+        match translation.map_err(|reason| ScanError::Refused(reason.to_string()))? {
+            Translation::ValueRequired { index } => {
+                return Ok(Some(Prerequisite::Constant { index }));
+            }
+            Translation::Probe { plan, indexes } => {
+                let (mut remote_scan, mut event) = start_remote_scan(lsn, plan)?;
+                while let ScanEvent::Batch(_) = event {
+                    event = remote_scan.receive_event()?;
+                }
+                for index in indexes {
+                    self.runtime_constants[index].value = ConstantValue::Unreached;
+                }
+            }
+            Translation::Complete(plan) => {
+                self.send_query(lsn, plan)?;
+                count_table_reads(&self.fragment.source, 1, 0);
+            }
+        }
+        Ok(None)
+    }
+
+    fn send_query(&mut self, lsn: Lsn, plan: Plan) -> Result<(), ScanError> {
+        let (mut remote_scan, mut event) = start_remote_scan(lsn, plan)?;
+        loop {
+            match event {
+                ScanEvent::Batch(batch) if batch.row_count == 0 => {
+                    event = remote_scan.receive_event()?
+                }
+                ScanEvent::Batch(batch) => {
+                    let mut stream = Box::new(RowStream {
+                        remote_scan,
+                        batch: DecodedBatch::default(),
+                        next_row_index: 0,
+                    });
+                    stream.start_batch(batch, &self.output_layouts)?;
+                    self.phase = Phase::Streaming(stream);
+                    return Ok(());
+                }
+                ScanEvent::Done(statistics) => {
+                    self.finish_scan(statistics);
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    fn finish_scan(&mut self, statistics: ScanStatistics) {
+        record_freshness_wait(statistics.freshness_wait_micros);
+        if !self.has_hidden_rows() {
+            let row_count = statistics.image_row_count + statistics.tail_row_count;
+            count_table_reads(&self.fragment.source, 0, row_count);
+        }
+        let totals = self.statistics.get_or_insert_default();
+        totals.freshness_wait_micros += statistics.freshness_wait_micros;
+        totals.image_row_count += statistics.image_row_count;
+        totals.tail_row_count += statistics.tail_row_count;
+        totals.cached_row_count += statistics.cached_row_count;
+        self.phase = Phase::Finished;
+    }
+
+    /// Returns whether the scan can read rows that the user must not see. Its row counts are then
+    /// secret too: scan nodes skip rows by the bounds of all values, hidden ones included.
+    pub fn has_hidden_rows(&self) -> bool {
+        self.has_barrier_view() || has_row_security(&self.fragment.source)
+    }
+
+    /// Returns whether any part of the statement reads a security barrier view.
+    fn has_barrier_view(&self) -> bool {
+        // SAFETY: The node has an executor state, with the statement's range table.
+        unsafe { has_security_barrier((*self.node.read().ss.ps.state).es_range_table) }
+    }
+
+    /// In `require` mode, any other row path reads tables through indexes or further ColumnarScans.
+    fn is_row_path_sequential(&self) -> bool {
+        // A condition without columns is tested by a `Result` node above the scan.
+        // SAFETY: The pointer is null or an initialized plan.
+        let input = unsafe { Pointer::from_nullable(self.row_plan.read().lefttree) };
+        let scan = input.filter(|_| self.row_plan.read().type_ == NodeTag::T_ResultState);
+        scan.unwrap_or(self.row_plan).read().type_ == NodeTag::T_SeqScanState
+    }
+
+    /// Returns whether scan nodes evaluate exactly the expressions that the row path does.
+    fn is_plain_table_scan(&self) -> bool {
+        self.is_row_path_sequential() && matches!(self.fragment.source.input, Input::Table(_))
+    }
+
+    pub fn use_row_path(&mut self, reason: String) {
+        if MODE.get() == ColumnarMode::Require && self.is_row_path_sequential() {
+            raise_required_error(self.fragment.source.list_tables()[0].relation_oid, &reason);
+        }
+        self.phase = Phase::RowPath { reason };
+    }
+
+    /// Returns null after the last row.
+    ///
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn fetch_from_row_path(&mut self) -> *mut TupleTableSlot {
+        // SAFETY: The row plan has the node's target list.
+        unsafe {
+            // The parent node was initialized for the node's own, virtual slot.
+            let target = self.node.read().ss.ps.ps_ResultTupleSlot;
+            fetch_next_row(self.row_plan).map_or(ptr::null_mut(), |slot| {
+                run_guarded(|| copy_values(slot, target))
+            })
+        }
+    }
+
+    /// # Safety
+    /// The caller must follow the rules of [`crate::unguarded`].
+    pub unsafe fn restart(&mut self) {
+        let changed_parameters = self.node.read().ss.ps.chgParam;
+        // SAFETY: The row plan is initialized. With changed parameters, its next fetch rescans it.
+        unsafe {
+            run_guarded(|| {
+                pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
+            });
+            if self.get_row_path_reason().is_none() {
+                self.phase = Phase::NotStarted;
+            } else if self.row_plan.read().chgParam.is_null() {
+                unguarded::ExecReScan(self.row_plan.as_ptr());
+            }
+        }
+    }
+
+    pub fn end(&mut self) {
+        self.phase = Phase::Finished;
+        // SAFETY: The row plan is initialized, and this is its last use.
+        unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
+    }
+}
+
+fn start_remote_scan(lsn: Lsn, plan: Plan) -> Result<(RemoteScan, ScanEvent), ScanError> {
+    RemoteScan::start(Query {
+        origin: crate::origin::create_origin(),
+        text: crate::origin::get_query_text(),
+        lsn,
+        plan,
+        uses_aggregate_cache: AGGREGATE_CACHE.get(),
+    })
+}
+
+/// Makes the virtual slot `target` refer to the values of `source`, and returns it.
+///
+/// # Safety
+/// `source` must hold a row with the columns of `target`.
+unsafe fn copy_values(
+    source: Pointer<TupleTableSlot>,
+    target: *mut TupleTableSlot,
+) -> *mut TupleTableSlot {
+    // SAFETY: Both slots have arrays for `column_count` columns.
+    unsafe {
+        pg_sys::ExecClearTuple(target);
+        let column_count = (*(*target).tts_tupleDescriptor).natts;
+        pg_sys::slot_getsomeattrs(source.as_ptr(), column_count);
+        (*target)
+            .tts_values
+            .copy_from(source.read().tts_values, column_count as usize);
+        (*target)
+            .tts_isnull
+            .copy_from(source.read().tts_isnull, column_count as usize);
+        pg_sys::ExecStoreVirtualTuple(target)
+    }
+}
+
+/// Stores the next row of `stream` in the scan slot, without the `sigsetjmp` of a call into
+/// PostgreSQL.
+fn store_row(node: Pointer<CustomScanState>, stream: &mut RowStream, column_count: usize) {
+    let (values, null_flags) = stream.batch.get_row(stream.next_row_index, column_count);
+    stream.next_row_index += 1;
+    // SAFETY: The slot is virtual, and has `column_count` columns.
+    unsafe {
+        let slot = node.read().ss.ss_ScanTupleSlot;
+        // Without a projection, the parent node gets this slot and can materialize it.
+        if u32::from((*slot).tts_flags) & pg_sys::TTS_FLAG_SHOULDFREE != 0 {
+            pg_sys::ExecClearTuple(slot);
+        }
+        (*slot).tts_values.copy_from(values.as_ptr(), column_count);
+        (*slot)
+            .tts_isnull
+            .copy_from(null_flags.as_ptr(), column_count);
+        (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
+        (*slot).tts_nvalid = column_count as pg_sys::AttrNumber;
+    }
+}

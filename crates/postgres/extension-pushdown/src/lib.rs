@@ -1,0 +1,35 @@
+//! The planner hooks and the ColumnarScan executor node.
+//!
+//! The planner records a [`fragment::Fragment`] of the query in each ColumnarScan, and keeps
+//! PostgreSQL's own plan for that fragment as the node's child, the *row path*. The executor
+//! translates the fragment into a [`lakeshared_plan::Plan`] with the current parameter values and
+//! sends it to a scan node, or runs the row path.
+
+mod client;
+mod executor;
+mod explain;
+mod fragment;
+mod function_server;
+mod node_builders;
+mod nodes;
+mod origin;
+mod planner;
+mod routing;
+mod settings;
+mod source;
+mod translate;
+mod window;
+
+use lakeshared_config::NodeContext;
+use lakeshared_extension_ffi::unguarded;
+
+/// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
+pub fn install_hooks(node: &'static NodeContext) {
+    settings::define_settings();
+    origin::define_role_settings(node);
+    client::configure_client(&node.config);
+    executor::register_scan_methods();
+    executor::install_executor_hooks();
+    explain::install_explain_hooks();
+    planner::install_planner_hooks(&node.config);
+}

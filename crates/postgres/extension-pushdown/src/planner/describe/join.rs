@@ -1,0 +1,187 @@
+//! Joins, from the pairs of inputs that PostgreSQL's join search has tried.
+
+use lakeshared_plan::JoinKind;
+use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
+
+use super::condition::{get_clause, get_selectivity, is_policy, list_sorted_conditions};
+use super::extremes::{estimate_collision_rate, reduce_to_extremes};
+use super::lateral::{describe_lateral_join, is_lateral_subquery};
+use super::local::{describe_join_input, list_local_origins};
+use super::subplan::SubplanScope;
+use super::unnest::{describe_unnest, find_unnested_array};
+use super::{Description, build_condition, describe_input, estimate_distinct_count};
+use crate::nodes::{Pointer, read_expressions};
+use crate::planner::local_plan::estimate_local_cost;
+use crate::planner::state::{add_join_note, read_state};
+use crate::planner::{LocalOrigin, Rel, Root};
+use crate::source::{Condition, Input, Source, is_subset};
+use crate::translate::{Unsupported, check_join_key};
+
+/// One way to build a join relation.
+#[derive(Clone, Copy)]
+pub struct JoinInputs {
+    pub outer_rel: Rel,
+    pub inner_rel: Rel,
+    pub kind: JoinKind,
+    pub restrict_list: *mut List,
+}
+
+impl JoinInputs {
+    /// PostgreSQL also tries each of the other join types as one of these.
+    pub fn convert_join_type(join_type: JoinType::Type) -> Option<JoinKind> {
+        match join_type {
+            JoinType::JOIN_INNER => Some(JoinKind::Inner),
+            JoinType::JOIN_LEFT => Some(JoinKind::Left),
+            JoinType::JOIN_FULL => Some(JoinKind::Full),
+            JoinType::JOIN_SEMI => Some(JoinKind::Semi),
+            JoinType::JOIN_ANTI => Some(JoinKind::Anti),
+            _ => None,
+        }
+    }
+}
+
+/// Describes `rel` by the first pair of inputs that scan nodes can join. If each leaves a smaller join
+/// to PostgreSQL, it chooses the pair that leaves the least work.
+pub fn describe_join(root: Root, rel: Rel) -> Result<Description, Unsupported> {
+    let pairs = read_state(rel, |state| state.join_inputs.clone()).unwrap_or_default();
+    let (mut first_reason, mut candidates) = (None, Vec::new());
+    for inputs in &pairs {
+        match describe_pair(root, rel, inputs) {
+            Ok(join) if list_local_origins(&join.source).any(LocalOrigin::is_join) => {
+                candidates.push(join)
+            }
+            Ok(description) => return Ok(description),
+            Err(reason) => _ = first_reason.get_or_insert(reason),
+        }
+    }
+    let get_cost = |join: &Description| estimate_local_cost(&join.source).to_bits();
+    if let Some(description) = candidates.into_iter().min_by_key(get_cost) {
+        return Ok(description);
+    }
+    let reason = first_reason.unwrap_or(Unsupported::new("this kind of join"));
+    add_join_note(rel, &reason);
+    Err(reason)
+}
+
+fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Description, Unsupported> {
+    let probe = describe_join_input(root, inputs.outer_rel)?;
+    if is_lateral_subquery(inputs.inner_rel) {
+        return describe_lateral_join(root, rel, inputs, probe);
+    } else if let Some(array) = find_unnested_array(root, inputs.inner_rel) {
+        return describe_unnest(root, rel, inputs, probe, array);
+    }
+    let mut build = describe_join_input(root, inputs.inner_rel)?;
+    if let (Input::Local(_), Input::Local(_)) = (&probe.input, &build.input) {
+        // PostgreSQL also computes their join.
+        describe_input(root, inputs.outer_rel)?;
+    }
+    let (probe_indexes, build_indexes) = (probe.list_range_indexes(), build.list_range_indexes());
+    let range_indexes = [&probe_indexes[..], &build_indexes].concat();
+    // SAFETY: The list holds `RestrictInfo` nodes.
+    let restrictions = unsafe { list_sorted_conditions(root, inputs.restrict_list) };
+    let is_key = |condition: &Condition| {
+        (condition.find_probe_operand(&probe_indexes, &build_indexes)).is_some()
+    };
+    let (mut conditions, mut filters) = (Vec::new(), Vec::new());
+    // Only in a filter can an uncorrelated subquery become a join, and share a CTE with the inputs.
+    let may_read_shared_cte = |condition: &Condition| {
+        condition
+            .clause
+            .contains_parameter(&super::list_init_plan_parameters(root))
+            && [&probe, &build]
+                .iter()
+                .any(|input| !input.list_shared_ctes().is_empty())
+    };
+    for &restriction in &restrictions {
+        if !is_subset(
+            &get_clause(restriction).list_range_indexes(),
+            &range_indexes,
+        ) {
+            return Err(Unsupported::new(
+                "a column of a semi join's inner side above the join",
+            ));
+        }
+        // The policy `a = f()` and the condition `a = 1` become `a = 1` for the table and `f() = 1`
+        // for the join. The second must be tested before the table is read.
+        if restriction.read().pseudoconstant && is_policy(root, restriction) {
+            return Err(Unsupported::new(
+                "a row security policy that precedes a join",
+            ));
+        }
+        let condition =
+            super::replace_placeholders(root, &[&probe, &build], get_clause(restriction)).and_then(
+                |clause| {
+                    let count_distinct = |operand| estimate_distinct_count(root, operand);
+                    build_condition(clause, get_selectivity(root, restriction), count_distinct)
+                },
+            );
+        match inputs.kind {
+            // Like PostgreSQL's hash join, this tests the keys first.
+            JoinKind::Inner => match condition {
+                Ok(condition)
+                    if is_key(&condition)
+                        || (filters.is_empty() && !may_read_shared_cte(&condition)) =>
+                {
+                    conditions.push(condition)
+                }
+                _ => filters.push(restriction),
+            },
+            JoinKind::Semi => conditions.push(condition?),
+            _ if is_where_condition(rel, restriction) => filters.push(restriction),
+            _ => conditions.push(condition?),
+        }
+    }
+    let has_key = conditions.iter().any(is_key);
+    let can_raise_error = conditions.iter().any(|condition| condition.can_raise_error);
+    // An anti join that was a left join can still output the build side's columns, as NULL.
+    // SAFETY: Every relation has a target, which lists expressions.
+    let outputs = unsafe { read_expressions((*rel.read().reltarget).exprs) };
+    if matches!(inputs.kind, JoinKind::Semi | JoinKind::Anti)
+        && filters.is_empty()
+        && (outputs.iter()).all(|node| is_subset(&node.list_range_indexes(), &probe_indexes))
+        && let Some(extremes) = reduce_to_extremes(&probe, &build, &conditions, |key| {
+            estimate_collision_rate(root, key)
+        })
+    {
+        (build, conditions) = (extremes.build, extremes.conditions);
+    }
+    let mut description = Description::new(Source::join(inputs.kind, probe, build, conditions));
+    for filter in filters {
+        description.add_filter(root, filter, SubplanScope::Subplans);
+    }
+    // A condition that PostgreSQL evaluates may hide a row from one that raises an error.
+    if let Some(residual) = description.residual_conditions.first()
+        && (!has_key || can_raise_error || inputs.kind != JoinKind::Inner)
+    {
+        return Err(residual.reason.clone());
+    }
+    if !has_key {
+        // Testing all pairs of rows would be far slower than PostgreSQL's hash join.
+        (restrictions.iter())
+            .filter(|restriction| {
+                restriction.read().can_join
+                    && restriction.read().hashjoinoperator != pg_sys::InvalidOid
+            })
+            .try_for_each(|&restriction| check_join_key(get_clause(restriction)).map(drop))?;
+    }
+    Ok(description)
+}
+
+pub fn describe_condition(
+    root: Root,
+    condition: Pointer<RestrictInfo>,
+) -> Result<Condition, Unsupported> {
+    let count_distinct = |operand| estimate_distinct_count(root, operand);
+    build_condition(
+        get_clause(condition),
+        get_selectivity(root, condition),
+        count_distinct,
+    )
+}
+
+/// `RINFO_IS_PUSHED_DOWN`: whether `condition` filters the output of the outer join `rel`.
+pub fn is_where_condition(rel: Rel, condition: Pointer<RestrictInfo>) -> bool {
+    // SAFETY: The fields are sets of relations.
+    condition.read().is_pushed_down
+        || !unsafe { pg_sys::bms_is_subset(condition.read().required_relids, rel.read().relids) }
+}

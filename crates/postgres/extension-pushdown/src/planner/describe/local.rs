@@ -1,0 +1,191 @@
+//! Local inputs: small relations that only PostgreSQL can evaluate, in a join on scan nodes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use pgrx::pg_sys::{self, RTEKind, RangeTblEntry};
+
+use super::condition::get_clause;
+use super::subplan::allocate_range_index;
+use super::table::get_alias;
+use super::{describe_input, get_range_entry};
+use crate::fragment::Fragment;
+use crate::node_builders::build_var;
+use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
+use crate::planner::local_plan::{LocalOrigin, can_plan_twice};
+use crate::planner::path_tree::get_custom_path_depth;
+use crate::planner::{Rel, Root, list_base_relations};
+use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
+use crate::source::{Input, LocalSource, RelationNames, Source};
+use crate::translate::Unsupported;
+
+/// The subplan repeats a part of the row path, so each level of nesting can double the plan's size.
+const MAX_NESTED_SCAN_DEPTH: usize = 5;
+
+pub fn list_column_names(entry: Pointer<RangeTblEntry>) -> Vec<String> {
+    // SAFETY: Every range table entry has a list of column names.
+    unsafe {
+        (read_list::<pg_sys::String>((*entry.read().eref).colnames).iter())
+            .map(|name| read_c_string(name.read().sval))
+            .collect()
+    }
+}
+
+/// Describes `rel` as an input of a join, for scan nodes if possible, and otherwise as a local input.
+pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> {
+    describe_input(root, rel).or_else(|reason| {
+        // SAFETY: The fields are planner structures.
+        let is_member = |member: &Rel| unsafe {
+            pg_sys::bms_is_member(member.read().relid as i32, rel.read().relids)
+        };
+        let members: Vec<_> = list_base_relations(root)
+            .into_iter()
+            .filter(is_member)
+            .collect();
+        let expressions: Vec<_> = (members.iter())
+            .flat_map(|&member| list_expressions(root, member, members.len() > 1))
+            .collect();
+        // A row path that takes over evaluates the input again.
+        if expressions.iter().any(|node| node.is_volatile()) {
+            return Err(Unsupported::new("an input with volatile functions"));
+        }
+        let entry = get_range_entry(root, members[0]).read();
+        let is_self_contained = members.len() == 1
+            && match entry.rtekind {
+                RTEKind::RTE_SUBQUERY => false,
+                RTEKind::RTE_CTE => entry.ctelevelsup + 1 == root.read().query_level,
+                _ => true,
+            };
+        let is_call = |node: Expr| {
+            use pg_sys::NodeTag::{T_Const, T_List, T_Var};
+            !matches!(node.get_tag(), T_Const | T_List | T_Var)
+        };
+        let origin = LocalOrigin {
+            root,
+            rel,
+            may_read_parameters: !is_self_contained
+                || expressions.iter().any(|node| {
+                    node.contains(Expr::is_executor_parameter) || node.contains(super::is_subplan)
+                }),
+            can_raise_error: !is_self_contained
+                || entry.rtekind == RTEKind::RTE_CTE
+                || expressions.iter().any(|node| node.contains(is_call)),
+            owner: Cell::new(None),
+        };
+        let describe_member = |&member: &Rel| RelationNames {
+            range_index: member.read().relid as i32,
+            alias: get_alias(root, member),
+            column_names: list_column_names(get_range_entry(root, member)),
+        };
+        // SAFETY: Every relation has a target, which lists expressions.
+        let columns = unsafe { read_expressions((*rel.read().reltarget).exprs) };
+        build_local_source(
+            origin,
+            members.iter().map(describe_member).collect(),
+            columns,
+        )
+        .ok_or(reason)
+    })
+}
+
+/// Describes the result of the planned, uncorrelated query level `root` as a local input.
+pub fn describe_local_query(root: Root) -> Option<Fragment> {
+    // SAFETY: A planned level has a query and a final relation, and its target entries hold expressions.
+    let (is_volatile, rel, outputs) = unsafe {
+        let stage = pg_sys::UpperRelationKind::UPPERREL_FINAL;
+        (
+            pg_sys::contain_volatile_functions(root.read().parse.cast()),
+            Pointer::new(pg_sys::fetch_upper_rel(
+                root.as_ptr(),
+                stage,
+                std::ptr::null_mut(),
+            )),
+            super::query::list_target_expressions(root.read().processed_tlist, false),
+        )
+    };
+    let range_index = allocate_range_index();
+    let columns: Vec<_> = (outputs.iter().enumerate())
+        .map(|(index, &output)| build_var(range_index, index, output))
+        .collect();
+    let names = RelationNames {
+        range_index,
+        alias: "subquery".to_owned(),
+        column_names: (1..=columns.len())
+            .map(|number| format!("column{number}"))
+            .collect(),
+    };
+    let origin = LocalOrigin {
+        root,
+        rel,
+        may_read_parameters: true,
+        can_raise_error: true,
+        owner: Cell::new(None),
+    };
+    let source =
+        build_local_source(origin, vec![names], columns.clone()).filter(|_| !is_volatile)?;
+    Some(Fragment::new(source, columns))
+}
+
+fn build_local_source(
+    origin: LocalOrigin,
+    relations: Vec<RelationNames>,
+    columns: Vec<Expr>,
+) -> Option<Source> {
+    let (level, path) = (origin.root.read(), origin.get_path()?);
+    // SAFETY: The fields are sets of relations.
+    let is_target =
+        unsafe { pg_sys::bms_overlap(origin.rel.read().relids, level.all_result_relids) };
+    let row_count = path.read().rows.max(1.0);
+    let is_possible = !is_target
+        && level.rowMarks.is_null()
+        && path.read().param_info.is_null()
+        && row_count <= f64::from(MAX_LOCAL_INPUT_ROW_COUNT.get())
+        && can_plan_twice(origin.root)
+        && get_custom_path_depth(path) <= MAX_NESTED_SCAN_DEPTH;
+    is_possible.then(|| Source {
+        input: Input::Local(Rc::new(LocalSource {
+            relations,
+            columns,
+            plan_id: Cell::new(0),
+            origin: Some(origin),
+        })),
+        predicates: Vec::new(),
+        partial_group_key: None,
+        row_count,
+        cost: row_count,
+    })
+}
+
+/// Returns the expressions, lists and queries that a scan of the base relation `rel` evaluates.
+fn list_expressions(root: Root, rel: Rel, includes_join_conditions: bool) -> Vec<Expr> {
+    let (entry, rel) = (get_range_entry(root, rel).read(), rel.read());
+    // SAFETY: Each field is null or a node, and the last two lists hold `RestrictInfo` nodes.
+    unsafe {
+        let mut nodes = read_expressions((*rel.reltarget).exprs);
+        let definitions: [*mut pg_sys::Node; 4] = [
+            entry.functions.cast(),
+            entry.values_lists.cast(),
+            entry.tablefunc.cast(),
+            entry.subquery.cast(),
+        ];
+        nodes.extend(
+            definitions
+                .into_iter()
+                .filter(|node| !node.is_null())
+                .map(|node| Expr::new(node)),
+        );
+        nodes.extend(read_list(rel.baserestrictinfo).into_iter().map(get_clause));
+        if includes_join_conditions {
+            nodes.extend(read_list(rel.joininfo).into_iter().map(get_clause));
+        }
+        nodes
+    }
+}
+
+/// Returns the origins of the local inputs of `source`.
+pub fn list_local_origins(source: &Source) -> impl Iterator<Item = &LocalOrigin> {
+    source
+        .list_local_inputs()
+        .into_iter()
+        .flat_map(|input| &input.origin)
+}

@@ -1,0 +1,115 @@
+//! Chooses the scan node for a query, from what all backends of this server have observed.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use lakeshared_config::{ClusterConfig, NodeConfig, Role, ScanPlacement};
+use lakeshared_extension_ffi::shared_memory::share_value;
+use lakeshared_types::failover::NodeHealth;
+use pgrx::prelude::*;
+
+/// Further nodes and backends share slots, which only makes the choice less accurate.
+const NODE_SLOT_COUNT: usize = 256;
+const BACKEND_SLOT_COUNT: usize = 2048;
+/// A wait that is not renewed stops counting, because a backend can exit without unwinding.
+const WAIT_LIFETIME: Duration = Duration::from_secs(1);
+
+struct RoutingTable {
+    creation_time: Instant,
+    /// By the node's index among the serving scan nodes.
+    health: [NodeHealth; NODE_SLOT_COUNT],
+    /// By process number: the expiry time in milliseconds times `NODE_SLOT_COUNT`, plus the slot of
+    /// the node that the backend waits for.
+    waits: [AtomicU64; BACKEND_SLOT_COUNT],
+    /// Rotates the choice among equal nodes.
+    query_count: AtomicU64,
+}
+
+static TABLE: OnceLock<&RoutingTable> = OnceLock::new();
+
+/// The postmaster calls it before it forks.
+pub fn create_table() {
+    let table = share_value(RoutingTable {
+        creation_time: Instant::now(),
+        health: std::array::from_fn(|_| NodeHealth::default()),
+        waits: [const { AtomicU64::new(0) }; _],
+        query_count: AtomicU64::new(0),
+    });
+    let table = table.unwrap_or_else(|error| error!("could not map the routing table: {error}"));
+    TABLE.get_or_init(|| table);
+}
+
+fn get_table() -> &'static RoutingTable {
+    TABLE.get().expect("the postmaster has created the table")
+}
+
+fn encode_time(delay: Duration) -> u64 {
+    (get_table().creation_time.elapsed() + delay).as_millis() as u64 * NODE_SLOT_COUNT as u64
+}
+
+#[derive(Clone)]
+pub struct ScanNode {
+    pub config: NodeConfig,
+    slot: usize,
+}
+
+/// Counts as one query on a node until it is dropped, or for `WAIT_LIFETIME`.
+pub struct WaitRegistration(&'static AtomicU64);
+
+impl Drop for WaitRegistration {
+    fn drop(&mut self) {
+        self.0.store(0, Relaxed);
+    }
+}
+
+impl ScanNode {
+    pub fn get_health(&self) -> &'static NodeHealth {
+        &get_table().health[self.slot]
+    }
+
+    pub fn register_wait(&self) -> WaitRegistration {
+        // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+        let wait =
+            &get_table().waits[unsafe { pg_sys::MyProcNumber } as usize % BACKEND_SLOT_COUNT];
+        wait.store(encode_time(WAIT_LIFETIME) + self.slot as u64, Relaxed);
+        WaitRegistration(wait)
+    }
+}
+
+/// Returns the scan nodes by the number of queries that this server waits for on them or on their
+/// groups, with avoided nodes last. Ties go to nodes for which `is_connected` holds.
+pub fn rank_nodes(
+    config: &ClusterConfig,
+    is_connected: impl Fn(&NodeConfig) -> bool,
+) -> Vec<ScanNode> {
+    let (table, placement) = (get_table(), config.get_placement());
+    let (mut wait_counts, now) = ([0_usize; NODE_SLOT_COUNT], encode_time(Duration::ZERO));
+    for wait in table.waits.iter().map(|wait| wait.load(Relaxed)) {
+        wait_counts[wait as usize % NODE_SLOT_COUNT] += usize::from(wait > now);
+    }
+    let members = placement.list_serving_nodes(Role::Scan);
+    let list_slots = || members.iter().copied().zip((0..NODE_SLOT_COUNT).cycle());
+    let count_group_waits = |node: &NodeConfig| {
+        let group = placement.list_scan_group(&node.name);
+        let slots = list_slots().filter(|(member, _)| group.contains(member));
+        slots.map(|(_, slot)| wait_counts[slot]).sum::<usize>()
+    };
+    let create_node = |(config, slot): (&NodeConfig, _)| ScanNode {
+        config: config.clone(),
+        slot,
+    };
+    let mut nodes: Vec<ScanNode> = list_slots().map(create_node).collect();
+    nodes.rotate_left(table.query_count.fetch_add(1, Relaxed) as usize % members.len().max(1));
+    nodes.sort_by_cached_key(|node| {
+        let has_groups = config.scan.placement == ScanPlacement::Groups;
+        (
+            node.get_health().is_avoided(),
+            has_groups.then(|| count_group_waits(&node.config)),
+            wait_counts[node.slot],
+            !is_connected(&node.config),
+        )
+    });
+    nodes
+}

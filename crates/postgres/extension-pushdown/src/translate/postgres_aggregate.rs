@@ -1,0 +1,226 @@
+//! Aggregates whose state scan nodes build, and whose result PostgreSQL's own code computes.
+
+use std::ffi::CString;
+use std::sync::Arc;
+
+use lakeshared_plan::{
+    AggregateFunction, Expression, FoldFunction, PostgresFunction, ProgramBody, ScalarFunction,
+};
+use pgrx::pg_sys::{self, Oid};
+
+use super::aggregate::guard_float;
+use super::call::build_call;
+use super::expression::build_type_error;
+use super::function::build_function_error;
+use super::postgres_function::{
+    build_parameter, describe_function, encode_expression, is_built_in, is_portable_type,
+    is_varlena_type,
+};
+use super::{Translator, Unsupported};
+use crate::nodes::{Expr, build_list, read_c_string, read_list};
+
+/// An aggregate of `argument`, and the function from its result to that of the SQL aggregate.
+pub(super) struct AggregateParts {
+    pub function: AggregateFunction,
+    pub argument: Expression,
+    pub final_function: Option<ScalarFunction>,
+}
+
+impl AggregateParts {
+    fn new(
+        function: FoldFunction,
+        argument: Expression,
+        final_function: PostgresFunction,
+    ) -> AggregateParts {
+        let final_function = Some(ScalarFunction::Postgres(Arc::new(final_function)));
+        AggregateParts {
+            function: AggregateFunction::Fold(function),
+            argument,
+            final_function,
+        }
+    }
+}
+
+/// Returns the transition function and the final function.
+fn read_support_functions(aggregate_oid: Oid) -> (Oid, Oid) {
+    // SAFETY: A built-in aggregate has a row in `pg_aggregate`, which is read before its release.
+    unsafe {
+        let tuple = pg_sys::SearchSysCache1(
+            pg_sys::SysCacheIdentifier::AGGFNOID as i32,
+            aggregate_oid.into(),
+        );
+        let row = pg_sys::heap_tuple_get_struct::<AggregateRow>(tuple).read();
+        pg_sys::ReleaseSysCache(tuple);
+        (row.transition_function, row.final_function)
+    }
+}
+
+/// The start of `FormData_pg_aggregate`.
+#[repr(C)]
+struct AggregateRow {
+    _function: Oid,
+    _kind: u8,
+    _direct_argument_count: i16,
+    transition_function: Oid,
+    final_function: Oid,
+}
+
+/// Returns the SQL of the column at `index` in the query of a `ProgramBody::Aggregate`.
+fn format_column(index: usize, node: Expr) -> Result<String, Unsupported> {
+    let type_oid = node.get_base_type();
+    // SAFETY: The function reads the system cache.
+    if !is_portable_type(type_oid) || unsafe { pg_sys::get_array_type(type_oid) } == Oid::INVALID {
+        return Err(build_type_error("collecting values of", type_oid));
+    }
+    match node.get_collation() {
+        Oid::INVALID => Ok(format!("c{index}")),
+        pg_sys::DEFAULT_COLLATION_OID => Ok(format!("c{index} COLLATE \"default\"")),
+        pg_sys::C_COLLATION_OID => Ok(format!("c{index} COLLATE \"C\"")),
+        _ => Err(Unsupported::new("collecting text in this collation")),
+    }
+}
+
+impl Translator {
+    pub(super) fn translate_postgres_aggregate(
+        &mut self,
+        call: pg_sys::Aggref,
+    ) -> Result<AggregateParts, Unsupported> {
+        let error = build_function_error(call.aggfnoid);
+        if !is_built_in(call.aggfnoid)
+            || !is_portable_type(call.aggtype)
+            || !call.aggdirectargs.is_null()
+        {
+            return Err(error);
+        }
+        // SAFETY: The arguments of an aggregate are target entries, which hold expressions.
+        let (entries, nodes, name) = unsafe {
+            let entries: Vec<_> = read_list::<pg_sys::TargetEntry>(call.args)
+                .into_iter()
+                .map(|entry| entry.read())
+                .collect();
+            let nodes: Vec<_> = entries.iter().map(|entry| Expr::new(entry.expr)).collect();
+            (
+                entries,
+                nodes,
+                read_c_string(pg_sys::get_func_name(call.aggfnoid)),
+            )
+        };
+        // The state of these holds all of their input anyway.
+        if name.contains("agg") && name != "range_intersect_agg" {
+            return self.translate_collection(call, &name, &entries, &nodes);
+        }
+        let (transition_oid, final_oid) = read_support_functions(call.aggfnoid);
+        let is_count = call.aggfnoid.to_u32() == pg_sys::F_REGR_COUNT;
+        let is_regression = is_count || transition_oid.to_u32() == pg_sys::F_FLOAT8_REGR_ACCUM;
+        if !is_regression || !call.aggorder.is_null() || !call.aggdistinct.is_null() {
+            return Err(error);
+        }
+        let operands = nodes
+            .iter()
+            .map(|&node| self.translate_operand(node).map(guard_float));
+        let argument = build_call(
+            ScalarFunction::EncodePoint,
+            operands.collect::<Result<_, _>>()?,
+        );
+        if is_count {
+            return Ok(AggregateParts {
+                function: AggregateFunction::Count,
+                argument,
+                final_function: None,
+            });
+        }
+        let state =
+            build_list([build_parameter(0, pg_sys::FLOAT8ARRAYOID).as_ptr::<pg_sys::Node>()]);
+        let format = pg_sys::CoercionForm::COERCE_EXPLICIT_CALL;
+        // SAFETY: The final function takes the state and returns the aggregate's type.
+        let tree = unsafe {
+            Expr::new(pg_sys::makeFuncExpr(
+                final_oid,
+                call.aggtype,
+                state,
+                Oid::INVALID,
+                Oid::INVALID,
+                format,
+            ))
+        };
+        let final_function = describe_function(
+            encode_expression(tree),
+            &[pg_sys::FLOAT8ARRAYOID],
+            call.aggtype,
+        )?;
+        Ok(AggregateParts::new(
+            FoldFunction::Regression,
+            argument,
+            final_function,
+        ))
+    }
+
+    /// `nodes` are the expressions of `entries`: the arguments, and then any other sort keys.
+    fn translate_collection(
+        &mut self,
+        call: pg_sys::Aggref,
+        name: &str,
+        entries: &[pg_sys::TargetEntry],
+        nodes: &[Expr],
+    ) -> Result<AggregateParts, Unsupported> {
+        // Such a call often relies on the order of a subquery or an index, which PostgreSQL keeps.
+        if call.aggorder.is_null() && call.aggdistinct.is_null() {
+            return Err(Unsupported::new(format!(
+                "{name} without ORDER BY or DISTINCT"
+            )));
+        }
+        let columns = nodes
+            .iter()
+            .enumerate()
+            .map(|(index, &node)| format_column(index, node))
+            .collect::<Result<Vec<_>, _>>()?;
+        let format_sort_key = |clause: pg_sys::SortGroupClause| {
+            let index = entries
+                .iter()
+                .position(|entry| entry.ressortgroupref == clause.tleSortGroupRef);
+            let index = index
+                .filter(|_| is_built_in(clause.sortop))
+                .ok_or_else(|| Unsupported::new("this order in an aggregate"))?;
+            // SAFETY: The function returns a C string.
+            let operator = unsafe { read_c_string(pg_sys::get_opname(clause.sortop)) };
+            let null_position = if clause.nulls_first { "FIRST" } else { "LAST" };
+            Ok(format!(
+                "{} USING {operator} NULLS {null_position}",
+                columns[index]
+            ))
+        };
+        let (quantifier, clauses) = match call.aggdistinct.is_null() {
+            true => ("", call.aggorder),
+            false => ("DISTINCT", call.aggdistinct),
+        };
+        // SAFETY: Both lists hold sort clauses.
+        let clauses = unsafe { read_list::<pg_sys::SortGroupClause>(clauses) };
+        let sort_keys = clauses
+            .iter()
+            .map(|clause| format_sort_key(clause.read()))
+            .collect::<Result<Vec<_>, _>>()?;
+        let inputs: String = (0..nodes.len())
+            .map(|index| format!(", unnest(${}) AS c{index}", index + 2))
+            .collect();
+        let query = format!(
+            "SELECT {name}({quantifier} {} ORDER BY {}) FROM (SELECT unnest($1) AS group_number{inputs}) GROUP BY group_number ORDER BY group_number",
+            columns[..entries.iter().filter(|entry| !entry.resjunk).count()].join(", "),
+            sort_keys.join(", "),
+        );
+        let types = nodes.iter().map(|node| node.get_base_type());
+        let body = ProgramBody::Aggregate {
+            query: CString::new(query).expect("built-in names have no zero byte"),
+            column_type_oids: types.clone().map(Oid::to_u32).collect(),
+        };
+        let argument = build_call(
+            ScalarFunction::EncodeRow(types.map(is_varlena_type).collect()),
+            self.translate_expressions(nodes)?,
+        );
+        self.can_raise_error = true;
+        Ok(AggregateParts::new(
+            FoldFunction::Concatenate,
+            argument,
+            describe_function(body, &[pg_sys::INTERNALOID], call.aggtype)?,
+        ))
+    }
+}

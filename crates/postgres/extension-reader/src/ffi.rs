@@ -1,0 +1,127 @@
+//! Declarations from `access/reader_hooks.h` and `access/temp_table_hooks.h`, and others that pgrx
+//! does not generate.
+
+#![allow(non_snake_case)]
+
+use std::ffi::{c_char, c_int};
+
+use lakeshared_extension_ffi::assert_layout;
+use lakeshared_extension_ffi::headers::PrivateXidStatus;
+use pgrx::pg_guard;
+// `#[pg_guard]` on an `extern` block expands to calls of `crate::ffi::pg_guard_ffi_boundary`.
+pub(crate) use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
+use pgrx::pg_sys::{
+    self, HeapTuple, ItemPointer, Relation, ScanKey, Snapshot, TransactionId, XLogRecPtr,
+};
+
+#[repr(C)]
+pub(crate) struct ReaderHooks {
+    pub(crate) follow_log: extern "C-unwind" fn(),
+    pub(crate) begin_session: extern "C-unwind" fn(),
+    pub(crate) begin_statement: unsafe extern "C-unwind" fn(*mut pg_sys::Node),
+    pub(crate) enter_idle_state: extern "C-unwind" fn(),
+    pub(crate) get_snapshot_lsn: extern "C-unwind" fn() -> XLogRecPtr,
+    pub(crate) import_snapshot: extern "C-unwind" fn(XLogRecPtr),
+    pub(crate) is_running_at: extern "C" fn(TransactionId, XLogRecPtr) -> bool,
+    pub(crate) set_buffer_version: unsafe extern "C-unwind" fn(*mut pg_sys::BufferTag),
+    pub(crate) locate_relation_map: unsafe extern "C-unwind" fn(*mut c_char),
+}
+
+assert_layout!(
+    ReaderHooks = ReaderHooks {
+        follow_log,
+        begin_session,
+        begin_statement,
+        enter_idle_state,
+        get_snapshot_lsn,
+        import_snapshot,
+        is_running_at,
+        set_buffer_version,
+        locate_relation_map,
+    }
+);
+
+#[repr(C)]
+pub(crate) struct TempTableHooks {
+    pub(crate) is_private_command: unsafe extern "C-unwind" fn(*mut pg_sys::Node) -> bool,
+    pub(crate) assign_oid: extern "C" fn() -> pg_sys::Oid,
+    pub(crate) assign_attribute_version: extern "C" fn() -> u64,
+    pub(crate) assign_xid: unsafe extern "C-unwind" fn(Relation) -> TransactionId,
+    pub(crate) get_xid_status: extern "C" fn(TransactionId) -> PrivateXidStatus,
+    pub(crate) get_xid_horizon: extern "C" fn() -> TransactionId,
+    pub(crate) write_catalog_row: unsafe extern "C-unwind" fn(Relation, ItemPointer, HeapTuple),
+    pub(crate) overwrite_catalog_row: unsafe extern "C-unwind" fn(Relation, ItemPointer, HeapTuple),
+    pub(crate) fetch_catalog_row:
+        unsafe extern "C-unwind" fn(Relation, Relation, Snapshot, c_int, ScanKey, HeapTuple),
+    pub(crate) is_catalog_row_visible:
+        unsafe extern "C-unwind" fn(Relation, ItemPointer, Snapshot) -> bool,
+    pub(crate) check_backward_scan: unsafe extern "C-unwind" fn(Relation),
+    pub(crate) end_session: extern "C-unwind" fn(),
+}
+
+assert_layout!(
+    TempTableHooks = TempTableHooks {
+        is_private_command,
+        assign_oid,
+        assign_attribute_version,
+        assign_xid,
+        get_xid_status,
+        get_xid_horizon,
+        write_catalog_row,
+        overwrite_catalog_row,
+        fetch_catalog_row,
+        is_catalog_row_visible,
+        check_backward_scan,
+        end_session,
+    }
+);
+
+/// `_bt_mkscankey` allocates `scankeys` only for the index's columns.
+#[repr(C)]
+pub(crate) struct BTScanInsertData {
+    flags: [bool; 5],
+    scantid: pg_sys::ItemPointer,
+    pub(crate) keysz: c_int,
+    pub(crate) scankeys: [pg_sys::ScanKeyData; pg_sys::INDEX_MAX_KEYS as usize],
+}
+
+assert_layout!(BTScanInsertData = BTScanInsertData { flags = heapkeyspace, scantid, keysz, scankeys });
+
+unsafe extern "C" {
+    pub(crate) static mut temp_table_hooks: *const TempTableHooks;
+    pub(crate) static mut reader_hooks: *const ReaderHooks;
+    pub(crate) static mut library_request_hook: Option<extern "C" fn(c_int)>;
+
+    pub(crate) fn PostmasterIsAliveInternal() -> bool;
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" {
+    pub(crate) fn SetReplayPosition(
+        lsn: XLogRecPtr,
+        next_xid: pg_sys::FullTransactionId,
+        commit_time: pg_sys::TimestampTz,
+    );
+    pub(crate) fn _bt_mkscankey(
+        index: pg_sys::Relation,
+        tuple: pg_sys::IndexTuple,
+    ) -> *mut BTScanInsertData;
+    pub(crate) fn _bt_compare(
+        index: pg_sys::Relation,
+        key: *mut BTScanInsertData,
+        page: *const u8,
+        offset: pg_sys::OffsetNumber,
+    ) -> i32;
+    pub(crate) fn ExecIndexEvalRuntimeKeys(
+        context: *mut pg_sys::ExprContext,
+        keys: *mut pg_sys::IndexRuntimeKeyInfo,
+        key_count: c_int,
+    );
+    pub(crate) fn RelationCacheListOpen() -> *mut pg_sys::List;
+    pub(crate) fn RelationMapOidToFilenumberForDatabase(
+        directory: *const c_char,
+        relation: pg_sys::Oid,
+    ) -> pg_sys::RelFileNumber;
+    pub(crate) fn toast_flatten_tuple(row: HeapTuple, descriptor: pg_sys::TupleDesc) -> HeapTuple;
+    pub(crate) fn HandleStartupProcInterrupts();
+}

@@ -1,0 +1,68 @@
+//! The reader: a hot standby that redoes no page. `docs/readers.md` describes it.
+//!
+//! The startup process follows the log, and records in shared memory when each transaction ended,
+//! when each page last changed and which catalog caches each commit invalidates. Each backend reads
+//! all relations from storage as of one LSN, its *view*, which moves only between statements.
+
+mod commit_times;
+mod cursors;
+mod end_lsns;
+mod ffi;
+mod follower;
+mod fork_sizes;
+mod freshness;
+mod history;
+mod index_prefetch;
+mod invalidations;
+mod privileges;
+mod relation_maps;
+mod retention;
+mod settings;
+mod shared;
+mod smgr;
+mod sparse_array;
+mod statement;
+mod temp_tables;
+mod time_lookup;
+mod versions;
+mod view;
+mod writer_endpoint;
+
+use lakeshared_config::NodeContext;
+use lakeshared_extension_ffi::unguarded;
+use pgrx::error;
+
+use crate::ffi::ReaderHooks;
+use crate::shared::Shared;
+
+static READER_HOOKS: ReaderHooks = ReaderHooks {
+    follow_log: follower::follow_log,
+    begin_session: statement::begin_session,
+    begin_statement: statement::begin_statement,
+    enter_idle_state: statement::enter_idle_state,
+    get_snapshot_lsn: statement::get_snapshot_lsn,
+    import_snapshot: statement::import_snapshot,
+    is_running_at: statement::is_running_at,
+    set_buffer_version: versions::set_buffer_version,
+    locate_relation_map: relation_maps::locate_relation_map,
+};
+
+/// Installs a reader's hooks. The postmaster calls it once, while it preloads libraries.
+pub fn install_hooks(node: &'static NodeContext) {
+    if let Err(error) = Shared::create(node) {
+        error!("could not create the reader's shared memory: {error}");
+    }
+    settings::define_settings();
+    smgr::install_hooks(node);
+    statement::install_executor_hook();
+    cursors::install_hooks();
+    temp_tables::install_hooks();
+    // SAFETY: the postmaster has one thread, and has not forked yet.
+    unsafe { ffi::reader_hooks = &READER_HOOKS };
+}
+
+/// Installs the hooks with which a writer answers readers.
+pub fn install_writer_hooks(node: &'static NodeContext) {
+    settings::define_settings();
+    writer_endpoint::install_hook(node);
+}

@@ -1,0 +1,233 @@
+//! The checks that keep an old view, which shows the privileges of its time, from restoring access.
+//!
+//! A view that the user selects needs `GRANT SET ON PARAMETER lakeshared.as_of` in the newest
+//! catalogs. The view of a `REPEATABLE READ` transaction stays at its snapshot only until access
+//! narrows. Then it moves to the newest catalogs, which the writer would use too.
+
+use std::cell::Cell;
+use std::ffi::{CStr, CString, c_int};
+
+use foldhash::HashSet;
+use lakeshared_types::Lsn;
+use pgrx::pg_sys::{Oid, SysCacheIdentifier};
+use pgrx::prelude::*;
+
+use crate::{settings, temp_tables, view};
+
+const ACCESS_FACTS_QUERY: &str = concat!(include_str!("access_facts.sql"), "\0");
+/// The catalog caches that decide whether a role is a superuser or may set a parameter.
+const ROLE_CACHES: [SysCacheIdentifier::Type; 3] = [
+    SysCacheIdentifier::AUTHOID,
+    SysCacheIdentifier::AUTHMEMROLEMEM,
+    SysCacheIdentifier::PARAMETERACLOID,
+];
+
+#[derive(Clone, Copy)]
+struct Approval {
+    user: Oid,
+    lsn: Lsn,
+    fresh_lsn: Lsn,
+}
+
+thread_local! {
+    /// The last successful check of the grant on `lakeshared.as_of`.
+    static AS_OF_APPROVAL: Cell<Option<Approval>> = const { Cell::new(None) };
+    /// The last comparison in which access had not narrowed.
+    static SNAPSHOT_APPROVAL: Cell<Option<Approval>> = const { Cell::new(None) };
+    /// The session user and the role when a statement last entered an earlier view.
+    static AS_OF_IDENTITY: Cell<Option<[Oid; 2]>> = const { Cell::new(None) };
+    static IS_CHECK_RUNNING: Cell<bool> = const { Cell::new(false) };
+}
+
+impl Approval {
+    fn new(lsn: Lsn, fresh_lsn: Lsn) -> Approval {
+        Approval {
+            // SAFETY: the function reads the backend's own state.
+            user: unsafe { pg_sys::GetUserId() },
+            lsn,
+            fresh_lsn,
+        }
+    }
+
+    /// Returns the LSN through which `previous` has checked the same user and view.
+    fn find_checked_lsn(&self, previous: Option<Approval>) -> Option<Lsn> {
+        let previous = previous.filter(|other| (other.user, other.lsn) == (self.user, self.lsn));
+        previous.map(|previous| previous.fresh_lsn)
+    }
+}
+
+pub(crate) fn is_check_running() -> bool {
+    IS_CHECK_RUNNING.get()
+}
+
+/// Tells whether the current user is a superuser in the view.
+pub(crate) fn is_superuser() -> bool {
+    // SAFETY: the caller is in a transaction.
+    unsafe { pg_sys::superuser() }
+}
+
+fn are_catalogs_equal(first: Lsn, second: Lsn) -> bool {
+    view::list_invalidations(first, second).is_some_and(|messages| messages.is_empty())
+}
+
+fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
+    view::list_invalidations(first, second).is_some_and(|messages| {
+        // SAFETY: the union consists of integers.
+        let mut cache_ids = messages.iter().map(|message| unsafe { message.id });
+        !cache_ids.any(|id| u32::try_from(id).is_ok_and(|id| ROLE_CACHES.contains(&id)))
+    })
+}
+
+fn get_identity() -> [Oid; 2] {
+    // SAFETY: the functions read the backend's own state.
+    unsafe { [pg_sys::GetSessionUserId(), pg_sys::GetOuterUserId()] }
+}
+
+/// Moves the view to `lsn`, which the user selected, or raises an error.
+pub(crate) fn move_to_earlier_view(lsn: Lsn, fresh_lsn: Lsn) {
+    check_identity(fresh_lsn);
+    let approval = Approval::new(lsn, fresh_lsn);
+    let checked_lsn = approval.find_checked_lsn(AS_OF_APPROVAL.get());
+    let is_approved = checked_lsn.is_some_and(|lsn| are_roles_equal(lsn, fresh_lsn));
+    if !is_approved {
+        view::move_view(fresh_lsn);
+        check_as_of_grant(approval.user);
+    }
+    view::hold_earlier_history(lsn);
+    if !is_approved && !view::has_database_at(lsn) {
+        let message = format!("the current database did not exist at LSN {lsn}");
+        ereport!(ERROR, PgSqlErrorCode::ERRCODE_INVALID_CATALOG_NAME, message);
+    }
+    AS_OF_APPROVAL.set(Some(approval));
+    AS_OF_IDENTITY.set(Some(get_identity()));
+    view::move_view(lsn);
+    temp_tables::check_oids_are_unique();
+}
+
+fn check_as_of_grant(user: Oid) {
+    let (name, mode) = (settings::AS_OF_NAME.as_ptr(), pg_sys::ACL_SET.into());
+    // SAFETY: the caller is in a transaction, and `name` is a C string.
+    if unsafe { pg_sys::pg_parameter_aclcheck(name, user, mode) } != pg_sys::AclResult::ACLCHECK_OK
+    {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE,
+            "permission denied to read at an earlier LSN",
+            "The role needs GRANT SET ON PARAMETER lakeshared.as_of."
+        );
+    }
+}
+
+/// Ends the session if `set_config` has used an earlier view to assume a role that the newest
+/// catalogs deny. An error would not do, because the setting is committed. It can move the view.
+pub(crate) fn check_identity(fresh_lsn: Lsn) {
+    let identity @ [session_user, role] = get_identity();
+    if AS_OF_IDENTITY.get().is_none_or(|other| other == identity) {
+        return;
+    }
+    view::move_view(fresh_lsn);
+    // SAFETY: the caller is in a transaction.
+    let is_allowed = unsafe {
+        let login_user = pg_sys::GetAuthenticatedUserId();
+        (session_user == login_user || pg_sys::superuser_arg(login_user))
+            && pg_sys::member_can_set_role(session_user, role)
+    };
+    if !is_allowed {
+        ereport!(
+            PgLogLevel::FATAL,
+            PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE,
+            "permission denied for a role that was set under lakeshared.as_of"
+        );
+    }
+    AS_OF_IDENTITY.set(Some(identity));
+}
+
+/// Moves the view for a later statement of a transaction whose snapshot is at `snapshot_lsn`.
+/// At `fresh_lsn`, `cursors.rs` refuses the relations that were redefined after the snapshot.
+pub(crate) fn move_to_transaction_view(snapshot_lsn: Lsn, fresh_lsn: Lsn) {
+    let approval = Approval::new(snapshot_lsn, fresh_lsn);
+    let checked_lsn = (approval.find_checked_lsn(SNAPSHOT_APPROVAL.get())).unwrap_or(snapshot_lsn);
+    let is_unmoved = view::get_view_lsn() == snapshot_lsn;
+    let is_approved = is_unmoved
+        && (are_catalogs_equal(checked_lsn, fresh_lsn)
+            || is_superuser() && are_roles_equal(checked_lsn, fresh_lsn)
+            || !has_access_narrowed(fresh_lsn));
+    SNAPSHOT_APPROVAL.set(is_approved.then_some(approval));
+    view::move_view(if is_approved { snapshot_lsn } else { fresh_lsn });
+}
+
+/// Compares the view with `fresh_lsn`, and moves it there.
+fn has_access_narrowed(fresh_lsn: Lsn) -> bool {
+    let earlier_facts = list_access_facts();
+    let was_superuser = is_superuser();
+    view::move_view(fresh_lsn);
+    if was_superuser && is_superuser() {
+        return false;
+    }
+    !earlier_facts.is_subset(&list_access_facts())
+}
+
+/// Returns pairs of an object and a fact, as of the view. The query runs as the bootstrap
+/// superuser with a safe search path, and does not count as the transaction's first query.
+fn list_access_facts() -> HashSet<(CString, CString)> {
+    let (mut user, mut context) = (Oid::INVALID, 0);
+    IS_CHECK_RUNNING.set(true);
+    // SAFETY: the caller is in a transaction, whose abort undoes each of these steps.
+    let run_query = move || unsafe {
+        pg_sys::GetUserIdAndSecContext(&mut user, &mut context);
+        let restricted_context = context | pg_sys::SECURITY_RESTRICTED_OPERATION as c_int;
+        pg_sys::SetUserIdAndSecContext(pg_sys::BOOTSTRAP_SUPERUSERID.into(), restricted_context);
+        let nest_level = pg_sys::NewGUCNestLevel();
+        pg_sys::RestrictSearchPath();
+        // A parallel plan would take the transaction's snapshot, at the wrong LSN.
+        pg_sys::set_config_option(
+            c"max_parallel_workers_per_gather".as_ptr(),
+            c"0".as_ptr(),
+            pg_sys::GucContext::PGC_USERSET,
+            pg_sys::GucSource::PGC_S_SESSION,
+            pg_sys::GucAction::GUC_ACTION_SAVE,
+            true,
+            0,
+            false,
+        );
+        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(pg_sys::RelationRelationId));
+        let facts = fetch_access_facts();
+        pg_sys::PopActiveSnapshot();
+        pg_sys::AtEOXact_GUC(false, nest_level);
+        pg_sys::SetUserIdAndSecContext(user, context);
+        facts
+    };
+    let query = PgTryBuilder::new(run_query);
+    query.finally(|| IS_CHECK_RUNNING.set(false)).execute()
+}
+
+/// # Safety
+/// A snapshot must be active.
+unsafe fn fetch_access_facts() -> HashSet<(CString, CString)> {
+    // SAFETY: the query returns two columns of text that are never null, which are copied before
+    // `SPI_finish` frees them.
+    unsafe {
+        pg_sys::SPI_connect();
+        let (mut argument_type, mut argument) = (pg_sys::OIDOID, pg_sys::MyDatabaseId.into());
+        let (query, nulls) = (ACCESS_FACTS_QUERY.as_ptr().cast(), std::ptr::null());
+        let status = pg_sys::SPI_execute_with_args(
+            query,
+            1,
+            &mut argument_type,
+            &mut argument,
+            nulls,
+            true,
+            0,
+        );
+        assert_eq!(status, pg_sys::SPI_OK_SELECT as c_int, "the query is valid");
+        let table = &*pg_sys::SPI_tuptable;
+        let get_text = |index: u64, column| {
+            let row = *table.vals.add(index as usize);
+            CStr::from_ptr(pg_sys::SPI_getvalue(row, table.tupdesc, column)).to_owned()
+        };
+        let rows = (0..table.numvals).map(|index| (get_text(index, 1), get_text(index, 2)));
+        let facts = rows.collect();
+        pg_sys::SPI_finish();
+        facts
+    }
+}

@@ -1,0 +1,100 @@
+//! Keeps the data of the reader's oldest view in the object store and on scan nodes.
+
+use std::collections::VecDeque;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant, SystemTime};
+
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{NodeConfig, Role};
+use lakeshared_lake::{LakeError, PIN_LIFETIME, PinHolder, compute_renewal_interval};
+use lakeshared_net::{Connection, NetError};
+use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
+
+use crate::shared::Shared;
+
+const HOLD_INTERVAL: Duration = Duration::from_millis(200);
+const SCAN_NODE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Renews the pin at intervals, and at once for a backend that holds an LSN below `protected_lsn`.
+/// Returns only after a failure.
+///
+/// This thread raises `protected_lsn` and then reads the holds. A backend publishes its hold and
+/// then reads `protected_lsn`. So either the pin covers the hold or the backend sends a request.
+pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
+    let (config, positions) = (&shared.node.config, shared.positions);
+    let shards = config.shard_map.list_shards().collect();
+    let mut holder = match Bucket::connect(&config.object_store) {
+        Ok(bucket) => PinHolder::new(bucket, &shared.node.name, shards, PIN_LIFETIME),
+        Err(error) => return error.into(),
+    };
+    let (requests, protected_lsn) = (&positions.pin_requests, &positions.protected_lsn);
+    let mut replay_samples = VecDeque::from([(Instant::now(), positions.start_lsn.get_lsn())]);
+    loop {
+        let deadline = Instant::now() + compute_renewal_interval(config.retention);
+        while let Some(timeout) = deadline.checked_duration_since(Instant::now())
+            && !requests.wait_for_request(timeout)
+        {}
+        let request_count = requests.get_request_count();
+        // Retention protects a recent LSN until the next renewal.
+        replay_samples.retain(|(time, _)| time.elapsed() < config.retention / 2);
+        replay_samples.push_back((Instant::now(), positions.replay_lsn.get_lsn()));
+        let oldest_lsn = shared.find_oldest_lsn();
+        protected_lsn.set_lsn((protected_lsn.get_lsn()).max(oldest_lsn.min(replay_samples[0].1)));
+        let lsn = oldest_lsn.min(shared.find_oldest_lsn());
+        let pinned_lsn = match holder.renew_pin(lsn, SystemTime::now()) {
+            Ok(()) => lsn,
+            Err(LakeError::OutsideRetention { oldest_lsn, .. }) => oldest_lsn,
+            Err(error) => {
+                tracing::warn!(%error, %lsn, "cannot renew the pin");
+                std::thread::sleep(HOLD_INTERVAL);
+                continue;
+            }
+        };
+        protected_lsn.set_lsn(protected_lsn.get_lsn().min(pinned_lsn));
+        requests.answer_requests(request_count);
+        positions.progress_notifier.notify_all();
+    }
+}
+
+/// Runs a thread for each scan node of the placement, so that a slow node delays no other's hold.
+/// Returns only after a failure.
+pub(crate) fn renew_holds(shared: &'static Shared) -> anyhow::Error {
+    let mut threads: Vec<(NodeConfig, JoinHandle<()>)> = Vec::new();
+    loop {
+        threads.retain(|(_, thread)| !thread.is_finished());
+        for node in shared.node.config.get_placement().list_all_nodes() {
+            if node.role == Role::Scan && threads.iter().all(|(known, _)| known != node) {
+                let scan_node = node.clone();
+                let builder = std::thread::Builder::new().name("hold".to_owned());
+                match builder.spawn(move || renew_hold(shared, &scan_node)) {
+                    Ok(thread) => threads.push((node.clone(), thread)),
+                    Err(error) => return error.into(),
+                }
+            }
+        }
+        std::thread::sleep(HOLD_INTERVAL);
+    }
+}
+
+/// A hold only saves time: without it, a scan node loads the older version from files.
+fn renew_hold(shared: &Shared, scan_node: &NodeConfig) {
+    if let Err(error) = send_holds(shared, scan_node) {
+        tracing::debug!(scan_node.name, %error, "cannot hold snapshots");
+    }
+}
+
+/// Returns when `scan_node` has left the placement.
+fn send_holds(shared: &Shared, scan_node: &NodeConfig) -> Result<(), NetError> {
+    let (address, secret) = (&scan_node.address, &shared.node.config.cluster_secret.0);
+    let mut connection = Connection::connect(address, SCAN_SERVICE, secret, SCAN_NODE_TIMEOUT)?;
+    connection.sender.set_write_timeout(SCAN_NODE_TIMEOUT)?;
+    let config = &shared.node.config;
+    while config.get_placement().list_all_nodes().contains(&scan_node) {
+        connection.sender.send(&ScanRequest::HoldSnapshots {
+            holder: shared.node.name.clone(),
+            oldest_lsn: shared.find_oldest_lsn(),
+        })?;
+        std::thread::sleep(HOLD_INTERVAL);
+    }
+    Ok(())
+}

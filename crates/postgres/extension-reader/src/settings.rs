@@ -1,0 +1,106 @@
+//! The settings of readers. The writer defines them too, because all nodes share one configuration.
+
+use std::ffi::{CStr, CString, c_char, c_void};
+use std::time::Duration;
+
+use lakeshared_extension_pages::storage::ROUND_TRIP_COUNT;
+use lakeshared_types::Lsn;
+use pgrx::prelude::*;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
+
+use crate::shared::find_shared;
+
+pub(crate) const AS_OF_NAME: &CStr = c"lakeshared.as_of";
+
+static AS_OF: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
+static FRESHNESS_TIMEOUT_MILLIS: GucSetting<i32> = GucSetting::<i32>::new(10_000);
+static LAST_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
+
+pub(crate) fn define_settings() {
+    // SAFETY: the check hook has the signature that PostgreSQL expects, and raises no error.
+    unsafe {
+        GucRegistry::define_string_guc_with_hooks(
+            AS_OF_NAME,
+            c"Sets the LSN at which a reader runs queries.",
+            c"An empty string means the newest commit.",
+            &AS_OF,
+            GucContext::Userset,
+            GucFlags::EXPLAIN | GucFlags::DISALLOW_IN_FILE,
+            Some(check_as_of),
+            None,
+            None,
+        );
+    }
+    GucRegistry::define_int_guc(
+        c"lakeshared.freshness_timeout",
+        c"Sets how long a statement on a reader waits for the writer's position and for replay.",
+        c"",
+        &FRESHNESS_TIMEOUT_MILLIS,
+        1,
+        i32::MAX,
+        GucContext::Userset,
+        GucFlags::UNIT_MS,
+    );
+    for (name, description, setting) in [
+        (
+            c"lakeshared.last_reader_wait_us",
+            c"Shows how long the session's last query on a reader waited for freshness, in microseconds.",
+            &LAST_WAIT_MICROS,
+        ),
+        (
+            c"lakeshared.storage_round_trips",
+            c"Shows the session's sequential round trips to storage nodes.",
+            &ROUND_TRIP_COUNT,
+        ),
+    ] {
+        let (context, flags) = (GucContext::Internal, GucFlags::default());
+        GucRegistry::define_int_guc(name, description, c"", setting, 0, i32::MAX, context, flags);
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_as_of(
+    value: *mut *mut c_char,
+    _extra: *mut *mut c_void,
+    source: pg_sys::GucSource::Type,
+) -> bool {
+    // SAFETY: the setting's values are C strings, because its default is not null.
+    let text = unsafe { CStr::from_ptr(*value) }.to_string_lossy();
+    // `PGC_S_TEST` validates a value that a function or role stores, for use on readers.
+    let is_supported = find_shared().is_some() || source == pg_sys::GucSource::PGC_S_TEST;
+    let (code, detail) = if text.is_empty() {
+        return true;
+    } else if text.parse::<Lsn>().is_err() {
+        let code = PgSqlErrorCode::ERRCODE_INVALID_PARAMETER_VALUE;
+        (code, c"The value must be an LSN, such as '0/16B3748'.")
+    } else if is_supported {
+        return true;
+    } else {
+        let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
+        (
+            code,
+            c"Only readers run queries at an earlier position. Connect to reader_dsn.",
+        )
+    };
+    // SAFETY: PostgreSQL only reads the string.
+    unsafe {
+        pg_sys::GUC_check_errcode(code as i32);
+        pg_sys::GUC_check_errdetail_string = detail.as_ptr().cast_mut();
+    }
+    false
+}
+
+pub(crate) fn get_as_of() -> Option<Lsn> {
+    let text = AS_OF.get().filter(|text| !text.is_empty())?;
+    let lsn = text.to_string_lossy().parse();
+    Some(lsn.expect("the check hook accepted the value"))
+}
+
+pub(crate) fn get_freshness_timeout() -> Duration {
+    Duration::from_millis(FRESHNESS_TIMEOUT_MILLIS.get() as u64)
+}
+
+pub(crate) fn record_freshness_wait(wait: Duration) {
+    // SAFETY: PostgreSQL only reads an internal setting, and only on this thread.
+    unsafe { *LAST_WAIT_MICROS.as_ptr() = wait.as_micros().try_into().unwrap_or(i32::MAX) };
+}

@@ -1,0 +1,172 @@
+//! The state that the startup process shares with the backends.
+
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use lakeshared_config::NodeContext;
+use lakeshared_extension_ffi::shared_memory::{Notifier, map_words, share_value};
+use lakeshared_extension_pages::written_lsn::WrittenLsnTable;
+use lakeshared_types::Lsn;
+use pgrx::pg_sys;
+
+use crate::commit_times::CommitTimes;
+use crate::end_lsns::EndLsnTable;
+use crate::fork_sizes::ForkSizes;
+use crate::invalidations::InvalidationLog;
+
+/// A change to one page makes the cached copies of the pages that share its slot obsolete.
+const WRITTEN_LSN_SLOT_COUNT: usize = 1 << 23;
+/// Of the forks that share a slot, all but the last changed one get their sizes from storage.
+const FORK_SIZE_SLOT_COUNT: usize = 1 << 18;
+/// `MAX_BACKENDS`. The actual number is not known yet when libraries are loaded.
+const MAX_BACKEND_COUNT: usize = 1 << 18;
+
+#[derive(Default)]
+pub(crate) struct AtomicLsn(AtomicU64);
+
+impl AtomicLsn {
+    pub(crate) fn get_lsn(&self) -> Lsn {
+        Lsn(self.0.load(SeqCst))
+    }
+
+    pub(crate) fn set_lsn(&self, lsn: Lsn) {
+        self.0.store(lsn.0, SeqCst);
+    }
+}
+
+/// Requests from backends to a thread of the startup process, which answers many at once.
+#[derive(Default)]
+pub(crate) struct RequestCounter {
+    request_count: AtomicU64,
+    answered_count: AtomicU64,
+    notifier: Notifier,
+}
+
+impl RequestCounter {
+    /// Returns a function that tells whether work that began after the call has finished.
+    pub(crate) fn send_request(&self) -> impl Fn() -> bool {
+        let request_number = self.request_count.fetch_add(1, SeqCst) + 1;
+        self.notifier.notify_all();
+        move || self.answered_count.load(SeqCst) >= request_number
+    }
+
+    /// Returns true if a request is open. Otherwise it sleeps for at most `timeout`.
+    pub(crate) fn wait_for_request(&self, timeout: Duration) -> bool {
+        let has_request = || self.get_request_count() > self.answered_count.load(SeqCst);
+        self.notifier.check_or_wait(has_request, timeout)
+    }
+
+    pub(crate) fn get_request_count(&self) -> u64 {
+        self.request_count.load(SeqCst)
+    }
+
+    /// `request_count` must have been read before the work began.
+    pub(crate) fn answer_requests(&self, request_count: u64) {
+        self.answered_count.store(request_count, SeqCst);
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Positions {
+    /// The LSN of the base backup.
+    pub(crate) start_lsn: AtomicLsn,
+    /// All shared tables reflect the log through this LSN.
+    pub(crate) replay_lsn: AtomicLsn,
+    /// The next full XID at `replay_lsn` or later.
+    pub(crate) next_xid: AtomicU64,
+    /// No new view may be below this LSN.
+    pub(crate) history_floor: AtomicLsn,
+    /// Set once the floor has been lowered to cover the retained log before `start_lsn`.
+    pub(crate) is_history_loaded: AtomicBool,
+    pub(crate) freshness_requests: RequestCounter,
+    /// The writer's visible LSN, which answers `freshness_requests`.
+    pub(crate) writer_lsn: AtomicLsn,
+    pub(crate) pin_requests: RequestCounter,
+    /// Garbage collection keeps the history of each hold from this LSN on. It answers `pin_requests`.
+    pub(crate) protected_lsn: AtomicLsn,
+    /// Follows each answer, and each change of `replay_lsn` and `is_history_loaded`.
+    pub(crate) progress_notifier: Notifier,
+}
+
+pub(crate) struct Shared {
+    pub(crate) node: &'static NodeContext,
+    pub(crate) positions: &'static Positions,
+    pub(crate) written_lsns: WrittenLsnTable<'static>,
+    pub(crate) fork_sizes: ForkSizes,
+    pub(crate) end_lsns: EndLsnTable,
+    pub(crate) invalidations: InvalidationLog,
+    /// The commits through `start_lsn`, and those after it.
+    pub(crate) earlier_commits: CommitTimes,
+    pub(crate) later_commits: CommitTimes,
+    /// The number of OIDs that the sessions have assigned to temporary objects.
+    pub(crate) private_oid_count: &'static AtomicU32,
+    /// By process number: the LSN of the backend's view, the lowest LSN that it reads at or 0, and
+    /// the highest LSN that `lakeshared.as_of` selected during that hold or 0.
+    backend_lsns: &'static [[AtomicU64; 3]],
+}
+
+static SHARED: OnceLock<Shared> = OnceLock::new();
+
+/// Returns `None` on a writer.
+pub(crate) fn find_shared() -> Option<&'static Shared> {
+    SHARED.get()
+}
+
+pub(crate) fn get_shared() -> &'static Shared {
+    find_shared().expect("this node is a reader")
+}
+
+impl Shared {
+    pub(crate) fn create(node: &'static NodeContext) -> io::Result<()> {
+        let shared = Shared {
+            node,
+            positions: share_value(Positions::default())?,
+            written_lsns: WrittenLsnTable::new(map_words(WRITTEN_LSN_SLOT_COUNT, None)?),
+            fork_sizes: ForkSizes::create(FORK_SIZE_SLOT_COUNT)?,
+            end_lsns: EndLsnTable::create(&node.data_directory)?,
+            invalidations: InvalidationLog::create()?,
+            earlier_commits: CommitTimes::create(&node.data_directory)?,
+            later_commits: CommitTimes::create(&node.data_directory)?,
+            private_oid_count: share_value(AtomicU32::new(0))?,
+            backend_lsns: map_words(3 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
+        };
+        SHARED.get_or_init(|| shared);
+        Ok(())
+    }
+
+    pub(crate) fn get_view_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
+        &self.backend_lsns[process_number as usize][0]
+    }
+
+    pub(crate) fn get_hold_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
+        &self.backend_lsns[process_number as usize][1]
+    }
+
+    pub(crate) fn get_as_of_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
+        &self.backend_lsns[process_number as usize][2]
+    }
+
+    /// Tells whether a backend can have exported a snapshot at `lsn` under `lakeshared.as_of`.
+    pub(crate) fn is_earlier_view(&self, lsn: Lsn) -> bool {
+        list_process_numbers().any(|number| {
+            let (low_slot, high_slot) = (self.get_hold_slot(number), self.get_as_of_slot(number));
+            (low_slot.load(SeqCst)..=high_slot.load(SeqCst)).contains(&lsn.0)
+        })
+    }
+
+    /// Returns the lowest LSN that a backend holds, or else the replay LSN.
+    pub(crate) fn find_oldest_lsn(&self) -> Lsn {
+        let replay_lsn = self.positions.replay_lsn.get_lsn();
+        (list_process_numbers().map(|number| Lsn(self.get_hold_slot(number).load(SeqCst))))
+            .filter(|&lsn| lsn != Lsn::INVALID)
+            .fold(replay_lsn, Lsn::min)
+    }
+}
+
+fn list_process_numbers() -> std::ops::Range<pg_sys::ProcNumber> {
+    // SAFETY: the postmaster sets this once, before it forks.
+    0..unsafe { pg_sys::MaxBackends }
+}

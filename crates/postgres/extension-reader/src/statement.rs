@@ -1,0 +1,232 @@
+//! The choice of a view for each statement.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::OnceLock;
+use std::time::{Duration, Instant};
+
+use lakeshared_extension_pages::storage;
+use lakeshared_types::{Lsn, Xid};
+use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
+use pgrx::prelude::*;
+
+use crate::shared::get_shared;
+use crate::unguarded::{self, run_guarded};
+use crate::{cursors, freshness, index_prefetch, privileges, settings, view};
+
+/// A new session waits this long for the handshakes that would otherwise delay its first lookup.
+const STORAGE_CONNECT_WAIT: Duration = Duration::from_millis(50);
+
+static PREVIOUS_EXECUTOR_HOOK: OnceLock<pg_sys::ExecutorStart_hook_type> = OnceLock::new();
+
+thread_local! {
+    /// The value of `lakeshared.as_of` for which the view was chosen.
+    static VIEW_AS_OF: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// Whether that setting, here or in the exporter of the snapshot, selected the view.
+    static IS_VIEW_EARLIER: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum StatementKind {
+    /// It starts no new read, so it runs even while no writer is reachable.
+    Control,
+    /// It needs the newest roles and privileges, whatever `lakeshared.as_of` says.
+    Setting,
+    Query,
+}
+
+/// # Safety
+/// `statement` must be null or a raw parse tree.
+unsafe fn classify_statement(statement: *mut pg_sys::Node, needs_snapshot: bool) -> StatementKind {
+    // SAFETY: the caller's guarantee. The tag identifies the node's type.
+    let get_set_kind = || unsafe { (*statement.cast::<pg_sys::VariableSetStmt>()).kind };
+    // SAFETY: the caller's guarantee.
+    match unsafe { statement.as_ref() }.map(|node| node.type_) {
+        // These take the transaction's snapshot if it has none.
+        Some(NodeTag::T_ClosePortalStmt | NodeTag::T_DeallocateStmt) if needs_snapshot => {
+            StatementKind::Query
+        }
+        Some(
+            NodeTag::T_TransactionStmt
+            | NodeTag::T_FetchStmt
+            | NodeTag::T_ClosePortalStmt
+            | NodeTag::T_DeallocateStmt
+            | NodeTag::T_VariableShowStmt,
+        ) => StatementKind::Control,
+        // `SET TRANSACTION`.
+        Some(NodeTag::T_VariableSetStmt)
+            if get_set_kind() == pg_sys::VariableSetKind::VAR_SET_MULTI =>
+        {
+            StatementKind::Control
+        }
+        Some(NodeTag::T_VariableSetStmt | NodeTag::T_DiscardStmt) => StatementKind::Setting,
+        _ => StatementKind::Query,
+    }
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn begin_session() {
+    extern "C-unwind" fn handle_exit(_code: c_int, _argument: pg_sys::Datum) {
+        view::release_hold();
+    }
+    // SAFETY: the backend has a `PGPROC`, and a parallel worker has joined its leader's lock group.
+    // The callback runs after those that can read a page, and before the `PGPROC` is reused.
+    let leader_number = unsafe {
+        pg_sys::on_shmem_exit(Some(handle_exit), pg_sys::Datum::null());
+        let (leader, processes) = (
+            (*pg_sys::MyProc).lockGroupLeader,
+            (*pg_sys::ProcGlobal).allProcs,
+        );
+        (!leader.is_null()).then(|| leader.offset_from(processes) as pg_sys::ProcNumber)
+    };
+    match leader_number {
+        Some(leader_number) => view::copy_leader_view(leader_number),
+        None => {
+            storage::use_client(|client| client.open_connections(STORAGE_CONNECT_WAIT));
+            view::initialize_view(freshness::wait_for_fresh_lsn());
+        }
+    }
+}
+
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::Node) {
+    // SAFETY: PostgreSQL passes a raw parse tree or null. The rest reads the backend's own state.
+    let (kind, has_fixed_snapshot) = unsafe {
+        if pg_sys::IsAbortedTransactionBlockState() {
+            return;
+        }
+        let is_repeatable = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as c_int;
+        (
+            classify_statement(statement, is_repeatable && !pg_sys::FirstSnapshotSet),
+            is_repeatable && pg_sys::FirstSnapshotSet,
+        )
+    };
+    match kind {
+        StatementKind::Query if has_fixed_snapshot => {
+            check_as_of_is_unchanged();
+            continue_transaction();
+        }
+        StatementKind::Setting if has_fixed_snapshot => continue_transaction(),
+        // It completes a move that an error interrupted.
+        StatementKind::Control if view::has_hold() => view::move_view(view::get_view_lsn()),
+        StatementKind::Control => use_current_view(get_shared().positions.replay_lsn.get_lsn()),
+        StatementKind::Setting => use_current_view(freshness::wait_for_fresh_lsn()),
+        StatementKind::Query => begin_query(),
+    }
+}
+
+fn use_current_view(lsn: Lsn) {
+    VIEW_AS_OF.set(None);
+    IS_VIEW_EARLIER.set(false);
+    view::move_view(lsn);
+    privileges::check_identity(lsn);
+}
+
+/// Applies the revocations that followed the transaction's snapshot.
+fn continue_transaction() {
+    // SAFETY: the transaction has its snapshot, which the function only returns.
+    let snapshot_lsn = Lsn(unsafe { (*pg_sys::GetTransactionSnapshot()).lsn });
+    // It completes a move that an error interrupted.
+    view::move_view(view::get_view_lsn());
+    let fresh_lsn = match privileges::is_superuser() {
+        true => freshness::wait_for_newest_known_lsn(),
+        false => freshness::wait_for_fresh_lsn(),
+    };
+    match IS_VIEW_EARLIER.get() {
+        true => privileges::move_to_earlier_view(snapshot_lsn, fresh_lsn),
+        false => privileges::move_to_transaction_view(snapshot_lsn, fresh_lsn),
+    }
+}
+
+fn begin_query() {
+    let start_time = Instant::now();
+    let fresh_lsn = freshness::wait_for_fresh_lsn();
+    settings::record_freshness_wait(start_time.elapsed());
+    let Some(lsn) = settings::get_as_of() else {
+        return use_current_view(fresh_lsn);
+    };
+    if lsn > fresh_lsn {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_INVALID_PARAMETER_VALUE,
+            format!(
+                "lakeshared.as_of is {lsn}, which is in the future: the log ends at {fresh_lsn}"
+            )
+        );
+    }
+    if lsn < get_shared().positions.start_lsn.get_lsn() {
+        freshness::wait_for_history();
+    }
+    VIEW_AS_OF.set(Some(lsn));
+    IS_VIEW_EARLIER.set(true);
+    privileges::move_to_earlier_view(lsn, fresh_lsn);
+}
+
+/// A query must not silently run at another position than the setting shows.
+fn check_as_of_is_unchanged() {
+    if settings::get_as_of() != VIEW_AS_OF.get() {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
+            "lakeshared.as_of cannot change inside a statement, or after a REPEATABLE READ \
+             transaction has its snapshot"
+        );
+    }
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn enter_idle_state() {
+    // SAFETY: this reads the backend's own state. Only registered snapshots keep `xmin` set.
+    let has_snapshot = unsafe {
+        pg_sys::InvalidateCatalogSnapshot();
+        (*pg_sys::MyProc).xmin != TransactionId::INVALID
+    };
+    if !has_snapshot {
+        view::release_hold();
+    }
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn get_snapshot_lsn() -> XLogRecPtr {
+    view::get_view_lsn().0
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn import_snapshot(lsn: XLogRecPtr) {
+    VIEW_AS_OF.set(None);
+    IS_VIEW_EARLIER.set(get_shared().is_earlier_view(Lsn(lsn)));
+    match IS_VIEW_EARLIER.get() {
+        true => privileges::move_to_earlier_view(Lsn(lsn), freshness::wait_for_fresh_lsn()),
+        false => view::move_view(Lsn(lsn)),
+    }
+}
+
+pub(crate) extern "C" fn is_running_at(xid: TransactionId, lsn: XLogRecPtr) -> bool {
+    (get_shared().end_lsns).is_running_at(Xid(xid.into()), Lsn(lsn))
+}
+
+pub(crate) fn install_executor_hook() {
+    // SAFETY: the postmaster has one thread, and has not forked yet.
+    unsafe {
+        PREVIOUS_EXECUTOR_HOOK.get_or_init(|| pg_sys::ExecutorStart_hook);
+        pg_sys::ExecutorStart_hook = Some(start_executor);
+    }
+}
+
+/// Catches a function that changes `lakeshared.as_of` and then runs a query.
+unsafe extern "C-unwind" fn start_executor(query: *mut pg_sys::QueryDesc, flags: c_int) {
+    // SAFETY: the arguments are passed on unchanged.
+    unsafe {
+        run_guarded(|| {
+            if pg_sys::ParallelWorkerNumber < 0 && !privileges::is_check_running() {
+                check_as_of_is_unchanged();
+            }
+            cursors::check_query_start(query);
+        });
+        let hook = PREVIOUS_EXECUTOR_HOOK.get().copied().flatten();
+        hook.unwrap_or(unguarded::standard_ExecutorStart)(query, flags);
+        if pg_sys::ParallelWorkerNumber < 0 {
+            run_guarded(|| index_prefetch::prefetch_lookups(query));
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The LSN at which this backend reads the catalogs and takes snapshots.
+
+use std::cell::Cell;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
+
+use lakeshared_extension_pages::text::read_c_string;
+use lakeshared_extension_pages::to_relation_id;
+use lakeshared_types::{Fork, Lsn, RelationId};
+use pgrx::PgList;
+use pgrx::pg_sys::{Oid, SharedInvalidationMessage};
+use pgrx::prelude::*;
+
+use crate::invalidations::Message;
+use crate::shared::get_shared;
+use crate::{ffi, freshness, versions};
+
+thread_local! {
+    static VIEW_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// The value of this backend's hold slot.
+    static HELD_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// Set if an error interrupted a move, after which caches can hold entries of either LSN.
+    static ARE_CACHES_STALE: Cell<bool> = const { Cell::new(false) };
+}
+
+fn get_own_slots() -> (&'static AtomicU64, &'static AtomicU64) {
+    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+    let number = unsafe { pg_sys::MyProcNumber };
+    (
+        get_shared().get_view_slot(number),
+        get_shared().get_hold_slot(number),
+    )
+}
+
+/// Returns the view's LSN, whose history is kept from now until [`release_hold`].
+pub(crate) fn get_view_lsn() -> Lsn {
+    let lsn = VIEW_LSN.get();
+    hold_history(lsn);
+    lsn
+}
+
+pub(crate) fn has_hold() -> bool {
+    HELD_LSN.get().is_some()
+}
+
+/// Keeps the history from `lsn` on, or raises an error if it is gone.
+pub(crate) fn hold_history(lsn: Lsn) {
+    let previous_lsn = HELD_LSN.get();
+    if previous_lsn.is_some_and(|held_lsn| held_lsn <= lsn) {
+        return;
+    }
+    set_hold(Some(lsn));
+    let floor = get_shared().positions.history_floor.get_lsn();
+    if lsn < floor {
+        set_hold(previous_lsn);
+        report_expired_lsn(lsn, floor);
+    }
+}
+
+fn report_expired_lsn(lsn: Lsn, oldest_lsn: Lsn) {
+    ereport!(
+        ERROR,
+        PgSqlErrorCode::ERRCODE_SNAPSHOT_TOO_OLD,
+        format!("LSN {lsn} is outside retention: the oldest available LSN is {oldest_lsn}")
+    );
+}
+
+/// Like [`hold_history`], for an LSN that the user selected. Retention can be about to end there,
+/// so it also waits until the reader's pin protects `lsn`.
+pub(crate) fn hold_earlier_history(lsn: Lsn) {
+    let (positions, previous_lsn) = (get_shared().positions, HELD_LSN.get());
+    hold_history(lsn);
+    if lsn < positions.protected_lsn.get_lsn() {
+        let is_answered = positions.pin_requests.send_request();
+        freshness::wait_for_progress(Instant::now(), is_answered, || {
+            format!("it cannot pin LSN {lsn} in the object store")
+        });
+        let protected_lsn = positions.protected_lsn.get_lsn();
+        if lsn < protected_lsn {
+            set_hold(previous_lsn);
+            report_expired_lsn(lsn, protected_lsn);
+        }
+    }
+    get_as_of_slot().fetch_max(lsn.0, SeqCst);
+}
+
+fn get_as_of_slot() -> &'static AtomicU64 {
+    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+    get_shared().get_as_of_slot(unsafe { pg_sys::MyProcNumber })
+}
+
+fn set_hold(lsn: Option<Lsn>) {
+    HELD_LSN.set(lsn);
+    (get_own_slots().1).store(lsn.unwrap_or(Lsn::INVALID).0, SeqCst);
+}
+
+pub(crate) fn release_hold() {
+    get_as_of_slot().store(Lsn::INVALID.0, SeqCst);
+    set_hold(None);
+}
+
+/// Sets the first view, before any cache has an entry.
+pub(crate) fn initialize_view(lsn: Lsn) {
+    hold_history(lsn);
+    set_view_lsn(lsn);
+}
+
+/// A parallel worker reads only while its leader holds the history.
+pub(crate) fn copy_leader_view(leader_number: pg_sys::ProcNumber) {
+    set_hold(Some(Lsn(get_shared()
+        .get_hold_slot(leader_number)
+        .load(SeqCst))));
+    set_view_lsn(Lsn(get_shared().get_view_slot(leader_number).load(SeqCst)));
+}
+
+fn set_view_lsn(lsn: Lsn) {
+    VIEW_LSN.set(lsn);
+    get_own_slots().0.store(lsn.0, SeqCst);
+}
+
+/// Returns the messages for this database between two LSNs, or `None` if they are unknown.
+pub(crate) fn list_invalidations(
+    first: Lsn,
+    second: Lsn,
+) -> Option<Vec<SharedInvalidationMessage>> {
+    let (shared, low_lsn, high_lsn) = (get_shared(), first.min(second), first.max(second));
+    if low_lsn == high_lsn {
+        return Some(Vec::new());
+    } else if low_lsn < shared.positions.start_lsn.get_lsn() {
+        return None;
+    }
+    let messages = shared.invalidations.list_messages(low_lsn, high_lsn)?;
+    // SAFETY: the union consists of integers. Each variant but that for `smgr`, which is never
+    // logged, has the database at the same offset.
+    unsafe {
+        let databases = [pg_sys::InvalidOid, pg_sys::MyDatabaseId];
+        let convert = |message| std::mem::transmute::<Message, SharedInvalidationMessage>(message);
+        let messages = messages.into_iter().map(convert);
+        Some(
+            messages
+                .filter(|message| databases.contains(&message.rc.dbId))
+                .collect(),
+        )
+    }
+}
+
+/// Returns the sorted `xmin` of each row of `catalog` at `lsn` whose `column` equals `value`.
+/// The history at `lsn` must be held. It uses no index, which can have been rebuilt since.
+pub(crate) fn list_row_xmins(
+    catalog: Oid,
+    column: pg_sys::AttrNumber,
+    value: Oid,
+    lsn: Lsn,
+) -> Vec<u32> {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let mut xmins = Vec::new();
+    // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
+    unsafe {
+        let mut key = pg_sys::ScanKeyData::default();
+        let strategy = pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber;
+        pg_sys::ScanKeyInit(
+            &mut key,
+            column,
+            strategy,
+            pg_sys::F_OIDEQ.into(),
+            value.into(),
+        );
+        let table = pg_sys::table_open(catalog, lock_mode);
+        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(catalog));
+        let snapshot = pg_sys::GetActiveSnapshot();
+        (*snapshot).lsn = lsn.0;
+        let scan = pg_sys::systable_beginscan(table, Oid::INVALID, false, snapshot, 1, &mut key);
+        while let Some(row) = pg_sys::systable_getnext(scan).as_ref() {
+            xmins.push((*row.t_data).t_choice.t_heap.t_xmin.into());
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::PopActiveSnapshot();
+        pg_sys::table_close(table, lock_mode);
+    }
+    xmins.sort_unstable();
+    xmins
+}
+
+/// Tells whether the current database exists at `lsn`, whose history must be held. The view cannot
+/// move there to find out, because a database that is absent or half created has no catalogs.
+pub(crate) fn has_database_at(lsn: Lsn) -> bool {
+    let (catalog, view_lsn) = (pg_sys::DatabaseRelationId, VIEW_LSN.get());
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    // SAFETY: the function only reads the path. It opens the relation map of `VIEW_LSN`.
+    let read_map = PgTryBuilder::new(|| unsafe {
+        VIEW_LSN.set(lsn);
+        ffi::RelationMapOidToFilenumberForDatabase(c"global".as_ptr(), catalog)
+    });
+    let file_number = read_map.finally(|| VIEW_LSN.set(view_lsn)).execute();
+    // SAFETY: the entry is open, and no scan uses it. The next move, which precedes any other use
+    // of a catalog, restores its file number because the caches are marked as stale.
+    unsafe {
+        let table = pg_sys::table_open(catalog, lock_mode);
+        if (*table).rd_locator.relNumber != file_number {
+            ARE_CACHES_STALE.set(true);
+            if !(*table).rd_smgr.is_null() {
+                pg_sys::smgrunpin(std::mem::take(&mut (*table).rd_smgr));
+            }
+            (*table).rd_locator.relNumber = file_number;
+        }
+        let column = pg_sys::Anum_pg_database_oid as pg_sys::AttrNumber;
+        let xmins = list_row_xmins(catalog, column, pg_sys::MyDatabaseId, lsn);
+        pg_sys::table_close(table, lock_mode);
+        move_view(view_lsn);
+        !xmins.is_empty()
+    }
+}
+
+/// A catalog's own file can have changed. Only a full reset reloads catalogs in a safe order.
+fn requires_reset(message: &SharedInvalidationMessage) -> bool {
+    // SAFETY: the union consists of integers.
+    let (kind, relation) = unsafe { (i32::from(message.id), message.rc.relId) };
+    match kind {
+        pg_sys::SHAREDINVALRELCACHE_ID => u32::from(relation) < pg_sys::FirstNormalObjectId,
+        pg_sys::SHAREDINVALCATALOG_ID | pg_sys::SHAREDINVALRELMAP_ID => true,
+        _ => false,
+    }
+}
+
+/// Moves the view forward or backward. It must run in a transaction, while no scan is executing.
+pub(crate) fn move_view(lsn: Lsn) {
+    hold_history(lsn);
+    let messages = list_invalidations(VIEW_LSN.get(), lsn)
+        .filter(|messages| !ARE_CACHES_STALE.get() && !messages.iter().any(requires_reset));
+    let has_changes = messages
+        .as_ref()
+        .is_none_or(|messages| !messages.is_empty());
+    let open_relations = if has_changes {
+        list_open_relations()
+    } else {
+        Vec::new()
+    };
+    for relation in &open_relations {
+        if !versions::has_fork_at(relation.storage.with_fork(Fork::Main), lsn) {
+            relation.report_conflict(PgLogLevel::ERROR);
+        }
+    }
+    set_view_lsn(lsn);
+    ARE_CACHES_STALE.set(true);
+    // SAFETY: the caller's guarantee makes this a point at which PostgreSQL accepts messages.
+    unsafe {
+        pg_sys::InvalidateCatalogSnapshot();
+        match messages {
+            Some(mut messages) => (messages.iter_mut())
+                .for_each(|message| pg_sys::LocalExecuteInvalidationMessage(message)),
+            None => pg_sys::InvalidateSystemCaches(),
+        }
+    }
+    ARE_CACHES_STALE.set(false);
+    // A file can exist at `lsn` before its creator commits. The cursor must not run again then.
+    for relation in &open_relations {
+        if OpenRelation::describe(relation.entry).storage != relation.storage {
+            relation.report_conflict(PgLogLevel::FATAL);
+        }
+    }
+}
+
+/// A relation that a cursor or a portal of an earlier statement uses.
+struct OpenRelation {
+    entry: pg_sys::Relation,
+    storage: RelationId,
+}
+
+impl OpenRelation {
+    fn describe(entry: pg_sys::Relation) -> OpenRelation {
+        // SAFETY: the entry of an open relation keeps its address when it is rebuilt.
+        let storage = to_relation_id(unsafe { (*entry).rd_locator });
+        OpenRelation { entry, storage }
+    }
+
+    fn report_conflict(&self, level: PgLogLevel) {
+        let reason = "was dropped or rewritten while an open cursor uses it";
+        // SAFETY: the relation is open.
+        unsafe { report_conflict(level, self.entry, reason) };
+    }
+}
+
+/// Raises a serialization failure whose message is the quoted name of `relation`, then `reason`.
+///
+/// # Safety
+/// `relation` must be open.
+pub(crate) unsafe fn report_conflict(level: PgLogLevel, relation: pg_sys::Relation, reason: &str) {
+    // SAFETY: the caller's guarantee.
+    let name = unsafe { get_relation_name(relation) };
+    let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+    ereport!(level, code, format!("\"{name}\" {reason}"));
+}
+
+/// # Safety
+/// `relation` must be open.
+pub(crate) unsafe fn get_relation_name(relation: pg_sys::Relation) -> String {
+    // SAFETY: an open relation has a `pg_class` row, whose name is a C string.
+    unsafe { read_c_string((*(*relation).rd_rel).relname.data.as_ptr()) }
+}
+
+/// Omits this session's temporary relations, which do not depend on the view.
+fn list_open_relations() -> Vec<OpenRelation> {
+    // SAFETY: the function returns a list of open relations, or null for none.
+    let entries = unsafe { PgList::<pg_sys::RelationData>::from_pg(ffi::RelationCacheListOpen()) };
+    // SAFETY: each entry is open.
+    let is_shared = |&entry: &pg_sys::Relation| unsafe { !(*entry).rd_islocaltemp };
+    let shared_entries = entries.iter_ptr().filter(is_shared);
+    shared_entries.map(OpenRelation::describe).collect()
+}

@@ -1,0 +1,73 @@
+//! Logs each change to a slot's state file, so that the system state has it.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+
+use lakeshared_extension_pages::wal::{flush_through, get_insert_lsn, log_main_data};
+use lakeshared_pgformat::custom::{INFO_SLOT, SlotChange, StoredSlot};
+use lakeshared_pgformat::wal::WAL_SEGMENT_SIZE;
+use lakeshared_types::Lsn;
+use pgrx::pg_sys::ReplicationSlotInvalidationCause::RS_INVAL_NONE;
+use pgrx::pg_sys::ReplicationSlotPersistency::RS_PERSISTENT;
+use pgrx::pg_sys::{InvalidOid, ReplicationSlotPersistentData, name_data_to_str};
+use pgrx::prelude::*;
+
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn log_saved_slot(data: *const ReplicationSlotPersistentData) {
+    // SAFETY: the caller passes its private copy of what it wrote to the state file.
+    let data = unsafe { &*data };
+    let is_logical = data.database != InvalidOid;
+    let state_path = format!("pg_replslot/{}/state", name_data_to_str(&data.name));
+    // Without this snapshot, decoding would skip transactions until it has built another. A slot's
+    // first `restart_lsn` needs none.
+    let (high_bits, low_bits) = (data.restart_lsn >> 32, data.restart_lsn as u32);
+    let snapshot_path = format!("pg_logical/snapshots/{high_bits:X}-{low_bits:X}.snap");
+    let mut files = BTreeMap::new();
+    for (path, is_optional) in [(state_path, false), (snapshot_path, true)] {
+        match std::fs::read(&path) {
+            Ok(contents) => drop(files.insert(path, contents.into())),
+            Err(error) if is_optional && error.kind() == ErrorKind::NotFound => {}
+            Err(error) => error!("cannot read {path}: {error}"),
+        }
+    }
+    let retained_lsn = match (data.restart_lsn, is_logical) {
+        _ if data.invalidated != RS_INVAL_NONE => None,
+        // The slot is about to reserve WAL, and is saved again only some time after that.
+        (0, true) => Some(get_insert_lsn()),
+        (0, false) => None,
+        (lsn, true) => Some(Lsn(lsn)),
+        // Physical consumers resume at the start of a segment.
+        (lsn, false) => Some(Lsn(lsn - lsn % WAL_SEGMENT_SIZE)),
+    };
+    let slot = StoredSlot {
+        is_persistent: data.persistency == RS_PERSISTENT,
+        is_logical,
+        retained_lsn,
+        files,
+    };
+    log_change(data, Some(slot));
+}
+
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn log_dropped_slot(
+    data: *const ReplicationSlotPersistentData,
+) {
+    // SAFETY: this process owns the slot, so no other changes it.
+    log_change(unsafe { &*data }, None);
+}
+
+fn log_change(data: &ReplicationSlotPersistentData, slot: Option<StoredSlot>) {
+    let name = name_data_to_str(&data.name).to_owned();
+    // These records do not count toward backpressure, which would stop the consumer whose progress
+    // frees the log's disks.
+    // SAFETY: the counter belongs to this thread.
+    let lsn = unsafe {
+        let wal_byte_count = pg_sys::pgWalUsage.wal_bytes;
+        let lsn = log_main_data(INFO_SLOT, &SlotChange { name, slot }.encode());
+        pg_sys::pgWalUsage.wal_bytes = wal_byte_count;
+        lsn
+    };
+    if data.persistency == RS_PERSISTENT {
+        flush_through(lsn);
+    }
+}

@@ -1,0 +1,42 @@
+//! The read-only setting through which a server tells health checks why it is degraded.
+
+use std::ffi::{CString, c_char};
+use std::sync::OnceLock;
+
+use lakeshared_config::{NodeContext, Role, is_disk_full};
+use lakeshared_extension_commit::is_write_limit_reached;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+
+static NODE: OnceLock<&'static NodeContext> = OnceLock::new();
+/// PostgreSQL needs a variable, but shows the result of `show_problem`.
+static PROBLEM: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
+
+pub fn define_setting(node: &'static NodeContext) {
+    NODE.get_or_init(|| node);
+    // SAFETY: the hook returns static strings.
+    unsafe {
+        GucRegistry::define_string_guc_with_hooks(
+            c"lakeshared.health_problem",
+            c"Shows why this server cannot do all of its work.",
+            c"An empty string means that the server is healthy.",
+            &PROBLEM,
+            GucContext::Internal,
+            GucFlags::DISALLOW_IN_FILE,
+            None,
+            None,
+            Some(show_problem),
+        );
+    }
+}
+
+#[pg_guard]
+extern "C-unwind" fn show_problem() -> *const c_char {
+    let node = NODE.get().expect("define_setting has run");
+    if is_disk_full(&node.data_directory) {
+        c"the data disk is full".as_ptr()
+    } else if node.role == Role::Writer && is_write_limit_reached() {
+        c"writes wait because storage is too far behind or the log's disks are full".as_ptr()
+    } else {
+        c"".as_ptr()
+    }
+}

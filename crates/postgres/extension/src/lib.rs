@@ -1,0 +1,37 @@
+//! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
+
+mod health;
+mod json_log;
+mod status;
+
+use lakeshared_config::{LogFormat, NodeContext, Role};
+use pgrx::prelude::*;
+
+pgrx::pg_module_magic!();
+
+#[pg_guard]
+pub extern "C-unwind" fn _PG_init() {
+    // SAFETY: PostgreSQL sets this flag on the thread that loads libraries.
+    if !unsafe { pg_sys::process_shared_preload_libraries_in_progress } {
+        // `CREATE FUNCTION` loads the library while the initial data directory is prepared.
+        return;
+    }
+    let node = match NodeContext::load_from_environment() {
+        Ok(node) => Box::leak(Box::new(node)),
+        Err(error) => error!("{error}"),
+    };
+    if node.config.log_format == LogFormat::Json {
+        json_log::install_hook();
+    }
+    status::CLUSTER.get_or_init(|| &node.config);
+    health::define_setting(node);
+    if node.role == Role::Reader {
+        lakeshared_extension_reader::install_hooks(node);
+    } else {
+        lakeshared_extension_commit::install_hooks(node);
+        lakeshared_extension_pages::install_hooks(node);
+        lakeshared_extension_slots::install_hooks(node);
+        lakeshared_extension_reader::install_writer_hooks(node);
+    }
+    lakeshared_extension_pushdown::install_hooks(node);
+}

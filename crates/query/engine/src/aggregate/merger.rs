@@ -1,0 +1,285 @@
+//! Merges partial results into one row for each group.
+
+use std::sync::Arc;
+
+use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder};
+use lakeshared_expression::batch::split_into_batches;
+use lakeshared_expression::value::is_float;
+use lakeshared_expression::vector::Rows;
+use lakeshared_scheduler::ExecutionContext;
+use lakeshared_scheduler::Reservation;
+use lakeshared_scheduler::{map_items, stream_items, yield_if_due};
+use parking_lot::Mutex;
+
+use super::aggregator::Aggregator;
+use super::dense::DenseAggregator;
+use super::partition::{PartitionedChunk, Partitioner};
+use super::specification::{Grouping, Output};
+use crate::Result;
+use crate::chunk::{Chunk, ChunkBuilder, count_rows};
+
+/// A merge is partitioned if its input has more rows than this, or probably more groups than the
+/// second limit.
+const MAX_SERIAL_ROW_COUNT: usize = 200_000;
+const MAX_SERIAL_CHUNK_ROW_COUNT: usize = 16_384;
+
+/// A hash table needs up to this many bytes for each row, in addition to twice the row's own.
+const TABLE_BYTES_PER_ROW: usize = 64;
+
+/// A partition has only a few cache lines in each chunk, so those of later chunks are prefetched.
+const PREFETCH_DISTANCE: usize = 4;
+
+const MIN_PARTITION_ROW_COUNT: usize = 4096;
+/// Merging a row costs about as much as scanning this many.
+const MERGE_COST_FACTOR: usize = 4;
+
+const SAMPLE_ROW_COUNT: usize = 4096;
+
+pub type ChunkSink<'a> = dyn FnMut(Chunk) -> Result<()> + 'a;
+
+/// Runs on the pool for the merged rows of each partition.
+pub type Transform<'a> = dyn Fn(Vec<Chunk>) -> Result<Vec<Chunk>> + Sync + 'a;
+
+pub struct GroupMerger<'a> {
+    /// Its input and its output have the same columns.
+    grouping: &'a Grouping,
+    context: &'a ExecutionContext,
+    chunks: Vec<Chunk>,
+    byte_count: usize,
+    reservation: Reservation,
+}
+
+impl<'a> GroupMerger<'a> {
+    pub fn new(grouping: &'a Grouping, context: &'a ExecutionContext) -> GroupMerger<'a> {
+        GroupMerger {
+            grouping,
+            context,
+            chunks: Vec::new(),
+            byte_count: 0,
+            reservation: context.create_reservation(),
+        }
+    }
+
+    pub fn add_chunk(&mut self, chunk: Chunk) -> Result<()> {
+        self.reservation.grow(chunk.get_byte_size())?;
+        self.byte_count += chunk.get_byte_size();
+        self.chunks.push(chunk);
+        Ok(())
+    }
+
+    /// Like `add_chunk`, but first reduces the earlier rows to `sink` if memory is short.
+    pub fn add_or_reduce(&mut self, chunk: Chunk, sink: &mut ChunkSink<'_>) -> Result<()> {
+        // The rest of the memory is for the hash tables of the merge and for other operators.
+        if (self.byte_count + chunk.get_byte_size()) * 3 > self.context.get_available_bytes() {
+            std::mem::replace(self, GroupMerger::new(self.grouping, self.context)).reduce(sink)?;
+        }
+        self.add_chunk(chunk)
+    }
+
+    /// Passes the rows to `sink`, merged unless that would mostly repeat the work of a later merge.
+    pub fn reduce(mut self, sink: &mut ChunkSink<'_>) -> Result<()> {
+        if self.chunks.len() > 1 && (self.is_small() || self.has_many_duplicates()?) {
+            return self.finish(&Ok, sink);
+        }
+        self.chunks.drain(..).try_for_each(sink)
+    }
+
+    /// Passes the transformed groups to `sink`.
+    pub fn finish(mut self, transform: &Transform<'_>, sink: &mut ChunkSink<'_>) -> Result<()> {
+        let (grouping, context, row_count) =
+            (self.grouping, self.context, count_rows(&self.chunks));
+        if self.is_small() {
+            let groups = merge_chunks(grouping, self.chunks.drain(..), row_count, context)?;
+            return transform(groups)?.into_iter().try_for_each(sink);
+        }
+        let min_count = (row_count / MIN_PARTITION_ROW_COUNT).min(2 * context.get_thread_count());
+        let partitioner = Partitioner::choose(
+            grouping,
+            &self.chunks,
+            min_count.max(self.count_partitions_for_memory()),
+        );
+        let sorted = self.sort_chunks(partitioner)?;
+        let merge_partition = |partition| {
+            let row_count = sorted
+                .iter()
+                .map(|sorted| sorted.get_rows(partition).len())
+                .sum();
+            let mut chunks = gather_partition(grouping, &sorted, partition, row_count).peekable();
+            if (chunks.peek())
+                .is_some_and(|chunk| chunk.row_count == row_count && is_merged(grouping, chunk))
+            {
+                return transform(chunks.collect());
+            }
+            transform(merge_chunks(grouping, chunks, row_count, context)?)
+        };
+        stream_items(
+            context,
+            partitioner.partition_count,
+            row_count * MERGE_COST_FACTOR,
+            merge_partition,
+            &mut |chunks| chunks.into_iter().try_for_each(&mut *sink),
+        )
+    }
+
+    /// Tells whether a merge removes at least half of the rows, in a sample of the keys.
+    fn has_many_duplicates(&self) -> Result<bool> {
+        let (grouping, row_count) = (self.grouping, count_rows(&self.chunks));
+        let partition_count = row_count
+            .div_ceil(SAMPLE_ROW_COUNT)
+            .max(self.count_partitions_for_memory());
+        let partitioner = Partitioner::from_count(partition_count);
+        let samples = map_items(self.context, self.chunks.len(), row_count, |index| {
+            partitioner.copy_first_partition(grouping, &self.chunks[index])
+        })?;
+        let mut builder = ChunkBuilder::new(&grouping.list_output_types());
+        samples.iter().for_each(|chunk| builder.append_chunk(chunk));
+        let sample_count = builder.row_count;
+        let groups = merge_chunks(grouping, [builder.take_chunk()], sample_count, self.context)?;
+        Ok(count_rows(&groups) * 2 <= sample_count)
+    }
+
+    /// Tells whether one thread should merge the buffered rows.
+    fn is_small(&self) -> bool {
+        let row_count = count_rows(&self.chunks);
+        let has_few_rows = row_count <= MAX_SERIAL_ROW_COUNT
+            && (self.chunks.iter()).all(|chunk| chunk.row_count < MAX_SERIAL_CHUNK_ROW_COUNT)
+            && row_count.min(self.count_key_combinations()) < MAX_SERIAL_CHUNK_ROW_COUNT
+            && self.estimate_table_bytes() <= self.context.get_available_bytes();
+        has_few_rows || self.grouping.keys.is_empty()
+    }
+
+    /// Estimates an upper limit of the number of groups from the ranges of the stored keys.
+    fn count_key_combinations(&self) -> usize {
+        let count_values = |index: usize| {
+            let bounds = self
+                .chunks
+                .iter()
+                .map(|chunk| chunk.columns[index].get_bounds());
+            (bounds.reduce(Bounds::union).unwrap_or_default().get_span() as usize).saturating_add(1)
+        };
+        (0..self.grouping.keys.len())
+            .map(count_values)
+            .fold(1, usize::saturating_mul)
+    }
+
+    fn estimate_table_bytes(&self) -> usize {
+        let column_count = self.grouping.keys.len() + self.grouping.outputs.len();
+        self.byte_count * 2 + count_rows(&self.chunks) * (TABLE_BYTES_PER_ROW + column_count * 32)
+    }
+
+    /// Returns a number of partitions whose hash tables fit in memory on all threads at once.
+    fn count_partitions_for_memory(&self) -> usize {
+        let thread_bytes = self.context.get_available_bytes() / self.context.get_thread_count();
+        self.estimate_table_bytes().div_ceil(thread_bytes / 2 + 1)
+    }
+
+    /// Consumes the buffered rows. Each chunk is freed as soon as its sorted copy exists.
+    fn sort_chunks(&mut self, partitioner: Partitioner) -> Result<Vec<PartitionedChunk>> {
+        let row_count = count_rows(&self.chunks);
+        let unsorted: Vec<_> = (self.chunks.drain(..))
+            .map(|chunk| Mutex::new(Some(chunk)))
+            .collect();
+        map_items(self.context, unsorted.len(), row_count, |index| {
+            let chunk = unsorted[index]
+                .lock()
+                .take()
+                .expect("each index occurs once");
+            partitioner.sort_chunk(&self.grouping.keys, chunk)
+        })
+    }
+}
+
+/// Returns true only if a merge would not change the rows of `chunk`. It detects ascending keys,
+/// which a table that is clustered by its group key gives.
+fn is_merged(grouping: &Grouping, chunk: &Chunk) -> bool {
+    let has_ascending_keys = || {
+        let len = chunk.row_count;
+        let (keys, _) = Rows::Range { start: 0, len }.decode_integers(&chunk.columns[0]);
+        keys.is_sorted_by(|left, right| left < right)
+    };
+    let is_final = |(output, column): (&Output, &Arc<Column>)| {
+        output.function.is_exact_sum() && column.get_validity().is_none()
+    };
+    matches!(&grouping.keys[..], [key] if key.data_type.is_by_value() && !is_float(key.data_type))
+        && chunk.columns[0].get_validity().is_none()
+        && (grouping.outputs.iter().zip(&chunk.columns[1..])).all(is_final)
+        && has_ascending_keys()
+}
+
+/// Returns the rows of one partition, in few chunks.
+fn gather_partition<'a>(
+    grouping: &Grouping,
+    sorted: &'a [PartitionedChunk],
+    partition: usize,
+    row_count: usize,
+) -> impl Iterator<Item = Chunk> + 'a {
+    let mut builder = ChunkBuilder::new(&grouping.list_output_types());
+    let (mut parts, mut remaining_count) = (sorted.iter(), row_count);
+    std::iter::from_fn(move || {
+        let capacity =
+            Some(remaining_count.min(2 * MAX_SERIAL_CHUNK_ROW_COUNT)).filter(|&count| count > 0)?;
+        for column in &mut builder.columns {
+            *column = ColumnBuilder::new_temporary(column.get_class()).without_dictionary();
+            column.reserve_rows(capacity);
+        }
+        while let Some(part) = parts.next() {
+            if let Some(later_part) = parts.as_slice().get(PREFETCH_DISTANCE) {
+                later_part.prefetch_rows(partition);
+            }
+            let rows = part.get_rows(partition);
+            if rows.is_empty() {
+                continue;
+            }
+            yield_if_due();
+            builder.row_count += rows.len();
+            for (builder, column) in builder.columns.iter_mut().zip(&part.chunk.columns) {
+                builder.append_range(column, rows.clone());
+            }
+            if builder.is_full() {
+                break;
+            }
+        }
+        remaining_count -= builder.row_count;
+        Some(builder.take_chunk())
+    })
+}
+
+/// Returns one row for each group in `chunks`, which have `row_count` rows.
+pub fn merge_chunks(
+    grouping: &Grouping,
+    chunks: impl IntoIterator<Item = Chunk>,
+    row_count: usize,
+    context: &ExecutionContext,
+) -> Result<Vec<Chunk>> {
+    // For other types, equal values can have different datums.
+    let has_integer_keys = !grouping.keys.is_empty()
+        && (grouping.keys.iter())
+            .all(|key| key.data_type.is_by_value() && !is_float(key.data_type));
+    let mut dense = DenseAggregator::new(grouping, context, row_count).filter(|_| has_integer_keys);
+    let mut table = Aggregator::new(grouping, context);
+    for chunk in chunks {
+        split_into_batches(
+            &chunk.columns,
+            &Bitmap::new(chunk.row_count, true),
+            |batch| {
+                context.check_cancellation()?;
+                let is_added = dense.as_mut().map(|dense| dense.try_add_batch(&batch));
+                match is_added.transpose()? {
+                    Some(true) => Ok(()),
+                    _ => {
+                        table.reserve(row_count.min(2 * MAX_SERIAL_CHUNK_ROW_COUNT));
+                        table.add_batch(&batch)
+                    }
+                }
+            },
+        )?;
+    }
+    if let Some(mut dense) = dense {
+        dense.close_table();
+        if dense.get_closed_table_count() == 1 && table.get_group_count() == 0 {
+            return Ok(dense.take_output());
+        }
+        (dense.take_output().iter()).try_for_each(|chunk| table.add_chunk(chunk))?;
+    }
+    table.finish()
+}

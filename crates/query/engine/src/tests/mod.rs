@@ -1,0 +1,21 @@
+//! Tests of whole queries.
+
+mod access_paths;
+mod aggregation;
+mod builders;
+mod cluster;
+mod comparisons;
+mod dispatch;
+mod exchange_cluster;
+mod generator;
+pub mod harness;
+mod joins;
+mod jsonb;
+mod postgres_results;
+mod random_plans;
+mod reference;
+mod resources;
+mod resumption;
+mod staged_generator;
+mod stages;
+mod windows;

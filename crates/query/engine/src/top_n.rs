@@ -1,0 +1,215 @@
+//! Keeps the first rows of a sort order, in memory that is bounded by their number.
+
+use std::cmp::Ordering;
+use std::sync::Arc;
+
+use lakeshared_columnar::Value;
+use lakeshared_expression::batch::{Batch, split_into_batches};
+use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, apply_predicates};
+use lakeshared_expression::value::compare_values;
+use lakeshared_plan::{ComparisonOperator, DataType, Expression, SortKey};
+use lakeshared_scheduler::ExecutionContext;
+use lakeshared_scheduler::Reservation;
+use lakeshared_scheduler::{Worker, run_workers};
+
+use crate::Result;
+use crate::chunk::{Chunk, ChunkBuilder};
+use crate::pipeline::MorselList;
+
+#[derive(Clone, Copy)]
+pub struct TopN<'p> {
+    pub keys: &'p [SortKey],
+    pub row_count: usize,
+}
+
+/// Collects candidate rows, and discards the later ones whenever it holds twice as many as needed.
+pub struct TopRows<'a> {
+    top_n: TopN<'a>,
+    types: &'a [DataType],
+    candidates: ChunkBuilder,
+    /// Accepts the rows that sort before the last row that was kept.
+    threshold: Option<Predicate>,
+    reservation: Reservation,
+}
+
+impl<'a> TopRows<'a> {
+    pub fn new(
+        top_n: TopN<'a>,
+        types: &'a [DataType],
+        context: &ExecutionContext,
+    ) -> Result<TopRows<'a>> {
+        for key in top_n.keys {
+            ExpressionCompiler::new(types)
+                .compile_comparable(&Expression::Column(key.column_index))?;
+        }
+        Ok(TopRows {
+            top_n,
+            types,
+            candidates: ChunkBuilder::new(types),
+            threshold: None,
+            reservation: context.create_reservation(),
+        })
+    }
+
+    pub fn add_chunk(&mut self, chunk: &Chunk) -> Result<()> {
+        let all_rows = lakeshared_columnar::Bitmap::new(chunk.row_count, true);
+        split_into_batches(&chunk.columns, &all_rows, |batch| self.add_batch(batch))
+    }
+
+    /// Returns the rows, in no particular order.
+    pub fn take_rows(&mut self) -> Result<Chunk> {
+        self.discard_later_rows()?;
+        Ok(self.candidates.take_chunk())
+    }
+
+    fn add_batch(&mut self, mut batch: Batch<'_>) -> Result<()> {
+        apply_predicates(self.threshold.as_slice(), &mut batch)?;
+        self.candidates.append_batch(&batch);
+        self.reservation
+            .grow_to(2 * self.candidates.get_byte_size())?;
+        if self.candidates.row_count / 2 >= self.top_n.row_count {
+            self.discard_later_rows()?;
+        }
+        Ok(())
+    }
+
+    fn discard_later_rows(&mut self) -> Result<()> {
+        if self.candidates.row_count <= self.top_n.row_count {
+            return Ok(());
+        }
+        let chunk = self.candidates.take_chunk();
+        let Some(last_index) = self.top_n.row_count.checked_sub(1) else {
+            return Ok(());
+        };
+        let mut rows: Vec<usize> = (0..chunk.row_count).collect();
+        let mut yield_counter = lakeshared_scheduler::YieldCounter::default();
+        // Any comparison can fail, because it can read a TOAST value from a storage node.
+        let mut status = Ok(());
+        rows.select_nth_unstable_by(last_index, |&left, &right| {
+            yield_counter.count_step();
+            let ordering = self.compare_rows(&chunk, left, right);
+            (ordering.map_err(|error| status = Err(error))).unwrap_or(Ordering::Equal)
+        });
+        status?;
+        self.threshold = Some(self.compile_threshold(&chunk, rows[last_index])?);
+        self.candidates.row_count = self.top_n.row_count;
+        // Pushing values instead of codes drops the dictionary entries of the discarded rows.
+        for (builder, column) in self
+            .candidates
+            .columns
+            .iter_mut()
+            .zip(chunk.columns.iter().map(Arc::as_ref))
+        {
+            rows[..=last_index]
+                .iter()
+                .for_each(|&row| builder.push_value(column.get_value(row)));
+        }
+        Ok(())
+    }
+
+    fn compare_rows(&self, chunk: &Chunk, left_row: usize, right_row: usize) -> Result<Ordering> {
+        for key in self.top_n.keys {
+            let column = &chunk.columns[key.column_index];
+            let (left, right) = (column.get_value(left_row), column.get_value(right_row));
+            let (ordering, is_reversed) = match (left == Value::Null, right == Value::Null) {
+                (false, false) => (
+                    compare_values(self.types[key.column_index], left, right)?,
+                    key.is_descending,
+                ),
+                (is_left_null, is_right_null) => {
+                    (is_left_null.cmp(&is_right_null), key.has_nulls_first)
+                }
+            };
+            if ordering.is_ne() {
+                return Ok(if is_reversed {
+                    ordering.reverse()
+                } else {
+                    ordering
+                });
+            }
+        }
+        Ok(Ordering::Equal)
+    }
+
+    fn compile_threshold(&self, chunk: &Chunk, row: usize) -> Result<Predicate> {
+        let create_false = || Expression::Or(Vec::new());
+        let mut is_earlier = create_false();
+        for key in self.top_n.keys.iter().rev() {
+            let value = chunk.columns[key.column_index].get_value(row);
+            let column = Box::new(Expression::Column(key.column_index));
+            let is_null = Expression::IsNull(column.clone());
+            let compare = |operator| Expression::Compare {
+                operator,
+                left: column.clone(),
+                right: Box::new(Expression::Constant {
+                    data_type: self.types[key.column_index],
+                    value: value.to_datum(),
+                }),
+            };
+            let precedes = compare(match key.is_descending {
+                true => ComparisonOperator::Greater,
+                false => ComparisonOperator::Less,
+            });
+            let (precedes, is_equal) = match (value, key.has_nulls_first) {
+                (Value::Null, true) => (create_false(), is_null),
+                (Value::Null, false) => (Expression::Not(Box::new(is_null.clone())), is_null),
+                (_, true) => (
+                    Expression::Or(vec![is_null, precedes]),
+                    compare(ComparisonOperator::Equal),
+                ),
+                (_, false) => (precedes, compare(ComparisonOperator::Equal)),
+            };
+            is_earlier =
+                Expression::Or(vec![precedes, Expression::And(vec![is_equal, is_earlier])]);
+        }
+        ExpressionCompiler::new(self.types).compile_predicate(&is_earlier)
+    }
+}
+
+struct TopWorker<'a> {
+    morsels: &'a MorselList<'a>,
+    rows: Result<TopRows<'a>>,
+    /// `None` until the worker finishes.
+    result: Option<Chunk>,
+}
+
+impl Worker for TopWorker<'_> {
+    fn process_item(&mut self, index: usize) -> Result<()> {
+        let rows = self.rows.as_mut().map_err(|error| error.clone())?;
+        self.morsels
+            .run_morsel(index, &mut |batch| rows.add_batch(batch))
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.result = self
+            .rows
+            .as_mut()
+            .ok()
+            .map(TopRows::take_rows)
+            .transpose()?;
+        Ok(())
+    }
+}
+
+/// Returns the first rows of the output of `morsels`.
+pub fn select_top_rows(
+    top_n: TopN<'_>,
+    types: &[DataType],
+    morsels: &MorselList<'_>,
+) -> Result<Chunk> {
+    let context = morsels.context;
+    let mut merged_rows = TopRows::new(top_n, types, context)?;
+    let create_worker = || TopWorker {
+        morsels,
+        rows: TopRows::new(top_n, types, context),
+        result: None,
+    };
+    run_workers(
+        context,
+        morsels.items.len(),
+        morsels.count_rows(),
+        create_worker,
+        |worker| (worker.result.take()).map_or(Ok(()), |chunk| merged_rows.add_chunk(&chunk)),
+    )?;
+    merged_rows.take_rows()
+}

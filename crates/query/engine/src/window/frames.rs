@@ -1,0 +1,222 @@
+//! Partitions, peers and frames of sorted rows. A *position* is an index in the sort order.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use lakeshared_columnar::Value;
+use lakeshared_expression::kernels::{gather_values, map_values};
+use lakeshared_expression::value::compare_values;
+use lakeshared_expression::vector::{Rows, Vector};
+use lakeshared_plan::{DataType, Frame, FrameBound, RankKind, SortKey, Window};
+use lakeshared_scheduler::ExecutionContext;
+
+use super::sort::{NormalizedKey, normalize_column, sort_rows};
+use crate::Result;
+use crate::chunk::Chunk;
+
+/// Consecutive positions with equal keys.
+struct Runs {
+    /// The run of each position.
+    indexes: Vec<u32>,
+    /// The first position of each run, and then the row count.
+    starts: Vec<u32>,
+}
+
+impl Runs {
+    fn from_keys(keys: &[NormalizedKey], order: &[u32]) -> Runs {
+        let mut indexes = vec![0; order.len()];
+        for key in keys {
+            let values = gather_values(&key.values, order);
+            if let [_, later_values @ ..] = &values[..] {
+                for ((is_start, value), previous) in
+                    indexes[1..].iter_mut().zip(later_values).zip(&values)
+                {
+                    *is_start |= u32::from(value != previous);
+                }
+            }
+        }
+        let (mut starts, mut run) = (vec![0; order.len() + 2], 0);
+        for (index, end) in indexes.iter_mut().zip(1..) {
+            run += *index;
+            (*index, starts[run as usize + 1]) = (run, end);
+        }
+        starts.truncate(run as usize + 2);
+        Runs { indexes, starts }
+    }
+
+    #[inline]
+    fn get_range(&self, position: u32) -> Range<u32> {
+        let index = self.indexes[position as usize] as usize;
+        self.starts[index]..self.starts[index + 1]
+    }
+}
+
+pub struct SortedRows<'a> {
+    window: &'a Window,
+    pub types: &'a [DataType],
+    pub chunk: &'a Chunk,
+    pub context: &'a ExecutionContext,
+    keys: Vec<NormalizedKey>,
+    /// The row of `chunk` at each position.
+    pub order: Rc<Vec<u32>>,
+    partitions: Runs,
+    peers: OnceCell<Runs>,
+    /// The ascending positions within the window's limit. Results have one row for each.
+    pub positions: Vec<u32>,
+}
+
+impl<'a> SortedRows<'a> {
+    pub fn new(
+        window: &'a Window,
+        types: &'a [DataType],
+        chunk: &'a Chunk,
+        context: &'a ExecutionContext,
+    ) -> Result<SortedRows<'a>> {
+        let normalize = |key: SortKey| {
+            normalize_column(
+                &chunk.columns[key.column_index],
+                types[key.column_index],
+                key,
+                context,
+            )
+        };
+        let mut keys = Vec::new();
+        for &index in &window.partition_columns {
+            keys.extend(normalize(SortKey::new(index, false))?);
+        }
+        let partition_key_count = keys.len();
+        for &key in &window.sort_keys {
+            keys.extend(normalize(key)?);
+        }
+        let order = sort_rows(keys.iter(), chunk.row_count, 1, context)?;
+        context.check_cancellation()?;
+        let mut rows = SortedRows {
+            window,
+            types,
+            chunk,
+            context,
+            partitions: Runs::from_keys(&keys[..partition_key_count], &order),
+            keys,
+            order: Rc::new(order),
+            peers: OnceCell::new(),
+            positions: (0..chunk.row_count as u32).collect(),
+        };
+        if let Some(limit) = window.limit {
+            use lakeshared_expression::kernels::{build_mask, collect_indexes};
+            let is_kept = move |rank| rank as usize <= limit.max_rank;
+            rows.positions = collect_indexes(&build_mask(&rows.list_ranks(limit.kind), is_kept));
+        }
+        Ok(rows)
+    }
+
+    /// Returns the value of `column` at each position.
+    pub fn decode_column(&self, column: usize) -> Vector {
+        Vector::from_column(
+            &self.chunk.columns[column],
+            &Rows::Indexes(self.order.clone()),
+        )
+    }
+
+    fn get_peers(&self) -> &Runs {
+        self.peers
+            .get_or_init(|| Runs::from_keys(&self.keys, &self.order))
+    }
+
+    /// Calls `function` with each of `positions` and its partition.
+    fn map_positions<T>(&self, function: impl Fn(u32, Range<u32>) -> T) -> Vec<T> {
+        map_values(&self.positions, |position| {
+            function(position, self.partitions.get_range(position))
+        })
+    }
+
+    pub fn list_ranks(&self, kind: RankKind) -> Vec<i64> {
+        if kind == RankKind::RowNumber {
+            return self
+                .map_positions(|position, partition| (position - partition.start + 1).into());
+        }
+        let peers = self.get_peers();
+        let get_group = |position: u32| peers.indexes[position as usize];
+        self.map_positions(|position, partition| match kind {
+            RankKind::DenseRank => (get_group(position) - get_group(partition.start) + 1).into(),
+            _ => (peers.get_range(position).start - partition.start + 1).into(),
+        })
+    }
+
+    /// Neither the starts nor the ends of the ranges decrease.
+    pub fn list_frames(&self, frame: Frame) -> Result<Vec<Range<u32>>> {
+        let (starts, ends) = (
+            self.list_bounds(frame.start, false)?,
+            self.list_bounds(frame.end, true)?,
+        );
+        Ok((starts.into_iter().zip(ends))
+            .map(|(start, end)| start..end.max(start))
+            .collect())
+    }
+
+    fn list_bounds(&self, bound: FrameBound, is_end: bool) -> Result<Vec<u32>> {
+        let add_offset = |index: u32, offset: i64, range: Range<u32>| {
+            let index = offset.saturating_add(i64::from(index) + i64::from(is_end));
+            index.max(range.start.into()).min(range.end.into()) as u32
+        };
+        Ok(match bound {
+            FrameBound::Unbounded if is_end => self.map_positions(|_, partition| partition.end),
+            FrameBound::Unbounded => self.map_positions(|_, partition| partition.start),
+            FrameBound::Rows(offset) => {
+                self.map_positions(|position, partition| add_offset(position, offset, partition))
+            }
+            FrameBound::Groups(offset) => {
+                let Runs { indexes, starts } = self.get_peers();
+                self.map_positions(|position, partition| {
+                    let group = add_offset(
+                        indexes[position as usize],
+                        offset,
+                        0..starts.len() as u32 - 1,
+                    );
+                    starts[group as usize]
+                        .max(partition.start)
+                        .min(partition.end)
+                })
+            }
+            FrameBound::Value(column) => self.search_bounds(column, is_end)?,
+        })
+    }
+
+    /// As in PostgreSQL, a bound never moves back, even where adding a month reorders the limits.
+    fn search_bounds(&self, limit_column: usize, is_end: bool) -> Result<Vec<u32>> {
+        let key = self.window.sort_keys[0];
+        let (values, limits) = (
+            self.decode_column(key.column_index),
+            self.decode_column(limit_column),
+        );
+        let (mut bounds, mut bound) = (Vec::with_capacity(self.order.len()), 0);
+        for position in 0..self.order.len() {
+            let (partition, limit) = (
+                self.partitions.get_range(position as u32),
+                limits.get_value(position),
+            );
+            bound = partition.start.max(bound);
+            while bound < partition.end {
+                let value = values.get_value(bound as usize);
+                let (ordering, is_reversed) = match (value == Value::Null, limit == Value::Null) {
+                    (false, false) => (
+                        compare_values(self.types[limit_column], value, limit)?,
+                        key.is_descending,
+                    ),
+                    (is_null, is_limit_null) => (is_null.cmp(&is_limit_null), key.has_nulls_first),
+                };
+                let is_passed = if ordering.is_eq() {
+                    is_end
+                } else {
+                    ordering.is_lt() != is_reversed
+                };
+                if !is_passed {
+                    break;
+                }
+                bound += 1;
+            }
+            bounds.push(bound);
+        }
+        Ok(gather_values(&bounds, &self.positions))
+    }
+}

@@ -1,0 +1,266 @@
+//! Types and results of window functions.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Value};
+use lakeshared_expression::error::create_invalid_plan_error;
+use lakeshared_expression::kernels::{build_mask, map_values};
+use lakeshared_expression::value::{get_storage_class, is_comparable};
+use lakeshared_expression::vector::{Rows, Vector};
+use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
+use lakeshared_plan::DataType::{self, Float4, Float8, Int2, Int4, Int8, Numeric, OpaqueBytes};
+use lakeshared_plan::{Frame, FrameBound, PercentileMethod, Window, WindowFunction};
+use lakeshared_scheduler::ExecutionContext;
+
+use super::aggregates::{count_values, find_extremes, sum_values};
+use super::compile_keys;
+use super::frames::SortedRows;
+use crate::Result;
+use crate::chunk::Chunk;
+use crate::integer_set::count_union;
+
+/// Stands for NULL in a list of positions.
+pub const NO_POSITION: u32 = u32::MAX;
+
+/// Checks `window`, and returns its output types.
+pub fn list_window_types(window: &Window, types: &[DataType]) -> Result<Vec<DataType>> {
+    let sort_columns: Vec<_> = window
+        .sort_keys
+        .iter()
+        .map(|key| key.column_index)
+        .collect();
+    compile_keys(
+        types,
+        &[&window.partition_columns[..], &sort_columns].concat(),
+    )?;
+    let get_type = |column: usize| types.get(column).copied();
+    let is_valid_frame = |frame: Frame| {
+        [frame.start, frame.end]
+            .into_iter()
+            .all(|bound| match bound {
+                FrameBound::Value(column) => sort_columns
+                    .first()
+                    .is_some_and(|&key| get_type(key) == get_type(column)),
+                _ => true,
+            })
+    };
+    let get_result_type = |function: WindowFunction| match function {
+        WindowFunction::Rank(_) => Some(Int8),
+        WindowFunction::Value { frame, .. } | WindowFunction::Aggregate { frame, .. }
+            if !is_valid_frame(frame) =>
+        {
+            None
+        }
+        WindowFunction::Value { column, .. } => get_type(column),
+        WindowFunction::Aggregate {
+            function: Count,
+            column: None,
+            ..
+        } => Some(Int8),
+        WindowFunction::Aggregate {
+            function, column, ..
+        } => match (function, get_type(column?)?) {
+            (Count, _) | (Sum, Int2 | Int4) => Some(Int8),
+            (Sum, Int8 | Numeric) => Some(Numeric),
+            (Sum, data_type @ (Float4 | Float8)) => Some(data_type),
+            (Min | Max, data_type) => is_comparable(data_type).then_some(data_type),
+            _ => None,
+        },
+        WindowFunction::Percentile {
+            column,
+            weight_column,
+            method,
+            ..
+        } => get_type(column)
+            .filter(|&data_type| data_type == Float8 || method != PercentileMethod::Continuous)
+            .filter(|_| weight_column.is_none_or(|column| get_type(column) == Some(Int8))),
+        WindowFunction::UnionSize { column } => (get_type(column)? == OpaqueBytes).then_some(Int8),
+    };
+    let result_types = window.functions.iter().copied().map(get_result_type);
+    (types
+        .iter()
+        .copied()
+        .map(Some)
+        .chain(result_types)
+        .collect::<Option<Vec<_>>>())
+    .filter(|types| !types.is_empty())
+    .ok_or_else(|| create_invalid_plan_error(format!("{window:?} of {types:?}")))
+}
+
+/// `chunk` holds whole partitions.
+pub fn evaluate_window(
+    window: &Window,
+    types: &[DataType],
+    chunk: &Chunk,
+    context: &ExecutionContext,
+) -> Result<Vec<Arc<Column>>> {
+    let rows = SortedRows::new(window, types, chunk, context)?;
+    let inputs = (0..types.len()).map(|column| {
+        Ok(match rows.positions.len() == chunk.row_count {
+            true => chunk.columns[column].permute(&rows.order),
+            false => gather_column(&rows, column, &rows.positions),
+        })
+    });
+    let results = window
+        .functions
+        .iter()
+        .map(|&function| evaluate_function(&rows, function));
+    inputs
+        .chain(results)
+        .map(|column| column.map(Arc::new))
+        .collect()
+}
+
+fn evaluate_function(rows: &SortedRows<'_>, function: WindowFunction) -> Result<Column> {
+    rows.context.check_cancellation()?;
+    match function {
+        WindowFunction::Rank(kind) => Ok(Column::from_integers(&rows.list_ranks(kind), None, None)),
+        WindowFunction::Value {
+            column,
+            row_index,
+            frame,
+        } => {
+            let find_position = |frame: Range<u32>| {
+                let origin = if row_index < 0 {
+                    frame.end
+                } else {
+                    frame.start
+                };
+                let position = u32::try_from(row_index.saturating_add(origin.into())).ok();
+                position
+                    .filter(|position| frame.contains(position))
+                    .unwrap_or(NO_POSITION)
+            };
+            let positions: Vec<_> = rows
+                .list_frames(frame)?
+                .into_iter()
+                .map(find_position)
+                .collect();
+            Ok(gather_column(rows, column, &positions))
+        }
+        WindowFunction::Aggregate {
+            function,
+            column,
+            frame,
+        } => {
+            let frames = rows.list_frames(frame)?;
+            let Some(column) = column else {
+                return Ok(Column::from_integers(
+                    &count_values(None, &frames),
+                    None,
+                    None,
+                ));
+            };
+            let (values, data_type) = (rows.decode_column(column), rows.types[column]);
+            match function {
+                Count => Ok(Column::from_integers(
+                    &count_values(values.validity.as_ref(), &frames),
+                    None,
+                    None,
+                )),
+                Sum => sum_values(&values, data_type, &frames, rows.context),
+                _ => find_extremes(&values, data_type, function == Max, &frames, rows.context)
+                    .map(|positions| gather_column(rows, column, &positions)),
+            }
+        }
+        WindowFunction::Percentile {
+            column,
+            weight_column,
+            fraction_bits,
+            method,
+            is_reversed,
+        } => {
+            let (values, fraction) = (rows.decode_column(column), f64::from_bits(fraction_bits));
+            let weights = weight_column.map(|column| rows.decode_column(column).values);
+            evaluate_for_partitions(rows, rows.types[column], |partition| {
+                let weights = weights.as_ref().map(|weights| &weights[partition.clone()]);
+                let row_count =
+                    weights.map_or(partition.len() as i64, |weights| weights.iter().sum());
+                Ok(compute_percentile(method, fraction, row_count, |index| {
+                    let index = if is_reversed {
+                        row_count - 1 - index
+                    } else {
+                        index
+                    };
+                    let offset =
+                        weights.map_or(index as usize, |weights| find_weighted_row(weights, index));
+                    values.get_value(partition.start + offset.min(partition.len() - 1))
+                }))
+            })
+        }
+        WindowFunction::UnionSize { column } => {
+            let sets = rows.decode_column(column);
+            evaluate_for_partitions(rows, Int8, |partition| {
+                Ok(Value::Word(count_union(
+                    partition.map(|position| sets.get_value(position)),
+                )))
+            })
+        }
+    }
+}
+
+fn gather_column(rows: &SortedRows<'_>, column: usize, positions: &[u32]) -> Column {
+    let order = rows.order.as_slice();
+    let indexes = map_values(positions, |position| {
+        order[(position as usize).min(order.len() - 1)]
+    });
+    let mut vector = Vector::from_column(
+        &rows.chunk.columns[column],
+        &Rows::Indexes(Rc::new(indexes)),
+    );
+    let valid_rows =
+        vector.get_valid_rows(&build_mask(positions, |position| position != NO_POSITION));
+    vector.validity = Some(valid_rows).filter(Bitmap::has_zeros);
+    let mut builder = ColumnBuilder::new_temporary(get_storage_class(rows.types[column]));
+    vector.append_selection_to(&mut builder, &Bitmap::new(positions.len(), true));
+    builder.finish()
+}
+
+/// Gives each row the value that `evaluate` returns for the positions of its partition.
+fn evaluate_for_partitions<'a>(
+    rows: &SortedRows<'_>,
+    data_type: DataType,
+    evaluate: impl Fn(Range<usize>) -> Result<Value<'a>>,
+) -> Result<Column> {
+    let mut builder = ColumnBuilder::new_temporary(get_storage_class(data_type));
+    for frames in rows.list_frames(Frame::PARTITION)?.chunk_by(PartialEq::eq) {
+        let value = evaluate(frames[0].start as usize..frames[0].end as usize)?;
+        frames.iter().for_each(|_| builder.push_value(value));
+    }
+    Ok(builder.finish())
+}
+
+/// Returns the row that holds `index` if each row is repeated as often as its weight says.
+fn find_weighted_row(weights: &[i64], mut index: i64) -> usize {
+    let is_before = |&&weight: &&i64| {
+        index -= weight;
+        index >= 0
+    };
+    weights.iter().take_while(is_before).count()
+}
+
+fn compute_percentile<'a>(
+    method: PercentileMethod,
+    fraction: f64,
+    row_count: i64,
+    get_value: impl Fn(i64) -> Value<'a>,
+) -> Value<'a> {
+    let index = fraction * (row_count - 1) as f64;
+    let (lower_index, upper_index) = (index.floor() as i64, index.ceil() as i64);
+    match method {
+        PercentileMethod::Discrete => {
+            get_value(((fraction * row_count as f64).ceil() as i64).max(1) - 1)
+        }
+        PercentileMethod::Lower => get_value(lower_index),
+        PercentileMethod::Upper => get_value(upper_index),
+        PercentileMethod::Continuous => match (get_value(lower_index), get_value(upper_index)) {
+            (Value::Word(low), Value::Word(high)) if lower_index != upper_index => {
+                let [low, high] = [low, high].map(|word| f64::from_bits(word as u64));
+                Value::Word((low + index.fract() * (high - low)).to_bits() as i64)
+            }
+            (value, _) => value,
+        },
+    }
+}

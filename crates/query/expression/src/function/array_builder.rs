@@ -1,0 +1,55 @@
+//! Builds arrays in PostgreSQL's stored form.
+
+use lakeshared_columnar::{ColumnBuilder, Value};
+use lakeshared_pgformat::varlena::append_long;
+use lakeshared_plan::ArrayShape;
+
+use crate::Result;
+use crate::value::get_payload;
+
+const VARLENA_HEADER_BYTES: usize = 4;
+/// The position of `ArrayType.dataoffset`, which is zero without a null bitmap.
+const DATA_OFFSET_POSITION: usize = 8;
+
+pub fn push_array(
+    shape: &ArrayShape,
+    elements: &[Value<'_>],
+    output: &mut ColumnBuilder,
+) -> Result<()> {
+    let (lengths, lower_bounds): (Vec<i32>, Vec<i32>) = shape.dimensions.iter().copied().unzip();
+    let header = [0, lengths.len() as i32, 0, shape.element_type_oid as i32];
+    let words = header.into_iter().chain(lengths).chain(lower_bounds);
+    let mut array: Vec<u8> = words.flat_map(i32::to_le_bytes).collect();
+    if elements.contains(&Value::Null) {
+        let add_bit = |bits: u8, element: &Value<'_>| bits << 1 | u8::from(*element != Value::Null);
+        array.extend(
+            elements
+                .chunks(8)
+                .map(|elements| elements.iter().rev().fold(0, add_bit)),
+        );
+        let data_offset = array.len().next_multiple_of(8) as i32;
+        array[DATA_OFFSET_POSITION..][..4].copy_from_slice(&data_offset.to_le_bytes());
+    }
+    array.resize(array.len().next_multiple_of(8), 0);
+    let layout = shape.element_layout;
+    for &element in elements {
+        match element {
+            Value::Null => {}
+            Value::Word(word) => {
+                array.extend(word.to_le_bytes().iter().take(layout.length as usize))
+            }
+            Value::Bytes(_) if layout.length == -1 => {
+                append_long(&mut array, &get_payload(element)?)
+            }
+            _ => element.append_datum(&mut array),
+        }
+        array.resize(
+            array.len().next_multiple_of(layout.alignment.max(1).into()),
+            0,
+        );
+    }
+    let mut datum = Vec::with_capacity(array.len());
+    append_long(&mut datum, &array[VARLENA_HEADER_BYTES..]);
+    output.push_datum_bytes(&datum);
+    Ok(())
+}

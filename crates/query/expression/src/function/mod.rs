@@ -1,0 +1,347 @@
+//! Scalar functions that are evaluated in a vector pass, once for each distinct input, or row by row.
+
+mod array_builder;
+mod interval_total;
+mod jsonb;
+mod memo;
+mod number;
+mod order;
+mod position;
+mod postgres;
+mod text;
+mod time;
+mod time_format;
+mod vectorized;
+
+use std::cmp::Ordering;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use lakeshared_collation::check_locale;
+use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
+use lakeshared_plan::{
+    DataType, IntervalTotalFunction, NumberFunction, ScalarFunction, SortOrder, TextFunction,
+    TimeFunction,
+};
+
+pub(crate) use self::memo::Memo;
+pub(crate) use self::number::convert_numeric_to_float;
+pub use self::order::compare_order_keys;
+pub use self::position::{approximate_value, has_buckets};
+use self::text::TextState;
+pub(crate) use self::time_format::find_format_unit;
+pub(crate) use self::vectorized::count_elapsed_seconds;
+use crate::Result;
+use crate::error::{create_invalid_data_error, create_invalid_plan_error};
+use crate::scalar::ZoneRules;
+use crate::services::get_function_service;
+use crate::value::{compare_values, is_comparable, is_varlena};
+use crate::vector::Vector;
+
+/// A batch keeps the results of all its rows, where PostgreSQL keeps one. They have no memory grant.
+const MAX_BATCH_RESULT_BYTES: usize = 64 << 20;
+
+/// A function with checked argument types.
+#[derive(Debug)]
+pub struct Call {
+    function: ScalarFunction,
+    time_zone: ZoneRules,
+    text_state: TextState,
+    argument_types: Vec<DataType>,
+    /// The indexes of the arguments that are not constants.
+    varying_indexes: Vec<usize>,
+    memo: Memo,
+    /// The row limit of the next request to PostgreSQL.
+    request_row_count: AtomicUsize,
+    pub result_type: DataType,
+}
+
+impl Call {
+    pub fn new(function: &ScalarFunction, argument_types: Vec<DataType>) -> Result<Call> {
+        let types = argument_types.as_slice();
+        let (mut time_zone, mut text_state) = (None, TextState::None);
+        let result_type = match function {
+            ScalarFunction::Greatest | ScalarFunction::Least => (types.first().copied())
+                .filter(|&first| is_comparable(first) && types.iter().all(|&other| other == first)),
+            ScalarFunction::Number(function) => number::get_result_type(*function, types),
+            ScalarFunction::Text(function) => {
+                text_state = TextState::new(function)?;
+                text::get_result_type(function, types)
+            }
+            ScalarFunction::Time(function, zone) => {
+                time_zone.clone_from(zone);
+                time::get_result_type(*function, types)
+            }
+            ScalarFunction::Position(function) => position::get_result_type(function, types),
+            ScalarFunction::BuildArray(_) => (!types.is_empty()).then_some(DataType::OpaqueBytes),
+            ScalarFunction::Jsonb(function) => jsonb::get_result_type(*function, types),
+            ScalarFunction::Order(function, order) => {
+                if let SortOrder::Text {
+                    locale: Some(locale),
+                    ..
+                } = order
+                {
+                    check_locale(locale)?;
+                }
+                order::get_result_type(*function, order, types)
+            }
+            ScalarFunction::IntervalTotal(function) => {
+                interval_total::get_result_type(*function, types)
+            }
+            ScalarFunction::Postgres(function) => {
+                // A function with a fast path rarely needs PostgreSQL to be started.
+                if function.fast_path.is_none() {
+                    get_function_service()?.prepare_locale(&function.locale)?;
+                }
+                (function.varlena_flags.len() == types.len()).then_some(function.result_type)
+            }
+            ScalarFunction::EncodeRow(varlena_flags) => {
+                (varlena_flags.len() == types.len()).then_some(DataType::OpaqueBytes)
+            }
+            ScalarFunction::EncodePoint => {
+                (types == [DataType::Float8; 2]).then_some(DataType::OpaqueBytes)
+            }
+            ScalarFunction::EnumLabel(_) => (types == [DataType::Int4]).then_some(DataType::Text),
+            ScalarFunction::MissingValue { data_type, .. } => Some(*data_type),
+        };
+        let create_error = || create_invalid_plan_error(format!("a function of {types:?}"));
+        Ok(Call {
+            result_type: result_type.ok_or_else(create_error)?,
+            function: function.clone(),
+            time_zone: ZoneRules::new_or_utc(time_zone),
+            text_state,
+            varying_indexes: (0..argument_types.len()).collect(),
+            memo: Memo::default(),
+            request_row_count: AtomicUsize::new(usize::MAX),
+            argument_types,
+        })
+    }
+
+    /// Declares which arguments have the same value in all rows of all batches.
+    pub(crate) fn set_constant_arguments(&mut self, is_constant: impl Fn(usize) -> bool) {
+        self.varying_indexes.retain(|&index| !is_constant(index));
+    }
+
+    /// Tells whether this extracts the epoch, and `argument` subtracts two timestamps.
+    pub(crate) fn is_epoch_of(&self, argument: &Call) -> bool {
+        matches!(self.function, ScalarFunction::Time(TimeFunction::Epoch, _))
+            && matches!(
+                argument.function,
+                ScalarFunction::Time(TimeFunction::Subtract, _)
+            )
+    }
+
+    /// Tells whether an argument can be a TOAST pointer whose content the function needs.
+    pub fn reads_varlena(&self) -> bool {
+        matches!(
+            self.function,
+            ScalarFunction::Jsonb(_) | ScalarFunction::Postgres(_)
+        ) || self.argument_types.iter().copied().any(is_varlena)
+    }
+
+    /// Tells whether the function can refuse a value that is not a TOAST pointer.
+    pub fn can_refuse_inline_value(&self) -> bool {
+        match self.function {
+            ScalarFunction::Number(NumberFunction::Convert(_)) => {
+                self.argument_types == [DataType::Text]
+            }
+            ScalarFunction::Postgres(ref function) => function.has_unbounded_result,
+            ScalarFunction::Jsonb(function) => jsonb::can_refuse(function),
+            ScalarFunction::Text(TextFunction::Replace)
+            | ScalarFunction::IntervalTotal(IntervalTotalFunction::Finish) => true,
+            _ => false,
+        }
+    }
+
+    pub fn evaluate(&self, arguments: &[Rc<Vector>], active: &Bitmap) -> Result<Rc<Vector>> {
+        if self.function == ScalarFunction::Number(NumberFunction::CheckAverageInput) {
+            number::check_average_inputs(&arguments[0], active)?;
+            return Ok(arguments[0].clone());
+        }
+        if let ScalarFunction::Position(function) = &self.function {
+            return position::evaluate(function, self.argument_types[0], arguments, active)
+                .map(Rc::new);
+        }
+        let mut rows = active.clone();
+        if self.function.is_strict() {
+            rows = (arguments.iter()).fold(rows, |rows, argument| argument.get_valid_rows(&rows));
+        }
+        let vectorized_results = match &self.function {
+            _ if !rows.has_ones() => {
+                Some(Vector::try_from_rows(self.result_type, &rows, |_, _| {
+                    Ok(())
+                })?)
+            }
+            ScalarFunction::Number(function) => {
+                vectorized::apply_to_numbers(*function, self.argument_types[0], arguments, &rows)
+            }
+            ScalarFunction::Time(
+                function @ (TimeFunction::AddInterval | TimeFunction::SubtractInterval),
+                _,
+            ) if self.varying_indexes == [0] => {
+                vectorized::shift_times(*function, &self.time_zone, arguments)
+            }
+            ScalarFunction::Time(function, _) => {
+                vectorized::apply_to_times(*function, self.argument_types[0], arguments, &rows)
+            }
+            ScalarFunction::Postgres(function) => {
+                postgres::apply_fast_path(function, &self.varying_indexes, arguments, &rows)
+            }
+            ScalarFunction::EncodeRow(varlena_flags) => {
+                Some(postgres::encode_rows(varlena_flags, arguments, &rows)?)
+            }
+            ScalarFunction::EncodePoint => Some(postgres::encode_points(arguments, &rows)),
+            _ => None,
+        };
+        let mut results =
+            vectorized_results.map_or_else(|| self.evaluate_distinct_rows(arguments, &rows), Ok)?;
+        if rows != *active {
+            results.validity = Some(results.get_valid_rows(&rows));
+        }
+        Ok(Rc::new(results))
+    }
+
+    fn evaluate_distinct_rows(&self, arguments: &[Rc<Vector>], rows: &Bitmap) -> Result<Vector> {
+        if self.varying_indexes.is_empty() {
+            return self.evaluate_each_row(arguments, rows);
+        }
+        let keys: Vec<&Vector> = self
+            .varying_indexes
+            .iter()
+            .map(|&index| &*arguments[index])
+            .collect();
+        let results = self.memo.evaluate(&keys, rows, |new_rows| {
+            let arguments: Vec<_> = arguments
+                .iter()
+                .map(|argument| Rc::new(argument.gather(new_rows)))
+                .collect();
+            self.evaluate_each_row(&arguments, &Bitmap::new(new_rows.len(), true))
+        })?;
+        results.map_or_else(|| self.evaluate_each_row(arguments, rows), Ok)
+    }
+
+    fn evaluate_each_row(&self, arguments: &[Rc<Vector>], rows: &Bitmap) -> Result<Vector> {
+        if let ScalarFunction::Postgres(function) = &self.function {
+            return postgres::evaluate_rows(
+                function,
+                &self.request_row_count,
+                &self.varying_indexes,
+                arguments,
+                rows,
+            );
+        } else if let ScalarFunction::Text(function) = &self.function
+            && let Some(results) =
+                text::apply_to_rows(function, &self.text_state, &arguments[0], rows)?
+        {
+            return Ok(results);
+        } else if let ScalarFunction::Text(function) = &self.function
+            && let Some(results) = text::slice_rows(function, arguments, rows)?
+        {
+            return Ok(results);
+        }
+        let mut values = vec![Value::Null; arguments.len()];
+        Vector::try_from_rows(self.result_type, rows, |row, builder| {
+            for (value, argument) in values.iter_mut().zip(arguments) {
+                *value = argument.get_value(row);
+            }
+            self.apply(&values, builder)?;
+            check_result_size(builder.get_byte_size(), MAX_BATCH_RESULT_BYTES)
+        })
+    }
+
+    /// Appends the result for one row to `output`.
+    pub fn apply(&self, values: &[Value<'_>], output: &mut ColumnBuilder) -> Result<()> {
+        let types = self.argument_types.as_slice();
+        match &self.function {
+            ScalarFunction::Greatest => self.push_extreme(Ordering::Greater, values, output),
+            ScalarFunction::Least => self.push_extreme(Ordering::Less, values, output),
+            ScalarFunction::Number(function) => number::apply(*function, types[0], values, output),
+            ScalarFunction::Text(function) => {
+                text::apply(function, &self.text_state, values, output)
+            }
+            ScalarFunction::Time(function, _) => {
+                time::apply(*function, types[0], &self.time_zone, values, output)
+            }
+            ScalarFunction::Position(_) => Err(create_invalid_plan_error("a position of one row")),
+            ScalarFunction::BuildArray(shape) => array_builder::push_array(shape, values, output),
+            ScalarFunction::Jsonb(function) => jsonb::apply(*function, values, output),
+            ScalarFunction::Order(function, order) => {
+                order::apply(*function, order, values, output)
+            }
+            ScalarFunction::IntervalTotal(function) => {
+                interval_total::apply(*function, values, output)
+            }
+            ScalarFunction::Postgres(_)
+            | ScalarFunction::EncodeRow(_)
+            | ScalarFunction::EncodePoint => {
+                Err(create_invalid_plan_error("the function takes only vectors"))
+            }
+            ScalarFunction::EnumLabel(labels) => {
+                order::find_enum_entry(labels, get_word(values[0])?)
+                    .map(|label| push_varlena(label.as_bytes(), output))
+            }
+            ScalarFunction::MissingValue { index, .. } => Err(crate::error::create_sql_error(
+                lakeshared_plan::MISSING_VALUE_SQLSTATE,
+                index.to_string(),
+            )),
+        }
+    }
+
+    /// Of several equal values, the first is the result.
+    fn push_extreme(
+        &self,
+        direction: Ordering,
+        values: &[Value<'_>],
+        output: &mut ColumnBuilder,
+    ) -> Result<()> {
+        let mut extreme = Value::Null;
+        for &value in values.iter().filter(|&&value| value != Value::Null) {
+            if extreme == Value::Null
+                || compare_values(self.result_type, value, extreme)? == direction
+            {
+                extreme = value;
+            }
+        }
+        output.push_value(extreme);
+        Ok(())
+    }
+}
+
+/// `datums` has one entry for each of `rows`, which are not empty. The other rows are NULL. Unlike
+/// `ColumnBuilder`, this does not search for duplicates, which costs more than most functions.
+pub fn create_datum_vector(datums: DatumList, rows: &Bitmap) -> Vector {
+    let mut indexes = vec![0; rows.len()];
+    for (index, row) in rows.iter_ones().enumerate() {
+        indexes[row] = index as i64;
+    }
+    Vector {
+        interpretation: Interpretation::Datums(Arc::new(datums)),
+        ..Vector::from_words(indexes, rows.has_zeros().then(|| rows.clone()))
+    }
+}
+
+#[inline]
+fn check_result_size(byte_count: usize, max_byte_count: usize) -> Result<()> {
+    if byte_count <= max_byte_count {
+        return Ok(());
+    }
+    Err(lakeshared_plan::ScanError::Refused(format!(
+        "the results of a function for one batch exceed {max_byte_count} bytes"
+    )))
+}
+
+fn get_word(value: Value<'_>) -> Result<i64> {
+    match value {
+        Value::Word(word) => Ok(word),
+        _ => Err(create_invalid_data_error(format!(
+            "{value:?} is not a word"
+        ))),
+    }
+}
+
+fn push_varlena(payload: &[u8], output: &mut ColumnBuilder) {
+    let mut datum = Vec::with_capacity(4 + payload.len());
+    lakeshared_pgformat::varlena::append_packed(&mut datum, payload);
+    output.push_datum_bytes(&datum);
+}

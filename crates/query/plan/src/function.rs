@@ -1,0 +1,213 @@
+//! Scalar functions that scan nodes evaluate row by row.
+
+use std::ffi::CString;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DataType, PostgresFunction, TimeZone};
+
+pub const MISSING_VALUE_SQLSTATE: &str = "LS001";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ScalarFunction {
+    /// Of one or more values of one comparable type.
+    Greatest,
+    Least,
+    Number(NumberFunction),
+    Text(TextFunction),
+    /// The zone is that of the `TimestampTz` arguments.
+    Time(TimeFunction, Option<TimeZone>),
+    Position(crate::PositionFunction),
+    /// An array of the arguments, which can be NULL.
+    BuildArray(crate::ArrayShape),
+    Jsonb(JsonbFunction),
+    Order(OrderFunction, SortOrder),
+    IntervalTotal(IntervalTotalFunction),
+    /// The text of an `Int4` enum value, from the OIDs and labels of its type, ascending by OID.
+    EnumLabel(Vec<(u32, CString)>),
+    Postgres(Arc<PostgresFunction>),
+    /// Concatenates, for each argument, a little-endian `u32` length and the datum or 8-byte word, to
+    /// `OpaqueBytes`. NULL has the length 0. The flags tell which arguments are varlenas.
+    EncodeRow(Vec<bool>),
+    /// The input of `FoldFunction::Regression`, from its `Float8` arguments Y and X.
+    EncodePoint,
+    /// Stands for a value that PostgreSQL has not computed, and has no arguments. A row that reaches
+    /// it raises [`MISSING_VALUE_SQLSTATE`], with `index` as the message.
+    MissingValue {
+        index: usize,
+        data_type: DataType,
+    },
+}
+
+impl ScalarFunction {
+    /// Tells whether the result is NULL if any argument is NULL.
+    pub fn is_strict(&self) -> bool {
+        if let ScalarFunction::Postgres(function) = self {
+            return function.fast_path.is_some()
+                || matches!(function.program.body, crate::ProgramBody::Aggregate { .. });
+        }
+        !matches!(
+            self,
+            ScalarFunction::Greatest
+                | ScalarFunction::Least
+                | ScalarFunction::EncodeRow(_)
+                | ScalarFunction::BuildArray(_)
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OrderFunction {
+    /// Converts a value to an `OrderKey`.
+    Encode,
+    /// Converts an `OrderKey` to its value.
+    Decode,
+    /// Compares two values, and returns -1, 0 or 1 as `Int4`.
+    Compare,
+}
+
+/// The parts of `sum` and `avg` of intervals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum IntervalTotalFunction {
+    Months,
+    Days,
+    Microseconds,
+    /// The largest fraction of its range that a field of the interval uses, as `Float8`.
+    Magnitude,
+    /// The final function, from the sums of the four above and, for `avg`, the count. It refuses the
+    /// query if PostgreSQL's sum is infinite or could overflow.
+    Finish,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NumberFunction {
+    Abs,
+    /// Of a `Numeric` or a `Float8`.
+    Floor,
+    /// Of a `Numeric` or a `Float8`.
+    Ceil,
+    /// Of a `Numeric`, or of a `Float8` with scale 0.
+    Truncate {
+        scale: i32,
+    },
+    /// `round(float8)`.
+    RoundToEven,
+    /// Of a `Float8`.
+    SquareRoot,
+    /// The cast to `numeric(precision, scale)`.
+    Constrain {
+        precision: u16,
+        scale: i16,
+    },
+    /// The casts between a float type and a number type that `Expression::Cast` lacks, and those
+    /// between `Text` and an integer type or `Numeric`. Text other than a plain decimal number that
+    /// fits the type refuses the query.
+    Convert(DataType),
+    /// Returns its `Float8` argument, but refuses one that could make `avg` or a variance overflow.
+    CheckAverageInput,
+    /// The final function of `avg`, from the `Float8` sum and the `Int8` count.
+    FloatAverage,
+    /// The final function of a variance or a standard deviation, from the `Int8` count, the
+    /// `Numeric` sum and the `Numeric` sum of squares, or from the result of `FloatMoments`.
+    Variance {
+        is_sample: bool,
+        takes_root: bool,
+    },
+}
+
+/// The arguments are those of PostgreSQL's function. Text is UTF-8, and is searched as bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TextFunction {
+    Length,
+    Concatenate,
+    Substring,
+    Left,
+    Right,
+    Position,
+    StartsWith,
+    Replace,
+    SplitPart,
+    Trim {
+        trims_start: bool,
+        trims_end: bool,
+    },
+    /// `lower` or `upper`, with the ascending pairs of a character and its replacement from
+    /// PostgreSQL's own Unicode data or from its libc.
+    MapCharacters(Vec<(char, char)>),
+    ConvertIcuCase(LetterCase, Locale),
+    /// Whether a part of the text matches this pattern, in the syntax of the `regex` crate.
+    MatchRegex(String),
+}
+
+/// An interval is 16 `OpaqueBytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeFunction {
+    AddDays,
+    SubtractDays,
+    /// Of two dates, or of two timestamps of one type.
+    Subtract,
+    AddInterval,
+    SubtractInterval,
+    /// The `Numeric` by which intervals are compared.
+    IntervalSortKey,
+    /// `to_char` of a timestamp. `split_format_item` accepts each item of the `Text` format.
+    Format,
+    /// `extract` from a date, a timestamp or an interval.
+    Epoch,
+    /// This and the following are `extract` from a date or a timestamp.
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    IsoWeek,
+}
+
+/// A `jsonb` value is `OpaqueBytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum JsonbFunction {
+    /// `->` with a `Text` key or an `Int4` index.
+    Get,
+    /// `->>` with a `Text` key or an `Int4` index.
+    GetText,
+    /// `#>`, with one `Text` argument for each of the one or more path elements.
+    GetPath,
+    /// `#>>`, with the arguments of `GetPath`.
+    GetPathText,
+    /// `?`.
+    HasKey,
+    /// `@>`.
+    Contains,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LetterCase {
+    Lower,
+    Upper,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LocaleProvider {
+    Libc,
+    Icu,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Locale {
+    pub provider: LocaleProvider,
+    pub name: CString,
+    /// The version of the library in PostgreSQL's process.
+    pub version: String,
+}
+
+/// An order that the stored bytes of values do not have.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SortOrder {
+    /// Of `Text` in a deterministic collation. Without a locale, that is the C collation.
+    Text {
+        locale: Option<Locale>,
+        ignores_trailing_spaces: bool,
+    },
+    /// Of `Int4` OIDs, with each label's OID and rank, ascending by OID.
+    Enum(Vec<(u32, u32)>),
+    Interval,
+}

@@ -1,0 +1,49 @@
+//! The pushdown plan and the scan protocol.
+//!
+//! Every operator and function has exactly PostgreSQL's semantics, including result scale, NULL
+//! handling and errors. A scan node that meets a value for which it cannot guarantee that refuses
+//! the query, and the extension uses the row path.
+
+mod builders;
+mod column_references;
+mod expression;
+mod function;
+mod nesting;
+mod operator;
+mod origin;
+mod postgres_function;
+mod protocol;
+mod status;
+mod time_format;
+mod window;
+
+pub use expression::{
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
+};
+pub use function::{
+    IntervalTotalFunction, JsonbFunction, LetterCase, Locale, LocaleProvider,
+    MISSING_VALUE_SQLSTATE, NumberFunction, OrderFunction, ScalarFunction, SortOrder, TextFunction,
+    TimeFunction,
+};
+pub use operator::{
+    Aggregate, AggregateFunction, FoldFunction, JoinKind, Plan, ScanColumn, SortKey, TableScan,
+    ToastRelations, Unnest,
+};
+pub use origin::{DEFAULT_ROLE_SHARE, QueryId, QueryOrigin, QueryTicket, RoleLimits};
+pub use postgres_function::{
+    DatabaseLocale, FastPath, FunctionRequest, FunctionResponse, PostgresFunction, Program,
+    ProgramBody,
+};
+pub use protocol::{
+    DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
+    ScanStatistics,
+};
+pub use status::{
+    ScanCounters, ScanFragmentStatus, ScanNodeStatus, ScanQueryState, ScanQueryStatus,
+    ScanShardStatus, ScanTableState, ScanTableStatus,
+};
+pub use time_format::{FormatItem, TimeField, split_format_item};
+pub use window::{
+    ArrayShape, Frame, FrameBound, PercentileMethod, PositionFunction, RankKind, RankLimit, Window,
+    WindowFunction,
+};

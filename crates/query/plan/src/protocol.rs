@@ -1,0 +1,130 @@
+//! Messages between PostgreSQL and the scan node that coordinates its query.
+//!
+//! A connection runs one query at a time. The response is any number of batches and then `Done` or
+//! `Failed`. Closing the connection cancels the query. Any scan node can coordinate.
+
+use lakeshared_types::{Lsn, PanicError, Service};
+use serde::{Deserialize, Serialize};
+
+use crate::{Plan, QueryOrigin};
+
+pub const SCAN_SERVICE: Service = Service {
+    name: "scan",
+    version: 6,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub origin: QueryOrigin,
+    /// The start of the SQL statement, for `lakeshared.scans`.
+    pub text: String,
+    pub lsn: Lsn,
+    pub plan: Plan,
+    /// `lakeshared.aggregate_cache`.
+    pub uses_aggregate_cache: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScanRequest {
+    Execute(Query),
+    /// Like `Execute`, but the client can use another node, so the response can be `Declined`.
+    Offer(Query),
+    /// The rest of the connection carries the concurrent calls of another scan node.
+    Multiplex,
+    /// Asks the node to keep the row versions from `oldest_lsn` on in memory for a few seconds. It
+    /// has no response. A scan below every hold has to load its tables again from older images.
+    HoldSnapshots {
+        holder: String,
+        oldest_lsn: Lsn,
+    },
+    /// The response is one [`crate::ScanNodeStatus`], not a [`ScanResponse`].
+    GetStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScanResponse {
+    Batch(ResultBatch),
+    /// Sent every `HEARTBEAT_INTERVAL` while there is nothing else to send, so that the client can
+    /// distinguish a long query from an unresponsive node.
+    Heartbeat,
+    Done(ScanStatistics),
+    Failed(ScanError),
+    /// The node is not ready, or is much slower than the others.
+    Declined,
+    /// The names of other scan nodes that do not respond. It can precede the first batch, so that
+    /// the client needs no query of its own to find out that they are still down.
+    SilentPeers(Vec<String>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ScanError {
+    /// The scan nodes cannot answer this query exactly, but the row path can.
+    #[error("{0}")]
+    Refused(String),
+    /// An error that PostgreSQL raises for the same input, such as division by zero.
+    #[error("{message}")]
+    Sql { sqlstate: String, message: String },
+    /// A node, the log or the object store did not respond in time. A retry can succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The node has no capacity left. The row path would move the overload to PostgreSQL.
+    #[error("{0}")]
+    Overloaded(String),
+    #[error("the scan was cancelled")]
+    Cancelled,
+    /// Corrupt data or an invalid plan.
+    #[error("{0}")]
+    Internal(String),
+}
+
+impl From<PanicError> for ScanError {
+    fn from(error: PanicError) -> ScanError {
+        ScanError::Internal(error.to_string())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanStatistics {
+    /// The longest time that any shard waited for the log to reach the query's LSN.
+    pub freshness_wait_micros: u64,
+    /// Visible rows that were loaded from Parquet images.
+    pub image_row_count: u64,
+    /// Visible rows that were ingested from WAL.
+    pub tail_row_count: u64,
+    /// Rows whose partial aggregates came from the aggregate cache.
+    pub cached_row_count: u64,
+    /// The CPU time of a fragment that ran for another node.
+    pub cpu_micros: u64,
+}
+
+impl ScanStatistics {
+    pub fn add_fragment(&mut self, fragment: &ScanStatistics) {
+        self.freshness_wait_micros = self
+            .freshness_wait_micros
+            .max(fragment.freshness_wait_micros);
+        self.image_row_count += fragment.image_row_count;
+        self.tail_row_count += fragment.tail_row_count;
+        self.cached_row_count += fragment.cached_row_count;
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultBatch {
+    pub row_count: usize,
+    pub columns: Vec<DatumColumn>,
+}
+
+/// One output column, in the representation of [`lakeshared_types::Datum`]. A NULL row has a zero
+/// word or no bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatumColumn {
+    /// One byte per row, 1 for NULL. It is empty if no row is NULL.
+    #[serde(with = "serde_bytes")]
+    pub null_flags: Vec<u8>,
+    /// For a pass-by-value type, one little-endian `i64` per row. Otherwise, the concatenated
+    /// datums, without alignment.
+    #[serde(with = "serde_bytes")]
+    pub data: Vec<u8>,
+    /// For a pass-by-reference type, the offset in `data` at which each row ends.
+    pub end_offsets: Vec<u32>,
+}

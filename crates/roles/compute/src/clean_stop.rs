@@ -1,0 +1,63 @@
+//! The steps around a writer's clean shutdown that keep its unlogged relations and statistics.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, WriterSettings};
+use lakeshared_log_client::Leadership;
+use lakeshared_types::Lsn;
+
+use crate::saved_files::{delete_saved_files, has_unlogged_relations, upload_saved_files};
+
+/// Replaces `writer.shutdown_timeout` if a failure would lose only statistics.
+const STATISTICS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the time by which a clean stop of the server in `data_directory` must have ended.
+pub(crate) fn compute_deadline(config: &ClusterConfig, data_directory: &Path) -> Instant {
+    let timeout = config.writer.shutdown_timeout;
+    // The listing can fail if the server removes a file meanwhile.
+    match has_unlogged_relations(data_directory) {
+        Ok(false) => Instant::now() + timeout.min(STATISTICS_TIMEOUT),
+        _ => Instant::now() + timeout,
+    }
+}
+
+/// Saves the local files of a server that has shut down cleanly. No standby starts meanwhile.
+pub(crate) fn save_local_files(
+    config: &ClusterConfig,
+    leadership: &Leadership,
+    data_directory: &Path,
+    deadline: Instant,
+) -> anyhow::Result<()> {
+    let contents = std::fs::read(data_directory.join(WriterSettings::SHUTDOWN_LSN_FILE));
+    let bytes = contents.ok().and_then(|bytes| bytes.try_into().ok());
+    let lsn = Lsn(u64::from_le_bytes(
+        bytes.context("PostgreSQL did not shut down cleanly")?,
+    ));
+    let bucket = Bucket::connect(&config.object_store)?;
+    leadership
+        .hold_lease_during(|| upload_saved_files(&bucket, data_directory, lsn, Some(deadline)))?;
+    tracing::info!(%lsn, "saved unlogged relations and statistics");
+    Ok(())
+}
+
+/// Returns whether a log majority holds the first record of the server in `data_directory`.
+pub(crate) fn has_extended_log(data_directory: &Path) -> bool {
+    data_directory
+        .join(WriterSettings::LOG_EXTENDED_FILE)
+        .exists()
+}
+
+/// Deletes the files that were saved at or below `lsn`. After a failure, the next writer does.
+pub(crate) fn start_deleting_saved_files(config: &ClusterConfig, lsn: Lsn) {
+    let store_config = config.object_store.clone();
+    std::thread::spawn(move || {
+        let result =
+            Bucket::connect(&store_config).and_then(|bucket| delete_saved_files(&bucket, lsn));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot delete the files of an earlier writer");
+        }
+    });
+}

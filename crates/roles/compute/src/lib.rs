@@ -1,0 +1,16 @@
+//! Writer and reader nodes, which prepare and supervise PostgreSQL.
+
+mod access_rules;
+mod clean_stop;
+mod data_directory;
+mod initdb;
+mod saved_files;
+mod server;
+mod settings;
+mod source_directory;
+mod supervisor;
+
+pub use access_rules::ImportedAccessRules;
+pub use initdb::{copy_initial_data_directory, create_initial_data_directory};
+pub use saved_files::{SAVED_FILES_DIRECTORY, parse_saved_part, upload_saved_files};
+pub use supervisor::run_node;

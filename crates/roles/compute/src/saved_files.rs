@@ -1,0 +1,340 @@
+//! The local files that PostgreSQL keeps across a clean restart only: unlogged relations and
+//! cumulative statistics.
+//!
+//! They are stored as the objects `writer/LSN/INDEX`, and are valid only while the log ends at that
+//! LSN. The next writer's first record therefore invalidates them, and a crash cannot bring back old
+//! rows. Part 0 is uploaded last, so it exists only if all parts do.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Component, Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
+use lakeshared_config::WriterSettings;
+use lakeshared_lake::map_concurrently;
+use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
+use lakeshared_types::{Fork, Lsn};
+use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
+
+use lakeshared_installation::recreate_directory;
+
+pub const SAVED_FILES_DIRECTORY: &str = "writer";
+const FORMAT_VERSION: u8 = 1;
+const PART_BYTES: u64 = 16 << 20;
+/// What each extent counts toward `PART_BYTES` beside its data. It exceeds the length of any path.
+const EXTENT_OVERHEAD_BYTES: u64 = 512;
+const TRANSFER_THREAD_COUNT: usize = 8;
+const RELATION_DIRECTORIES: [&str; 2] = ["base", "pg_tblspc"];
+const STATISTICS_DIRECTORY: &str = "pg_stat";
+
+/// A range of a file, whose path is relative to the data directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Extent {
+    path: PathBuf,
+    offset: u64,
+    byte_count: u64,
+}
+
+/// One object: a version byte, a BLAKE3 hash of the rest, and this structure in postcard and LZ4.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Part {
+    lsn: Lsn,
+    index: usize,
+    part_count: usize,
+    /// PostgreSQL's counter for the page LSNs of unlogged GiST indexes.
+    unlogged_lsn: Lsn,
+    extents: Vec<(Extent, serde_bytes::ByteBuf)>,
+}
+
+impl Part {
+    fn encode_object(&self) -> anyhow::Result<Vec<u8>> {
+        let body = lz4_flex::compress_prepend_size(&postcard::to_stdvec(self)?);
+        Ok([
+            &[FORMAT_VERSION],
+            &blake3::hash(&body).as_bytes()[..],
+            &body,
+        ]
+        .concat())
+    }
+
+    fn decode_object(object: &[u8]) -> anyhow::Result<Part> {
+        let ([version, hash @ ..], body) = (object.split_first_chunk::<{ 1 + blake3::OUT_LEN }>())
+            .context("it is shorter than its header")?;
+        ensure!(
+            *version == FORMAT_VERSION,
+            "its format version is {version}, expected {FORMAT_VERSION}"
+        );
+        ensure!(blake3::hash(body) == *hash, "it fails its checksum");
+        Ok(postcard::from_bytes(&decompress_lz4(body)?)?)
+    }
+
+    fn write_extents(&self, root: &Path) -> anyhow::Result<()> {
+        for (Extent { path, offset, .. }, data) in &self.extents {
+            ensure!(
+                path.components()
+                    .all(|part| matches!(part, Component::Normal(_))),
+                "the path {} leaves the data directory",
+                path.display()
+            );
+            let path = root.join(path);
+            std::fs::create_dir_all(path.parent().unwrap_or(root))?;
+            let file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(path)?;
+            file.write_all_at(data, *offset)?;
+        }
+        Ok(())
+    }
+}
+
+/// Parses the uncompressed body of an object, for fuzzing.
+pub fn parse_saved_part(body: &[u8]) -> anyhow::Result<()> {
+    Part::decode_object(&postcard::from_bytes::<Part>(body)?.encode_object()?).map(drop)
+}
+
+fn format_directory_name(lsn: Lsn) -> String {
+    format!("{SAVED_FILES_DIRECTORY}/{:016X}", lsn.0)
+}
+
+fn format_part_name(lsn: Lsn, index: usize) -> String {
+    format!("{}/{index}", format_directory_name(lsn))
+}
+
+/// Returns the files below `root/directory`, relative to `root`.
+fn list_files(root: &Path, directory: &str) -> anyhow::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in WalkDir::new(root.join(directory)).follow_links(true) {
+        let entry = entry?;
+        if entry.file_type().is_file() {
+            paths.push(entry.path().strip_prefix(root)?.to_owned());
+        }
+    }
+    Ok(paths)
+}
+
+fn list_database_files(root: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
+    let mut paths = BTreeSet::new();
+    for directory in RELATION_DIRECTORIES {
+        paths.extend(list_files(root, directory)?);
+    }
+    Ok(paths)
+}
+
+/// Returns whether `path` is a segment of an unlogged relation, other than its init fork.
+fn is_unlogged_file(path: &Path, all_paths: &BTreeSet<PathBuf>) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let relfilenumber = name.split(['_', '.']).next().unwrap_or_default();
+    let init_path = path.with_file_name(format!("{relfilenumber}{}", Fork::Init.get_file_suffix()));
+    init_path != path && all_paths.contains(&init_path)
+}
+
+pub(crate) fn has_unlogged_relations(root: &Path) -> anyhow::Result<bool> {
+    let paths = list_database_files(root)?;
+    Ok(paths.iter().any(|path| is_unlogged_file(path, &paths)))
+}
+
+/// Divides the files to save into at least one part.
+fn plan_parts(root: &Path) -> anyhow::Result<Vec<Vec<Extent>>> {
+    let database_paths = list_database_files(root)?;
+    let is_saved = |path: &&PathBuf| {
+        is_unlogged_file(path, &database_paths)
+            || path.ends_with(WriterSettings::COMPLETE_COUNTERS_FILE)
+    };
+    let mut paths = list_files(root, STATISTICS_DIRECTORY)?;
+    paths.extend(database_paths.iter().filter(is_saved).cloned());
+    let (mut parts, mut part, mut part_bytes) = (Vec::new(), Vec::new(), 0);
+    for path in paths {
+        let file_bytes = root.join(&path).metadata()?.len();
+        for offset in (0..file_bytes.max(1)).step_by(PART_BYTES as usize) {
+            if part_bytes >= PART_BYTES {
+                parts.push(std::mem::take(&mut part));
+                part_bytes = 0;
+            }
+            let byte_count = PART_BYTES.min(file_bytes - offset);
+            part_bytes += byte_count + EXTENT_OVERHEAD_BYTES;
+            part.push(Extent {
+                path: path.clone(),
+                offset,
+                byte_count,
+            });
+        }
+    }
+    parts.push(part);
+    Ok(parts)
+}
+
+fn read_extent(root: &Path, extent: &Extent) -> anyhow::Result<serde_bytes::ByteBuf> {
+    let file = File::open(root.join(&extent.path))?;
+    // This process can be root, and PostgreSQL's account can create links.
+    ensure!(
+        file.metadata()?.uid() == root.metadata()?.uid(),
+        "it has another owner than the data directory"
+    );
+    let mut data = vec![0; extent.byte_count as usize];
+    file.read_exact_at(&mut data, extent.offset)?;
+    Ok(data.into())
+}
+
+/// Uploads the files of the data directory `root`, whose server shut down cleanly at `lsn`. No
+/// request starts after `deadline`.
+pub fn upload_saved_files(
+    bucket: &Bucket,
+    root: &Path,
+    lsn: Lsn,
+    deadline: Option<Instant>,
+) -> anyhow::Result<()> {
+    let parts = plan_parts(root)?;
+    let unlogged_lsn = read_unlogged_lsn(root)?;
+    let upload_part = |&index: &usize| -> anyhow::Result<()> {
+        let mut part = Part {
+            lsn,
+            index,
+            part_count: parts.len(),
+            unlogged_lsn,
+            extents: Vec::new(),
+        };
+        for extent in &parts[index] {
+            let data = read_extent(root, extent)
+                .with_context(|| format!("cannot read {}", extent.path.display()))?;
+            part.extents.push((extent.clone(), data));
+        }
+        let mut policy = RetryPolicy::default();
+        if let Some(deadline) = deadline {
+            policy.total_timeout = (deadline.checked_duration_since(Instant::now()))
+                .context("writer.shutdown_timeout has passed")?;
+        }
+        let bucket = bucket.with_retry_policy(policy);
+        Ok(bucket.put_object(&format_part_name(lsn, index), part.encode_object()?.into())?)
+    };
+    map_concurrently(
+        &Vec::from_iter(1..parts.len()),
+        TRANSFER_THREAD_COUNT,
+        upload_part,
+    )?;
+    upload_part(&0)
+}
+
+/// Deletes the files that were saved at `lsn` or earlier. The log must have grown past `lsn`.
+pub(crate) fn delete_saved_files(bucket: &Bucket, lsn: Lsn) -> Result<(), BucketError> {
+    let end_name = format_directory_name(lsn + 1);
+    let objects = bucket.list_objects(SAVED_FILES_DIRECTORY)?.into_iter();
+    let names = objects
+        .map(|object| object.name)
+        .filter(|name| *name < end_name);
+    bucket.delete_objects(&names.collect::<Vec<_>>())
+}
+
+/// Saved files in a staging directory.
+pub(crate) struct SavedFiles {
+    directory: PathBuf,
+    unlogged_lsn: Lsn,
+}
+
+impl SavedFiles {
+    /// Replaces `directory`. Returns `None` if no writer shut down cleanly at `lsn`.
+    pub(crate) fn download_files(
+        bucket: &Bucket,
+        lsn: Lsn,
+        directory: &Path,
+    ) -> anyhow::Result<Option<SavedFiles>> {
+        recreate_directory(directory, 0o700)?;
+        let first_name = format_part_name(lsn, 0);
+        let first_object = match bucket.get_object(&first_name) {
+            Err(BucketError::NotFound { .. }) => return Ok(None),
+            result => result?,
+        };
+        let extract_part = |index: usize| {
+            let name = format_part_name(lsn, index);
+            let read_part = || {
+                let part = match index {
+                    0 => Part::decode_object(&first_object)?,
+                    _ => Part::decode_object(&bucket.get_object(&name)?)?,
+                };
+                ensure!(
+                    (part.lsn, part.index) == (lsn, index),
+                    "it holds another part"
+                );
+                Ok(part)
+            };
+            let part = read_part().with_context(|| {
+                format!(
+                    "cannot read {name} (delete {first_name} to start with empty unlogged tables)"
+                )
+            })?;
+            part.write_extents(directory)?;
+            anyhow::Ok((part.part_count, part.unlogged_lsn))
+        };
+        let (part_count, unlogged_lsn) = extract_part(0)?;
+        let indexes = Vec::from_iter(1..part_count);
+        map_concurrently(&indexes, TRANSFER_THREAD_COUNT, |&index| {
+            extract_part(index)
+        })?;
+        Ok(Some(SavedFiles {
+            directory: directory.to_owned(),
+            unlogged_lsn,
+        }))
+    }
+
+    /// Moves the files into the otherwise complete data directory `root`.
+    pub(crate) fn install_files(&self, root: &Path) -> anyhow::Result<()> {
+        for path in list_files(&self.directory, "")? {
+            let destination = root.join(&path);
+            std::fs::create_dir_all(destination.parent().unwrap_or(root))?;
+            std::fs::rename(self.directory.join(&path), destination)?;
+        }
+        Ok(write_unlogged_lsn(root, self.unlogged_lsn)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_part(path: &str) -> Part {
+        let extent = Extent {
+            path: path.into(),
+            offset: 2,
+            byte_count: 3,
+        };
+        Part {
+            lsn: Lsn(8),
+            index: 0,
+            part_count: 1,
+            unlogged_lsn: Lsn(1000),
+            extents: vec![(extent, vec![1, 2, 3].into())],
+        }
+    }
+
+    #[test]
+    fn every_flipped_byte_and_truncation_is_detected() {
+        let part = build_part("base/5/16384");
+        let object = part.encode_object().unwrap();
+        assert_eq!(Part::decode_object(&object).unwrap(), part);
+        for index in 0..object.len() {
+            let mut corrupt_object = object.clone();
+            corrupt_object[index] ^= 1;
+            assert!(Part::decode_object(&corrupt_object).is_err(), "{index}");
+            assert!(Part::decode_object(&object[..index]).is_err(), "{index}");
+        }
+    }
+
+    #[test]
+    fn path_outside_the_data_directory_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let outside_path = directory.path().join("outside");
+        for path in ["../outside", outside_path.to_str().unwrap()] {
+            assert!(
+                build_part(path)
+                    .write_extents(&directory.path().join("root"))
+                    .is_err()
+            );
+            assert!(!outside_path.exists());
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Checks and copying of the data directory that an import reads.
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use lakeshared_pgstate::read_data_directory;
+use walkdir::WalkDir;
+
+use lakeshared_installation::recreate_directory;
+
+const MAJOR_VERSION: &str = "17";
+const PID_FILE_NAME: &str = "postmaster.pid";
+/// The cluster's configuration replaces these files of an imported directory.
+const SETTINGS_FILES: [&str; 2] = ["postgresql.conf", "postgresql.auto.conf"];
+
+/// Single-user mode would recover a copy of a running server, and hide that it is inconsistent.
+pub(crate) fn check_source(source: &Path) -> anyhow::Result<()> {
+    let version = std::fs::read_to_string(source.join("PG_VERSION"))
+        .context("cannot read PG_VERSION, which every PostgreSQL data directory has")?;
+    ensure!(
+        version.trim() == MAJOR_VERSION,
+        "it is from PostgreSQL {}; upgrade it to {MAJOR_VERSION} with pg_upgrade, or use logical replication",
+        version.trim()
+    );
+    ensure!(
+        !source.join(PID_FILE_NAME).exists(),
+        "it has a {PID_FILE_NAME}, so its server is running or has crashed; start the server if it is not running, and stop it with `pg_ctl stop -m fast`"
+    );
+    for entry in std::fs::read_dir(source.join("pg_tblspc"))? {
+        let path = entry?.path();
+        ensure!(
+            path.exists(),
+            "the tablespace {} links to {}, which does not exist",
+            path.display(),
+            path.read_link()?.display()
+        );
+    }
+    read_data_directory(source)?;
+    Ok(())
+}
+
+/// Copies `source` into the empty directory `destination`. It follows links, so it copies the
+/// tablespaces and the WAL too. `report_progress` receives the copied and the total bytes.
+pub(crate) fn copy_source(
+    source: &Path,
+    destination: &Path,
+    report_progress: &dyn Fn(u64, u64),
+) -> anyhow::Result<()> {
+    let control_path = source.join("global/pg_control");
+    let control_file = std::fs::read(&control_path)?;
+    let list_entries = || WalkDir::new(source).min_depth(1).follow_links(true);
+    let mut total_bytes = 0;
+    for entry in list_entries() {
+        let metadata = entry?.metadata()?;
+        total_bytes += u64::from(metadata.is_file()) * metadata.len();
+    }
+    let mut copied_bytes = 0;
+    for entry in list_entries() {
+        let entry = entry?;
+        let path = destination.join(entry.path().strip_prefix(source)?);
+        let build_context = || format!("cannot copy to {}", path.display());
+        if entry.file_type().is_dir() {
+            recreate_directory(&path, 0o700).with_context(build_context)?;
+        } else if entry.file_type().is_file() {
+            copied_bytes += std::fs::copy(entry.path(), &path).with_context(build_context)?;
+            report_progress(copied_bytes, total_bytes);
+        }
+    }
+    ensure!(
+        std::fs::read(&control_path)? == control_file,
+        "the source's server was started during the copy"
+    );
+    for name in SETTINGS_FILES {
+        std::fs::write(destination.join(name), "")?;
+    }
+    Ok(recreate_directory(&destination.join("pg_replslot"), 0o700)?)
+}

@@ -1,0 +1,292 @@
+//! A node's life cycle: campaign if it is a writer, build a data directory, run PostgreSQL, and
+//! start over.
+
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use lakeshared_config::{NodeContext, Placement, Role, WriterSettings, measure_disk_space};
+use lakeshared_log_client::Leadership;
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+
+use crate::access_rules::ImportedAccessRules;
+use crate::clean_stop;
+use crate::data_directory::{
+    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_placement,
+};
+use crate::server::Server;
+use crate::settings::{LIBRARIES_SETTING, Settings, build_library_list};
+use lakeshared_installation::{Installation, run_to_completion};
+
+const READER_ARGUMENTS: [&str; 3] = [
+    "--hot_standby=on",
+    // A reader has no WAL files to send.
+    "--max_wal_senders=0",
+    // A standby refuses to start if a tablespace is a directory instead of a link.
+    "--allow_in_place_tablespaces=on",
+];
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A node does not campaign with less free space, which is two WAL segments.
+const MIN_FREE_BYTES: u64 = 32 << 20;
+/// Long enough for a standby to win the election.
+const FULL_DISK_DELAY: Duration = Duration::from_secs(2);
+
+/// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
+/// thread before any other starts, because later threads inherit its signal mask.
+pub fn run_node(
+    node: &NodeContext,
+    access_rules: Option<&ImportedAccessRules>,
+) -> anyhow::Result<()> {
+    let stop_signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    stop_signals.thread_block()?;
+    let supervisor = Supervisor {
+        node,
+        installation: Installation::locate(&node.data_directory)?,
+        settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
+        data_directory: node.data_directory.join("pgdata"),
+        stop_signals: SignalFd::with_flags(
+            &stop_signals,
+            SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
+        )?,
+    };
+    while supervisor
+        .run_server()
+        .or_else(|error| supervisor.wait_for_disk_space(error))?
+        == Outcome::Restart
+    {}
+    tracing::info!("stopped");
+    Ok(())
+}
+
+#[derive(PartialEq)]
+enum Outcome {
+    Restart,
+    Stop,
+}
+
+struct Supervisor<'a> {
+    node: &'a NodeContext,
+    installation: Installation,
+    settings: Settings,
+    data_directory: PathBuf,
+    stop_signals: SignalFd,
+}
+
+impl Supervisor<'_> {
+    fn run_server(&self) -> anyhow::Result<Outcome> {
+        self.prepare_configuration()?;
+        self.check_disk_space()?;
+        let node = self.node.clone();
+        let preparation = std::thread::spawn(move || match node.role {
+            Role::Reader => Ok((None, StartState::fetch_latest(&node.config)?)),
+            _ => win_term(&node).map(|(leadership, state)| (Some(leadership), state)),
+        });
+        if self
+            .wait_until(|| Ok(preparation.is_finished().then_some(())))?
+            .is_none()
+        {
+            return Ok(Outcome::Stop);
+        }
+        let (leadership, start_state) = preparation.join().expect("a panic aborts the process")?;
+        let mut placement = self.node.config.get_placement();
+        if let Err(error) = self.write_start_files(start_state, &placement) {
+            if let Some(leadership) = leadership {
+                leadership.release();
+            }
+            return Err(error.context(format!("cannot build {}", self.data_directory.display())));
+        }
+        let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
+            .context("cannot start PostgreSQL")?;
+        let mut start_lsn = leadership
+            .as_ref()
+            .map(|term| term.get_handover().get_log_end());
+        let exit_status = self.wait_until(|| {
+            self.forward_placement(&mut placement);
+            if let Some(lsn) =
+                start_lsn.take_if(|_| clean_stop::has_extended_log(&self.data_directory))
+            {
+                clean_stop::start_deleting_saved_files(&self.node.config, lsn);
+            }
+            Ok(server.get_exit_status()?)
+        })?;
+        if let Some(leadership) = &leadership
+            && exit_status.is_none_or(|status| status.success())
+            && let Err(error) = self.stop_cleanly(&mut server, leadership)
+        {
+            tracing::error!("cannot keep unlogged relations and statistics: {error:#}");
+        }
+        if server.stop()?
+            && let Some(leadership) = leadership
+        {
+            leadership.release();
+        }
+        let Some(status) = exit_status else {
+            return Ok(Outcome::Stop);
+        };
+        // The postmaster writes this file once it has loaded its libraries and opened its port.
+        ensure!(
+            self.data_directory.join("postmaster.opts").exists(),
+            "PostgreSQL could not start ({status}); its message is above. If a value from ALTER SYSTEM \
+             is the cause, add the setting's name to writer.ignored_system_settings"
+        );
+        tracing::warn!(%status, "PostgreSQL exited; starting over");
+        Ok(Outcome::Restart)
+    }
+
+    /// Shuts a writer's server down if it still runs, and saves its local files.
+    fn stop_cleanly(&self, server: &mut Server, leadership: &Leadership) -> anyhow::Result<()> {
+        let (config, path) = (&self.node.config, &self.data_directory);
+        let deadline = clean_stop::compute_deadline(config, path);
+        while server.get_exit_status()?.is_none() {
+            ensure!(Instant::now() < deadline, "PostgreSQL's shutdown timed out");
+            // A starting server has no streamer yet, which the last checkpoint needs.
+            if clean_stop::has_extended_log(path) {
+                server.request_shutdown()?;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        clean_stop::save_local_files(config, leadership, path, deadline)
+    }
+
+    /// Replaces PostgreSQL's copy of the placement if it is outdated.
+    fn forward_placement(&self, written_placement: &mut Arc<Placement>) {
+        let placement = self.node.config.get_placement();
+        if placement.get_generation() == written_placement.get_generation() {
+            return;
+        }
+        match write_placement(&self.data_directory, &placement) {
+            Ok(()) => *written_placement = placement,
+            Err(error) => {
+                tracing::warn!("cannot pass the placement to PostgreSQL: {error:#}");
+                std::thread::sleep(PLACEMENT_RETRY_DELAY);
+            }
+        }
+    }
+
+    fn check_disk_space(&self) -> io::Result<()> {
+        if measure_disk_space(&self.node.data_directory)?.free_bytes < MIN_FREE_BYTES {
+            let message = format!("the disk has fewer than {MIN_FREE_BYTES} free bytes");
+            return Err(io::Error::new(ErrorKind::StorageFull, message));
+        }
+        Ok(())
+    }
+
+    /// Delays the next attempt if the disk is full. Otherwise it returns `error`.
+    fn wait_for_disk_space(&self, error: anyhow::Error) -> anyhow::Result<Outcome> {
+        let is_full = |error: &io::Error| {
+            matches!(
+                error.kind(),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+            )
+        };
+        // PostgreSQL's own failures have no error code, so the disk is checked too.
+        if !error.downcast_ref().is_some_and(is_full)
+            && !self.check_disk_space().as_ref().is_err_and(is_full)
+        {
+            return Err(error);
+        }
+        tracing::warn!("{error:#}; retrying in {FULL_DISK_DELAY:?}");
+        let retry_time = Instant::now() + FULL_DISK_DELAY;
+        let result = self.wait_until(|| Ok((Instant::now() >= retry_time).then_some(())))?;
+        Ok(result.map_or(Outcome::Stop, |()| Outcome::Restart))
+    }
+
+    /// Runs before the election, so that a standby reports a wrong setting at once.
+    fn prepare_configuration(&self) -> anyhow::Result<()> {
+        write_configuration(&self.data_directory, self.node, &self.settings)
+            .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
+            .with_context(|| format!("cannot create {}", self.data_directory.display()))?;
+        let mut command = self
+            .installation
+            .build_command("postgres", &self.data_directory);
+        run_to_completion(command.args(["-C", "port"]), "").context("invalid PostgreSQL settings")
+    }
+
+    fn write_start_files(
+        &self,
+        start_state: StartState,
+        placement: &Placement,
+    ) -> anyhow::Result<()> {
+        write_placement(&self.data_directory, placement)?;
+        start_state.write_files(&self.data_directory)?;
+        if self.node.role == Role::Reader {
+            start_state.write_reader_files(&self.data_directory)?;
+        } else {
+            start_state.write_writer_files(&self.data_directory)?;
+            let ignored_names = &self.node.config.writer.ignored_system_settings;
+            remove_system_settings(&self.data_directory, ignored_names)?;
+        }
+        Ok(self.installation.transfer_ownership(&self.data_directory)?)
+    }
+
+    /// A reader has no `leadership`.
+    fn build_server_command(&self, leadership: Option<&Leadership>) -> anyhow::Result<Command> {
+        let access_path = self.installation.get_access_path(&self.data_directory);
+        let context = NodeContext {
+            data_directory: access_path.to_owned(),
+            ..self.node.clone()
+        };
+        let mut command = self
+            .installation
+            .build_command("postgres", &self.data_directory);
+        command.args(&self.settings.arguments);
+        command.args(self.build_libraries_argument()?);
+        command.envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)));
+        match leadership {
+            Some(leadership) => {
+                let handover = serde_json::to_string(&leadership.get_handover())?;
+                command.env(WriterSettings::HANDOVER_VARIABLE, handover)
+            }
+            None => command.args(READER_ARGUMENTS),
+        };
+        Ok(command)
+    }
+
+    /// Returns the argument that applies the libraries from `ALTER SYSTEM`, if it has set any.
+    fn build_libraries_argument(&self) -> io::Result<Option<String>> {
+        let contents = std::fs::read(
+            self.data_directory
+                .join(WriterSettings::SYSTEM_SETTINGS_FILE),
+        )?;
+        Ok(String::from_utf8_lossy(&contents).lines().find_map(|line| {
+            let value = line
+                .strip_prefix(LIBRARIES_SETTING)?
+                .strip_prefix(" = '")?
+                .strip_suffix('\'')?;
+            let libraries = build_library_list(&value.replace("''", "'").replace("\\\\", "\\"));
+            Some(format!("--{LIBRARIES_SETTING}={libraries}"))
+        }))
+    }
+
+    /// Polls `get_result` until it returns a value. Returns `None` if the node must stop.
+    fn wait_until<T>(
+        &self,
+        mut get_result: impl FnMut() -> anyhow::Result<Option<T>>,
+    ) -> anyhow::Result<Option<T>> {
+        while self.stop_signals.read_signal()?.is_none() {
+            if let Some(result) = get_result()? {
+                return Ok(Some(result));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(None)
+    }
+}
+
+/// A standby stays in this function for as long as another writer holds the lease.
+fn win_term(node: &NodeContext) -> anyhow::Result<(Leadership, StartState)> {
+    loop {
+        tracing::info!("campaigning");
+        let leadership = Leadership::campaign(&node.config)?;
+        let handover = leadership.get_handover();
+        tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
+        if let Some(start_state) = StartState::fetch(node, &leadership)? {
+            return Ok((leadership, start_state));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The state that a log node's threads share.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Context;
+use crossbeam_channel::Sender;
+use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage};
+use lakeshared_log_client::{LogNode, LogRecord, NodeStatus};
+use lakeshared_types::Lsn;
+use parking_lot::{Condvar, Mutex};
+
+use crate::disk::{DiskError, DiskLog, LogView};
+use crate::record_index::RecordIndex;
+use crate::subscription_limit::SubscriptionLimit;
+use crate::unfair_mutex::UnfairMutex;
+
+pub(crate) type NodeError = AcceptorError<DiskError>;
+
+/// Lock order: `status_lock`, `acceptor`, then `view`.
+pub(crate) struct Node {
+    pub(crate) name: String,
+    pub(crate) directory: PathBuf,
+    pub(crate) config: ClusterConfig,
+    pub(crate) bucket: Bucket,
+    /// Held across disk writes.
+    pub(crate) acceptor: Mutex<Acceptor<DiskLog>>,
+    /// Signalled when the acceptor needs to catch up.
+    pub(crate) gap_detected: Condvar,
+    pub(crate) view: Arc<LogView>,
+    /// Only the threads of subscribers use it.
+    pub(crate) record_index: UnfairMutex<RecordIndex>,
+    pub(crate) subscription_limit: SubscriptionLimit,
+    /// Lets one status request at a time compete with the commit path for `acceptor`.
+    pub(crate) status_lock: UnfairMutex<()>,
+    pub(crate) members: UnfairMutex<Vec<LogNode>>,
+    /// Every shard's manifest covers the WAL through this LSN.
+    pub(crate) covered_lsn: Mutex<Lsn>,
+    /// Ends `run_node`.
+    pub(crate) fatal_errors: Sender<NodeError>,
+}
+
+impl Node {
+    /// Passes the acceptor's commit LSN and announcement to subscribers.
+    pub(crate) fn publish_progress(&self, acceptor: &Acceptor<DiskLog>, is_from_writer: bool) {
+        let progress = (acceptor.get_commit_lsn(), acceptor.get_announcement());
+        let mut state = self.view.state.lock();
+        let has_advanced = progress != (state.commit_lsn, state.announcement);
+        (state.commit_lsn, state.announcement) = progress;
+        if is_from_writer {
+            state.writer_contact_time = Some(Instant::now());
+        }
+        drop(state);
+        if has_advanced {
+            self.view.progress.notify_waiters();
+        }
+    }
+
+    /// Stops the node, unless its disk is only full: then it keeps serving reads and trimming.
+    pub(crate) fn report_error(&self, error: NodeError) {
+        match error {
+            AcceptorError::Storage(DiskError::Full) => {
+                tracing::error!("the disk is full; no entry is acknowledged until there is space");
+            }
+            // The channel is full only if an earlier error is stopping the node.
+            error => drop(self.fatal_errors.try_send(error)),
+        }
+    }
+
+    pub(crate) fn get_status(&self) -> NodeStatus {
+        // Waiting for `view` while holding `acceptor` would delay commits.
+        let corrupt_segment_count = self.view.state.lock().corrupt_segments.len();
+        let is_disk_full = lakeshared_config::is_disk_full(&self.directory);
+        let reserve_bytes = u64::from(self.config.writer.min_log_reserve_mib) << 20;
+        let _status_guard = self.status_lock.lock();
+        let acceptor = self.acceptor.lock();
+        NodeStatus {
+            term: acceptor.get_ballot().term,
+            generation: acceptor.get_membership().generation,
+            start_lsn: acceptor.get_storage().get_start_lsn(),
+            flush_lsn: acceptor.get_storage().get_flush_lsn(),
+            commit_lsn: acceptor.get_commit_lsn(),
+            is_verified: acceptor.is_verified(),
+            corrupt_segment_count,
+            is_disk_full: is_disk_full || acceptor.get_storage().get_free_bytes() <= reserve_bytes,
+        }
+    }
+
+    pub(crate) fn reload_registry(&self) -> Result<(), BucketError> {
+        let record = LogRecord::read(&self.bucket)?;
+        let members = record.list_members();
+        let mut acceptor = self.acceptor.lock();
+        if record.registry.membership.generation >= acceptor.get_membership().generation {
+            *self.members.lock() = members;
+            acceptor.observe_registry(record.registry);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn start_thread(
+        self: &Arc<Node>,
+        name: &str,
+        run_thread: impl FnOnce(Arc<Node>) + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let (node, builder) = (self.clone(), std::thread::Builder::new());
+        let thread = builder.name(name.to_owned()).spawn(|| run_thread(node));
+        thread.with_context(|| format!("cannot start thread {name}"))?;
+        Ok(())
+    }
+}

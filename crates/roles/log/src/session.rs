@@ -1,0 +1,147 @@
+//! The server side of each connection.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use lakeshared_consensus::{LogExcerpt, Reply, Request};
+use lakeshared_log_client::protocol::{Hello, Purpose};
+use lakeshared_log_client::{BusyPoll, get_cpu_count, read_boot_clock};
+use lakeshared_net::{Connection, NetError};
+use lakeshared_types::Lsn;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use crate::disk::{LogReader, ReadError};
+use crate::node::{Node, NodeError};
+use crate::subscription::serve_subscription;
+
+/// A client that neither sends nor receives for this long is disconnected, which frees its thread.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+/// These bound the requests that share one sync.
+const MAX_GROUP_LENGTH: usize = 1024;
+const MAX_GROUP_BYTES: usize = 4 << 20;
+/// Slows the retries of a proposer while the disk is full.
+const ERROR_DELAY: Duration = Duration::from_millis(500);
+
+pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(), NetError> {
+    connection.sender.set_write_timeout(CLIENT_TIMEOUT)?;
+    let hello: Hello = connection.receiver.receive_within(CLIENT_TIMEOUT)?;
+    if hello.node_name != node.name {
+        return Err(NetError::Handshake(format!(
+            "the client expected log node {}, but this is {}",
+            hello.node_name, node.name
+        )));
+    }
+    match hello.purpose {
+        Purpose::Propose => serve_proposer(node, connection),
+        Purpose::Subscribe {
+            start_lsn,
+            min_interval,
+            filter,
+        } => serve_subscription(node, connection, start_lsn, min_interval, filter),
+        Purpose::Fetch => serve_fetches(node, connection),
+        Purpose::Status => connection.sender.send(&node.get_status()),
+        Purpose::ReloadRegistry => {
+            node.reload_registry().map_err(io::Error::other)?;
+            connection.sender.send(&node.get_status())
+        }
+    }
+}
+
+/// The commit path. One thread reads, writes, syncs and replies, so a commit wakes one thread.
+/// Requests that arrive during a sync share the next one.
+fn serve_proposer(node: &Node, mut connection: Connection) -> Result<(), NetError> {
+    // The name lets an operator give this thread its own CPU.
+    let _ = nix::sys::prctl::set_name(c"log-commit");
+    let mut busy_poll = BusyPoll::new(node.config.log.busy_poll, get_cpu_count());
+    loop {
+        let requests = receive_group(&mut connection, &mut busy_poll)?;
+        match apply_requests(node, requests) {
+            Ok(replies) => {
+                for reply in &replies {
+                    connection.sender.enqueue(reply)?;
+                }
+                connection.sender.flush()?;
+            }
+            Err(error) => {
+                node.report_error(error);
+                std::thread::sleep(ERROR_DELAY);
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn receive_group(
+    connection: &mut Connection,
+    busy_poll: &mut BusyPoll,
+) -> Result<Vec<Request>, NetError> {
+    let (mut requests, mut byte_count) = (Vec::new(), 0);
+    while requests.len() < MAX_GROUP_LENGTH && byte_count < MAX_GROUP_BYTES {
+        let request = match connection.receiver.take_buffered()? {
+            Some(request) => request,
+            None if requests.is_empty() => {
+                while busy_poll.should_poll(Instant::now()) && !is_readable(connection) {
+                    std::thread::yield_now();
+                }
+                connection.receiver.receive_within(CLIENT_TIMEOUT)?
+            }
+            None if is_readable(connection) => {
+                connection.receiver.receive_within(CLIENT_TIMEOUT)?
+            }
+            None => break,
+        };
+        if let Request::Append(append) = &request {
+            byte_count += append.entries.iter().map(Bytes::len).sum::<usize>();
+        }
+        requests.push(request);
+    }
+    if byte_count > 0 {
+        busy_poll.record_event(Instant::now());
+    }
+    Ok(requests)
+}
+
+fn is_readable(connection: &Connection) -> bool {
+    let mut descriptors = [PollFd::new(connection.as_fd(), PollFlags::POLLIN)];
+    poll(&mut descriptors, PollTimeout::ZERO) == Ok(1)
+}
+
+fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, NodeError> {
+    let request_count = requests.len();
+    let mut replies = Vec::new();
+    let mut acceptor = node.acceptor.lock();
+    let now = read_boot_clock();
+    for request in requests {
+        replies.extend(acceptor.handle_request(request, now)?);
+    }
+    // A refused request is answered at once. Subscribers need not wait for this node's own sync.
+    let has_accepted = replies.len() < request_count;
+    node.publish_progress(&acceptor, has_accepted);
+    if acceptor.needs_catch_up() {
+        node.gap_detected.notify_one();
+    }
+    if has_accepted {
+        replies.extend(acceptor.acknowledge()?);
+    }
+    Ok(replies)
+}
+
+fn serve_fetches(node: &Node, mut connection: Connection) -> Result<(), NetError> {
+    let mut reader = LogReader::new(&node.view);
+    loop {
+        let mut start_lsn: Lsn = connection.receiver.receive_within(CLIENT_TIMEOUT)?;
+        let result = loop {
+            match reader.read_entries(start_lsn..Lsn::MAX) {
+                Err(ReadError::Trimmed { log_start_lsn }) => start_lsn = log_start_lsn,
+                result => break result.map_err(io::Error::other)?,
+            }
+        };
+        connection.sender.send(&LogExcerpt {
+            history: (*result.history).clone(),
+            start_lsn: result.entries.first().map_or(start_lsn, |(lsn, _)| *lsn),
+            entries: result.entries.into_iter().map(|(_, entry)| entry).collect(),
+        })?;
+    }
+}

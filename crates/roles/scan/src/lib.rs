@@ -1,0 +1,80 @@
+//! The scan node.
+//!
+//! For each shard that it follows, the node loads user tables from Parquet images and log files,
+//! and keeps them current from the committed WAL. It needs storage nodes only for TOAST values.
+
+mod functions;
+mod pin;
+mod query;
+mod resident_memory;
+mod shard;
+mod store;
+mod table;
+mod toast;
+
+use lakeshared_bucket::Bucket;
+use lakeshared_config::NodeContext;
+use lakeshared_expression::services::{FUNCTION_SERVICE, TOAST_SERVICE};
+use lakeshared_lake::FileCache;
+use lakeshared_scheduler::{ThreadClass, set_thread_class};
+
+use crate::functions::FunctionPool;
+use crate::query::QueryServer;
+use crate::resident_memory::{PurgeFunction, start_purging};
+use crate::shard::{ImageSlots, IngestThreads, ShardResources, ShardSet, SnapshotHolds};
+use crate::store::{ColumnStore, StoreLimits};
+
+/// Runs the node until it fails or the process is terminated.
+pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow::Result<()> {
+    set_thread_class(ThreadClass::LatencySensitive);
+    let listener = lakeshared_net::bind_listener(&node.address)?;
+    // A start at the first scan is not repeated if it meets the thread limit.
+    rayon::ThreadPoolBuilder::new().build_global()?;
+    let settings = &node.config.scan;
+    let bucket = Bucket::connect(&node.config.object_store)?;
+    let cache_directory = node.data_directory.join("files");
+    let limits = StoreLimits {
+        memory_bytes: get_memory_limit(settings.table_memory_mib)?,
+        disk_bytes: settings.column_cache_mib << 20,
+        thread_count: settings.worker_threads,
+    };
+    let query_limit_bytes = get_memory_limit(settings.total_query_memory_mib)?;
+    start_purging(limits.memory_bytes + query_limit_bytes, purge_free_memory)?;
+    let thread_count = match settings.worker_threads {
+        0 => std::thread::available_parallelism()?.get(),
+        thread_count => thread_count,
+    };
+    FUNCTION_SERVICE.get_or_init(|| {
+        Box::new(FunctionPool::new(
+            node.data_directory.join("functions"),
+            thread_count,
+        ))
+    });
+    TOAST_SERVICE.get_or_init(|| Box::new(toast::ToastReader::new(&node.config)));
+    let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
+    store.start_eviction()?;
+    let resources = ShardResources {
+        config: node.config.clone(),
+        cache: FileCache::open(
+            bucket.clone(),
+            &cache_directory,
+            settings.file_cache_mib << 20,
+        )?,
+        bucket: bucket.clone(),
+        holds: SnapshotHolds::default(),
+        image_slots: ImageSlots::default(),
+        ingest_threads: IngestThreads::start(settings.log_subscriptions.get(), thread_count)?,
+        store,
+    };
+    let shards = ShardSet::start(node, resources)?;
+    pin::start_pin_renewal(node, bucket, shards.clone())?;
+    QueryServer::new(node, shards)?.serve(listener)
+}
+
+/// Returns the bytes of a setting for which 0 means a quarter of the machine's memory.
+fn get_memory_limit(setting_mib: usize) -> nix::Result<usize> {
+    match setting_mib {
+        0 => Ok(nix::sys::sysinfo::sysinfo()?.ram_total() as usize / 4),
+        _ => Ok(setting_mib << 20),
+    }
+}

@@ -1,0 +1,138 @@
+//! Gives the engine's coordinator the placement, and calls to the scan nodes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakeshared_config::{NodeConfig, Role, ScanPlacement};
+use lakeshared_engine::{
+    CallEvent, CallResult, Cluster, OutputStore, PoolLoad, Strategy, Topology, Work,
+};
+use lakeshared_plan::Query;
+use lakeshared_types::failover::{HedgeBudget, NodeHealth};
+
+use super::QueryServer;
+use super::calls::{CallSet, PeerMessage, PeerRequest};
+use super::local::{OutputSink, QueryControl};
+use super::peer::Peer;
+use super::residency::{ALL_COPIES, rank_followers};
+
+/// Dropping it cancels the query's calls, and frees its stored outputs on all nodes.
+pub struct QueryCluster<'a> {
+    server: &'a Arc<QueryServer>,
+    control: QueryControl<'a>,
+    query: &'a Query,
+    /// `None` stands for this node.
+    peers: Vec<Option<Arc<Peer>>>,
+    calls: CallSet,
+    local_outputs: Vec<OutputStore>,
+}
+
+impl<'a> QueryCluster<'a> {
+    pub fn new(server: &'a Arc<QueryServer>, query: &'a Query, control: QueryControl<'a>) -> Self {
+        QueryCluster {
+            server,
+            control,
+            query,
+            peers: Vec::new(),
+            calls: CallSet::new(server.peers.get_runtime()),
+            local_outputs: Vec::new(),
+        }
+    }
+
+    fn create_request(&self, work: Work) -> PeerRequest {
+        PeerRequest {
+            ticket: self.control.context.get_ticket(),
+            lsn: self.query.lsn,
+            uses_aggregate_cache: self.query.uses_aggregate_cache,
+            work,
+        }
+    }
+}
+
+impl Cluster for QueryCluster<'_> {
+    fn start_run(&mut self) -> Topology {
+        if !self.peers.is_empty() {
+            tracing::warn!("restarting a query, because a scan node lost its intermediate rows");
+            *self = QueryCluster::new(self.server, self.query, self.control);
+        }
+        let (name, config) = (&self.server.node.name, &self.server.node.config);
+        let placement = config.get_placement();
+        let peers = self.server.peers.list_peers(&placement);
+        let peer_names = peers.iter().map(|peer| peer.node.name.clone());
+        let node_names: Vec<String> = std::iter::once(name.clone()).chain(peer_names).collect();
+        self.peers = std::iter::once(None)
+            .chain(peers.into_iter().map(Some))
+            .collect();
+        let list_indexes = |nodes: Vec<&NodeConfig>| {
+            let find_index =
+                |node: &NodeConfig| node_names.iter().position(|name| *name == node.name);
+            nodes.into_iter().filter_map(find_index).collect()
+        };
+        let copy_count = self.server.count_plan_copies(&self.query.plan);
+        let list_followers = |shard| match copy_count {
+            ALL_COPIES => placement.list_shard_followers(Role::Scan, shard),
+            _ => rank_followers(&placement, shard),
+        };
+        Topology {
+            copy_count,
+            local_node: 0,
+            group_nodes: list_indexes(match config.scan.placement {
+                ScanPlacement::Groups if copy_count == ALL_COPIES => {
+                    placement.list_scan_group(name)
+                }
+                _ => placement.list_serving_nodes(Role::Scan),
+            }),
+            shard_followers: (config.shard_map.list_shards())
+                .map(|shard| list_indexes(list_followers(shard)))
+                .collect(),
+            strategy: match config.scan.placement {
+                ScanPlacement::Adaptive => Strategy::Adaptive,
+                ScanPlacement::FanOut | ScanPlacement::Groups => Strategy::FanOut,
+                ScanPlacement::LargestTable => Strategy::LocalBuilds,
+            },
+            freshness_timeout: config.scan.freshness_timeout,
+            node_names,
+        }
+    }
+
+    fn get_load(&self, node: usize) -> PoolLoad {
+        (self.peers[node].as_deref()).map_or_else(|| self.server.get_load(), Peer::get_load)
+    }
+
+    fn get_health(&self, node: usize) -> &NodeHealth {
+        (self.peers[node].as_ref()).map_or(&self.server.health, |peer| &peer.health)
+    }
+
+    fn is_silent(&self, node: usize) -> bool {
+        self.peers[node].as_deref().is_some_and(Peer::is_silent)
+    }
+
+    fn get_hedge_budget(&self) -> &HedgeBudget {
+        &self.server.hedge_budget
+    }
+
+    fn run_locally(&mut self, work: Work, sink: &mut OutputSink<'_>) -> CallResult {
+        let request = self.create_request(work);
+        let (statistics, store) = self.server.run_request(&request, self.control, sink)?;
+        self.local_outputs.extend(store);
+        Ok(statistics)
+    }
+
+    fn start_call(&mut self, call_id: usize, node: usize, work: Work) {
+        let message = PeerMessage::Run(Box::new(self.create_request(work)));
+        match &self.peers[node] {
+            Some(peer) => self.calls.start_remote_call(call_id, peer.clone(), message),
+            None => self
+                .calls
+                .start_local_call(call_id, self.server.clone(), message),
+        }
+    }
+
+    fn cancel_call(&mut self, call_id: usize) {
+        self.calls.cancel_call(call_id);
+    }
+
+    fn receive_event(&mut self, timeout: Duration) -> Option<CallEvent> {
+        self.calls.receive_event(timeout)
+    }
+}

@@ -1,0 +1,170 @@
+//! Serves queries: the client connection, the distribution over nodes, and local execution.
+
+mod admission;
+mod calls;
+mod cluster;
+mod cost_history;
+mod exchange;
+mod indexed_rows;
+mod local;
+mod lost_columns;
+mod peer;
+mod pruning;
+mod residency;
+mod session;
+mod source;
+mod stall_meter;
+mod stream;
+mod warming;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use lakeshared_config::NodeContext;
+use lakeshared_engine::{
+    ChunkExchange, ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool,
+    get_aggregate_cache_bytes,
+};
+use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
+use lakeshared_types::failover::{HedgeBudget, NodeHealth};
+
+use self::admission::{Admission, AdmissionLimits};
+use self::peer::PeerPool;
+use self::stall_meter::StallMeter;
+use self::warming::ScanHistory;
+use crate::get_memory_limit;
+use crate::shard::ShardSet;
+
+/// A node declines queries while its cores are this many times slower than those of most others.
+const MAX_RELATIVE_SLOWDOWN: f32 = 2.0;
+/// A cold node reports this slowdown, because it would have to decode what it scans.
+const COLD_SLOWDOWN: f32 = 100.0;
+
+pub struct QueryServer {
+    node: NodeContext,
+    shards: Arc<ShardSet>,
+    peers: PeerPool,
+    /// What this node's coordinators have observed of the node itself.
+    health: NodeHealth,
+    hedge_budget: HedgeBudget,
+    scan_history: ScanHistory,
+    stall_meter: Arc<StallMeter>,
+    exchange: Arc<ChunkExchange>,
+    pool: Arc<WorkerPool>,
+    query_resources: Arc<NodeResources>,
+    admission: Admission,
+}
+
+impl QueryServer {
+    pub fn new(node: &NodeContext, shards: Arc<ShardSet>) -> anyhow::Result<Self> {
+        let settings = &node.config.scan;
+        let pool =
+            WorkerPool::start_with_writer_share(settings.worker_threads, settings.writer_share)?;
+        let memory_limit_bytes = get_memory_limit(settings.total_query_memory_mib)?;
+        let spill_directory = node.data_directory.join("spill");
+        std::fs::create_dir_all(&spill_directory)?;
+        let query_resources = Arc::new(NodeResources::new(NodeLimits {
+            memory_limit_bytes,
+            query_memory_limit_bytes: settings.query_memory_mib << 20,
+            spill_directory: Some(spill_directory),
+            spill_limit_bytes: settings.spill_mib << 20,
+            aggregate_cache_bytes: settings.aggregate_cache_mib << 20,
+        }));
+        let admission_limits = AdmissionLimits {
+            max_running_count: match settings.max_running_queries {
+                0 => usize::MAX,
+                count => count,
+            },
+            max_queued_count: settings.max_queued_queries,
+            queue_timeout: settings.queue_timeout,
+            memory_limit_bytes,
+        };
+        Ok(QueryServer {
+            peers: PeerPool::start(node)?,
+            health: NodeHealth::default(),
+            hedge_budget: HedgeBudget::default(),
+            scan_history: ScanHistory::default(),
+            stall_meter: StallMeter::start()?,
+            exchange: ChunkExchange::new(&node.name, memory_limit_bytes),
+            node: node.clone(),
+            shards,
+            pool: Arc::new(pool),
+            admission: Admission::new(admission_limits, query_resources.clone()),
+            query_resources,
+        })
+    }
+
+    fn create_context(
+        &self,
+        ticket: QueryTicket,
+        is_cancelled: Arc<AtomicBool>,
+    ) -> ExecutionContext {
+        ExecutionContext::new(self.pool.clone(), is_cancelled, usize::MAX)
+            .with_node_resources(self.query_resources.clone())
+            .with_ticket(ticket)
+    }
+
+    fn get_load(&self) -> PoolLoad {
+        let mut load = self.pool.get_load();
+        load.slowdown = load.slowdown.max(self.stall_meter.get_slowdown());
+        if !self.scan_history.is_warm() {
+            load.slowdown = COLD_SLOWDOWN;
+        }
+        load
+    }
+
+    fn should_decline_query(&self) -> bool {
+        let mut peers = self.peers.list_peers(&self.node.config.get_placement());
+        let (peer_count, slowdown) = (peers.len(), self.get_load().slowdown);
+        peers.retain(|peer| peer.get_load().slowdown * MAX_RELATIVE_SLOWDOWN < slowdown);
+        self.health.is_avoided() || peers.len() * 2 > peer_count
+    }
+
+    /// Returns none if most peers are silent, because the fault is then more likely this node's.
+    fn list_silent_peers(&self) -> Vec<String> {
+        let peers = self.peers.list_peers(&self.node.config.get_placement());
+        let silent_peers = peers.iter().filter(|peer| peer.is_silent());
+        let names: Vec<String> = silent_peers.map(|peer| peer.node.name.clone()).collect();
+        match names.len() * 2 <= peers.len() {
+            true => names,
+            false => Vec::new(),
+        }
+    }
+
+    fn get_status(&self) -> ScanNodeStatus {
+        let resources = &self.shards.resources;
+        let store = &resources.store;
+        let temporary_bytes = store.get_disk_bytes() + self.query_resources.get_spilled_bytes();
+        ScanNodeStatus {
+            shards: self
+                .shards
+                .list_shards()
+                .iter()
+                .map(|shard| shard.get_status())
+                .collect(),
+            queries: self.admission.list_queries(),
+            fragments: self.query_resources.list_fragments(),
+            counters: self.admission.get_counters(),
+            table_memory_bytes: store.get_memory_bytes() as u64,
+            table_memory_limit_bytes: store.get_limits().memory_bytes as u64,
+            query_memory_bytes: self.admission.get_memory_bytes() as u64,
+            query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
+            aggregate_cache_bytes: get_aggregate_cache_bytes(&self.query_resources) as u64,
+            is_disk_full: lakeshared_config::is_disk_full(resources.cache.get_directory()),
+            cached_row_count: self.query_resources.get_cached_row_count(),
+            disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
+        }
+    }
+
+    pub fn serve(self, listener: TcpListener) -> anyhow::Result<()> {
+        let secret = self.node.config.cluster_secret.clone();
+        let server = Arc::new(self);
+        let warmed_server = server.clone();
+        let builder = std::thread::Builder::new().name("scan-warming".to_owned());
+        builder.spawn(move || warmed_server.run_warming())?;
+        lakeshared_net::serve_connections(listener, SCAN_SERVICE, &secret.0, move |connection| {
+            session::serve_connection(&server, connection)
+        })
+    }
+}

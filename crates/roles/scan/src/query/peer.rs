@@ -1,0 +1,186 @@
+//! The other scan nodes: one multiplexed connection to each, and their health and load.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use lakeshared_config::{NodeConfig, NodeContext, Placement, Role, Secret};
+use lakeshared_engine::PoolLoad;
+use lakeshared_net::{Connection, NetError};
+use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
+use lakeshared_rpc::{Call, Client};
+use lakeshared_types::failover::{HEARTBEAT_INTERVAL, MAX_SILENCE, NodeHealth, RESPONSE_TIMEOUT};
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
+
+use super::calls::{PeerMessage, PeerResponse};
+
+/// They encrypt and decode. Handlers run on other threads.
+const NETWORK_THREAD_COUNT: usize = 4;
+/// A handler can wait for memory or for an idle cursor, so none may queue behind another.
+const MAX_HANDLER_THREAD_COUNT: usize = 1 << 16;
+/// A peer's load is polled this many times after the node's last query.
+const LOAD_POLL_COUNT: u32 = 100;
+/// A node sends at most about this many polls in each `HEARTBEAT_INTERVAL`.
+const MAX_POLLS_PER_INTERVAL: usize = 8;
+
+pub struct PeerPool {
+    local_name: String,
+    secret: Secret,
+    runtime: Runtime,
+    peers: Mutex<HashMap<String, Arc<Peer>>>,
+}
+
+pub struct Peer {
+    pub node: NodeConfig,
+    pub health: NodeHealth,
+    secret: Secret,
+    client: Mutex<Option<Client>>,
+    /// Held while connecting.
+    connect_lock: tokio::sync::Mutex<()>,
+    load: Mutex<PoolLoad>,
+    /// A task polls the load while this is above 0.
+    remaining_poll_count: AtomicU32,
+}
+
+impl PeerPool {
+    pub fn start(node: &NodeContext) -> io::Result<PeerPool> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .thread_name("scan-rpc")
+            .worker_threads(NETWORK_THREAD_COUNT)
+            .max_blocking_threads(MAX_HANDLER_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        Ok(PeerPool {
+            local_name: node.name.clone(),
+            secret: node.config.cluster_secret.clone(),
+            runtime,
+            peers: Mutex::default(),
+        })
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        self.runtime.handle()
+    }
+
+    /// Returns the other scan nodes of `placement`, and keeps their loads current for a while.
+    pub fn list_peers(&self, placement: &Placement) -> Vec<Arc<Peer>> {
+        let peers = self.list_idle_peers(placement);
+        let interval_count = peers.len().div_ceil(MAX_POLLS_PER_INTERVAL) as u32;
+        for peer in &peers {
+            if (peer.remaining_poll_count).swap(LOAD_POLL_COUNT, Ordering::Relaxed) == 0 {
+                self.runtime.spawn(peer.clone().poll_load(interval_count));
+            }
+        }
+        peers
+    }
+
+    /// Like `list_peers`, but starts no polling.
+    pub fn list_idle_peers(&self, placement: &Placement) -> Vec<Arc<Peer>> {
+        let mut nodes = placement.list_all_nodes();
+        nodes.retain(|node| node.role == Role::Scan && node.name != self.local_name);
+        let mut peers = self.peers.lock();
+        peers.retain(|_, peer| nodes.contains(&&peer.node));
+        let get_peer = |node: &NodeConfig| {
+            let create_peer = || Arc::new(Peer::new(node, &self.secret));
+            (peers.entry(node.name.clone()).or_insert_with(create_peer)).clone()
+        };
+        nodes.into_iter().map(get_peer).collect()
+    }
+}
+
+impl Peer {
+    fn new(node: &NodeConfig, secret: &Secret) -> Peer {
+        Peer {
+            node: node.clone(),
+            health: NodeHealth::default(),
+            secret: secret.clone(),
+            client: Mutex::default(),
+            connect_lock: tokio::sync::Mutex::default(),
+            load: Mutex::default(),
+            remaining_poll_count: AtomicU32::new(0),
+        }
+    }
+
+    pub fn get_load(&self) -> PoolLoad {
+        *self.load.lock()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        match self.find_client() {
+            Some(client) => client.get_silence() > MAX_SILENCE,
+            None => self.health.is_avoided(),
+        }
+    }
+
+    pub async fn start_call(&self, message: &PeerMessage) -> Result<Call, NetError> {
+        if let Some(client) = self.find_client() {
+            match client.start_call(message).await {
+                // The peer may have restarted since the connection's last use.
+                Err(NetError::Io(_) | NetError::Closed) => {}
+                result => return result,
+            }
+        }
+        let result = tokio::time::timeout(RESPONSE_TIMEOUT, self.connect_client()).await;
+        let client = result.unwrap_or(Err(NetError::Timeout))?;
+        client.start_call(message).await
+    }
+
+    pub async fn receive_response(&self, call: &mut Call) -> Result<PeerResponse, NetError> {
+        let response = call.receive_response().await?;
+        if let PeerResponse::Finished(_, load) = response {
+            *self.load.lock() = load;
+        }
+        Ok(response)
+    }
+
+    fn find_client(&self) -> Option<Client> {
+        self.client
+            .lock()
+            .clone()
+            .filter(|client| !client.is_closed())
+    }
+
+    async fn connect_client(&self) -> Result<Client, NetError> {
+        let _guard = self.connect_lock.lock().await;
+        if let Some(client) = self.find_client() {
+            return Ok(client);
+        }
+        let (address, secret) = (self.node.address.clone(), self.secret.clone());
+        let mut handshake = tokio::task::spawn_blocking(move || {
+            let mut connection =
+                Connection::connect(&address, SCAN_SERVICE, &secret.0, RESPONSE_TIMEOUT)?;
+            connection
+                .sender
+                .send(&ScanRequest::Multiplex)
+                .map(|()| connection)
+        });
+        let result = match tokio::time::timeout(MAX_SILENCE, &mut handshake).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.health.record_failure();
+                handshake.await
+            }
+        };
+        let client = Client::start(result.map_err(io::Error::other)??, RESPONSE_TIMEOUT).await?;
+        Ok(self.client.lock().insert(client).clone())
+    }
+
+    /// The polls also find a failed node before a query has to.
+    async fn poll_load(self: Arc<Peer>, interval_count: u32) {
+        loop {
+            let poll = async {
+                let mut call = self.start_call(&PeerMessage::GetLoad).await?;
+                self.receive_response(&mut call).await
+            };
+            if poll.await.is_err() {
+                self.health.record_failure();
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL * interval_count).await;
+            if self.remaining_poll_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+                return;
+            }
+        }
+    }
+}

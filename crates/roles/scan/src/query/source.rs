@@ -1,0 +1,374 @@
+//! Gives the engine the rows of some shards at one LSN.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::convert::identity;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lakeshared_columnar::Column;
+use lakeshared_engine::{CallError, Morsel, TableSource};
+use lakeshared_plan::{Expression, ScanColumn, ScanError, ScanStatistics, TableScan};
+use lakeshared_types::{Lsn, RelationId};
+use rayon::prelude::*;
+
+use super::indexed_rows::{Candidates, Equality, IndexedRows};
+use super::lost_columns::{ColumnReads, ReadSegments};
+use super::pruning::SegmentFilter;
+use super::stream::ColumnStream;
+use crate::shard::{Shard, WaitLimit};
+use crate::store::{ColumnState, ColumnStore};
+use crate::table::{Origin, SegmentSnapshot};
+
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// A hedge that lacks more than this fails. Decoding it at once would stall the node's other queries.
+const MAX_SPECULATIVE_LOAD_BYTES: usize = 16 << 20;
+/// Cache misses make listing a segment take about 3 µs, so threads share a large table.
+const MIN_SEGMENTS_PER_THREAD: usize = 256;
+
+pub struct ShardSource<'a> {
+    shards: Vec<Arc<Shard>>,
+    lsn: Lsn,
+    wait_limit: WaitLimit<'a>,
+    freshness_wait: Duration,
+    /// Image and tail rows by relation, because the engine can ask for a table's rows repeatedly.
+    row_counts: RefCell<BTreeMap<RelationId, (u64, u64)>>,
+    /// Also keeps the columns that the morsels hold charged to the store, even after a rewrite.
+    read_segments: RefCell<ReadSegments>,
+    column_reads: &'a ColumnReads,
+    node_error: RefCell<Option<ScanError>>,
+    /// Whether a scan has had to load a table or a column.
+    has_missed: Cell<bool>,
+    has_prefetched: Cell<bool>,
+}
+
+/// One segment's part of a scan.
+struct SegmentInput {
+    snapshot: SegmentSnapshot,
+    /// `None` for a column that is not in memory.
+    columns: Vec<Option<Arc<Column>>>,
+    /// Set only if all `columns` were in memory, without TOAST pointers.
+    candidates: Option<Candidates>,
+}
+
+impl SegmentInput {
+    /// Does no I/O, and leaves out the columns that need `convert_columns`.
+    fn new(snapshot: SegmentSnapshot, columns: &[ScanColumn], use_time: Instant) -> SegmentInput {
+        let find_column = |column: &ScanColumn| {
+            let group = (snapshot.rows.stores_column(column)).then_some(&snapshot.rows.columns)?;
+            match group.use_column(column.attribute_index, use_time) {
+                ColumnState::Resident(column) => Some(column),
+                _ => None,
+            }
+        };
+        SegmentInput {
+            columns: columns.iter().map(find_column).collect(),
+            snapshot,
+            candidates: None,
+        }
+    }
+
+    /// Returns whether a column needed it.
+    fn convert_columns(&mut self, columns: &[ScanColumn]) -> Result<bool, ScanError> {
+        let mut has_converted = false;
+        for (slot, column) in self.columns.iter_mut().zip(columns) {
+            if slot.is_none() && !self.snapshot.rows.stores_column(column) {
+                *slot = Some(Arc::new(self.snapshot.convert_column(column)?));
+                has_converted = true;
+            }
+        }
+        Ok(has_converted)
+    }
+
+    fn find_candidates(&mut self, columns: &[ScanColumn], equalities: &[Equality]) {
+        let is_plain = |slot: &Option<Arc<Column>>| {
+            slot.as_ref()
+                .is_some_and(|column| !column.has_external_datums())
+        };
+        if !equalities.is_empty() && self.columns.iter().all(is_plain) {
+            self.candidates = (equalities.iter())
+                .find_map(|&equality| Candidates::find(&self.snapshot, columns, equality));
+        }
+    }
+
+    /// Returns the position in `columns` and the stored index of each missing column.
+    fn list_missing_columns<'a>(
+        &'a self,
+        columns: &'a [ScanColumn],
+    ) -> impl Iterator<Item = (usize, usize)> + 'a {
+        let positions = (0..columns.len()).filter(|&position| self.columns[position].is_none());
+        positions.map(|position| (position, columns[position].attribute_index))
+    }
+}
+
+impl TableSource for ShardSource<'_> {
+    fn get_morsels(
+        &self,
+        scan: &TableScan,
+        predicates: &[Expression],
+    ) -> Result<Vec<Morsel>, ScanError> {
+        let filter = SegmentFilter::new(&scan.columns, predicates);
+        // Repeating only this scan keeps the cost linear in the number of a table's partitions.
+        let mut result = self.load_inputs(scan, &filter);
+        if result.is_err() && self.read_segments.borrow_mut().unload_damaged_tables() {
+            self.column_reads.record_reload();
+            result = self.load_inputs(scan, &filter);
+        }
+        let inputs =
+            result.inspect_err(|error| *self.node_error.borrow_mut() = Some(error.clone()))?;
+        let count_rows = |origin| {
+            let inputs = inputs
+                .iter()
+                .filter(|input| input.snapshot.origin == origin);
+            inputs
+                .map(|input| input.snapshot.visible_count as u64)
+                .sum()
+        };
+        let row_counts = (count_rows(Origin::Image), count_rows(Origin::Tail));
+        self.row_counts
+            .borrow_mut()
+            .insert(scan.relation, row_counts);
+        let mut morsels = self.build_morsels(inputs, &scan.columns);
+        crate::toast::locate_toast_pointers(&mut morsels, scan.toast, self.lsn);
+        Ok(morsels)
+    }
+
+    fn prefetch_scans(&self, scans: &[(&TableScan, &[Expression])]) {
+        if self.has_missed.get() && !self.has_prefetched.replace(true) {
+            // The scan that meets an error reports it.
+            let _ = self.request_scans(scans);
+        }
+    }
+}
+
+impl<'a> ShardSource<'a> {
+    /// Waits until each of `shards` has applied the log through `lsn`.
+    pub fn open(
+        shards: Vec<Arc<Shard>>,
+        lsn: Lsn,
+        wait_limit: WaitLimit<'a>,
+        column_reads: &'a ColumnReads,
+    ) -> Result<ShardSource<'a>, ScanError> {
+        let start_time = Instant::now();
+        shards.iter().for_each(|shard| shard.request_lsn(lsn));
+        for shard in &shards {
+            shard.wait_for_lsn(lsn, wait_limit)?;
+        }
+        Ok(ShardSource {
+            shards,
+            lsn,
+            wait_limit,
+            freshness_wait: start_time.elapsed(),
+            row_counts: RefCell::default(),
+            read_segments: RefCell::default(),
+            column_reads,
+            node_error: RefCell::default(),
+            has_missed: Cell::new(false),
+            has_prefetched: Cell::new(false),
+        })
+    }
+
+    pub fn get_statistics(&self) -> ScanStatistics {
+        let row_counts = self.row_counts.borrow();
+        ScanStatistics {
+            freshness_wait_micros: self.freshness_wait.as_micros() as u64,
+            image_row_count: row_counts.values().map(|counts| counts.0).sum(),
+            tail_row_count: row_counts.values().map(|counts| counts.1).sum(),
+            ..ScanStatistics::default()
+        }
+    }
+
+    /// Attributes the `error` of a fragment to this node if another follower may not have it, and
+    /// unloads the tables that have lost a column.
+    pub fn handle_error(&self, error: ScanError) -> CallError {
+        if self.read_segments.borrow_mut().unload_damaged_tables() {
+            self.column_reads.record_loss();
+            return CallError::Node(error);
+        }
+        (self.node_error.take()).map_or(CallError::Query(error), CallError::Node)
+    }
+
+    /// Starts the loads of all tables, and then those of all columns.
+    fn request_scans(&self, scans: &[(&TableScan, &[Expression])]) -> Result<(), ScanError> {
+        for shard in &self.shards {
+            for (scan, _) in scans {
+                shard.try_snapshot(scan.relation, self.lsn, &|_| false, self.wait_limit)?;
+            }
+        }
+        for (scan, predicates) in scans {
+            let filter = SegmentFilter::new(&scan.columns, predicates);
+            let mut inputs = self.list_inputs(scan, &filter)?;
+            if let Some(first) = inputs.first() {
+                let store = first.snapshot.rows.columns.get_store().clone();
+                self.request_columns(&store, &Vec::from_iter(&mut inputs), &scan.columns)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings as many of the scan's columns into memory as fit.
+    fn load_inputs(
+        &self,
+        scan: &TableScan,
+        filter: &SegmentFilter<'_>,
+    ) -> Result<Vec<SegmentInput>, ScanError> {
+        let mut inputs = self.list_inputs(scan, filter)?;
+        let mut incomplete_inputs: Vec<_> = (inputs.iter_mut())
+            .filter(|input| input.columns.iter().any(Option::is_none))
+            .collect();
+        let Some(first) = incomplete_inputs.first() else {
+            return Ok(inputs);
+        };
+        let store = first.snapshot.rows.columns.get_store().clone();
+        self.has_missed.set(true);
+        self.request_columns(&store, &incomplete_inputs, &scan.columns)?;
+        for input in &mut incomplete_inputs {
+            self.receive_columns(&store, input, &scan.columns)?;
+        }
+        Ok(inputs)
+    }
+
+    fn list_inputs(
+        &self,
+        scan: &TableScan,
+        filter: &SegmentFilter<'_>,
+    ) -> Result<Vec<SegmentInput>, ScanError> {
+        let (relation, lsn, limit) = (scan.relation, self.lsn, self.wait_limit);
+        let is_needed = |rows: &_| filter.may_match(rows);
+        // All shards start their loads before this waits for one.
+        let (mut ready_snapshots, mut shards) = (Vec::new(), self.shards.iter());
+        let segment_count = Cell::new(0);
+        let count_and_test = |rows: &_| {
+            segment_count.update(|count| count + 1);
+            is_needed(rows)
+        };
+        while segment_count.get() < MIN_SEGMENTS_PER_THREAD
+            && let Some(shard) = shards.next()
+        {
+            ready_snapshots.push(shard.try_snapshot(relation, lsn, &count_and_test, limit));
+        }
+        let other_shards = shards.as_slice().par_iter();
+        ready_snapshots.par_extend(
+            other_shards.map(|shard| shard.try_snapshot(relation, lsn, &is_needed, limit)),
+        );
+        let mut all_snapshots = Vec::new();
+        for (shard, snapshots) in self.shards.iter().zip(ready_snapshots) {
+            let wait = || {
+                self.has_missed.set(true);
+                shard.wait_for_snapshot(relation, lsn, &is_needed, limit)
+            };
+            let snapshots = snapshots?.map_or_else(wait, Ok)?;
+            (self.read_segments.borrow_mut()).add_scan(shard, scan, &snapshots);
+            all_snapshots.extend(snapshots);
+        }
+        let (now, equalities) = (Instant::now(), filter.list_equalities());
+        let create_input = |snapshot| {
+            let mut input = SegmentInput::new(snapshot, &scan.columns, now);
+            input.find_candidates(&scan.columns, &equalities);
+            input
+        };
+        let snapshots = all_snapshots
+            .into_par_iter()
+            .with_min_len(MIN_SEGMENTS_PER_THREAD);
+        let mut inputs: Vec<_> = snapshots.map(create_input).collect();
+        for input in &mut inputs {
+            if input.convert_columns(&scan.columns)? {
+                input.find_candidates(&scan.columns, &equalities);
+            }
+        }
+        Ok(inputs)
+    }
+
+    fn request_columns(
+        &self,
+        store: &Arc<ColumnStore>,
+        inputs: &[&mut SegmentInput],
+        columns: &[ScanColumn],
+    ) -> Result<(), ScanError> {
+        let list_missing_columns = || {
+            inputs.iter().flat_map(|input| {
+                let indexes = input.list_missing_columns(columns);
+                indexes.map(|(_, index)| (&input.snapshot.rows.columns, index))
+            })
+        };
+        let byte_counts =
+            list_missing_columns().map(|(group, index)| group.get_unreserved_bytes(index));
+        let byte_count = byte_counts.sum();
+        if byte_count > MAX_SPECULATIVE_LOAD_BYTES && self.wait_limit.is_speculative {
+            let missing_columns =
+                list_missing_columns().map(|(group, index)| (Arc::downgrade(group), index));
+            store.warm_columns(missing_columns.collect());
+            return Err(ScanError::Unavailable(
+                "the second follower's columns are not loaded".to_owned(),
+            ));
+        }
+        store.make_room(byte_count);
+        list_missing_columns().for_each(|(group, index)| group.request_column(index));
+        Ok(())
+    }
+
+    /// Waits for the columns that are loading.
+    fn receive_columns(
+        &self,
+        store: &ColumnStore,
+        input: &mut SegmentInput,
+        columns: &[ScanColumn],
+    ) -> Result<(), ScanError> {
+        let wait_limit = self.wait_limit.restart();
+        let mut load_count = 0;
+        for (position, index) in input.list_missing_columns(columns).collect::<Vec<_>>() {
+            input.columns[position] = loop {
+                match input
+                    .snapshot
+                    .rows
+                    .columns
+                    .use_column(index, Instant::now())
+                {
+                    ColumnState::Resident(column) => break Some(column),
+                    ColumnState::Absent => break None,
+                    ColumnState::Failed(error) => return Err(error.into()),
+                    ColumnState::Loading => {}
+                }
+                wait_limit.check(|| "a column is still loading".to_owned())?;
+                load_count = store.wait_for_load(load_count, CANCELLATION_CHECK_INTERVAL);
+            };
+        }
+        Ok(())
+    }
+
+    fn build_morsels(&self, inputs: Vec<SegmentInput>, scan_columns: &[ScanColumn]) -> Vec<Morsel> {
+        let mut stream = ColumnStream::new(scan_columns);
+        let mut indexed_rows = IndexedRows::default();
+        let mut deferred_indexes = Vec::new();
+        let mut morsels = Vec::with_capacity(inputs.len());
+        for SegmentInput {
+            snapshot,
+            mut columns,
+            candidates,
+        } in inputs
+        {
+            if let Some(candidates) = candidates {
+                let columns = columns.into_iter().map_while(identity).collect();
+                morsels.extend(indexed_rows.add_segment(candidates, columns));
+                continue;
+            }
+            morsels.extend(indexed_rows.take_morsel());
+            if columns.iter().any(Option::is_none) {
+                self.column_reads.record_deferral();
+                deferred_indexes.push(morsels.len());
+                stream.add_segment(snapshot.rows.columns.clone(), std::mem::take(&mut columns));
+            }
+            morsels.push(Morsel {
+                row_count: snapshot.rows.row_count,
+                columns: columns.into_iter().flatten().collect(),
+                visibility: snapshot.get_partial_visibility(),
+                deferred: None,
+            });
+        }
+        morsels.extend(indexed_rows.take_morsel());
+        for (index, deferred) in deferred_indexes.into_iter().zip(stream.finish()) {
+            morsels[index].deferred = Some(deferred);
+        }
+        morsels
+    }
+}

@@ -1,0 +1,81 @@
+//! Lets each shard decode only its own records of a batch that it shares with other shards.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use lakeshared_log_client::protocol::SkippedRun;
+use lakeshared_log_client::{BatchPosition, ShardBatch};
+use lakeshared_pgformat::wal::record_types::xlog;
+use lakeshared_pgformat::wal::{Record, ResourceManager};
+use lakeshared_types::{Lsn, ShardId, ShardMap};
+use smallvec::SmallVec;
+
+/// Consecutive records.
+#[derive(Clone, Copy)]
+pub struct RecordRun {
+    pub start: BatchPosition,
+    pub end_lsn: Lsn,
+}
+
+pub struct BatchIndex {
+    parts: (Lsn, Bytes, Vec<SkippedRun>),
+    pub runs: HashMap<ShardId, Vec<RecordRun>>,
+    pub end_lsn: Lsn,
+    pub oldest_snapshot_lsn: Lsn,
+}
+
+/// Returns the shards whose pages `record` changes, or `None` if it can concern all shards.
+fn list_shards(record: &Record<'_>, shard_map: ShardMap) -> Option<SmallVec<[ShardId; 4]>> {
+    if (record.resource_manager, record.info) == (ResourceManager::Xlog, xlog::NOOP) {
+        return Some(SmallVec::new());
+    }
+    let changes = record.list_block_changes();
+    let shards: Option<SmallVec<_>> = changes
+        .map(|change| Some(shard_map.get_page_shard(change.ok()?.page)))
+        .collect();
+    shards.filter(|shards| !shards.is_empty() && matches!(record.decode_event(), Ok(None)))
+}
+
+impl BatchIndex {
+    /// # Panics
+    ///
+    /// On WAL that cannot be decoded. Skipping a record could give wrong answers.
+    pub fn build(
+        mut batch: ShardBatch,
+        shard_map: ShardMap,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> BatchIndex {
+        let mut runs = HashMap::from_iter(shards.map(|shard| (shard, Vec::new())));
+        let parts = batch.to_parts();
+        loop {
+            let start = batch.get_position();
+            let Some(record) = super::wal_cursor::decode_record(&mut batch) else {
+                break;
+            };
+            let (shards, end_lsn) = (list_shards(&record, shard_map), batch.get_lsn());
+            let add_record = |runs: &mut Vec<RecordRun>| match runs.last_mut() {
+                Some(last) if last.end_lsn >= start.lsn => last.end_lsn = end_lsn,
+                _ => runs.push(RecordRun { start, end_lsn }),
+            };
+            match shards {
+                Some(shards) => (shards.iter())
+                    .for_each(|shard| runs.get_mut(shard).into_iter().for_each(add_record)),
+                None => runs.values_mut().for_each(add_record),
+            }
+        }
+        BatchIndex {
+            parts,
+            runs,
+            end_lsn: batch.get_lsn(),
+            oldest_snapshot_lsn: batch.oldest_snapshot_lsn,
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.parts.1.len()
+    }
+
+    pub fn open_batch(&self) -> ShardBatch {
+        let (start_lsn, bytes, skipped_runs) = self.parts.clone();
+        ShardBatch::new(start_lsn, bytes, skipped_runs)
+    }
+}

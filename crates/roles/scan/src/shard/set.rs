@@ -1,0 +1,147 @@
+//! The shards that the node follows, which change when nodes are added or removed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, NodeContext};
+use lakeshared_types::ShardId;
+use parking_lot::RwLock;
+
+use super::image_file::{get_image_poll_interval, poll_images};
+use super::loader::{MANIFEST_POLL_INTERVAL, poll_load_requests};
+use super::maintenance::{ACCOUNTING_INTERVAL, account_for_memory, compact_tables};
+use super::{Shard, ShardResources};
+
+const PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The most threads for a periodic task that computes, or that waits for the object store.
+const MAX_TASK_THREAD_COUNT: usize = 16;
+
+/// Work that the node's threads do for each shard.
+#[derive(Clone, Copy)]
+struct PeriodicTask {
+    name: &'static str,
+    thread_count: usize,
+    interval: Duration,
+    /// Returns true to run again without waiting for `interval`.
+    run: fn(&Arc<Shard>) -> bool,
+}
+
+fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
+    let thread_count = MAX_TASK_THREAD_COUNT.min(config.shard_map.list_shards().count());
+    [
+        PeriodicTask {
+            name: "rewrite",
+            thread_count,
+            interval: config.scan.compaction_interval,
+            run: |shard| compact_tables(shard),
+        },
+        PeriodicTask {
+            name: "images",
+            thread_count,
+            interval: get_image_poll_interval(config.retention),
+            run: |shard| {
+                poll_images(shard);
+                false
+            },
+        },
+        PeriodicTask {
+            name: "memory",
+            thread_count: 1,
+            interval: ACCOUNTING_INTERVAL,
+            run: |shard| {
+                account_for_memory(shard);
+                false
+            },
+        },
+        PeriodicTask {
+            name: "preload",
+            thread_count: 1,
+            interval: MANIFEST_POLL_INTERVAL,
+            run: |shard| {
+                poll_load_requests(shard);
+                false
+            },
+        },
+    ]
+}
+
+pub struct ShardSet {
+    pub resources: Arc<ShardResources>,
+    shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
+}
+
+impl ShardSet {
+    /// Starts the node's shards, their periodic tasks, and a thread that follows the placement.
+    pub fn start(node: &NodeContext, resources: ShardResources) -> std::io::Result<Arc<ShardSet>> {
+        let set = Arc::new(ShardSet {
+            resources: Arc::new(resources),
+            shards: RwLock::default(),
+        });
+        set.follow_shards(&node.list_followed_shards())?;
+        for task in list_periodic_tasks(&node.config) {
+            (0..task.thread_count).try_for_each(|index| set.start_task_thread(task, index))?;
+        }
+        let (node, shared_set) = (node.clone(), set.clone());
+        let follow_placement = move || {
+            loop {
+                std::thread::sleep(PLACEMENT_POLL_INTERVAL);
+                if let Err(error) = shared_set.follow_shards(&node.list_followed_shards()) {
+                    tracing::warn!(%error, "cannot start following a shard");
+                }
+            }
+        };
+        let builder = std::thread::Builder::new().name("scan-placement".to_owned());
+        builder.spawn(follow_placement)?;
+        Ok(set)
+    }
+
+    fn start_task_thread(
+        self: &Arc<Self>,
+        task: PeriodicTask,
+        index: usize,
+    ) -> std::io::Result<()> {
+        let set = self.clone();
+        let run_forever = move || {
+            loop {
+                let mut has_backlog = false;
+                for shard in set.list_shards() {
+                    if usize::from(shard.id.0) % task.thread_count == index {
+                        has_backlog |= (task.run)(&shard);
+                    }
+                }
+                if !has_backlog {
+                    std::thread::sleep(task.interval);
+                }
+            }
+        };
+        let builder = std::thread::Builder::new().name(format!("scan-{}-{index}", task.name));
+        builder.spawn(run_forever).map(drop)
+    }
+
+    pub fn get_shard(&self, id: ShardId) -> Option<Arc<Shard>> {
+        self.shards.read().get(&id).cloned()
+    }
+
+    pub fn list_shards(&self) -> Vec<Arc<Shard>> {
+        self.shards.read().values().cloned().collect()
+    }
+
+    /// A stopped shard's memory is freed once its running fragments end.
+    fn follow_shards(&self, ids: &[ShardId]) -> std::io::Result<()> {
+        for shard in self.list_shards() {
+            if !ids.contains(&shard.id) {
+                tracing::info!(shard = %shard.id, "no longer following the shard");
+                self.shards.write().remove(&shard.id);
+                shard.stop();
+            }
+        }
+        for &id in ids {
+            if self.get_shard(id).is_none() {
+                let shard = Shard::start(id, self.resources.clone(), ids.len())?;
+                self.shards.write().insert(id, shard);
+            }
+        }
+        Ok(())
+    }
+}

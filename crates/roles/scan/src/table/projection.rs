@@ -1,0 +1,91 @@
+//! Presents stored columns as the columns that a query's catalog snapshot defines.
+
+use std::sync::Arc;
+
+use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass, Value};
+use lakeshared_plan::{ScanColumn, ScanError};
+
+use super::segment::{HiddenColumn, Origin, SealedRows, UNDECODABLE_ATTRIBUTE_COUNT};
+use crate::store::LoadError;
+
+/// One segment at one LSN. It stays valid whatever happens to the table afterwards.
+#[derive(Clone)]
+pub struct SegmentSnapshot {
+    pub origin: Origin,
+    pub rows: Arc<SealedRows>,
+    pub visible_rows: Arc<Bitmap>,
+    pub visible_count: usize,
+}
+
+impl From<LoadError> for ScanError {
+    fn from(error: LoadError) -> ScanError {
+        ScanError::Unavailable(error.to_string())
+    }
+}
+
+impl SealedRows {
+    /// Tells whether the stored column at `column.attribute_index` is `column` as it is.
+    pub fn stores_column(&self, column: &ScanColumn) -> bool {
+        let (index, expected) = (column.attribute_index, &column.descriptor);
+        let (min_count, max_count) = self.attribute_counts.clone().into_inner();
+        let has_missing_values = usize::from(min_count) <= index;
+        usize::from(max_count) > index
+            && max_count != UNDECODABLE_ATTRIBUTE_COUNT
+            && self.descriptor.columns.get(index).is_some_and(|stored| {
+                stored.layout == expected.layout
+                    && StorageClass::from_descriptor(stored)
+                        == StorageClass::from_descriptor(expected)
+                    && (!has_missing_values || stored.missing_value == expected.missing_value)
+            })
+    }
+
+    pub fn get_zone_map(&self, column: &ScanColumn) -> Option<Bounds> {
+        (self.stores_column(column)).then(|| self.zone_maps[column.attribute_index])?
+    }
+}
+
+impl SegmentSnapshot {
+    /// Returns `None` if all rows are visible.
+    pub fn get_partial_visibility(&self) -> Option<Arc<Bitmap>> {
+        (self.visible_count < self.rows.row_count).then(|| self.visible_rows.clone())
+    }
+
+    /// Builds a column that was added later, or that was stored under a descriptor that differs
+    /// from the query's.
+    pub fn convert_column(&self, column: &ScanColumn) -> Result<Column, ScanError> {
+        let rows = &*self.rows;
+        let (index, expected) = (column.attribute_index, &column.descriptor);
+        let class = StorageClass::from_descriptor(expected);
+        if usize::from(*rows.attribute_counts.end()) <= index {
+            let missing_value = &expected.missing_value;
+            return Ok(Column::from_constant(class, missing_value, rows.row_count));
+        }
+        let values = (rows.descriptor.columns.get(index))
+            .filter(|stored| stored.layout == expected.layout)
+            .map(|_| rows.columns.read_column(index))
+            .transpose()?;
+        let counts_index = HiddenColumn::AttributeCount.get_index(&rows.descriptor);
+        let attribute_counts = rows.columns.read_column(counts_index)?;
+        let mut builder = ColumnBuilder::with_capacity(class, rows.row_count);
+        for row in 0..rows.row_count {
+            match (attribute_counts.get_value(row), &values) {
+                _ if !self.visible_rows.get(row) => builder.push_null(),
+                (Value::Word(count), _) if count as usize <= index => {
+                    builder.push_datum(&expected.missing_value);
+                }
+                (Value::Word(count), Some(values))
+                    if count as u16 != UNDECODABLE_ATTRIBUTE_COUNT =>
+                {
+                    builder.push_datum(&values.get_value(row).to_datum());
+                }
+                _ => {
+                    return Err(ScanError::Refused(format!(
+                        "a tuple does not match the logged definition of column {:?}",
+                        expected.name
+                    )));
+                }
+            }
+        }
+        Ok(builder.finish())
+    }
+}

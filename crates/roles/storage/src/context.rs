@@ -1,0 +1,83 @@
+//! What all shards of a node share.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, Sender};
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, StorageSettings};
+use lakeshared_lake::{CoverageWatcher, ReadMode};
+use lakeshared_types::{Lsn, ShardId, ShardMap, StripeId};
+use parking_lot::{Mutex, RwLock};
+
+use crate::cache::Caches;
+use crate::shared_state::SharedState;
+
+/// The number of concurrent object store requests of one operation.
+pub(crate) const IO_CONCURRENCY: usize = 16;
+const PREFETCH_QUEUE_LENGTH: usize = 64;
+
+type Prefetch = (StripeId, Lsn);
+
+pub(crate) struct Context {
+    pub(crate) node_name: String,
+    pub(crate) directory: PathBuf,
+    pub(crate) shard_map: ShardMap,
+    /// The shards that the placement gives this node.
+    pub(crate) followed_shards: RwLock<Vec<ShardId>>,
+    /// Watches the shards that garbage collection waits for. A simulation has one.
+    pub(crate) coverage: Mutex<CoverageWatcher>,
+    pub(crate) shared_state: SharedState,
+    pub(crate) settings: StorageSettings,
+    pub(crate) retention: Duration,
+    pub(crate) caches: Caches,
+    /// The stripes that clients are about to scan, each with the LSN of the scan.
+    pub(crate) prefetch_queue: (Sender<Prefetch>, Receiver<Prefetch>),
+    /// The number of clients' reads that have waited for the object store.
+    pub(crate) remote_read_count: AtomicU64,
+    /// A simulation sets this to 1, which makes the order of requests deterministic.
+    pub(crate) io_concurrency: usize,
+}
+
+impl Context {
+    pub(crate) fn new(
+        config: &ClusterConfig,
+        node_name: &str,
+        bucket: Bucket,
+        directory: &Path,
+    ) -> anyhow::Result<Context> {
+        Ok(Context {
+            node_name: node_name.to_owned(),
+            directory: directory.to_owned(),
+            shard_map: config.shard_map,
+            followed_shards: RwLock::default(),
+            coverage: CoverageWatcher::new(bucket.clone(), config.shard_map.list_shards()).into(),
+            shared_state: SharedState::default(),
+            settings: config.storage.clone(),
+            retention: config.retention,
+            caches: Caches::open(bucket, directory, &config.storage)?,
+            prefetch_queue: crossbeam_channel::bounded(PREFETCH_QUEUE_LENGTH),
+            remote_read_count: AtomicU64::new(0),
+            io_concurrency: IO_CONCURRENCY,
+        })
+    }
+
+    /// Returns the limit of each shard's unpublished changes.
+    pub(crate) fn get_shard_memory_bytes(&self) -> u64 {
+        let shard_count = self.followed_shards.read().len().max(1) as u64;
+        let share_mib = self.settings.unpublished_memory_mib / shard_count;
+        share_mib.max(2 * self.settings.flush_size_mib).max(1) << 20
+    }
+
+    pub(crate) fn get_download_mode(&self) -> ReadMode {
+        ReadMode::Download {
+            concurrency: self.io_concurrency,
+        }
+    }
+
+    /// A full queue drops the request, and reads of the stripe then download what they need.
+    pub(crate) fn request_prefetch(&self, stripe: StripeId, lsn: Lsn) {
+        let _ = self.prefetch_queue.0.try_send((stripe, lsn));
+    }
+}

@@ -1,0 +1,292 @@
+//! The work of a shard's owner, within one generation.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use crossbeam_channel::{Receiver, Sender};
+use lakeshared_lake::{LakeError, Manifest, ShardOwner};
+use lakeshared_pgstate::SystemState;
+use lakeshared_types::{Lsn, StripeId};
+
+use super::flush::flush_layers;
+use super::history::remove_expired_history;
+use super::jobs::{Job, JobOutput, Task};
+use super::policy::Policy;
+use super::{Environment, Timer, adopt_manifest};
+use crate::catalog::Catalog;
+use crate::head::FrozenLayer;
+use crate::images::split_into_batches;
+use crate::shard::Shard;
+use crate::shared_state::load_state;
+
+/// One publication adds at most this many log files.
+const MAX_FLUSHED_LAYER_COUNT: usize = 4;
+const GC_STEPS_PER_RETENTION: u32 = 8;
+const MIN_GC_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_GC_INTERVAL: Duration = Duration::from_secs(5);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+const JOB_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+type JobResult = (Task, anyhow::Result<JobOutput>);
+
+enum StripeStatus {
+    Imaging,
+    /// The next attempt has its own job, so that a stripe that always fails blocks no other.
+    Failed {
+        retry_time: SystemTime,
+    },
+}
+
+pub(super) struct Owner {
+    ownership: ShardOwner,
+    /// The state at the covered LSN.
+    state: SystemState,
+    /// Holds at most `job_count` results.
+    results: (Sender<JobResult>, Receiver<JobResult>),
+    job_count: usize,
+    stripe_statuses: BTreeMap<StripeId, StripeStatus>,
+    is_merging: bool,
+    merge_retry_time: SystemTime,
+    requested_image_lsn: Lsn,
+    installed_manifest: Option<Arc<Manifest>>,
+    /// A manifest that needs no removal and no job, however much time passes.
+    settled_manifest: Option<Arc<Manifest>>,
+    /// Every shard has covered this LSN.
+    min_covered_lsn: Lsn,
+    gc_timer: Timer,
+    sweep_timer: Timer,
+}
+
+impl Owner {
+    pub(super) fn new(shard: &Shard, ownership: ShardOwner) -> anyhow::Result<Owner> {
+        let gc_interval = shard.context.retention / GC_STEPS_PER_RETENTION;
+        Ok(Owner {
+            state: load_state(&shard.context, ownership.get_manifest())?,
+            ownership,
+            results: crossbeam_channel::unbounded(),
+            job_count: 0,
+            stripe_statuses: BTreeMap::new(),
+            is_merging: false,
+            merge_retry_time: SystemTime::UNIX_EPOCH,
+            requested_image_lsn: Lsn::INVALID,
+            installed_manifest: None,
+            settled_manifest: None,
+            min_covered_lsn: Lsn::INVALID,
+            gc_timer: Timer::new(gc_interval.clamp(MIN_GC_INTERVAL, MAX_GC_INTERVAL)),
+            sweep_timer: Timer::new(SWEEP_INTERVAL),
+        })
+    }
+
+    pub(super) fn get_manifest(&self) -> &Manifest {
+        self.ownership.get_manifest()
+    }
+
+    pub(super) fn get_sequence_number(&self) -> u64 {
+        self.ownership.get_sequence_number()
+    }
+
+    pub(super) fn has_work(&self, shard: &Shard, now: SystemTime) -> bool {
+        self.gc_timer.is_due(now)
+            || !self.results.1.is_empty()
+            || shard.flush_targets.lock().imaged_lsn != self.requested_image_lsn
+            || !shard.view.read().frozen_layers.is_empty()
+    }
+
+    /// After an error, the owner must be dropped: the stored manifest is unknown.
+    pub(super) fn run_step(
+        &mut self,
+        shard: &Shard,
+        environment: &dyn Environment,
+    ) -> anyhow::Result<()> {
+        let now = environment.get_time();
+        let is_gc_due = self.gc_timer.check_due(now);
+        let covered_lsn = self.get_manifest().covered_lsn;
+        let frozen_layers = shard.view.read().frozen_layers.clone();
+        let layers = &frozen_layers
+            [frozen_layers.partition_point(|frozen| frozen.state.get_lsn() <= covered_lsn)..];
+        let layers = &layers[..layers.len().min(MAX_FLUSHED_LAYER_COUNT)];
+        let requested_image_lsn = shard.flush_targets.lock().imaged_lsn;
+        let has_new_request = requested_image_lsn != self.requested_image_lsn;
+        self.requested_image_lsn = requested_image_lsn;
+        let is_check_due = is_gc_due && !self.is_current(&self.settled_manifest);
+        if is_check_due || has_new_request || !layers.is_empty() || !self.results.1.is_empty() {
+            let old_manifest = self.ownership.get_manifest().clone();
+            self.publish_changes(shard, layers, now)?;
+            drop(frozen_layers);
+            self.install_manifest(shard)?;
+            self.start_jobs(shard, environment);
+            let is_idle = self.job_count == 0
+                && self.stripe_statuses.is_empty()
+                && self.merge_retry_time < now;
+            self.settled_manifest = is_idle.then_some(old_manifest);
+        }
+        if is_gc_due {
+            self.collect_garbage(shard, environment.get_time())?;
+        }
+        Ok(())
+    }
+
+    fn is_current(&self, manifest: &Option<Arc<Manifest>>) -> bool {
+        (manifest.as_ref()).is_some_and(|other| Arc::ptr_eq(other, self.ownership.get_manifest()))
+    }
+
+    /// Publishes `layers`, the finished jobs and the removal of expired history, if there are any.
+    fn publish_changes(
+        &mut self,
+        shard: &Shard,
+        layers: &[Arc<FrozenLayer>],
+        now: SystemTime,
+    ) -> anyhow::Result<()> {
+        let published = Catalog::decode(self.get_manifest())?;
+        let mut catalog = published.clone();
+        // Removal comes first, because a file is deleted only if a manifest once named it.
+        if !self.is_merging {
+            remove_expired_history(&mut catalog);
+        }
+        flush_layers(
+            &shard.context,
+            &self.ownership.create_uploader(),
+            layers,
+            &mut catalog,
+        )?;
+        while let Ok((task, result)) = self.results.1.try_recv() {
+            self.finish_job(task, result, now, &mut catalog);
+        }
+        if catalog != published {
+            self.ownership.publish(&catalog.into_manifest())?;
+        }
+        if let Some(last) = layers.last() {
+            self.state = last.state.clone();
+        }
+        Ok(())
+    }
+
+    fn install_manifest(&mut self, shard: &Shard) -> anyhow::Result<()> {
+        let manifest = self.ownership.get_manifest();
+        if !self.is_current(&self.installed_manifest) {
+            adopt_manifest(shard, manifest)?;
+            self.installed_manifest = Some(manifest.clone());
+        }
+        Ok(())
+    }
+
+    /// A failure, such as a corrupt pin, delays only garbage collection. Any publication that it
+    /// leaves in doubt changes nothing but the manifest's GC state.
+    fn collect_garbage(&mut self, shard: &Shard, now: SystemTime) -> anyhow::Result<()> {
+        let mut result = self.refresh_min_covered_lsn(shard, now).and_then(|()| {
+            (self.ownership).collect_garbage(shard.context.retention, now, self.min_covered_lsn)
+        });
+        if result.is_ok() && self.sweep_timer.check_due(now) {
+            result = self.ownership.sweep_orphans();
+        }
+        if let Err(error) = result {
+            tracing::warn!(shard = %shard.id, %error, "garbage collection failed");
+        }
+        self.install_manifest(shard)
+    }
+
+    /// Reads the other manifests only when the horizon has to, about once in each retention period.
+    /// It does not wait for another shard's poll, which the next step benefits from.
+    fn refresh_min_covered_lsn(&mut self, shard: &Shard, now: SystemTime) -> Result<(), LakeError> {
+        let (context, gc) = (&shard.context, &self.ownership.get_manifest().gc);
+        let Some(mut coverage) = context.coverage.try_lock() else {
+            return Ok(());
+        };
+        self.min_covered_lsn = coverage.get_known_lsn();
+        if self.min_covered_lsn.max(gc.horizon) < gc.compute_due_horizon(context.retention, now) {
+            self.min_covered_lsn = coverage.poll_min_covered_lsn()?;
+        }
+        Ok(())
+    }
+
+    fn finish_job(
+        &mut self,
+        task: Task,
+        result: anyhow::Result<JobOutput>,
+        now: SystemTime,
+        catalog: &mut Catalog,
+    ) {
+        self.job_count -= 1;
+        let retry_time = now + JOB_RETRY_DELAY;
+        match task {
+            Task::Image(stripes) if result.is_err() => {
+                let statuses = stripes
+                    .into_iter()
+                    .map(|stripe| (stripe, StripeStatus::Failed { retry_time }));
+                self.stripe_statuses.extend(statuses);
+            }
+            Task::Image(stripes) => {
+                for stripe in &stripes {
+                    self.stripe_statuses.remove(stripe);
+                }
+            }
+            Task::Merge(_) => {
+                self.is_merging = false;
+                self.merge_retry_time = if result.is_ok() { now } else { retry_time };
+            }
+        }
+        match result {
+            Ok(JobOutput::Images(images)) => {
+                for (stripe, image) in images {
+                    catalog.manifest.add_image(stripe, image);
+                }
+            }
+            Ok(JobOutput::MergedFile(entry, summary)) => catalog.add_log_file(entry, summary),
+            Err(error) => {
+                let shard = catalog.manifest.shard;
+                tracing::error!(%shard, "a background job failed: {error:#}");
+            }
+        }
+    }
+
+    fn start_jobs(&mut self, shard: &Shard, environment: &dyn Environment) {
+        let (context, version) = (&shard.context, shard.get_version());
+        let now = environment.get_time();
+        let policy = Policy {
+            catalog: &version.catalog,
+            state: &self.state,
+            shard_map: context.shard_map,
+            settings: &context.settings,
+        };
+        let can_merge = !self.is_merging && self.merge_retry_time <= now;
+        let merge = policy.choose_merge().filter(|_| can_merge).map(Task::Merge);
+        let (mut new_stripes, mut retried_batches) = (Vec::new(), Vec::new());
+        for stripe in policy.list_due_stripes(self.requested_image_lsn) {
+            match self.stripe_statuses.get(&stripe) {
+                None => new_stripes.push(stripe),
+                Some(StripeStatus::Failed { retry_time }) if *retry_time <= now => {
+                    retried_batches.push(vec![stripe])
+                }
+                Some(_) => {}
+            }
+        }
+        let batches = split_into_batches(context.shard_map, &self.state, new_stripes);
+        let image_tasks = batches.into_iter().chain(retried_batches).map(Task::Image);
+        let free_count = context.settings.background_threads.max(1) - self.job_count;
+        for task in merge.into_iter().chain(image_tasks).take(free_count) {
+            match &task {
+                Task::Image(stripes) => {
+                    let statuses = stripes
+                        .iter()
+                        .map(|&stripe| (stripe, StripeStatus::Imaging));
+                    self.stripe_statuses.extend(statuses);
+                }
+                Task::Merge(_) => self.is_merging = true,
+            }
+            self.job_count += 1;
+            let job = Job {
+                context: context.clone(),
+                uploader: self.ownership.create_uploader(),
+                version: version.clone(),
+                state: self.state.clone(),
+            };
+            let results = self.results.0.clone();
+            environment.submit_job(Box::new(move || {
+                let result = job.run_task(&task);
+                // If the generation has ended, a later owner sweeps the job's files.
+                let _ = results.send((task, result));
+            }));
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Creation of a cluster's first manifests from another cluster's objects.
+
+mod position;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::ensure;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::{HistoryPin, ImageEntry, ImageKind, Manifest};
+use lakeshared_pgstate::SystemState;
+use lakeshared_types::{BlockNumber, Lsn, ShardMap, StripeId};
+
+use crate::context::Context;
+use crate::creation::{
+    ClusterBuilder, ProgressCallback, StripeContent, StripeSource, check_bucket_is_unused,
+    decode_timestamp,
+};
+use crate::rebuild::PageBuilder;
+use crate::subscriptions::DetachedSubscription;
+use crate::version::Version;
+pub use position::RestoreTarget;
+pub(crate) use position::find_position;
+
+pub struct RestoreReport {
+    /// The new cluster has exactly the commits at or below this LSN, and its log starts here.
+    pub lsn: Lsn,
+    /// The time of the newest restored commit, or else of the source's creation.
+    pub last_commit_time: SystemTime,
+    /// The LSN up to which every shard of the source had published.
+    pub newest_lsn: Lsn,
+    pub subscriptions: Vec<DetachedSubscription>,
+}
+
+/// Copies the cluster of `source` as it was at `target` into `bucket`. It reads only the source's
+/// bucket, and writes only a temporary pin there. `work_directory` receives a cache.
+pub fn restore_cluster(
+    source: &ClusterConfig,
+    target: RestoreTarget,
+    bucket: &Bucket,
+    shard_map: ShardMap,
+    work_directory: &Path,
+    report_progress: ProgressCallback<'_>,
+) -> anyhow::Result<RestoreReport> {
+    let stripe_size = source.shard_map.blocks_per_stripe;
+    ensure!(
+        shard_map.blocks_per_stripe == stripe_size,
+        "the new cluster's shard_map.blocks_per_stripe must be the source's, {stripe_size}"
+    );
+    check_bucket_is_unused(bucket)?;
+    let source_bucket = Bucket::connect(&source.object_store)?;
+    let pin = HistoryPin::acquire(&source_bucket, source.shard_map, "restore")?;
+    let manifests = pin.read_manifests()?;
+    let context = Context::new(source, "restore", source_bucket, work_directory)?;
+    let mut position = find_position(&context, &manifests, target)?;
+    position.state.remove_slots();
+    let builder = ClusterBuilder {
+        bucket,
+        shard_map,
+        state: &position.state,
+        last_commit_time: position.last_commit_time,
+        source: &SourceCluster::open(&context, &manifests, &position.state)?,
+        report_progress,
+    };
+    let subscriptions = builder.create_manifests()?;
+    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
+    Ok(RestoreReport {
+        lsn: position.state.get_lsn(),
+        last_commit_time: decode_timestamp(position.last_commit_time),
+        newest_lsn: covered_lsns.min().unwrap_or_default(),
+        subscriptions,
+    })
+}
+
+struct SourceCluster<'a> {
+    context: &'a Context,
+    /// In shard order.
+    versions: Vec<Version>,
+    state: &'a SystemState,
+}
+
+impl<'a> SourceCluster<'a> {
+    fn open(
+        context: &'a Context,
+        manifests: &[Arc<Manifest>],
+        state: &'a SystemState,
+    ) -> anyhow::Result<SourceCluster<'a>> {
+        let versions = manifests
+            .iter()
+            .map(|manifest| Version::new(manifest, None));
+        Ok(SourceCluster {
+            context,
+            versions: versions.collect::<anyhow::Result<_>>()?,
+            state,
+        })
+    }
+
+    /// Returns whether `image` is a Parquet file that needs nothing from the source's log files.
+    fn is_image_current(&self, version: &Version, stripe: StripeId, image: &ImageEntry) -> bool {
+        let fork = self.state.get_fork(stripe.fork);
+        matches!(&image.kind, ImageKind::Parquet { pending_xids } if pending_xids.is_empty())
+            && fork.is_some_and(|fork| fork.creation_lsn <= image.lsn)
+            && (version.find_log_files(stripe, image.lsn, self.state.get_lsn())).is_empty()
+    }
+}
+
+impl StripeSource for SourceCluster<'_> {
+    fn read_stripe(
+        &self,
+        stripe: StripeId,
+        blocks: Range<BlockNumber>,
+    ) -> anyhow::Result<StripeContent> {
+        let (caches, lsn) = (&self.context.caches, self.state.get_lsn());
+        let version = &self.versions[usize::from(self.context.shard_map.get_shard(stripe).0)];
+        let image = version.catalog.find_image(stripe, lsn);
+        if let Some(image) = image
+            && image.block_count as usize == blocks.len()
+            && self.is_image_current(version, stripe, image)
+        {
+            let content = image.file.download_content(&caches.bucket)?;
+            return Ok(StripeContent::Image(image.clone(), content));
+        }
+        let mut builder = PageBuilder::new(stripe, blocks, lsn);
+        builder.apply_version(self.context, version, &[], self.context.get_download_mode())?;
+        Ok(StripeContent::Pages(builder.pages))
+    }
+}

@@ -1,0 +1,115 @@
+//! One storage process, with its threads replaced by explicit steps.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
+
+use lakeshared_bucket::Bucket;
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::{CoverageWatcher, ManifestWatcher};
+use lakeshared_log_client::ShardBatch;
+use lakeshared_types::Lsn;
+use tempfile::TempDir;
+
+use super::SHARD;
+use super::workload::Workload;
+use crate::context::Context;
+use crate::maintenance::{Environment, Maintainer};
+use crate::shard::Shard;
+use crate::shard_group::ShardGroup;
+use crate::threads::Job;
+
+pub(super) struct SimulatedNode {
+    pub(super) shard: Arc<Shard>,
+    /// Submitted jobs that have not run yet.
+    pub(super) jobs: Vec<Job>,
+    pub(super) directory: TempDir,
+    /// Whether the other nodes report that no newer manifest exists.
+    pub(super) is_manifest_confirmed: bool,
+    maintainer: Maintainer,
+    has_crashed: Arc<AtomicBool>,
+}
+
+struct SimulatedEnvironment {
+    time: SystemTime,
+    is_peer_reachable: bool,
+    is_manifest_confirmed: bool,
+    jobs: RefCell<Vec<Job>>,
+}
+
+impl Environment for SimulatedEnvironment {
+    fn get_time(&self) -> SystemTime {
+        self.time
+    }
+
+    fn submit_job(&self, job: Job) {
+        self.jobs.borrow_mut().push(job);
+    }
+
+    fn is_node_reachable(&self, _: &str) -> bool {
+        self.is_peer_reachable
+    }
+
+    fn is_manifest_confirmed(&self, _: &str, _: u64) -> bool {
+        self.is_manifest_confirmed
+    }
+}
+
+impl SimulatedNode {
+    /// Starts with an empty disk. Node 0 is the preferred follower.
+    pub(super) fn start(
+        config: &ClusterConfig,
+        index: usize,
+        (bucket, has_crashed): (Bucket, Arc<AtomicBool>),
+    ) -> anyhow::Result<SimulatedNode> {
+        let directory = tempfile::tempdir()?;
+        let watcher = ManifestWatcher::open(&bucket, SHARD)?;
+        let context = Context {
+            io_concurrency: 1,
+            coverage: CoverageWatcher::new(bucket.clone(), [SHARD]).into(),
+            ..Context::new(
+                config,
+                &format!("storage-{index}"),
+                bucket,
+                directory.path(),
+            )?
+        };
+        let shard = Arc::new(Shard::load(&Arc::new(context), watcher.get_manifest())?);
+        Ok(SimulatedNode {
+            maintainer: Maintainer::new(shard.clone(), watcher, index == 0),
+            shard,
+            jobs: Vec::new(),
+            directory,
+            is_manifest_confirmed: false,
+            has_crashed,
+        })
+    }
+
+    pub(super) fn has_crashed(&self) -> bool {
+        self.has_crashed.load(Ordering::SeqCst)
+    }
+
+    pub(super) fn ingest_wal(&mut self, workload: &Workload, end_lsn: Lsn) {
+        let start_lsn = self.shard.get_applied_lsn();
+        let wal = workload.get_wal(start_lsn, end_lsn.max(start_lsn));
+        let batch = ShardBatch::new(start_lsn, wal.to_vec().into(), Vec::new());
+        ShardGroup::new(vec![self.shard.clone()], Default::default()).apply_batch(batch, drop);
+    }
+
+    pub(super) fn run_maintenance(
+        &mut self,
+        time: SystemTime,
+        is_peer_reachable: bool,
+    ) -> anyhow::Result<()> {
+        let environment = SimulatedEnvironment {
+            time,
+            is_peer_reachable,
+            is_manifest_confirmed: self.is_manifest_confirmed,
+            jobs: RefCell::default(),
+        };
+        let result = self.maintainer.run_step(&environment);
+        self.jobs.extend(environment.jobs.into_inner());
+        result
+    }
+}

@@ -1,0 +1,231 @@
+//! Verification of a cluster's objects against its manifests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context as _, bail, ensure};
+use bytes::Bytes;
+use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::{
+    FileRef, HistoryPin, HoldCache, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry,
+    Manifest, decode_page_image, map_concurrently, read_manifest,
+};
+use lakeshared_parquet_image::ImageReader;
+use lakeshared_pgformat::BlockChange;
+use lakeshared_types::{Lsn, ShardId, StripeId};
+
+use crate::catalog::Catalog;
+use crate::context::{Context, IO_CONCURRENCY};
+use crate::creation::ProgressCallback;
+use crate::state_files::{decode_chunk, download_state};
+
+#[derive(Debug, Default)]
+pub struct ObjectReport {
+    pub object_count: usize,
+    pub byte_count: u64,
+    /// Each names an object.
+    pub problems: Vec<String>,
+}
+
+/// What a manifest says about one file.
+struct Expectation<'a> {
+    file: &'a FileRef,
+    images: Vec<(StripeId, &'a ImageEntry)>,
+    log_file: Option<&'a LogFileEntry>,
+}
+
+/// Checks that each file of each manifest exists, has its size and checksum, and decodes to what the
+/// manifest states. An unavailable object store is an error, and not a problem in the report.
+pub fn verify_objects(
+    config: &ClusterConfig,
+    bucket: &Bucket,
+    work_directory: &Path,
+    report_progress: ProgressCallback<'_>,
+) -> anyhow::Result<ObjectReport> {
+    let pin = HistoryPin::acquire(bucket, config.shard_map, "verify")?;
+    let context = Context::new(config, "verify", bucket.clone(), work_directory)?;
+    let mut report = ObjectReport::default();
+    let mut manifests = Vec::new();
+    for shard in config.shard_map.list_shards() {
+        let manifest = read_manifest(bucket, shard).map_err(anyhow::Error::from);
+        manifests.extend(report.record_result(manifest)?);
+    }
+    let expectations: Vec<_> = (manifests.iter())
+        .flat_map(|manifest| list_expectations(manifest))
+        .collect();
+    let total_bytes = expectations.iter().map(|item| item.file.byte_count).sum();
+    (report.object_count, report.byte_count) = (expectations.len(), total_bytes);
+    let completed_bytes = AtomicU64::new(0);
+    let problems = map_concurrently(&expectations, IO_CONCURRENCY, |expectation| {
+        let FileRef {
+            name, byte_count, ..
+        } = expectation.file;
+        let mut report = ObjectReport::default();
+        report.record_result(check_file(&context, expectation).context(name.clone()))?;
+        let earlier_bytes = completed_bytes.fetch_add(*byte_count, Ordering::Relaxed);
+        report_progress(earlier_bytes + byte_count, total_bytes);
+        anyhow::Ok(report.problems)
+    })?;
+    report.problems.extend(problems.into_iter().flatten());
+    if report.problems.is_empty() {
+        for manifest in &manifests {
+            let result = Catalog::decode(manifest).and_then(|_| download_state(&context, manifest));
+            report.record_result(result.context(format!("shard {}", manifest.shard)))?;
+        }
+    }
+    for shard in config.shard_map.list_shards() {
+        report.record_result(check_held_files(bucket, shard))?;
+    }
+    pin.check_continuity()?;
+    Ok(report)
+}
+
+impl ObjectReport {
+    fn record_result<T>(&mut self, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+        match result {
+            Err(error) if !is_environment_failure(&error) => {
+                self.problems.push(format!("{error:#}"));
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
+}
+
+fn is_environment_failure(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. }))
+        || matches!(
+            error.downcast_ref(),
+            Some(LakeError::Bucket(BucketError::Unavailable { .. }) | LakeError::Cache { .. })
+        )
+}
+
+fn list_expectations(manifest: &Manifest) -> Vec<Expectation<'_>> {
+    let mut expectations = BTreeMap::new();
+    for file in manifest.list_files() {
+        let expectation = Expectation {
+            file,
+            images: Vec::new(),
+            log_file: manifest.log_files.iter().find(|entry| entry.file == *file),
+        };
+        expectations.insert(&file.name, expectation);
+    }
+    for (&stripe, images) in &manifest.images {
+        for image in images {
+            let entry = expectations.entry(&image.file.name);
+            entry.and_modify(|expectation| expectation.images.push((stripe, image)));
+        }
+    }
+    expectations.into_values().collect()
+}
+
+fn check_file(context: &Context, expectation: &Expectation<'_>) -> anyhow::Result<()> {
+    let (file, caches) = (expectation.file, &context.caches);
+    let content = match caches.bucket.get_object(&file.name) {
+        Err(BucketError::NotFound { .. }) => bail!("the object is missing"),
+        result => result?,
+    };
+    let (byte_count, checksum) = (content.len() as u64, crc32c::crc32c(&content));
+    ensure!(
+        byte_count == file.byte_count,
+        "the size is {byte_count} bytes, but the manifest has {}",
+        file.byte_count
+    );
+    ensure!(
+        checksum == file.checksum,
+        "the checksum is {checksum:08X}, but the manifest has {:08X}",
+        file.checksum
+    );
+    if let Some(entry) = expectation.log_file {
+        caches.files.insert_file(file, &content);
+        let result = check_log_file(&LogFile::open(&caches.files, entry)?);
+        caches.files.remove_file(&file.name);
+        return result;
+    }
+    if expectation.images.is_empty() {
+        decode_chunk(&content)?;
+    }
+    (expectation.images.iter()).try_for_each(|&(stripe, image)| {
+        check_image(context, stripe, image, &content).with_context(|| stripe.to_string())
+    })
+}
+
+fn check_log_file(file: &LogFile) -> anyhow::Result<()> {
+    for (stripe, _) in file.list_stripes() {
+        for change in file.iterate_stripe_changes(stripe, Lsn::INVALID, Lsn::MAX) {
+            let change = change?;
+            let page = stripe.fork.with_block(change.block);
+            BlockChange::decode(page, change.lsn, &change.payload)?;
+        }
+    }
+    let mut outcomes = file.iterate_outcomes(Lsn::INVALID, Lsn::MAX);
+    Ok(outcomes.try_for_each(|outcome| outcome.map(drop))?)
+}
+
+fn check_image(
+    context: &Context,
+    stripe: StripeId,
+    image: &ImageEntry,
+    content: &Bytes,
+) -> anyhow::Result<()> {
+    if let Some(index) = image.page_index {
+        let data = content.get(index.offset as usize..index.get_range().end as usize);
+        ensure!(
+            data.is_some_and(|data| index.matches_content(data)),
+            "the page index is not at the position that the manifest has"
+        );
+    }
+    let pages = match image.kind {
+        ImageKind::Pages { extent } => {
+            let range = extent.offset as usize..(extent.offset + extent.byte_count) as usize;
+            let data = content.get(range);
+            let data = data.filter(|data| crc32c::crc32c(data) == extent.checksum);
+            let data = data.context("the image is not at the position that the manifest has")?;
+            decode_page_image(&image.file.name, data)?
+        }
+        ImageKind::Parquet { .. } => {
+            let reader = ImageReader::open(content.clone())?;
+            let metadata = reader.get_metadata();
+            let (relation, lsn) = (metadata.descriptor.relation, metadata.lsn);
+            let (block, blocks) = (
+                metadata.first_block,
+                context.shard_map.get_block_range(stripe),
+            );
+            ensure!(
+                (relation, block, lsn) == (stripe.fork.relation, blocks.start, image.lsn),
+                "the file holds {relation} from block {block} at {lsn}, but the manifest has LSN {}",
+                image.lsn
+            );
+            for index in 0..reader.get_row_group_count() {
+                reader.read_row_group(index)?;
+            }
+            reader.decode_pages()?
+        }
+    };
+    ensure!(
+        pages.len() == image.block_count as usize,
+        "the image has {} pages, but the manifest has {}",
+        pages.len(),
+        image.block_count
+    );
+    Ok(())
+}
+
+/// The caller's pin keeps the files of a hold that is released meanwhile.
+fn check_held_files(bucket: &Bucket, shard: ShardId) -> anyhow::Result<()> {
+    let mut holds = HoldCache::default();
+    holds.refresh_holds(bucket, shard)?;
+    let mut missing_names: BTreeSet<&String> = holds.list_file_names();
+    if !missing_names.is_empty() {
+        for object in bucket.list_objects(&lakeshared_lake::get_shard_directory(shard))? {
+            missing_names.remove(&object.name);
+        }
+    }
+    ensure!(
+        missing_names.is_empty(),
+        "objects of published snapshots are missing: {missing_names:?}"
+    );
+    Ok(())
+}

@@ -1,0 +1,164 @@
+//! Commands that act on a cluster, given its configuration file.
+
+mod status;
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use lakeshared_config::ClusterConfig;
+use lakeshared_net::CertificateAuthority;
+use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn, connect_to_writer};
+use lakeshared_storage_client::StorageClient;
+use lakeshared_types::Lsn;
+
+use crate::cluster::{self, ChangeTimeouts, Origin};
+
+/// `status` must also work while the object store is unavailable.
+const STATUS_STORE_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct ConfigFile {
+    /// The cluster's configuration file.
+    #[arg(long = "config", value_name = "FILE")]
+    path: PathBuf,
+}
+
+impl ConfigFile {
+    pub fn load(&self) -> anyhow::Result<ClusterConfig> {
+        Ok(ClusterConfig::load(&self.path)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct NodeChange {
+    #[arg(required = true)]
+    names: Vec<String>,
+    #[command(flatten)]
+    config: ConfigFile,
+    #[command(flatten)]
+    timeouts: ChangeTimeouts,
+}
+
+#[derive(clap::Subcommand)]
+pub enum AdminCommand {
+    /// Create an empty cluster in the object store. Run it once, on any host, before the nodes.
+    Create {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Print the superuser's connection string, which includes its password.
+    Dsn {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// Print that of the readers instead of the writer's.
+        #[arg(long)]
+        reader: bool,
+    },
+    /// Print the certificate with which SQL clients can verify the servers.
+    CaCertificate {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Move shards onto running storage or scan nodes that the configuration lists.
+    AddNodes(NodeChange),
+    /// Move all shards off storage or scan nodes, which can be stopped afterwards.
+    RemoveNodes(NodeChange),
+    /// Move shards between the scan nodes as `scan.placement` in the configuration requires.
+    Rebalance {
+        #[command(flatten)]
+        config: ConfigFile,
+        #[command(flatten)]
+        timeouts: cluster::ChangeTimeouts,
+    },
+    /// Print the positions of the log nodes and of each storage shard.
+    Status {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// Publish every acknowledged commit to the object store now, and print the published LSN.
+    Flush {
+        #[command(flatten)]
+        config: ConfigFile,
+        /// Also write a new image of every changed stripe, so that no log file is needed.
+        #[arg(long)]
+        image: bool,
+    },
+    /// Change the members of the log while the writer runs.
+    SetLogMembers {
+        /// All log nodes that are members afterwards. Added ones must be running.
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        config: ConfigFile,
+        /// How long to wait for added nodes to catch up. The change continues afterwards.
+        #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+}
+
+pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
+    match command {
+        AdminCommand::Create { config } => {
+            let work_directory = tempfile::tempdir().context("cannot create a directory")?;
+            cluster::create_cluster(&config.load()?, &Origin::Empty, work_directory.path())
+        }
+        AdminCommand::Dsn { config, reader } => {
+            let build_dsn = if reader {
+                build_reader_dsn
+            } else {
+                build_writer_dsn
+            };
+            Ok(writeln!(stdout(), "{}", build_dsn(&config.load()?))?)
+        }
+        AdminCommand::CaCertificate { config } => {
+            let authority = CertificateAuthority::derive(&config.load()?.cluster_secret.0)?;
+            Ok(write!(stdout(), "{}", authority.encode_pem())?)
+        }
+        AdminCommand::AddNodes(change) => {
+            cluster::add_nodes(&change.config.load()?, &change.names, change.timeouts)
+        }
+        AdminCommand::RemoveNodes(change) => {
+            cluster::remove_nodes(&change.config.load()?, &change.names, change.timeouts)
+        }
+        AdminCommand::Rebalance { config, timeouts } => {
+            cluster::rebalance_shards(&config.load()?, timeouts)
+        }
+        AdminCommand::Status { config, json } => {
+            let config = config.load()?;
+            if let Err(error) = cluster::load_placement_within(&config, STATUS_STORE_TIMEOUT) {
+                eprintln!(
+                    "warning: listing the configured nodes instead of the members: {error:#}"
+                );
+            }
+            status::print_status(&config, json)
+        }
+        AdminCommand::Flush { config, image } => flush_cluster(&config.load()?, image),
+        AdminCommand::SetLogMembers {
+            names,
+            config,
+            timeout,
+        } => {
+            let names: Vec<&str> = names.iter().map(String::as_str).collect();
+            Ok(lakeshared_log_client::change_members(
+                &config.load()?,
+                &names,
+                timeout,
+            )?)
+        }
+    }
+}
+
+fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
+    cluster::load_placement(config)?;
+    let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
+    let row = writer.query_one("SELECT lakeshared.snapshot_lsn()::text", &[])?;
+    let lsn: Lsn = row.get::<_, &str>(0).parse()?;
+    StorageClient::new(config).flush_shards(lsn, image_all_stripes)?;
+    println!("{lsn}");
+    Ok(())
+}

@@ -1,0 +1,16 @@
+//! The cluster's record in the object store, and the operations on it.
+
+mod access_rules;
+mod create;
+mod rebalance;
+mod record;
+mod watch;
+
+pub use access_rules::load_access_rules;
+pub use create::{Origin, create_cluster};
+pub use rebalance::{
+    ChangeTimeouts, add_nodes, adopt_configured_nodes, rebalance_shards, remove_nodes,
+    replace_stopped_nodes,
+};
+pub use record::{load_placement, load_placement_within};
+pub use watch::join_cluster;

@@ -1,0 +1,277 @@
+//! Adds and removes storage and scan nodes.
+//!
+//! Each step is one conditional PUT of the cluster's record, and the cluster is fully usable after
+//! each. So an interrupted command can be repeated, and of two concurrent ones only one proceeds.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use lakeshared_bucket::{Bucket, RecordUpdate, Versioned};
+use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, SHARDED_ROLES};
+use lakeshared_monitor::{NodeReport, NodeState, fetch_cluster_report};
+use lakeshared_plan::ScanTableState;
+use lakeshared_types::{Lsn, ShardId};
+
+use super::record::{ClusterRecord, RECORD_NAME, describe_bucket};
+use super::watch::POLL_INTERVAL;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Every node that can reach the object store has seen a new placement after this long.
+const PROPAGATION_TIME: Duration = POLL_INTERVAL.saturating_mul(4);
+/// A follower is current if it is at most this far behind the log of the previous check.
+const MAX_LAG_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct ChangeTimeouts {
+    /// How long to wait for nodes to load their new shards.
+    #[arg(long, value_name = "DURATION", default_value_t = ChangeTimeouts::default().load_timeout)]
+    load_timeout: humantime::Duration,
+    /// How long to wait for the scans that use the previous followers. Longer ones can fail.
+    #[arg(long, value_name = "DURATION", default_value_t = ChangeTimeouts::default().drain_timeout)]
+    drain_timeout: humantime::Duration,
+}
+
+impl Default for ChangeTimeouts {
+    fn default() -> ChangeTimeouts {
+        ChangeTimeouts {
+            load_timeout: Duration::from_hours(1).into(),
+            drain_timeout: Duration::from_mins(30).into(),
+        }
+    }
+}
+
+/// Adds the running nodes `names`, which `config` lists.
+pub fn add_nodes(
+    config: &ClusterConfig,
+    names: &[String],
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
+    change_nodes(config, timeouts, |nodes| {
+        for name in names {
+            let node = config.get_node(name)?;
+            ensure!(
+                SHARDED_ROLES.contains(&node.role),
+                "{name} is a {} node; only storage and scan nodes are added this way",
+                node.role
+            );
+            match nodes.iter_mut().find(|known| known.name == *name) {
+                Some(known) => known.clone_from(node),
+                None => nodes.push(node.clone()),
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Moves all shards off the nodes `names`, which need not be running.
+pub fn remove_nodes(
+    config: &ClusterConfig,
+    names: &[String],
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
+    super::load_placement(config)?;
+    let placement = config.get_placement();
+    let members = placement.list_all_nodes();
+    for name in names {
+        ensure!(
+            members.iter().any(|node| node.name == *name),
+            "the cluster has no storage or scan node named {name:?}"
+        );
+    }
+    change_nodes(config, timeouts, |nodes| {
+        nodes.retain(|node| !names.contains(&node.name));
+        Ok(())
+    })
+}
+
+/// Moves the shards as the scan placement of `config` requires.
+pub fn rebalance_shards(config: &ClusterConfig, timeouts: ChangeTimeouts) -> anyhow::Result<()> {
+    change_nodes(config, timeouts, |_| Ok(()))
+}
+
+/// Makes the running storage and scan nodes of `config` the only ones.
+pub fn adopt_configured_nodes(config: &ClusterConfig) -> anyhow::Result<()> {
+    change_nodes(config, ChangeTimeouts::default(), |nodes| {
+        nodes.clone_from(&config.nodes);
+        Ok(())
+    })
+}
+
+/// Moves the shards to the nodes that `edit_nodes` leaves in the list of serving nodes.
+fn change_nodes(
+    config: &ClusterConfig,
+    timeouts: ChangeTimeouts,
+    edit_nodes: impl FnOnce(&mut Vec<NodeConfig>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut change = Change::open(config)?;
+    let mut nodes = change.list_serving_nodes();
+    edit_nodes(&mut nodes)?;
+    for role in SHARDED_ROLES {
+        let has_role = nodes.iter().any(|node| node.role == role);
+        ensure!(has_role, "the cluster needs at least one {role} node");
+    }
+    change.drain_followers(*timeouts.drain_timeout)?;
+    if change.is_settled_on(&nodes) {
+        return Ok(());
+    }
+    change.apply_step(|placement| placement.begin_change(&nodes, config))?;
+    if change.get_phase() == Some(ChangePhase::Loading) {
+        change.wait_for_loads(*timeouts.load_timeout)?;
+        change.apply_step(Placement::switch_followers)?;
+    }
+    change.drain_followers(*timeouts.drain_timeout)
+}
+
+/// Moves the shards to the nodes of `config` in one step, while no storage or scan node runs.
+pub fn replace_stopped_nodes(config: &ClusterConfig) -> anyhow::Result<()> {
+    let mut change = Change::open(config)?;
+    if change.is_settled_on(&config.nodes) {
+        return Ok(());
+    }
+    change.apply_step(|placement| {
+        placement.finish_change();
+        placement.begin_change(&config.nodes, config);
+        placement.switch_followers();
+        placement.finish_change();
+    })
+}
+
+struct Change<'a> {
+    config: &'a ClusterConfig,
+    bucket: Bucket,
+    record: Versioned<ClusterRecord>,
+}
+
+impl Change<'_> {
+    fn open(config: &ClusterConfig) -> anyhow::Result<Change<'_>> {
+        let bucket = Bucket::connect(&config.object_store)?;
+        let record =
+            ClusterRecord::read(&bucket, config).with_context(|| describe_bucket(config))?;
+        config.set_placement(record.value.placement.clone());
+        Ok(Change {
+            config,
+            bucket,
+            record,
+        })
+    }
+
+    fn get_phase(&self) -> Option<ChangePhase> {
+        self.record.value.placement.get_change_phase()
+    }
+
+    fn list_serving_nodes(&self) -> Vec<NodeConfig> {
+        let placement = &self.record.value.placement;
+        let nodes = SHARDED_ROLES.map(|role| placement.list_serving_nodes(role));
+        nodes.into_iter().flatten().cloned().collect()
+    }
+
+    /// Returns whether a change to `nodes` would move no shard.
+    fn is_settled_on(&self, nodes: &[NodeConfig]) -> bool {
+        let mut placement = self.record.value.placement.clone();
+        if self.get_phase().is_none() {
+            placement.begin_change(nodes, self.config);
+        }
+        placement.get_change_phase().is_none()
+    }
+
+    fn apply_step(&mut self, step: impl FnOnce(&mut Placement)) -> anyhow::Result<()> {
+        let Versioned { value, version } = &mut self.record;
+        step(&mut value.placement);
+        let result = self.bucket.swap_record(RECORD_NAME, version, value);
+        *version = result.context("cannot store the placement; repeat the command")?;
+        self.config.set_placement(value.placement.clone());
+        Ok(())
+    }
+
+    fn wait_for_loads(&self, timeout: Duration) -> anyhow::Result<()> {
+        let placement = &self.record.value.placement;
+        let list_loading_shards = |name: &str, role| placement.list_loading_shards(name, role);
+        for node in placement.list_all_nodes() {
+            match list_loading_shards(&node.name, node.role).len() {
+                0 => {}
+                count => eprintln!("{} loads {count} more shards", node.name),
+            }
+        }
+        let start_time = Instant::now();
+        let mut reports = fetch_cluster_report(self.config);
+        loop {
+            let committed_lsn = reports.iter().find_map(|report| report.committed_lsn);
+            std::thread::sleep(CHECK_INTERVAL);
+            let update =
+                (self.bucket).poll_record::<ClusterRecord>(RECORD_NAME, &self.record.version)?;
+            ensure!(
+                matches!(update, RecordUpdate::Unchanged),
+                "another command changed the placement and cancelled this change"
+            );
+            reports = fetch_cluster_report(self.config);
+            let check_node = |report: &NodeReport| {
+                let shards = list_loading_shards(&report.name, report.role);
+                let check = |&shard| check_shard(report, shard, committed_lsn.unwrap_or_default());
+                let result = shards.iter().try_for_each(check);
+                result.with_context(|| format!("{} is not ready", report.name))
+            };
+            match reports.iter().try_for_each(check_node) {
+                Err(_) if start_time.elapsed() < timeout => {}
+                result => return result.context("no shard has moved; repeat the command to go on"),
+            }
+        }
+    }
+
+    /// Releases the previous followers once the scans that can use them have ended.
+    fn drain_followers(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        if self.get_phase() != Some(ChangePhase::Draining) {
+            return Ok(());
+        }
+        eprintln!("The new followers serve; waiting for earlier scans to end");
+        std::thread::sleep(PROPAGATION_TIME);
+        let start_time = Instant::now();
+        loop {
+            let elapsed_time = start_time.elapsed();
+            let has_earlier_scan = |report: &NodeReport| match &report.state {
+                NodeState::Scan(node) => node.queries.iter().any(|query| query.age >= elapsed_time),
+                _ => false,
+            };
+            if !fetch_cluster_report(self.config)
+                .iter()
+                .any(has_earlier_scan)
+            {
+                break;
+            }
+            if elapsed_time >= timeout {
+                eprintln!("Scans still run after --drain-timeout, and can fail");
+                break;
+            }
+            std::thread::sleep(CHECK_INTERVAL);
+        }
+        self.apply_step(Placement::finish_change)
+    }
+}
+
+/// Fails with the reason if the node of `report` is not ready to serve `shard`.
+fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<()> {
+    let applied_lsn = match &report.state {
+        NodeState::Shards(shards) => {
+            let status = shards.iter().find(|status| status.shard == shard);
+            status
+                .filter(|status| status.is_warm)
+                .map(|status| status.applied_lsn)
+        }
+        NodeState::Scan(node) => (node.shards.iter())
+            .find(|status| status.shard == shard && status.applied_lsn != Lsn::INVALID)
+            .filter(|status| {
+                status.problem.is_none()
+                    && (status.tables.iter()).all(|table| table.state != ScanTableState::Loading)
+            })
+            .map(|status| status.applied_lsn),
+        _ => bail!(
+            "{}",
+            report.problem.as_deref().unwrap_or("it has another role")
+        ),
+    };
+    let applied_lsn = applied_lsn.with_context(|| format!("it has not loaded shard {shard}"))?;
+    ensure!(
+        committed_lsn.bytes_since(applied_lsn) <= MAX_LAG_BYTES,
+        "shard {shard} has applied {applied_lsn}, and the log has reached {committed_lsn}"
+    );
+    Ok(())
+}

@@ -1,0 +1,135 @@
+//! The source and the target position of a restore.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use humantime::format_rfc3339_micros;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_sql_client::query_node;
+use lakeshared_storage::{DetachedSubscription, RestoreTarget, restore_cluster};
+use lakeshared_storage_client::StorageClient;
+use lakeshared_types::Lsn;
+
+use crate::cluster::{Origin, load_placement};
+use crate::progress::Progress;
+
+const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct TargetOptions {
+    /// Restores the commits at or below this LSN. [default: the newest]
+    #[arg(long, value_name = "LSN", requires = "from")]
+    to_lsn: Option<Lsn>,
+    /// Restores the commits up to this time, such as '2027-01-06 14:30:00+01'.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from", conflicts_with = "to_lsn")]
+    to_time: Option<SystemTime>,
+}
+
+impl TargetOptions {
+    pub fn build_origin(&self, source_path: &Path) -> anyhow::Result<Origin> {
+        let target = (self.to_lsn.map(RestoreTarget::Lsn))
+            .or(self.to_time.map(RestoreTarget::Time))
+            .unwrap_or(RestoreTarget::Newest);
+        let source = Box::new(ClusterConfig::load(source_path)?);
+        Ok(Origin::Restore { source, target })
+    }
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    let text = text.replacen('T', " ", 1);
+    let time = chrono::DateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f%#z");
+    let time = time.ok().filter(|time| time.timestamp() >= 0);
+    let time = time.ok_or("expected a time with a UTC offset, such as '2027-01-06 14:30:00+01'")?;
+    let time = SystemTime::from(time);
+    (time <= SystemTime::now())
+        .then_some(time)
+        .ok_or("the time is in the future")
+}
+
+/// Gives a new cluster's `config` the settings that the data of `source` depends on.
+pub fn inherit_settings(config: &mut ClusterConfig, source: &ClusterConfig) {
+    config.shard_map = source.shard_map;
+    config.writer = source.writer.clone();
+}
+
+/// Fails unless a restore of `source` can write the cluster of `config`.
+pub fn check_destination(config: &ClusterConfig, source: &ClusterConfig) -> anyhow::Result<()> {
+    ensure!(
+        config.cluster_id != source.cluster_id,
+        "the new cluster has the source's cluster_id; write its configuration with `lakeshared init`"
+    );
+    ensure!(
+        config.writer.superuser_password == source.writer.superuser_password,
+        "the restored roles keep their passwords; copy writer.superuser_password from the source's configuration"
+    );
+    load_placement(source).context("cannot read the source")
+}
+
+/// Writes each shard's first manifest, prints the position, and returns its LSN and the subscriptions.
+pub fn restore_shards(
+    config: &ClusterConfig,
+    source: &ClusterConfig,
+    target: RestoreTarget,
+    work_directory: &Path,
+) -> anyhow::Result<(Lsn, Vec<DetachedSubscription>)> {
+    if let Err(error) = flush_source(source) {
+        eprintln!("warning: commits that the source has not published are not restored: {error:#}");
+    }
+    let (bucket, progress) = (
+        Bucket::connect(&config.object_store)?,
+        Progress::new("Restoring"),
+    );
+    let report = restore_cluster(
+        source,
+        target,
+        &bucket,
+        config.shard_map,
+        work_directory,
+        &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
+    )?;
+    println!(
+        "Restored to LSN {}, with the commits up to {}. The source had published up to LSN {}.",
+        report.lsn,
+        format_rfc3339_micros(report.last_commit_time),
+        report.newest_lsn
+    );
+    Ok((report.lsn, report.subscriptions))
+}
+
+/// Makes a running source publish every commit that it has acknowledged.
+fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
+    const SELECT_LSN: &str = "SELECT lakeshared.snapshot_lsn()::text";
+    let mut writers = source.list_nodes(Role::Writer).into_iter();
+    let row = writers.find_map(|node| query_node(source, node, SELECT_LSN, WRITER_TIMEOUT).ok());
+    let lsn = row
+        .context("no writer answers")?
+        .get::<_, &str>(0)
+        .parse()?;
+    Ok(StorageClient::new(source).flush_shards(lsn, false)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_need_an_offset_and_lie_in_the_past() {
+        let expected = SystemTime::UNIX_EPOCH + Duration::from_millis(1500);
+        for text in [
+            "1970-01-01 01:00:01.5+01",
+            "1970-01-01T00:00:01.500Z",
+            "1970-01-01 05:30:01.5+05:30",
+        ] {
+            assert_eq!(parse_time(text), Ok(expected), "{text}");
+        }
+        for text in [
+            "2020-01-01 00:00:00",
+            "9999-01-01 00:00:00Z",
+            "1969-01-01 00:00:00Z",
+        ] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! The `lakeshared` binary: every node role, and the commands that manage a cluster.
+
+mod admin;
+mod allocator;
+mod cluster;
+mod config_file;
+mod data;
+mod data_directory;
+mod init;
+mod local;
+mod logging;
+mod node;
+mod progress;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use lakeshared_config::LogFormat;
+
+/// PostgreSQL on object storage, with fresh columnar scans.
+#[derive(Parser)]
+#[command(name = "lakeshared", version, args_override_self = true)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Manage a cluster on this machine, one process per node.
+    #[command(subcommand)]
+    Local(local::LocalCommand),
+    /// Write the configuration, with new secrets, of a cluster on several hosts.
+    Init(Box<init::InitArguments>),
+    /// Run one node in the foreground.
+    Node(node::NodeArguments),
+    #[command(flatten)]
+    Admin(admin::AdminCommand),
+    #[command(flatten)]
+    Data(data::DataCommand),
+}
+
+fn main() -> ExitCode {
+    // With `RUST_BACKTRACE`, each cache miss would unwind the stack under a lock of the whole process.
+    // SAFETY: no other thread uses the environment yet.
+    unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
+    let command = Arguments::parse().command;
+    if !matches!(command, Command::Node(_)) {
+        logging::initialize_logging(LogFormat::Text, "error");
+    }
+    let result = match command {
+        Command::Local(command) => local::run_command(command),
+        Command::Init(arguments) => init::run_command(&arguments),
+        Command::Node(arguments) => node::run_node(&arguments),
+        Command::Admin(command) => admin::run_command(command),
+        Command::Data(command) => data::run_command(command),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            logging::report_fatal_error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}

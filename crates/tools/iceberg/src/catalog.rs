@@ -1,0 +1,321 @@
+//! The record of each published table, which changes by conditional PUT.
+//!
+//! A snapshot's ID is in the record before its first object exists, and until its last one is
+//! deleted. So an interrupted command leaves nothing that a later expiry does not find.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use lakeshared_bucket::{Bucket, BucketError, Record};
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::release_holds;
+use lakeshared_types::{Lsn, ShardMap};
+use serde::{Deserialize, Serialize};
+
+use crate::TableName;
+use crate::column::Column;
+use crate::location::CATALOG_DIRECTORY;
+use crate::metadata::build_metadata;
+
+/// An expiry cancels a publication that started this long ago.
+const MAX_PUBLICATION_DURATION: Duration = Duration::from_secs(24 * 3600);
+const VERSION_HINT_NAME: &str = "version-hint.text";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: i64,
+    pub lsn: Lsn,
+    /// When it was published.
+    pub time: SystemTime,
+    /// The rows that come from the cluster's Parquet images.
+    pub image_row_count: u64,
+    /// The rows that the snapshot stores in its own files.
+    pub tail_row_count: u64,
+    pub(crate) parent_id: Option<i64>,
+    pub(crate) sequence_number: i64,
+    pub(crate) schema_id: usize,
+    pub(crate) manifest_list_url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableRecord {
+    pub name: TableName,
+    /// Oldest first.
+    pub snapshots: Vec<Snapshot>,
+    pub(crate) uuid: String,
+    pub(crate) last_sequence_number: i64,
+    /// Indexed by schema ID.
+    pub(crate) schemas: Vec<Vec<Column>>,
+    /// Snapshots in progress, with their start times.
+    staged_snapshots: Vec<(i64, SystemTime)>,
+    /// Snapshots whose objects await deletion.
+    expired_ids: Vec<i64>,
+    metadata_version: u64,
+    /// The name of the current metadata file, without its directory and extension.
+    metadata_stem: Option<String>,
+}
+
+impl Record for TableRecord {
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl TableRecord {
+    fn new(name: &TableName) -> TableRecord {
+        let uuid = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        TableRecord {
+            name: name.clone(),
+            snapshots: Vec::new(),
+            uuid: uuid.to_string(),
+            last_sequence_number: 0,
+            schemas: Vec::new(),
+            staged_snapshots: Vec::new(),
+            expired_ids: Vec::new(),
+            metadata_version: 0,
+            metadata_stem: None,
+        }
+    }
+
+    /// Returns whether the snapshot was staged.
+    fn remove_staged_snapshot(&mut self, snapshot_id: i64) -> bool {
+        let staged = (self.staged_snapshots).extract_if(.., |(id, _)| *id == snapshot_id);
+        staged.count() > 0
+    }
+}
+
+/// The Iceberg tables in a cluster's bucket.
+pub struct Warehouse {
+    pub(crate) bucket: Bucket,
+    shard_map: ShardMap,
+    /// It ends with a slash.
+    root_url: String,
+}
+
+impl Warehouse {
+    pub fn new(config: &ClusterConfig, bucket: Bucket) -> anyhow::Result<Warehouse> {
+        let store = &config.object_store;
+        let is_url_safe = |byte: u8| byte.is_ascii_alphanumeric() || b"/-_.=".contains(&byte);
+        ensure!(
+            store.prefix.bytes().all(is_url_safe),
+            "Iceberg needs an object_store.prefix of only letters, digits and the characters /-_.="
+        );
+        let segments = store.prefix.split('/').filter(|text| !text.is_empty());
+        let prefix: String = segments.flat_map(|segment| [segment, "/"]).collect();
+        Ok(Warehouse {
+            bucket,
+            shard_map: config.shard_map,
+            root_url: format!("s3://{}/{prefix}", store.bucket),
+        })
+    }
+
+    pub fn list_tables(&self) -> anyhow::Result<Vec<TableRecord>> {
+        let mut tables = Vec::new();
+        for object in self.bucket.list_objects(CATALOG_DIRECTORY)? {
+            tables.extend((self.bucket.read_record(&object.name)?).map(|record| record.value));
+        }
+        Ok(tables)
+    }
+
+    /// Returns the table's location, from which readers find the current metadata file.
+    pub fn get_table_url(&self, name: &TableName) -> String {
+        self.get_url(&name.get_directory())
+    }
+
+    pub fn get_metadata_url(&self, table: &TableRecord) -> Option<String> {
+        let stem = table.metadata_stem.as_ref()?;
+        Some(self.get_url(&build_metadata_name(&table.name, stem)))
+    }
+
+    pub(crate) fn get_url(&self, object_name: &str) -> String {
+        format!("{}{object_name}", self.root_url)
+    }
+
+    /// Removes all but the `kept_count` newest snapshots, except those from after `max_time`, and
+    /// deletes their files. Returns the number of removed snapshots.
+    pub fn expire_snapshots(
+        &self,
+        name: &TableName,
+        kept_count: usize,
+        max_time: SystemTime,
+    ) -> anyhow::Result<usize> {
+        let mut expired_count = 0;
+        let table = self.update_table(name, |table| {
+            let old_count = (table.snapshots).partition_point(|snapshot| snapshot.time <= max_time);
+            expired_count = old_count.min(table.snapshots.len().saturating_sub(kept_count));
+            let snapshots = table.snapshots.drain(..expired_count);
+            table.expired_ids.extend(snapshots.map(|item| item.id));
+            let abandoned = table.staged_snapshots.extract_if(.., |(_, time)| {
+                time.elapsed()
+                    .is_ok_and(|age| age > MAX_PUBLICATION_DURATION)
+            });
+            table.expired_ids.extend(abandoned.map(|(id, _)| id));
+            Ok(())
+        })?;
+        self.write_version_hint(name)?;
+        self.delete_expired_snapshots(&table)?;
+        self.delete_old_metadata(&table)?;
+        Ok(expired_count)
+    }
+
+    /// Returns a new snapshot ID, and the ID of the schema with `columns`.
+    pub(crate) fn stage_snapshot(
+        &self,
+        name: &TableName,
+        columns: &[Column],
+    ) -> anyhow::Result<(i64, usize)> {
+        let (snapshot_id, mut schema_id) = (rand::random_range(1..i64::MAX), 0);
+        self.update_table(name, |table| {
+            let known_id = table.schemas.iter().position(|schema| schema == columns);
+            schema_id = known_id.unwrap_or_else(|| {
+                table.schemas.push(columns.to_vec());
+                table.schemas.len() - 1
+            });
+            (table.staged_snapshots).push((snapshot_id, SystemTime::now()));
+            Ok(())
+        })?;
+        Ok((snapshot_id, schema_id))
+    }
+
+    /// Makes a staged snapshot current. `build_snapshot` runs again after each conflict.
+    pub(crate) fn commit_snapshot(
+        &self,
+        name: &TableName,
+        build_snapshot: impl Fn(&TableRecord) -> anyhow::Result<Snapshot>,
+    ) -> anyhow::Result<TableRecord> {
+        let table = self.update_table(name, |table| {
+            table.last_sequence_number += 1;
+            let snapshot = build_snapshot(table)?;
+            ensure!(
+                table.remove_staged_snapshot(snapshot.id),
+                "an expiry canceled the publication, which took over {MAX_PUBLICATION_DURATION:?}"
+            );
+            table.snapshots.push(snapshot);
+            Ok(())
+        })?;
+        self.write_version_hint(name)?;
+        Ok(table)
+    }
+
+    /// Deletes the files of a snapshot unless it was committed. Changing the record also makes a
+    /// delayed commit fail.
+    pub(crate) fn cancel_snapshot(&self, name: &TableName, snapshot_id: i64) -> anyhow::Result<()> {
+        let table = self.update_table(name, |table| {
+            if table.remove_staged_snapshot(snapshot_id) {
+                table.expired_ids.push(snapshot_id);
+            }
+            Ok(())
+        })?;
+        self.delete_expired_snapshots(&table)
+    }
+
+    /// Creates the record if it is missing, and a metadata file if the snapshots change.
+    fn update_table(
+        &self,
+        name: &TableName,
+        mut change: impl FnMut(&mut TableRecord) -> anyhow::Result<()>,
+    ) -> anyhow::Result<TableRecord> {
+        let record_name = name.get_record_name();
+        loop {
+            let record = self.bucket.read_record::<TableRecord>(&record_name)?;
+            let (previous, version) = record.map(|item| (item.value, item.version)).unzip();
+            let previous = previous.unwrap_or_else(|| TableRecord::new(name));
+            let mut table = previous.clone();
+            change(&mut table)?;
+            if table == previous {
+                return Ok(table);
+            } else if table.snapshots != previous.snapshots {
+                self.upload_metadata(&mut table)?;
+            }
+            let result = match &version {
+                Some(version) => self.bucket.swap_record(&record_name, version, &table),
+                None => self.bucket.create_record(&record_name, &table),
+            };
+            if !matches!(result, Err(BucketError::Conflict { .. })) {
+                return Ok(result.map(|_| table)?);
+            }
+        }
+    }
+
+    fn upload_metadata(&self, table: &mut TableRecord) -> anyhow::Result<()> {
+        table.metadata_version += 1;
+        let uuid = uuid::Builder::from_random_bytes(rand::random()).into_uuid();
+        let stem = format!("{:05}-{uuid}", table.metadata_version);
+        let metadata = build_metadata(table, &self.get_table_url(&table.name), SystemTime::now());
+        let object_name = build_metadata_name(&table.name, &stem);
+        (self.bucket).put_object(&object_name, metadata.to_string().into())?;
+        table.metadata_stem = Some(stem);
+        Ok(())
+    }
+
+    fn write_version_hint(&self, name: &TableName) -> Result<(), BucketError> {
+        let hint_name = format!("{}/{VERSION_HINT_NAME}", name.get_metadata_directory());
+        self.bucket.synchronize_object(&hint_name, || {
+            let record = self
+                .bucket
+                .read_record::<TableRecord>(&name.get_record_name())?;
+            Ok(record
+                .and_then(|record| record.value.metadata_stem)
+                .map(Into::into))
+        })
+    }
+
+    fn delete_expired_snapshots(&self, table: &TableRecord) -> anyhow::Result<()> {
+        for &snapshot_id in &table.expired_ids {
+            release_holds(&self.bucket, self.shard_map, &build_hold_id(snapshot_id))?;
+            self.delete_directory(&table.name.get_snapshot_directory(snapshot_id))?;
+        }
+        self.update_table(&table.name, |current| {
+            (current.expired_ids).retain(|id| !table.expired_ids.contains(id));
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    /// Deletes the oldest metadata files, up to the first whose current snapshot still exists. A
+    /// catalog or a client can name that file.
+    fn delete_old_metadata(&self, table: &TableRecord) -> anyhow::Result<()> {
+        let objects = self
+            .bucket
+            .list_objects(&table.name.get_metadata_directory())?;
+        let parse_name = |name: String| {
+            let version: u64 = name.rsplit('/').next()?.split('-').next()?.parse().ok()?;
+            (version < table.metadata_version).then_some((version, name))
+        };
+        let files: BTreeSet<_> = objects
+            .into_iter()
+            .filter_map(|object| parse_name(object.name))
+            .collect();
+        let mut obsolete_names = Vec::new();
+        for (_, name) in files {
+            let metadata: serde_json::Value = match self.bucket.get_object(&name) {
+                Err(BucketError::NotFound { .. }) => continue,
+                content => serde_json::from_slice(&content?)
+                    .with_context(|| format!("{name} is corrupt"))?,
+            };
+            let current_id = metadata["current-snapshot-id"].as_i64();
+            if table
+                .snapshots
+                .iter()
+                .any(|snapshot| Some(snapshot.id) == current_id)
+            {
+                break;
+            }
+            obsolete_names.push(name);
+        }
+        Ok(self.bucket.delete_objects(&obsolete_names)?)
+    }
+
+    fn delete_directory(&self, directory: &str) -> Result<(), BucketError> {
+        let objects = self.bucket.list_objects(directory)?.into_iter();
+        let names: Vec<String> = objects.map(|object| object.name).collect();
+        self.bucket.delete_objects(&names)
+    }
+}
+
+pub(crate) fn build_hold_id(snapshot_id: i64) -> String {
+    format!("iceberg-{snapshot_id}")
+}
+
+fn build_metadata_name(name: &TableName, stem: &str) -> String {
+    format!("{}/{stem}.metadata.json", name.get_metadata_directory())
+}

@@ -1,0 +1,186 @@
+//! The part of a stripe's Parquet image that is valid at a snapshot's LSN.
+
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use arrow_array::RecordBatch;
+use arrow_array::cast::AsArray;
+use arrow_array::types::UInt32Type;
+use bytes::Bytes;
+use lakeshared_bucket::Bucket;
+use lakeshared_lake::{FileRef, LakeError, ShardReader, StripeEvent};
+use lakeshared_parquet_image::ImageReader;
+use lakeshared_pgformat::{BlockChange, RowChange};
+use lakeshared_types::{BlockNumber, Datum, Lsn, StripeId, TableDescriptor};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+
+use crate::column::{Column, ColumnType};
+use crate::data_file::has_prescribed_type;
+
+const HIDDEN_COLUMN_NAMES: [&str; 7] = [
+    "_ls_visible",
+    "_ls_block",
+    "_ls_offset",
+    "_ls_pending_inserter",
+    "_ls_pending_deleter",
+    "_ls_overflow",
+    "_ls_tuple",
+];
+
+/// A block and a line pointer number.
+pub(crate) type Address = (BlockNumber, u16);
+
+pub(crate) struct ReusedImage {
+    pub(crate) file: FileRef,
+    pub(crate) row_count: u64,
+    /// Ascending positions in the file.
+    pub(crate) deleted_positions: Vec<u64>,
+    /// The stripe's rows are the image's undeleted ones, and those visible at these addresses.
+    pub(crate) tail_addresses: BTreeSet<Address>,
+}
+
+pub(crate) enum StripePlan {
+    Reuse(ReusedImage),
+    /// All rows come from PostgreSQL, for the given reason.
+    Copy(&'static str),
+}
+
+pub(crate) fn plan_stripe(
+    bucket: &Bucket,
+    reader: &ShardReader,
+    stripe: StripeId,
+    columns: &[Column],
+    lsn: Lsn,
+) -> anyhow::Result<StripePlan> {
+    const NO_IMAGE: StripePlan = StripePlan::Copy("a stripe had no Parquet image at the LSN");
+    let history = match reader.read_stripe(stripe, lsn) {
+        Err(
+            LakeError::AwaitingImage(_)
+            | LakeError::UnknownTable(_)
+            | LakeError::OutsideRetention { .. },
+        ) => return Ok(NO_IMAGE),
+        result => result?,
+    };
+    let Some(image) = history.image.filter(|image| image.lsn <= lsn) else {
+        return Ok(NO_IMAGE);
+    };
+    let content = image.file.download_content(bucket)?;
+    let image_reader = ImageReader::open(content.clone())?;
+    let metadata = image_reader.get_metadata();
+    let current = &reader.get_manifest().tables[&stripe.fork.relation].descriptor;
+    let has_columns = |column| is_column_current(column, &metadata.descriptor, current);
+    if metadata.malformed_block.is_some() || !columns.iter().all(has_columns) {
+        return Ok(StripePlan::Copy("a column has changed since an image"));
+    }
+    let builder = ParquetRecordBatchReaderBuilder::try_new(content)?;
+    let fields = &builder.parquet_schema().columns()[..metadata.descriptor.columns.len()];
+    let is_conforming = |column: &Column| {
+        (fields.get(column.id as usize - 1)).is_none_or(|field| has_prescribed_type(field, column))
+    };
+    if !columns.iter().all(is_conforming) {
+        return Ok(StripePlan::Copy(
+            "an image of format version 1 has a decimal in a physical type that Iceberg does not allow",
+        ));
+    }
+    let mut reused_image = ReusedImage {
+        file: image.file,
+        row_count: 0,
+        deleted_positions: Vec::new(),
+        tail_addresses: BTreeSet::new(),
+    };
+    let events = history.events.iter();
+    let events = events.take_while(|(event_lsn, _)| *event_lsn <= lsn);
+    let kept_block_count = reused_image.add_changes(stripe, events.map(|(_, event)| event))?;
+    for batch in read_hidden_columns(builder)? {
+        (reused_image.add_rows(&batch?, kept_block_count))
+            .with_context(|| format!("{} lacks a hidden column", reused_image.file.name))?;
+    }
+    if reused_image.deleted_positions.len() as u64 == reused_image.row_count {
+        return Ok(StripePlan::Copy(
+            "every row of an image has changed or has a value in TOAST",
+        ));
+    }
+    Ok(StripePlan::Reuse(reused_image))
+}
+
+/// Returns whether an Iceberg reader gets the right values of `column` from an image.
+///
+/// `current` can be newer than the snapshot. A committed column keeps its missing value, so this
+/// detects an image with a column whose `ADD COLUMN` was rolled back.
+fn is_column_current(column: &Column, image: &TableDescriptor, current: &TableDescriptor) -> bool {
+    let index = column.id as usize - 1;
+    let Some(current) = current.columns.get(index).filter(|item| !item.is_dropped()) else {
+        return false;
+    };
+    match image.columns.get(index) {
+        None => current.missing_value == Datum::Null,
+        Some(stored) => {
+            ColumnType::select(stored.type_oid, stored.type_modifier) == column.column_type
+                && stored.missing_value == current.missing_value
+        }
+    }
+}
+
+fn read_hidden_columns(
+    builder: ParquetRecordBatchReaderBuilder<Bytes>,
+) -> anyhow::Result<parquet::arrow::arrow_reader::ParquetRecordBatchReader> {
+    let fields = builder.schema().fields().iter().enumerate();
+    let indexes = fields.filter(|(_, field)| HIDDEN_COLUMN_NAMES.contains(&field.name().as_str()));
+    let mask = ProjectionMask::leaves(builder.parquet_schema(), indexes.map(|(index, _)| index));
+    Ok(builder.with_projection(mask).build()?)
+}
+
+impl ReusedImage {
+    /// Returns the number of the fork's blocks that no truncation has removed.
+    fn add_changes<'a>(
+        &mut self,
+        stripe: StripeId,
+        events: impl Iterator<Item = &'a StripeEvent>,
+    ) -> anyhow::Result<BlockNumber> {
+        let mut kept_block_count = BlockNumber::MAX;
+        for event in events {
+            match event {
+                StripeEvent::Change(stored) => {
+                    let page = stripe.fork.with_block(stored.block);
+                    let change = BlockChange::decode(page, stored.lsn, &stored.payload)?;
+                    for row_change in change.list_row_changes()? {
+                        let (RowChange::Insert { offset, .. } | RowChange::Delete { offset, .. }) =
+                            row_change
+                        else {
+                            anyhow::bail!("the history of {stripe} replaces {page}");
+                        };
+                        self.tail_addresses.insert((stored.block, offset));
+                    }
+                }
+                StripeEvent::Truncation { block_count } => {
+                    kept_block_count = kept_block_count.min(*block_count);
+                }
+                StripeEvent::Outcome(_) => {}
+            }
+        }
+        Ok(kept_block_count)
+    }
+
+    fn add_rows(&mut self, batch: &RecordBatch, kept_block_count: BlockNumber) -> Option<()> {
+        let [visible, block, offset, inserter, deleter, overflow, tuple] =
+            HIDDEN_COLUMN_NAMES.map(|name| batch.column_by_name(name));
+        let (visible, overflow, tuple) = (visible?.as_boolean_opt()?, overflow?, tuple?);
+        let [block, offset, inserter, deleter] = [block, offset, inserter, deleter]
+            .map(|column| Some(column?.as_primitive_opt::<UInt32Type>()?.values()));
+        let (block, offset, inserter, deleter) = (block?, offset?, inserter?, deleter?);
+        for row in 0..batch.num_rows() {
+            let address = (block[row], offset[row] as u16);
+            let is_visible = visible.value(row) && address.0 < kept_block_count;
+            let is_inexact = deleter[row] != 0 || overflow.is_valid(row) || tuple.is_valid(row);
+            if inserter[row] != 0 || (is_visible && is_inexact) {
+                self.tail_addresses.insert(address);
+            }
+            if !is_visible || self.tail_addresses.contains(&address) {
+                self.deleted_positions.push(self.row_count);
+            }
+            self.row_count += 1;
+        }
+        Some(())
+    }
+}

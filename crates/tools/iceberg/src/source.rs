@@ -1,0 +1,143 @@
+//! The definition of a table, from the catalogs of the snapshot.
+
+use anyhow::ensure;
+use lakeshared_types::{Oid, RelationId};
+use postgres::Client;
+
+use crate::TableName;
+use crate::column::{Column, ColumnType};
+use crate::source_column::{SourceColumn, describe_column};
+
+const SELECT_NAME: &str = "
+    SELECT current_database()::text, nspname::text, relname::text, pg_class.oid::regclass::text
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = $1";
+
+/// A query of a table also returns the rows of its partitions and inheritance children.
+const SELECT_LEAVES: &str = "
+    WITH RECURSIVE tree (oid) AS (
+        SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid
+        WHERE NOT inhdetachpending
+    )
+    SELECT pg_class.oid::regclass::text AS sql_name,
+        relkind IN ('r', 'm') AND relpersistence = 'p' AS is_supported,
+        coalesce(nullif(reltablespace, 0), dattablespace) AS tablespace,
+        pg_database.oid AS database, relfilenode,
+        ARRAY(SELECT attname::text FROM pg_attribute
+            WHERE attrelid = pg_class.oid AND attnum > 0 ORDER BY attnum) AS attribute_names,
+        pg_encoding_to_char(encoding) = 'UTF8' AS is_utf8
+    FROM tree JOIN pg_class USING (oid), pg_database
+    WHERE relkind <> 'p' AND datname = current_database() ORDER BY pg_class.oid";
+
+/// Column names, which apply to each table that has them.
+pub struct ColumnOptions {
+    /// They get their text form, whatever their type.
+    pub text_columns: Vec<String>,
+    pub excluded_columns: Vec<String>,
+}
+
+pub(crate) struct SourceTable {
+    pub(crate) name: TableName,
+    pub(crate) columns: Vec<Column>,
+    /// The SQL expressions that yield the values of `columns`.
+    pub(crate) select_list: String,
+    pub(crate) excluded_names: Vec<String>,
+    pub(crate) leaves: Vec<Leaf>,
+}
+
+/// A relation that stores rows of the table.
+pub(crate) struct Leaf {
+    /// Qualified and quoted.
+    pub(crate) sql_name: String,
+    pub(crate) relation: RelationId,
+    /// Why none of its images can be part of the snapshot.
+    pub(crate) copy_reason: Option<String>,
+}
+
+impl SourceTable {
+    pub(crate) fn read(
+        client: &mut Client,
+        oid: Oid,
+        options: &ColumnOptions,
+    ) -> anyhow::Result<SourceTable> {
+        let row = client.query_one(SELECT_NAME, &[&oid])?;
+        let name = TableName {
+            database: row.get(0),
+            schema: row.get(1),
+            table: row.get(2),
+        };
+        let sql_name: &str = row.get(3);
+        let statement = client.prepare(&format!("SELECT * FROM {sql_name}"))?;
+        let (mut columns, mut excluded_names) = (Vec::new(), Vec::new());
+        for description in statement.columns() {
+            let column_name = description.name().to_owned();
+            match options.excluded_columns.contains(&column_name) {
+                true => excluded_names.push(column_name),
+                false => columns.push(describe_column(client, sql_name, description, options)?),
+            }
+        }
+        ensure!(!columns.is_empty(), "{name} has no column");
+        let rows = client.query(SELECT_LEAVES, &[&oid])?;
+        let leaves = rows.iter().map(|row| build_leaf(row, &columns, options));
+        let build_expression = |SourceColumn {
+                                    column, type_oid, ..
+                                }: &SourceColumn| {
+            column.column_type.build_expression(&column.name, *type_oid)
+        };
+        Ok(SourceTable {
+            leaves: leaves.collect::<anyhow::Result<_>>()?,
+            name,
+            select_list: columns
+                .iter()
+                .map(build_expression)
+                .collect::<Vec<_>>()
+                .join(", "),
+            columns: columns.into_iter().map(|source| source.column).collect(),
+            excluded_names,
+        })
+    }
+}
+
+fn build_leaf(
+    row: &postgres::Row,
+    columns: &[SourceColumn],
+    options: &ColumnOptions,
+) -> anyhow::Result<Leaf> {
+    let sql_name: String = row.get("sql_name");
+    ensure!(
+        row.get::<_, bool>("is_supported"),
+        "{sql_name} is not a logged table or a materialized view"
+    );
+    let attribute_names: Vec<String> = row.get("attribute_names");
+    let find_reason = |source: &SourceColumn| {
+        let Column {
+            id,
+            name,
+            column_type,
+        } = &source.column;
+        match column_type {
+            _ if source.is_converted => {
+                Some(format!("column {name:?} is converted to {column_type}"))
+            }
+            ColumnType::String if !row.get::<_, bool>("is_utf8") => {
+                Some("the database's encoding is not UTF8".to_owned())
+            }
+            _ => (attribute_names.get(*id as usize - 1) != Some(name))
+                .then(|| format!("{sql_name} has other column numbers than its parent")),
+        }
+    };
+    // An inheritance child can have an excluded column that its parent lacks.
+    let excluded_name = attribute_names
+        .iter()
+        .find(|name| options.excluded_columns.contains(name));
+    let exclusion_reason =
+        excluded_name.map(|name| format!("the images contain the excluded column {name:?}"));
+    Ok(Leaf {
+        copy_reason: exclusion_reason.or_else(|| columns.iter().find_map(find_reason)),
+        relation: RelationId {
+            tablespace: row.get("tablespace"),
+            database: row.get("database"),
+            relfilenumber: row.get("relfilenode"),
+        },
+        sql_name,
+    })
+}

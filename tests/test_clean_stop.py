@@ -1,0 +1,154 @@
+"""What a writer keeps across a clean stop, a switchover, a crash and an import."""
+
+import os
+import signal
+import time
+
+import psycopg
+import pytest
+
+from harness.cluster import wait_until
+from harness.data_directory import create_data_directory
+from harness.writer import get_active_writer, query_when_available
+
+FAST_STORE = "--store-latency-ms=0..2"
+CREATE_SCRATCH = """
+    CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY, location point, note text);
+    CREATE INDEX ON scratch USING gist (location)"""
+FILL_SCRATCH = """
+    INSERT INTO scratch (location, note)
+    SELECT point(i, i), repeat(md5(i::text), CASE i WHEN 1 THEN 50000 ELSE 30 END)
+    FROM generate_series(1, 40000) i"""
+SUMMARIZE_SCRATCH = "SELECT count(*), max(id), sum(hashtext(note)) FROM scratch"
+
+
+def count_by_indexes(cluster):
+    """A GiST scan repeats rows if the counter for unlogged page LSNs went back."""
+    with cluster.connect() as connection:
+        connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+        return [
+            connection.execute(f"SELECT count(*) FROM scratch WHERE {condition}").fetchone()[0]
+            for condition in ["id > 0", "location <@ box '(0,0),(1e6,1e6)'"]
+        ]
+
+
+def list_saved_objects(cluster):
+    return list(cluster.bucket_directory.glob("writer/*/*"))
+
+
+def crash_writers(cluster):
+    cluster.kill_nodes(*[node.name for node in cluster.list_nodes("writer")], empty_disks=True)
+    cluster.start()
+
+
+def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--standby-writers=1", "--config=log.lease=1s")
+    cluster.query(f"{CREATE_SCRATCH}; {FILL_SCRATCH}; CREATE SEQUENCE logged_counter")
+    assert cluster.query("SELECT nextval('logged_counter')") == [(1,)]
+    expected_summary = cluster.query(SUMMARIZE_SCRATCH)
+
+    unfinished = cluster.connect()
+    unfinished.execute("BEGIN; DELETE FROM scratch")
+    # The upload outlasts the lease, and the standby must still wait for it.
+    cluster.set_store_faults(block_uploads=True)
+    os.kill(cluster.get_node(get_active_writer(cluster, unfinished)).pid, signal.SIGTERM)
+    time.sleep(3)
+    cluster.set_store_faults()
+    unfinished.close()
+    assert query_when_available(cluster, SUMMARIZE_SCRATCH) == expected_summary
+    assert cluster.query("SELECT nextval('logged_counter')") == [(2,)]
+
+    cluster.query(FILL_SCRATCH)
+    cluster.stop()
+    cluster.start()
+    assert cluster.query(SUMMARIZE_SCRATCH) == [(80000, 80000, 2 * expected_summary[0][2])]
+    assert count_by_indexes(cluster) == [80000, 80000]
+    wait_until(lambda: not list_saved_objects(cluster), "the saved files are deleted")
+
+
+def test_saved_files_are_not_used_after_a_later_crash(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    cluster.query(f"{CREATE_SCRATCH}; INSERT INTO scratch (note) VALUES ('old')")
+    cluster.run_local_command("stop", "writer1")
+    path = max(list_saved_objects(cluster))
+    content = path.read_bytes()
+
+    path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    with pytest.raises(RuntimeError, match=r"to start with empty unlogged tables.*checksum"):
+        cluster.start()
+    path.write_bytes(content)
+    cluster.start()
+    assert cluster.query("UPDATE scratch SET note = 'new' RETURNING id") == [(1,)]
+
+    wait_until(lambda: not list_saved_objects(cluster), "the saved files are deleted")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content)
+    crash_writers(cluster)
+    assert cluster.query("SELECT * FROM scratch") == []
+
+
+def test_import_keeps_unlogged_rows(start_cluster):
+    with create_data_directory() as directory:
+        directory.run_sql("postgres", f"{CREATE_SCRATCH}; {FILL_SCRATCH}")
+        cluster = start_cluster(FAST_STORE, f"--import={directory.path}")
+    cluster.query(FILL_SCRATCH)
+    assert cluster.query("SELECT count(*), max(id) FROM scratch") == [(80000, 80000)]
+    assert count_by_indexes(cluster) == [80000, 80000]
+
+
+def test_alter_system_survives_a_crash_and_can_be_ignored(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--readers=1")
+    with cluster.connect_to_reader() as connection:
+        connection.execute("ALTER SYSTEM SET work_mem = '55MB'")
+    for statement in ["SET work_mem = '77MB'", "SET lock_timeout = '1h'", "RESET lock_timeout"]:
+        cluster.query(f"ALTER SYSTEM {statement}")
+    cluster.query("ALTER SYSTEM SET shared_preload_libraries = auto_explain, pg_stat_statements")
+    cluster.query("ALTER SYSTEM SET wal_level = logical")
+    with pytest.raises(psycopg.errors.CantChangeRuntimeParam, match='must be "logical"'):
+        cluster.query("ALTER SYSTEM SET wal_level = replica")
+    crash_writers(cluster)
+    [(libraries,)] = cluster.query("SHOW shared_preload_libraries")
+    assert libraries == "lakeshared,auto_explain, pg_stat_statements"
+    query = "SELECT current_setting('work_mem'), current_setting('lock_timeout')"
+    assert cluster.query(query) == [("77MB", "0")]
+
+    cluster.query("ALTER SYSTEM SET superuser_reserved_connections = 9999")
+    cluster.stop()
+    with pytest.raises(RuntimeError, match=r"writer\.ignored_system_settings"):
+        cluster.start()
+    cluster.stop()
+    cluster.start('--config=writer.ignored_system_settings=["superuser_reserved_connections"]')
+    assert cluster.query(query) == [("77MB", "0")]
+    with cluster.connect_to_reader() as connection:
+        assert connection.execute(query).fetchall() == [("55MB", "0")]
+
+
+def test_statistics_survive_a_clean_stop_and_vacuum_finds_its_work_after_a_crash(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE,
+        "--set=autovacuum=off",
+        "--set=autovacuum_naptime=1s",
+        "--set=shared_preload_libraries=pg_stat_statements",
+    )
+    cluster.query(
+        """CREATE EXTENSION pg_stat_statements;
+        CREATE TABLE changed AS SELECT generate_series(1, 300000) AS id;
+        CREATE TABLE unchanged AS TABLE changed"""
+    )
+    cluster.query("VACUUM ANALYZE changed, unchanged")
+    cluster.query("DELETE FROM changed WHERE id <= 200000")
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query("SELECT pg_stat_get_dead_tuples('changed'::regclass)") == [(200000,)]
+    query = "SELECT rows FROM pg_stat_statements WHERE starts_with(query, 'DELETE')"
+    assert cluster.query(query) == [(200000,)]
+
+    crash_writers(cluster)
+    cluster.query("ALTER SYSTEM SET autovacuum = on")
+    # A clean restart after the crash must not pass the empty counters off as complete.
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    query = """SELECT relname, autovacuum_count > 0 FROM pg_stat_user_tables
+        WHERE autovacuum_count + autoanalyze_count > 0"""
+    wait_until(lambda: ("changed", True) in cluster.query(query), "autovacuum has run")
+    assert cluster.query(query) == [("changed", True)]

@@ -1,0 +1,87 @@
+"""Storage drops the relations and databases of transactions that a crash interrupted."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import psycopg
+
+from harness.cluster import wait_until
+from harness.features.checks import check_node_logs
+from harness.suites import check_databases
+from harness.writer import query_when_available
+
+# The space in the database that no relation of its catalog accounts for.
+UNLISTED_BYTES = """SELECT pg_database_size(current_database()) - sum(pg_relation_size(oid, fork))
+    FROM pg_class, unnest('{main,fsm,vm,init}'::text[]) AS fork WHERE NOT relisshared"""
+# The relation map and the relation cache's file take less than this.
+MAX_METADATA_BYTES = 256 << 10
+ROWS = "SELECT generate_series(1, 50000) AS id"
+
+
+def test_interrupted_creations_are_dropped_and_all_others_kept(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=2s", "--store-latency-ms=0..2")
+    for table in ["rewritten", "indexed"]:
+        cluster.query(f"CREATE TABLE {table} AS {ROWS}")
+    cluster.query(
+        f"""BEGIN; CREATE TABLE prepared AS {ROWS}; SAVEPOINT nested;
+        CREATE TABLE prepared_nested AS {ROWS}; PREPARE TRANSACTION 'creation'"""
+    )
+    with closing(cluster.connect()) as first, closing(cluster.connect()) as second:
+        first.execute(
+            f"""BEGIN; CREATE TABLE interrupted AS {ROWS};
+            ALTER TABLE rewritten ALTER id TYPE bigint;
+            SAVEPOINT nested; TRUNCATE rewritten; INSERT INTO rewritten {ROWS}"""
+        )
+        for index in range(40):
+            first.execute(f"CREATE UNLOGGED TABLE unlogged{index} (id int PRIMARY KEY)")
+        [(number,)] = first.execute("SELECT pg_relation_filenode('interrupted')")
+        second.execute("BEGIN; CREATE INDEX ON indexed (id)")
+        cluster.query(f"BEGIN; SAVEPOINT nested; CREATE TABLE committed AS {ROWS}; COMMIT")
+        cluster.flush(image_all_stripes=True)
+        pattern = f"shards/*/tables/*/*/{number}/*.parquet"
+        assert any(cluster.bucket_directory.glob(pattern))
+        cluster.restart_from_empty_disks()
+
+    cluster.query("COMMIT PREPARED 'creation'")
+    assert cluster.query(UNLISTED_BYTES)[0][0] < MAX_METADATA_BYTES
+    cluster.wait_for_deletion(
+        lambda: not any(cluster.bucket_directory.glob(pattern)), "the table's files are deleted"
+    )
+    for connect in [cluster.connect, cluster.connect_to_reader]:
+        for columnar in ["off", "require"]:
+            with connect(columnar=columnar) as connection:
+                for table in ["rewritten", "indexed", "prepared", "prepared_nested", "committed"]:
+                    assert list(connection.execute(f"SELECT count(*) FROM {table}")) == [(50000,)]
+    check_databases(cluster)
+    check_node_logs(cluster)
+
+
+def test_interrupted_database_is_dropped(start_cluster):
+    cluster = start_cluster("--readers=1", "--set=autovacuum=off")
+    tablespace_size = "SELECT pg_tablespace_size('pg_default')"
+    cluster.query("CREATE DATABASE source")
+    with cluster.connect("source") as connection:
+        connection.execute("CREATE TABLE sparse (id int, padding text) WITH (fillfactor = 10)")
+        connection.execute("INSERT INTO sparse SELECT generate_series(1, 8000), repeat('x', 500)")
+    # The copy then has to read each page from storage.
+    cluster.restart_from_empty_disks()
+    [(initial_size,)] = cluster.query(tablespace_size)
+    with (
+        ThreadPoolExecutor() as executor,
+        closing(cluster.connect()) as creator,
+        closing(cluster.connect()) as observer,
+    ):
+        backend_pid = creator.info.backend_pid
+        creation = executor.submit(creator.execute, "CREATE DATABASE copy TEMPLATE source")
+        while observer.execute(tablespace_size).fetchone()[0] < initial_size + (4 << 20):
+            assert not creation.done()
+        os.kill(backend_pid, signal.SIGKILL)
+    assert isinstance(creation.exception(), psycopg.OperationalError)
+    wait_until(lambda: "starting over" in cluster.read_log("writer1"), "the writer restarts")
+    [(final_size,)] = query_when_available(cluster, tablespace_size)
+    assert final_size < initial_size + 2 * MAX_METADATA_BYTES
+    cluster.query("CREATE DATABASE copy TEMPLATE source")
+    with cluster.connect_to_reader("copy") as connection:
+        assert connection.execute("SELECT count(*) FROM sparse").fetchall() == [(8000,)]

@@ -1,0 +1,216 @@
+"""The switch from a slow row plan to a columnar one, and the reasons that EXPLAIN gives."""
+
+import random
+
+import pytest
+from psycopg import errors
+
+from bench.plan_choice import SHAPES, Timing, describe_violation, generate_query, load_tables
+from bench.scans.loading import load_ledger_concurrently
+from harness.differential.compare import list_columnar_scans
+
+SWITCH_LABEL = "First Plan Abandoned After"
+# PostgreSQL expects to find five rows early in the index. Two are, and the others are at its end.
+LATE_ROWS_SQL = """
+    SELECT entry_id FROM entries WHERE entry_id + 0 NOT BETWEEN 3 AND 199990 ORDER BY 1 LIMIT 5
+"""
+LATE_ROWS = [(1,), (2,), (199991,), (199992,), (199993,)]
+# The second plan is then estimated at a few microseconds, so no machine finishes the first one.
+EAGER_SWITCH_SQL = """
+    SET lakeshared.plan_switch_delay = 0; SET lakeshared.columnar_startup_cost = 5;
+    SET lakeshared.min_columnar_table_size = '1MB'
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--readers=1", "--set=shared_preload_libraries=pg_stat_statements"
+    )
+    load_tables(cluster, 50_000)
+    return cluster
+
+
+@pytest.fixture
+def connection(cluster):
+    with cluster.connect() as connection:
+        connection.execute(EAGER_SWITCH_SQL)
+        yield connection
+
+
+def explain_query(connection, sql, options="ANALYZE"):
+    return connection.execute(f"EXPLAIN ({options}, FORMAT JSON) {sql}").fetchone()[0][0]
+
+
+@pytest.mark.parametrize("role", ["writer", "reader"])
+def test_a_switch_returns_each_row_of_the_snapshot_once(cluster, role):
+    with cluster.connect() if role == "writer" else cluster.connect_to_reader() as connection:
+        connection.execute(EAGER_SWITCH_SQL)
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert "ColumnarScan" not in str(explain_query(connection, LATE_ROWS_SQL, "COSTS"))
+        cluster.query("INSERT INTO entries VALUES (0)")
+        try:
+            for is_prepared in [False] + [True] * 7:
+                cursor = connection.execute(LATE_ROWS_SQL, prepare=is_prepared)
+                assert (cursor.fetchall(), cursor.statusmessage) == (LATE_ROWS, "SELECT 5")
+        finally:
+            cluster.query("DELETE FROM entries WHERE entry_id = 0")
+        plan = explain_query(connection, LATE_ROWS_SQL)
+        assert SWITCH_LABEL in plan and "Pushed Limit" in str(plan)
+
+
+def test_each_kind_of_destination_gets_the_rows_of_the_second_plan(connection):
+    connection.execute(f"""
+        CREATE TEMPORARY TABLE stored AS {LATE_ROWS_SQL};
+        CREATE FUNCTION pg_temp.in_sql() RETURNS SETOF int LANGUAGE sql STABLE
+        AS $${LATE_ROWS_SQL}$$;
+        CREATE FUNCTION pg_temp.in_plpgsql(bound int) RETURNS SETOF int LANGUAGE plpgsql
+        AS $$BEGIN RETURN QUERY {LATE_ROWS_SQL.replace("199990", "bound")}; END$$
+    """)
+    for sql in ("TABLE stored", "SELECT pg_temp.in_sql()", "SELECT pg_temp.in_plpgsql(199990)"):
+        assert connection.execute(sql).fetchall() == LATE_ROWS
+    with connection.cursor().copy(f"COPY ({LATE_ROWS_SQL}) TO STDOUT") as copy:
+        assert [(int(value),) for (value,) in copy.rows()] == LATE_ROWS
+
+
+@pytest.mark.parametrize(
+    ("setup_sql", "sql"),
+    [
+        ("SET lakeshared.plan_switch_delay = -1", LATE_ROWS_SQL),
+        ("BEGIN ISOLATION LEVEL SERIALIZABLE", LATE_ROWS_SQL),
+        ("BEGIN; DELETE FROM entries WHERE entry_id = 7", LATE_ROWS_SQL),
+        ("", LATE_ROWS_SQL.replace("WHERE", "WHERE random() < 2 AND")),
+        ("", "SELECT sum(amount) FROM entries WHERE entry_id < 9"),
+    ],
+)
+def test_the_first_plan_is_kept(connection, setup_sql, sql):
+    connection.execute(setup_sql)
+    assert SWITCH_LABEL not in explain_query(connection, sql)
+    connection.rollback()
+
+
+def test_a_streaming_plan_is_tried_below_a_small_limit(connection):
+    sql = """
+        SELECT balance FROM entries e JOIN accounts USING (account_id)
+        WHERE entry_id % 1 = 0 AND day % 1 = 0 LIMIT 5
+    """
+    connection.execute("SET lakeshared.plan_switch_delay = '1h'")
+    assert not list_columnar_scans(connection, sql)
+    connection.execute("SET lakeshared.plan_switch_delay = -1")
+    assert list_columnar_scans(connection, sql)
+
+
+def test_a_streaming_loop_is_tried_although_its_inner_table_is_large(connection):
+    sql = SHAPES["skewed_exists"].format(accounts="true") + " ORDER BY 1 LIMIT 5"
+    connection.execute("SET lakeshared.plan_switch_delay = '1h'")
+    assert not list_columnar_scans(connection, sql)
+    # No entry matches, so the loop would compare each pair of rows.
+    connection.execute(EAGER_SWITCH_SQL)
+    sql = sql.replace("e.account_id <> a.account_id", "e.account_id * 0 <> a.account_id * 0")
+    assert SWITCH_LABEL in explain_query(connection, sql)
+
+
+def test_filters_without_statistics_do_not_prevent_a_semi_join_reduction(cluster):
+    filters = {"accounts": "account_id < 200", "entries": "entry_id % 1 = 0 AND day % 1 = 0"}
+    sql = f"SELECT count(*) FROM ({SHAPES['scalar_subquery'].format(**filters)}) q"
+    with cluster.connect() as connection:
+        [scan] = list_columnar_scans(connection, sql)
+    assert ") keys" in scan["Relations"]
+
+
+def test_a_large_result_is_complete_and_ordered(connection):
+    connection.execute("RESET ALL; SET lakeshared.plan_switch_delay = '1h'")
+    rows = connection.execute("SELECT entry_id FROM entries ORDER BY 1 LIMIT 150000").fetchall()
+    assert rows == [(number,) for number in range(1, 150001)]
+
+
+def test_a_switch_follows_an_error_in_an_earlier_trial(connection):
+    with pytest.raises(errors.DivisionByZero):
+        connection.execute(LATE_ROWS_SQL.replace("+ 0", "+ 0 / (entry_id - 100)"))
+    assert SWITCH_LABEL in explain_query(connection, LATE_ROWS_SQL)
+
+
+def test_a_nested_loop_above_a_one_row_estimate_is_replaced(connection):
+    sql = """
+        WITH t AS MATERIALIZED (SELECT account_id FROM entries WHERE kind = 'late' OFFSET 1)
+        SELECT count(*) FROM t x JOIN t y USING (account_id)
+    """
+    assert "Nested Loop" in str(explain_query(connection, sql, "COSTS"))
+    assert "Nested Loop" not in str(explain_query(connection, sql))
+
+
+@pytest.mark.parametrize(
+    ("shape", "expected_text"),
+    [("all", "extremes"), ("skewed_exists", "extremes"), ("small_subquery", "subplan_")],
+)
+def test_a_subquery_is_not_evaluated_for_each_pair_of_rows(cluster, shape, expected_text):
+    sql = SHAPES[shape].format(accounts="true", number=960)
+    with cluster.connect() as automatic, cluster.connect(columnar="off") as pages:
+        [scan] = list_columnar_scans(automatic, sql)
+        assert expected_text in scan["Relations"] and "Row Path Reason" not in scan
+        assert sorted(automatic.execute(sql)) == sorted(pages.execute(sql))
+
+
+@pytest.mark.parametrize("shape", sorted(SHAPES.keys() - {"cte", "small_subquery"}))
+def test_generated_queries_have_one_answer(cluster, connection, shape):
+    with cluster.connect(columnar="prefer") as reference:
+        for seed in range(3):
+            sql = generate_query(random.Random(f"{shape} {seed}"), shape)
+            assert connection.execute(sql).fetchall() == reference.execute(sql).fetchall(), sql
+
+
+def test_the_performance_differential_detects_each_violation():
+    timings = {"off": Timing(100, [(1,)]), "prefer": Timing(900, None)}
+    for milliseconds, rows, expected in [
+        (250, [(1,)], None),
+        (251, [(1,)], "SLOW"),
+        (1, [], "WRONG"),
+    ]:
+        assert describe_violation(timings | {"auto": Timing(milliseconds, rows)}) == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_lines"),
+    [
+        ("SELECT count(*) FROM entries", []),
+        ("SELECT * FROM entries WHERE entry_id = 1", ["scan of entries: the estimated cost"]),
+        (
+            "SELECT max(xmin::text) FROM entries",
+            [
+                "aggregation: scan nodes do not support",
+                "scan of entries: scan nodes do not support system",
+            ],
+        ),
+        (
+            "SELECT amount FROM entries WHERE amount > 999"
+            " UNION ALL SELECT rate FROM rates ORDER BY 1",
+            ["sort: ", "select list: ", "scan of rates: the table is below"],
+        ),
+        (
+            "UPDATE entries SET day = 0",
+            ["write or row lock: ", "scan of entries: scan nodes do not"],
+        ),
+    ],
+)
+def test_explain_gives_a_reason_for_each_operation_in_postgres(cluster, sql, expected_lines):
+    with cluster.connect() as connection:
+        connection.execute("SET max_parallel_workers_per_gather = 0")
+        lines = explain_query(connection, sql, "VERBOSE").get("Runs in PostgreSQL", [])
+    assert [
+        line[: len(text)] for line, text in zip(lines, expected_lines, strict=True)
+    ] == expected_lines
+
+
+def test_a_reader_probes_many_uncached_partitions_only_if_it_can_prefetch(start_cluster):
+    cluster = start_cluster("--readers=1", "--set=shared_buffers=4MB")
+    load_ledger_concurrently(cluster.dsn, 20_000, 300_000, seed=1, is_partitioned=True)
+    history_sql = "SELECT amount FROM payments WHERE loan_id = 7 ORDER BY paid_at LIMIT 12"
+    total_sql = "SELECT sum(amount) FROM loans LEFT JOIN payments USING (loan_id) WHERE loan_id = 7"
+    with cluster.connect_to_reader() as reader, cluster.connect() as writer:
+        for sql in (history_sql, total_sql):
+            list_sql = sql.replace("loan_id = 7", "payments.loan_id IN (7, 8)")
+            assert len(list_columnar_scans(reader, list_sql)) == 1
+            assert not list_columnar_scans(reader, sql)
+            assert not list_columnar_scans(writer, sql)
+            assert reader.execute(sql).fetchall() == writer.execute(sql).fetchall()
+        assert not list_columnar_scans(reader, f"{total_sql} AND paid_at < '2024-02-01'")

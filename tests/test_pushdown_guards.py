@@ -1,0 +1,133 @@
+"""A guarded run-time constant raises no error, and a cursor moves as it does in PostgreSQL."""
+
+import pytest
+from psycopg import errors
+
+from harness.differential.compare import get_outcome, list_columnar_scans
+
+SETUP_SQL = """
+    CREATE TABLE events AS SELECT n AS id, n % 3 AS kind, n::text AS name
+    FROM generate_series(1, 30000) n;
+    CREATE TABLE filters AS SELECT unnest('{all,11}'::text[]) AS max_id;
+    CREATE TABLE kinds AS SELECT generate_series(0, 2) AS kind;
+    ANALYZE
+"""
+# Each raises an error if a row reaches it.
+FAILING_CONDITIONS = [
+    "id < (SELECT kind FROM kinds)",
+    "id < (SELECT max(max_id) FROM filters)::int",
+    "id + current_setting('TimeZone')::int > 0",
+    "id = ANY (ARRAY(SELECT max_id::int FROM filters))",
+    "name LIKE (SELECT max_id FROM filters)",
+]
+# With 0, no row reaches the condition. With 29999, the last row does.
+GUARDED_QUERIES = [
+    "SELECT count(*) FROM events WHERE id <> {0} OR {1}",
+    "SELECT id FROM events WHERE id <> {0} OR {1}",
+    "SELECT count(*) FROM events WHERE id BETWEEN {0} AND {0} AND {1}",
+    "SELECT sum(({1})::int) FILTER (WHERE id = {0}) FROM events",
+    "SELECT bool_or({1}) FROM events WHERE id = {0}",
+    "SELECT count(CASE WHEN id = {0} THEN {1} END) FROM events",
+    "SELECT count(coalesce(nullif(id = {0}, true), {1})) FROM events",
+    "SELECT id FROM events GROUP BY id, name HAVING max(id) <> {0} OR {1}",
+    "SELECT count(*) FROM events JOIN kinds USING (kind) WHERE id <> {0} OR {1}",
+    "SELECT id FROM events WHERE id = {0} GROUP BY id HAVING sum(kind) > (TABLE kinds)",
+]
+UNION_SQL = "SELECT id FROM events WHERE id < 4 UNION ALL SELECT id FROM events WHERE id > 29997"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=1")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+@pytest.fixture
+def columnar(cluster):
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET lakeshared.columnar_startup_cost = 0")
+        yield connection
+
+
+def assert_same_outcome(cluster, columnar, sql):
+    with cluster.connect(columnar="off") as pages:
+        expected = get_outcome(pages, sql, set())
+    assert get_outcome(columnar, sql, set()) == expected
+    return expected
+
+
+@pytest.mark.parametrize(
+    ("subquery", "expected_counts"),
+    [
+        ("count(*) FROM events WHERE f.max_id = 'all' OR id < f.max_id::int", [10, 30000]),
+        ("count(*) FROM events WHERE f.max_id <> 'all' AND id < f.max_id::int", [10, 0]),
+        ("count(id + f.max_id::int) FILTER (WHERE f.max_id <> 'all') FROM events", [30000, 0]),
+        ("count(CASE WHEN f.max_id <> 'all' THEN id + f.max_id::int END) FROM events", [30000, 0]),
+    ],
+)
+def test_a_guarded_outer_reference_raises_no_error(columnar, subquery, expected_counts):
+    sql = f"SELECT (SELECT {subquery}) FROM filters f ORDER BY max_id"
+    assert [count for (count,) in columnar.execute(sql)] == expected_counts
+    [scan] = [scan for scan in list_columnar_scans(columnar, sql) if "events" in scan["Relations"]]
+    assert "Row Path Reason" not in scan
+
+
+@pytest.mark.parametrize("template", GUARDED_QUERIES)
+def test_a_constant_raises_its_error_only_if_a_row_reaches_it(cluster, columnar, template):
+    for condition in FAILING_CONDITIONS:
+        sql = template.format(0, condition)
+        assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+        scan = list_columnar_scans(columnar, sql)[0]
+        assert not {"Row Path Reason", "Filter", "Not Pushed Down"} & scan.keys(), sql
+        assert assert_same_outcome(cluster, columnar, template.format(29999, condition)).sqlstate
+
+
+@pytest.mark.parametrize("condition", FAILING_CONDITIONS)
+def test_a_condition_without_columns_guards_the_inputs_of_a_join(cluster, columnar, condition):
+    sql = f"""
+        SELECT count(*) FROM events JOIN kinds USING (kind)
+        WHERE {condition} AND (SELECT count(*) FROM kinds) =
+    """
+    assert assert_same_outcome(cluster, columnar, f"{sql} 1").sqlstate is None
+    assert assert_same_outcome(cluster, columnar, f"{sql} 3").sqlstate
+
+
+def test_a_subquery_runs_once_and_only_if_a_row_reaches_it(columnar):
+    columnar.execute("CREATE TEMPORARY SEQUENCE calls")
+    sql = "SELECT count(*) FROM events WHERE id > {} OR id = (SELECT nextval('calls'))"
+    assert columnar.execute(sql.format(0)).fetchall() == [(30000,)]
+    assert columnar.execute(sql.format(10)).fetchall() == [(29991,)]
+    assert columnar.execute("SELECT currval('calls')").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("sql", [UNION_SQL, f"{UNION_SQL} LIMIT 5", "SELECT id + 1 FROM events"])
+@pytest.mark.parametrize("mode", ["prefer", "require"])
+@pytest.mark.parametrize("role", ["writer", "reader"])
+def test_a_plain_cursor_moves_backward(cluster, role, mode, sql):
+    connect = cluster.connect if role == "writer" else cluster.connect_to_reader
+    with connect(columnar=mode) as connection, connection.transaction():
+        plan = connection.execute(f"EXPLAIN VERBOSE DECLARE ids CURSOR FOR {sql}").fetchall()
+        assert ("ColumnarScan" in str(plan)) == (role == "reader" or mode == "require")
+        connection.execute(f"DECLARE ids CURSOR FOR {sql}")
+        rows = connection.execute("FETCH 4 FROM ids").fetchall()
+        assert connection.execute("FETCH PRIOR FROM ids").fetchall() == [rows[2]]
+        assert connection.execute("FETCH FIRST FROM ids").fetchall() == [rows[0]]
+
+
+def test_a_cursor_without_scroll_is_not_materialized(cluster):
+    with cluster.connect(columnar="require") as connection:
+        connection.execute(f"BEGIN; DECLARE ids NO SCROLL CURSOR FOR {UNION_SQL}; FETCH 2 FROM ids")
+        with pytest.raises(errors.ObjectNotInPrerequisiteState):
+            connection.execute("FETCH PRIOR FROM ids")
+
+
+def test_where_current_of_finds_a_table_below_union_all(columnar):
+    with columnar.transaction(force_rollback=True):
+        columnar.execute("""
+            DECLARE ids CURSOR FOR
+            SELECT id FROM events WHERE id = 5 UNION ALL SELECT kind FROM kinds WHERE kind > 0;
+            FETCH ids
+        """)
+        deleted_rows = columnar.execute("DELETE FROM events WHERE CURRENT OF ids RETURNING id")
+        assert deleted_rows.fetchall() == [(5,)]

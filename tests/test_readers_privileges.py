@@ -1,0 +1,171 @@
+"""Neither an earlier LSN nor an open transaction on a reader restores access that was removed."""
+
+import contextlib
+import itertools
+
+import psycopg
+import pytest
+from psycopg import errors
+
+SCHEMA = """
+    CREATE ROLE {group}; CREATE ROLE {user} LOGIN PASSWORD 'secret' IN ROLE {group};
+    CREATE SCHEMA {user}; GRANT USAGE ON SCHEMA {user} TO {group}; SET search_path = {user};
+    CREATE TABLE secrets (id int, salary int) PARTITION BY LIST (id);
+    CREATE TABLE first_secrets PARTITION OF secrets FOR VALUES IN (1);
+    INSERT INTO secrets VALUES (1, 500);
+    CREATE TABLE allowed_ids AS SELECT 1 AS id;
+    CREATE TABLE counter AS SELECT 0 AS value;
+    CREATE FUNCTION is_open() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN true; END';
+    ALTER TABLE secrets ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY visible ON secrets USING (is_open() AND id IN (TABLE allowed_ids));
+    CREATE ROLE {user}_restricted;
+    CREATE POLICY hidden ON secrets AS RESTRICTIVE TO {user}_restricted USING (id = 2);
+    GRANT SELECT ON secrets, allowed_ids, counter TO {group};
+"""
+SECRET_QUERY = "SELECT salary FROM secrets"
+# Each restriction, with the SQLSTATE that it causes in an open transaction, or None for no rows.
+RESTRICTIONS = {
+    "REVOKE SELECT ON secrets FROM {group}": "42501",
+    "REVOKE {group} FROM {user}": "42P01",
+    "REVOKE USAGE ON SCHEMA {user} FROM {group}": "42P01",
+    "REVOKE EXECUTE ON FUNCTION is_open FROM PUBLIC": "42501",
+    "CREATE OR REPLACE FUNCTION is_open() RETURNS bool RETURN false": None,
+    "ALTER POLICY visible ON secrets USING (id = 2)": "40001",
+    "REVOKE SELECT ON secrets FROM {group}; DROP TABLE secrets": "42P01",
+    "GRANT {user}_restricted TO {user}": None,
+    "ALTER TABLE secrets DROP salary": "42703",
+    "ALTER TABLE secrets DETACH PARTITION first_secrets": "40001",
+}
+GRANT_AS_OF = "GRANT SET ON PARAMETER lakeshared.as_of TO {user}"
+BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+ROLE_NUMBERS = itertools.count()
+
+
+class Scenario:
+    """A new role with its own schema, and its session on the reader."""
+
+    def __init__(self, cluster, stack: contextlib.ExitStack) -> None:
+        self.user = f"analyst{next(ROLE_NUMBERS)}"
+        self.group = f"{self.user}_group"
+        self.writer = stack.enter_context(cluster.connect())
+        self.run_on_writer(SCHEMA)
+        [(self.lsn,)] = self.writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+        self.reader = stack.enter_context(
+            psycopg.connect(cluster.reader_dsn, user=self.user, password="secret", autocommit=True)
+        )
+
+    def run_on_writer(self, template: str) -> None:
+        self.writer.execute(template.format(user=self.user, group=self.group))
+
+    def set_as_of(self) -> None:
+        self.reader.execute(f"SET lakeshared.as_of = '{self.lsn}'")
+
+    def read_secret(self) -> list[tuple[int]]:
+        return self.reader.execute(SECRET_QUERY).fetchall()
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster("--readers=1", "--retention=30m")
+
+
+@pytest.fixture
+def scenario(cluster):
+    with contextlib.ExitStack() as stack:
+        yield Scenario(cluster, stack)
+
+
+@pytest.mark.parametrize("restriction", [*RESTRICTIONS, "DELETE FROM allowed_ids"])
+def test_earlier_position_needs_a_grant(scenario, restriction):
+    scenario.run_on_writer(restriction)
+    scenario.set_as_of()
+    with pytest.raises(errors.InsufficientPrivilege, match="GRANT SET ON PARAMETER"):
+        scenario.read_secret()
+    scenario.run_on_writer(GRANT_AS_OF)
+    assert scenario.read_secret() == [(500,)]
+
+
+@pytest.mark.parametrize("begin", ["SELECT", BEGIN_SNAPSHOT])
+@pytest.mark.parametrize(
+    "revocation",
+    ["REVOKE SET ON PARAMETER lakeshared.as_of FROM {group}", "REVOKE {group} FROM {user}"],
+)
+def test_revoked_grant_applies_to_the_next_statement(scenario, begin, revocation):
+    scenario.run_on_writer("GRANT SET ON PARAMETER lakeshared.as_of TO {group}")
+    [(scenario.lsn,)] = scenario.writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    scenario.set_as_of()
+    scenario.reader.execute(begin)
+    assert scenario.read_secret() == [(500,)]
+    scenario.run_on_writer(revocation)
+    with pytest.raises(errors.InsufficientPrivilege):
+        scenario.read_secret()
+
+
+def test_role_of_an_earlier_position_is_not_kept(scenario):
+    scenario.run_on_writer(GRANT_AS_OF + "; REVOKE {group} FROM {user}")
+    scenario.set_as_of()
+    scenario.reader.execute("SELECT set_config('role', %s, false)", [scenario.group])
+    with pytest.raises(psycopg.Error, match="role that was set under"):
+        scenario.reader.execute("RESET lakeshared.as_of")
+
+
+def test_import_needs_the_grant_only_for_an_earlier_position(cluster, scenario):
+    def import_snapshot(as_of: str) -> list[tuple[int]]:
+        with cluster.connect_to_reader() as exporter, scenario.reader.transaction():
+            exporter.execute(f"SET lakeshared.as_of = '{as_of}'; {BEGIN_SNAPSHOT}")
+            [(name,)] = exporter.execute("SELECT pg_export_snapshot()")
+            scenario.run_on_writer("UPDATE counter SET value = value + 1")
+            scenario.reader.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            scenario.reader.execute(f"SET TRANSACTION SNAPSHOT '{name}'")
+            return scenario.reader.execute("TABLE counter").fetchall()
+
+    assert import_snapshot("") == [(0,)]
+    with pytest.raises(errors.InsufficientPrivilege):
+        import_snapshot(scenario.lsn)
+    scenario.run_on_writer(GRANT_AS_OF)
+    assert import_snapshot(scenario.lsn) == [(0,)]
+
+
+@pytest.mark.parametrize(("restriction", "expected_sqlstate"), RESTRICTIONS.items())
+def test_open_transaction_loses_removed_access(scenario, restriction, expected_sqlstate):
+    scenario.reader.execute(BEGIN_SNAPSHOT)
+    assert scenario.read_secret() == [(500,)]
+    scenario.run_on_writer(restriction)
+    if expected_sqlstate is None:
+        assert scenario.read_secret() == []
+        return
+    scenario.reader.execute("SAVEPOINT attempt")
+    for _ in range(2):
+        with pytest.raises(errors.lookup(expected_sqlstate)):
+            scenario.read_secret()
+        scenario.reader.execute("ROLLBACK TO attempt")
+
+
+def test_open_transaction_loses_a_dropped_view(scenario):
+    create_view = (
+        "CREATE VIEW report AS SELECT {} FROM first_secrets; GRANT SELECT ON report TO PUBLIC"
+    )
+    scenario.run_on_writer(create_view.format("id, salary"))
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; SELECT 1")
+    scenario.run_on_writer("DROP VIEW report;" + create_view.format("id"))
+    with pytest.raises(errors.UndefinedColumn):
+        scenario.reader.execute("SELECT salary FROM report")
+
+
+def test_open_transaction_loses_roles_and_superuser(scenario):
+    scenario.run_on_writer("ALTER ROLE {user} SUPERUSER")
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; TABLE pg_authid; SAVEPOINT attempt")
+    scenario.run_on_writer("ALTER ROLE {user} NOSUPERUSER; REVOKE {group} FROM {user}")
+    for statement in ["TABLE pg_authid", f"SET ROLE {scenario.group}"]:
+        with pytest.raises(errors.InsufficientPrivilege):
+            scenario.reader.execute(statement)
+        scenario.reader.execute("ROLLBACK TO attempt")
+
+
+@pytest.mark.parametrize("change", ["TRUNCATE counter", "REVOKE SELECT ON secrets FROM {group}"])
+def test_open_transaction_keeps_its_snapshot(scenario, change):
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; SELECT 1")
+    scenario.run_on_writer(f"UPDATE counter SET value = 1; {change}")
+    for is_parallel in ["off", "on"]:
+        scenario.reader.execute(f"SET debug_parallel_query = {is_parallel}")
+        assert scenario.reader.execute("TABLE counter").fetchall() == [(0,)]

@@ -1,0 +1,361 @@
+"""Temporary tables on a reader behave as on the writer, and are private to their session."""
+
+import random
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+from psycopg import errors
+
+from harness.cluster import wait_until
+from harness.data_directory import create_data_directory
+
+SETUP_SQL = """
+    CREATE TABLE payments AS SELECT n AS id, n % 1000 AS loan_id, n % 97 AS amount
+    FROM generate_series(1, 300000) n;
+    CREATE TABLE parents (id int PRIMARY KEY);
+    CREATE TABLE children () INHERITS (parents);
+    INSERT INTO parents VALUES (1);
+    CREATE TYPE pair AS (x int, y int);
+    CREATE DOMAIN pairs AS pair[];
+    CREATE SEQUENCE numbers;
+    CREATE ROLE analyst;
+    ANALYZE payments
+"""
+LONG_TEXT = "(SELECT string_agg(md5(n || '-{number}'), '') FROM generate_series(1, 150) n)"
+SERIES = "FROM generate_series({number}, {number} + 30) n"
+# Each statement has its weight. Every table has at least the columns `id`, `value` and `note`.
+STATEMENTS = {
+    "BEGIN": 4,
+    "BEGIN ISOLATION LEVEL REPEATABLE READ": 2,
+    "COMMIT": 4,
+    "ROLLBACK": 2,
+    "SAVEPOINT s": 5,
+    "ROLLBACK TO s": 4,
+    "RELEASE s": 1,
+    "CREATE TEMP TABLE IF NOT EXISTS {table} (id int PRIMARY KEY, value int, note text)": 5,
+    "CREATE TEMP TABLE IF NOT EXISTS {table} (id int UNIQUE, value serial, note text DEFAULT 'x',"
+    " CHECK (value <> 77)) ON COMMIT {action}": 3,
+    "CREATE TEMP TABLE IF NOT EXISTS {table} (id int PRIMARY KEY REFERENCES {other} (id)"
+    " ON DELETE CASCADE ON UPDATE CASCADE, value int, note text)": 1,
+    "CREATE TEMP TABLE IF NOT EXISTS {table} (LIKE {other} INCLUDING ALL)": 1,
+    "CREATE TEMP TABLE IF NOT EXISTS {table} ON COMMIT {action} AS SELECT loan_id AS id,"
+    " sum(amount)::int AS value, '' AS note FROM payments WHERE loan_id < {number} GROUP BY 1"
+    " ORDER BY 1": 1,
+    "SELECT id, value, note INTO TEMP {table} FROM {other} ORDER BY 1, 2, 3": 1,
+    f"INSERT INTO {{table}} (id, value) SELECT n, n % 7 {SERIES} ON CONFLICT DO NOTHING": 8,
+    f"INSERT INTO {{table}} (id, value) SELECT n, 1 {SERIES}"
+    " ON CONFLICT (id) DO UPDATE SET value = {table}.value + 1": 3,
+    "INSERT INTO {table} (id) VALUES ({number} + 200) RETURNING id, value, note": 2,
+    f"MERGE INTO {{table}} USING (SELECT n {SERIES}) s ON id = n WHEN MATCHED THEN DELETE"
+    " WHEN NOT MATCHED THEN INSERT (id, value) VALUES (n, 0)": 2,
+    "UPDATE {table} SET value = value + 1 WHERE id < {number}": 6,
+    "UPDATE {table} SET id = id + 1000 WHERE id = {number}": 1,
+    f"UPDATE {{table}} SET note = {LONG_TEXT} WHERE id % 20 = {{number}} % 20": 2,
+    "DELETE FROM {table} WHERE id % 5 = {number} % 5": 3,
+    "SELECT id FROM {table} WHERE id < {number} FOR {lock}": 2,
+    "DO $$ BEGIN UPDATE {table} SET value = -1; DROP TABLE {other} CASCADE; PERFORM 1 / 0;"
+    " EXCEPTION WHEN OTHERS THEN NULL; END $$": 2,
+    "TRUNCATE {table} RESTART IDENTITY CASCADE": 1,
+    "ANALYZE {table}": 2,
+    "CREATE INDEX ON {table} USING {method} (value)": 2,
+    "REINDEX TABLE {table}": 1,
+    "DROP INDEX IF EXISTS {table}_value_idx": 1,
+    "ALTER TABLE {table} ADD IF NOT EXISTS extra int DEFAULT {number}": 1,
+    "ALTER TABLE {table} DROP IF EXISTS extra": 1,
+    "ALTER TABLE {table} ALTER value TYPE bigint": 1,
+    "ALTER TABLE {table} RENAME TO {other}": 0.3,
+    "DROP TABLE IF EXISTS {table} CASCADE": 1,
+    "DISCARD TEMP": 0.3,
+    "SELECT md5(t::text) FROM {table} t": 8,
+    "SET enable_seqscan = off; SELECT id FROM {table} WHERE value = {number} % 7 OR id = {number};"
+    " SELECT count(id) FROM {table} WHERE id > {number}; RESET enable_seqscan": 5,
+    "SELECT sum(amount * value) FROM payments p JOIN {table} t ON t.id = p.loan_id": 1,
+    "SELECT relname, attname, atttypid::regtype FROM pg_class c JOIN pg_attribute"
+    " ON attrelid = c.oid WHERE relnamespace = pg_my_temp_schema() AND attnum > 0": 2,
+}
+STATEMENT_COUNT = 1500
+PRIVATE_OIDS = range(0x7000_0000, 0x8000_0000)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=1")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+def get_value(connection, sql):
+    [(value,)] = connection.execute(sql).fetchall()
+    return value
+
+
+def get_outcome(connection, sql):
+    """Returns the SQLSTATE of `sql`, or the command tag and the rows of each of its statements."""
+    try:
+        cursor = connection.execute(sql, prepare=False)
+    except psycopg.DatabaseError as error:
+        assert not connection.closed, sql
+        return error.sqlstate
+    results = []
+    while not results or cursor.nextset():
+        results.append((cursor.statusmessage, Counter(cursor if cursor.description else [])))
+    return results
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_statements_have_the_writers_outcome(writer, reader, seed):
+    generator, success_count, history = random.Random(seed), 0, []
+    templates = generator.choices(list(STATEMENTS), list(STATEMENTS.values()), k=STATEMENT_COUNT)
+    while templates:
+        table, other = generator.sample(["a", "b", "c"], 2)
+        sql = templates.pop().format(
+            table=table,
+            other=other,
+            number=generator.randrange(100),
+            action=generator.choice(["PRESERVE ROWS", "DELETE ROWS", "DROP"]),
+            method=generator.choice(["btree", "hash", "brin"]),
+            lock=generator.choice(["UPDATE", "KEY SHARE"]),
+        )
+        history.append(sql)
+        expected = get_outcome(writer, sql)
+        assert get_outcome(reader, sql) == expected, "\n".join(history[-20:])
+        success_count += isinstance(expected, list)
+        if writer.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
+            templates.append("ROLLBACK" if sql == "ROLLBACK TO s" else "ROLLBACK TO s")
+    assert success_count > STATEMENT_COUNT / 2
+
+
+def test_copy_loads_and_returns_rows(reader):
+    reader.execute("BEGIN; CREATE TEMP TABLE watch (id int PRIMARY KEY)")
+    with reader.cursor().copy("COPY watch FROM STDIN (FREEZE)") as copy:
+        copy.write("1\n2\n")
+    reader.execute("COMMIT")
+    with (
+        pytest.raises(errors.UniqueViolation),
+        reader.cursor().copy("COPY watch FROM STDIN") as copy,
+    ):
+        copy.write("3\n2\n")
+    with reader.cursor().copy("COPY watch TO STDOUT") as copy:
+        assert list(copy.rows()) == [("1",), ("2",)]
+
+
+def test_table_larger_than_local_buffers_reuses_its_pages(reader):
+    reader.execute("SET temp_buffers = 100; CREATE TEMP TABLE watch AS TABLE payments")
+    reader.execute("CREATE INDEX ON watch (id); DELETE FROM watch WHERE id > 100")
+    size = get_value(reader, "SELECT pg_relation_size('watch')")
+    for _ in range(1000):
+        reader.execute("UPDATE watch SET amount = amount + 1 WHERE id = 1")
+    assert get_value(reader, "SELECT amount FROM watch WHERE id = 1") == 1001
+    assert get_value(reader, "SELECT pg_relation_size('watch')") == size > 100 * 8192
+
+
+@pytest.mark.parametrize("prefix", ["", "CREATE TEMP TABLE totals AS", "INSERT INTO watch"])
+def test_join_to_a_large_table_runs_on_scan_nodes(reader, prefix):
+    reader.execute("CREATE TEMP TABLE watch AS SELECT generate_series(1, 20) AS loan_id")
+    sql = "SELECT sum(amount) FROM payments JOIN watch USING (loan_id)"
+    node = get_value(reader, f"EXPLAIN (ANALYZE, FORMAT JSON) {prefix} {sql}")[0]["Plan"]
+    while node["Node Type"] != "Custom Scan":
+        node = node["Plans"][-1]
+    assert node["Actual Rows"] == 1
+    assert not {"Row Path Reason", "Not Pushed Down"} & node.keys()
+
+
+def test_sessions_have_separate_tables(cluster, writer):
+    writer.execute("CREATE TEMP TABLE watch AS SELECT -1 AS id")
+
+    def run_session(index):
+        with cluster.connect_to_reader() as reader:
+            for _ in range(30):
+                assert get_value(reader, "SELECT to_regclass('watch')") is None
+                reader.execute(f"CREATE TEMP TABLE watch AS SELECT {index} AS private_{index}")
+                reader.execute("ANALYZE watch")
+                assert get_value(reader, "TABLE watch") == index
+                sql = "SELECT attname FROM pg_attribute WHERE attname LIKE 'private%'"
+                assert get_value(reader, sql) == f"private_{index}"
+                reader.execute("DISCARD ALL")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(run_session, range(4)))
+
+
+def test_other_session_cannot_open_a_table_by_name_or_oid(cluster, reader):
+    reader.execute("CREATE TEMP TABLE watch AS SELECT 1")
+    schema = get_value(reader, "SELECT pg_my_temp_schema()::regnamespace")
+    oid = get_value(reader, "SELECT 'watch'::regclass::oid")
+    with cluster.connect_to_reader() as other:
+        assert get_value(other, f"SELECT pg_relation_size({oid})") is None
+        with pytest.raises(errors.UndefinedTable):
+            other.execute(f"TABLE {schema}.watch")
+
+
+def test_private_xids_do_not_affect_permanent_rows(cluster, writer, reader):
+    writer.execute("CREATE TABLE outcomes AS SELECT 'committed' AS outcome")
+    writer.execute("BEGIN; INSERT INTO outcomes VALUES ('aborted'); ROLLBACK")
+    writer.execute("BEGIN; INSERT INTO outcomes VALUES ('running')")
+    first_xid = int(get_value(reader, "SELECT xmin FROM outcomes"))
+    last_xid = int(get_value(writer, "SELECT pg_current_xact_id()"))
+    # One private XID for each of the writer's is current at first, and then aborted or committed.
+    for ending, expected_count in [("ROLLBACK", 0), ("COMMIT", last_xid)]:
+        with cluster.connect_to_reader() as session:
+            session.execute("CREATE TEMP TABLE watch (id int)")
+            session.execute(f"""
+                BEGIN; DO $$ BEGIN FOR n IN 1..{last_xid} LOOP
+                    BEGIN INSERT INTO watch VALUES (n); EXCEPTION WHEN OTHERS THEN RAISE; END;
+                END LOOP; END $$
+            """)
+            xids = {int(xid) for (xid,) in session.execute("SELECT xmin FROM watch")}
+            assert xids >= set(range(first_xid, last_xid + 1))
+            assert get_value(session, "TABLE outcomes") == "committed"
+            session.execute(ending)
+            assert get_value(session, "TABLE outcomes") == "committed"
+            assert get_value(session, "SELECT count(*) FROM watch") == expected_count
+
+
+def test_writer_ddl_stays_visible(writer, reader):
+    reader.execute("CREATE TEMP TABLE watch AS SELECT generate_series(1, 3) AS id")
+    reader.execute("BEGIN; DECLARE ids CURSOR FOR TABLE watch")
+    assert get_value(reader, "FETCH ids") == 1
+    writer.execute("CREATE TABLE later AS SELECT 2 AS id")
+    reader.execute("DELETE FROM watch WHERE id NOT IN (TABLE later)")
+    assert reader.execute("FETCH ALL ids").fetchall() == [(2,), (3,)]
+    reader.execute("COMMIT")
+    writer.execute("ALTER TABLE later ADD label text DEFAULT 'new'")
+    writer.execute("VACUUM FULL pg_class, pg_attribute, pg_type, pg_depend, pg_namespace")
+    assert get_value(reader, "SELECT label FROM watch JOIN later USING (id)") == "new"
+    reader.execute("DROP TABLE watch")
+
+
+def test_table_is_the_same_at_an_earlier_lsn(writer, reader):
+    writer.execute("CREATE TABLE balances AS SELECT 10 AS balance")
+    lsn = get_value(writer, "SELECT lakeshared.snapshot_lsn()")
+    writer.execute("UPDATE balances SET balance = 7")
+    reader.execute("CREATE TEMP TABLE newer AS TABLE balances")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("SELECT b.balance - n.balance AS paid INTO TEMP change FROM balances b, newer n")
+    reader.execute("RESET lakeshared.as_of")
+    assert get_value(reader, "TABLE change") == 3
+
+
+def test_cached_and_parallel_plans_see_private_catalog_rows(reader):
+    reader.execute("SET debug_parallel_query = on")
+    reader.execute("PREPARE count_tables AS SELECT count(*) FROM pg_class WHERE relname = 'mine'")
+    assert get_value(reader, "EXECUTE count_tables") == 0
+    reader.execute("CREATE TEMP TABLE mine AS SELECT 1")
+    assert get_value(reader, "EXECUTE count_tables") == 1
+
+
+def test_privileges_and_row_security_apply(writer, reader):
+    writer.execute("""
+        CREATE TABLE notes AS SELECT generate_series(1, 5) AS id;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY first_only ON notes USING (id = 1);
+        GRANT SELECT ON notes TO analyst
+    """)
+    reader.execute("CREATE TEMP TABLE secret AS SELECT 1 AS id; SET ROLE analyst")
+    reader.execute("CREATE TEMP TABLE watch AS TABLE notes")
+    assert get_value(reader, "TABLE watch") == 1
+    denied_statements = ["TABLE secret", "DROP TABLE secret", "TRUNCATE secret"]
+    for sql in [*denied_statements, "CREATE TEMP TABLE copy AS TABLE payments"]:
+        assert get_outcome(reader, sql) == errors.InsufficientPrivilege.sqlstate, sql
+    writer.execute("REVOKE TEMP ON DATABASE postgres FROM PUBLIC")
+    outcome = get_outcome(reader, "CREATE TEMP TABLE denied ()")
+    writer.execute("GRANT TEMP ON DATABASE postgres TO PUBLIC")
+    assert outcome == errors.InsufficientPrivilege.sqlstate
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected_sqlstate"),
+    [
+        ("CREATE TABLE permanent ()", "25006"),
+        ("SELECT 1 INTO permanent", "25006"),
+        ("EXPLAIN ANALYZE CREATE TABLE permanent AS SELECT 1", "25006"),
+        ("CREATE TEMP TABLE t AS WITH d AS (DELETE FROM parents RETURNING id) TABLE d", "25006"),
+        ("CREATE TEMP TABLE t AS SELECT id FROM parents FOR UPDATE", "25006"),
+        ("INSERT INTO watch VALUES (nextval('numbers'))", "25006"),
+        ("CREATE INDEX ON parents (id)", "25006"),
+        ("DROP TABLE watch, parents", "25006"),
+        ("TRUNCATE watch, parents", "25006"),
+        ("ANALYZE watch, parents", "25006"),
+        ("ANALYZE", "25006"),
+        ("VACUUM watch", "25006"),
+        ("CREATE TEMP VIEW v AS TABLE watch", "25006"),
+        ("DELETE FROM pg_class WHERE relname = 'watch'", "25006"),
+        ("SELECT lo_create(0)", "25006"),
+        ("SELECT pg_current_xact_id()", "25006"),
+        ("CREATE TEMP TABLE t () INHERITS (parents)", "55000"),
+        ("ALTER TABLE watch INHERIT parents", "55000"),
+        ("CREATE TEMP TABLE t AS SELECT parents FROM parents", "0A000"),
+        ("CREATE TEMP TABLE t OF pair", "0A000"),
+        ("ALTER TABLE watch ADD points pairs", "0A000"),
+        ("SELECT FROM pg_class WHERE ctid = '(4026531840,4)'", "0A000"),
+        ("SELECT FROM pg_class TABLESAMPLE bernoulli (100)", "0A000"),
+        ("DECLARE c SCROLL CURSOR FOR TABLE pg_class; MOVE ALL c; FETCH PRIOR c", "0A000"),
+    ],
+)
+def test_unsupported_statement_fails(reader, sql, expected_sqlstate):
+    reader.execute("CREATE TEMP TABLE watch AS SELECT 1 AS id")
+    assert get_outcome(reader, sql) == expected_sqlstate
+    assert get_value(reader, "SELECT id FROM watch JOIN parents USING (id)") == 1
+
+
+def test_dropped_column_type_is_reported(writer, reader):
+    writer.execute("CREATE TYPE mood AS ENUM ('calm')")
+    reader.execute("CREATE TEMP TABLE watch AS SELECT 'calm'::mood AS mood")
+    assert get_value(reader, "TABLE watch") == "calm"
+    writer.execute("DROP TYPE mood")
+    with pytest.raises(errors.UndefinedObject, match='type of column "mood"'):
+        reader.execute("TABLE watch")
+    reader.execute("DROP TABLE watch")
+
+
+@pytest.mark.parametrize("tablespace", ["pg_default", "created_later"])
+def test_session_end_removes_files(cluster, writer, reader, tablespace):
+    if tablespace != "pg_default":
+        writer.execute("SET allow_in_place_tablespaces = on")
+        writer.execute(f"CREATE TABLESPACE {tablespace} LOCATION ''")
+    directory = Path(f"/proc/{reader.info.backend_pid}/cwd").resolve()
+    reader.execute(f"CREATE TEMP TABLE watch (id serial UNIQUE, note text) TABLESPACE {tablespace}")
+    path = directory / get_value(reader, "SELECT pg_relation_filepath('watch')")
+    reader.execute("BEGIN; TRUNCATE watch; CREATE TEMP TABLE uncommitted ()")
+    assert path.exists()
+    reader.close()
+    wait_until(lambda: not list(directory.rglob("t[0-9]*_[0-9]*")), "the removal of the files")
+
+
+@pytest.fixture
+def imported_cluster(start_cluster):
+    with create_data_directory() as directory:
+        directory.run_program("pg_resetwal", "-o", PRIVATE_OIDS.start + 2, directory.path)
+        directory.run_sql("postgres", "CREATE TABLE imported AS SELECT 1 AS id")
+        return start_cluster("--readers=1", f"--import={directory.path}")
+
+
+def test_earlier_lsn_is_refused_if_a_dropped_table_had_a_temp_tables_oid(imported_cluster):
+    [(lsn,)] = imported_cluster.query("SELECT lakeshared.snapshot_lsn()")
+    imported_cluster.query("DROP TABLE imported")
+    imported_cluster.query("VACUUM pg_class")
+    with imported_cluster.connect_to_reader() as reader:
+        reader.execute("CREATE TEMP TABLE watch AS SELECT 3 AS id")
+        # A concurrent snapshot can keep VACUUM from freeing the OID.
+        is_reused = get_value(reader, "SELECT tableoid FROM watch") == PRIVATE_OIDS.start + 2
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+        expected = "55000" if is_reused else [("SELECT 1", {(3,): 1})]
+        assert get_outcome(reader, "TABLE watch") == expected
+        reader.execute("RESET lakeshared.as_of")
+        assert get_value(reader, "TABLE watch") == 3
+
+
+def test_writer_and_imported_objects_never_share_an_oid_with_a_temp_table(imported_cluster):
+    imported_cluster.query("CREATE TABLE created AS SELECT 2 AS id")
+    with imported_cluster.connect_to_reader() as reader:
+        # The session's two schemas take the first two private OIDs.
+        reader.execute("CREATE TEMP TABLE watch AS SELECT 3 AS id")
+        sql = "SELECT tableoid, id FROM {}"
+        [(imported_oid, _), (created_oid, _), (temp_oid, _)] = rows = [
+            reader.execute(sql.format(name)).fetchone() for name in ["imported", "created", "watch"]
+        ]
+    assert [value for _, value in rows] == [1, 2, 3]
+    assert imported_oid == PRIVATE_OIDS.start + 2 < temp_oid < PRIVATE_OIDS.stop <= created_oid
