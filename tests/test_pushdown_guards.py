@@ -1,7 +1,7 @@
 """A guarded run-time constant raises no error, and a cursor moves as it does in PostgreSQL."""
 
 import pytest
-from psycopg import errors
+from psycopg import errors, pq
 
 from harness.differential.compare import get_outcome, list_columnar_scans
 
@@ -10,7 +10,15 @@ SETUP_SQL = """
     FROM generate_series(1, 30000) n;
     CREATE TABLE filters AS SELECT unnest('{all,11}'::text[]) AS max_id;
     CREATE TABLE kinds AS SELECT generate_series(0, 2) AS kind;
+    CREATE FUNCTION raise_custom_error() RETURNS int STABLE PARALLEL SAFE LANGUAGE plpgsql
+        AS $$BEGIN RAISE 'no value' USING ERRCODE = 'PT401', TABLE = 'events'; END$$;
+    CREATE UNLOGGED TABLE staged_events AS TABLE events;
     ANALYZE
+"""
+# Scan nodes cannot read `staged_events`, so it gets a Gather node.
+PARALLEL_SETTINGS_SQL = """
+    SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0; SET min_parallel_table_scan_size = 0;
+    SET max_parallel_workers_per_gather = 2; SET statement_timeout = '60s'
 """
 # Each raises an error if a row reaches it.
 FAILING_CONDITIONS = [
@@ -19,6 +27,7 @@ FAILING_CONDITIONS = [
     "id + current_setting('TimeZone')::int > 0",
     "id = ANY (ARRAY(SELECT max_id::int FROM filters))",
     "name LIKE (SELECT max_id FROM filters)",
+    "id + raise_custom_error() > 0",
 ]
 # With 0, no row reaches the condition. With 29999, the last row does.
 GUARDED_QUERIES = [
@@ -99,6 +108,72 @@ def test_a_subquery_runs_once_and_only_if_a_row_reaches_it(columnar):
     assert columnar.execute(sql.format(0)).fetchall() == [(30000,)]
     assert columnar.execute(sql.format(10)).fetchall() == [(29991,)]
     assert columnar.execute("SELECT currval('calls')").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "count(*) FROM events e WHERE e.kind = k.kind AND id + raise_custom_error() > 0",
+        "count(id + raise_custom_error()) FROM events e WHERE e.kind = k.kind",
+    ],
+)
+def test_a_function_in_an_unreached_subquery_is_not_called(cluster, columnar, subquery):
+    sql = f"SELECT CASE WHEN kind < 0 THEN (SELECT {subquery}) END FROM kinds k"
+    assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+
+
+def assert_parallel_columnar_plan(connection, sql):
+    plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
+    assert "Gather" in plan and "Pushed Filter" in plan, plan
+
+
+def test_a_stable_expression_in_a_parallel_write_leaves_no_open_transaction(cluster, columnar):
+    sql = """
+        CREATE TABLE report AS SELECT count(*) FROM staged_events UNION ALL
+        SELECT count(*) FROM events WHERE date '2000-01-01' + kind < current_date - 30
+    """
+    columnar.execute(PARALLEL_SETTINGS_SQL)
+    assert_parallel_columnar_plan(columnar, sql)
+    columnar.execute(f"""
+        DO $$BEGIN
+            BEGIN {sql}; EXCEPTION WHEN OTHERS THEN RAISE 'no report: %', SQLERRM; END;
+        EXCEPTION WHEN OTHERS THEN NULL;
+        END$$
+    """)
+    assert columnar.info.transaction_status == pq.TransactionStatus.IDLE
+    columnar.execute("INSERT INTO report VALUES (1)")
+    assert cluster.query("SELECT sum(count) FROM report") == [(60001,)]
+
+
+def test_a_parallel_worker_error_during_a_stable_function_is_raised(columnar):
+    # A worker fails once the leader is in `wait_for_error`, which only an error ends.
+    columnar.execute("""
+        CREATE FUNCTION wait_for_error() RETURNS int STABLE PARALLEL SAFE LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_sleep(600); END';
+        CREATE FUNCTION fail_in_worker(id int) RETURNS bool PARALLEL SAFE LANGUAGE plpgsql AS $$
+        BEGIN
+            WHILE id = 30000 LOOP
+                PERFORM pg_stat_clear_snapshot(), pg_sleep(0.01);
+                PERFORM 1 / (id - 30000) FROM pg_stat_activity leader, pg_stat_activity worker
+                WHERE worker.pid = pg_backend_pid() AND leader.pid = worker.leader_pid
+                    AND leader.wait_event = 'PgSleep';
+            END LOOP;
+            RETURN id = 1;
+        END$$;
+        SET parallel_leader_participation = off
+    """)
+    columnar.execute(PARALLEL_SETTINGS_SQL)
+    # A worker flushes its tuple queue early only for a large row.
+    sql = """
+        SELECT max(padding), sum(event_count)
+        FROM (SELECT id, repeat(name, 20000) AS padding FROM staged_events
+            WHERE fail_in_worker(id) OFFSET 0) sample
+        LEFT JOIN (SELECT count(*) AS event_count FROM events WHERE id + wait_for_error() > 0) total
+            ON id > event_count
+    """
+    assert_parallel_columnar_plan(columnar, sql)
+    with pytest.raises(errors.DivisionByZero):
+        columnar.execute(sql)
 
 
 @pytest.mark.parametrize("sql", [UNION_SQL, f"{UNION_SQL} LIMIT 5", "SELECT id + 1 FROM events"])

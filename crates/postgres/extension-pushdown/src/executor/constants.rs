@@ -1,14 +1,11 @@
 //! The values of a scan's run-time constants.
 
-use std::ptr;
-
 use pgrx::pg_sys::panic::CaughtError;
 use pgrx::pg_sys::{ExprContext, ExprState, NodeTag};
 use pgrx::prelude::*;
 
-use super::raise_error;
 use crate::nodes::{Expr, Pointer};
-use crate::translate::ConstantValue;
+use crate::translate::{ConstantValue, is_pure_expression};
 use crate::unguarded::run_guarded;
 
 pub struct RuntimeConstant {
@@ -16,6 +13,8 @@ pub struct RuntimeConstant {
     context: Pointer<ExprContext>,
     /// Whether only a subquery can make it raise an error.
     is_infallible: bool,
+    /// See [`is_pure_expression`].
+    is_pure: bool,
     /// The results of subqueries and the outer references in it.
     parameter_ids: Vec<i32>,
     /// The value for the current scan.
@@ -38,6 +37,7 @@ impl RuntimeConstant {
                 node.get_tag(),
                 NodeTag::T_Param | NodeTag::T_SQLValueFunction
             ),
+            is_pure: is_pure_expression(node),
             parameter_ids: parameters
                 .filter_map(Expr::get_executor_parameter_id)
                 .collect(),
@@ -46,17 +46,21 @@ impl RuntimeConstant {
         }
     }
 
+    /// Returns whether the evaluation waits for a row that needs the value.
+    pub fn is_deferred(&self) -> bool {
+        matches!(self.value, ConstantValue::Missing) && self.error_message.is_none()
+    }
+
     /// Returns whether an evaluation can start a subquery.
-    pub fn has_pending_subquery(&self) -> bool {
+    fn has_pending_subquery(&self) -> bool {
         let parameters = self.context.read().ecxt_param_exec_vals;
         // SAFETY: The executor has an element for each parameter ID.
         (self.parameter_ids.iter())
             .any(|&id| unsafe { !(*parameters.add(id as usize)).execPlan.is_null() })
     }
 
-    /// Sets `value`, unless that can raise an error before a row needs it. Catching an error takes
-    /// a subtransaction, in which a subquery cannot run, since its executor state would outlive the
-    /// resources that it holds.
+    /// Sets `value` before any row needs it, if that can have no visible effect. So it starts no
+    /// subquery and runs no user code.
     ///
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
@@ -70,7 +74,11 @@ impl RuntimeConstant {
             if self.is_infallible {
                 return self.evaluate();
             }
-            match run_guarded(|| evaluate_in_subtransaction(self.state, self.context.as_ptr())) {
+            // Any check for interrupts can raise a parallel worker's error, which must not be caught.
+            if !self.is_pure || run_guarded(|| pg_sys::ParallelContextActive()) {
+                return;
+            }
+            match run_guarded(|| evaluate_pure_expression(self.state, self.context.as_ptr())) {
                 Ok(value) => self.value = ConstantValue::Known(value),
                 Err(message) => self.error_message = Some(message),
             }
@@ -108,44 +116,49 @@ unsafe fn evaluate_expression(
     }
 }
 
+/// Returns whether built-in functions reject an argument with `code`. No interrupt, lock wait or
+/// page read raises one of these.
+fn is_argument_error(code: PgSqlErrorCode) -> bool {
+    use PgSqlErrorCode::*;
+    /// `ERRCODE_TO_CATEGORY`.
+    const CLASS_MASK: isize = (1 << 12) - 1;
+    code as isize & CLASS_MASK == ERRCODE_DATA_EXCEPTION as isize
+        || matches!(
+            code,
+            ERRCODE_FEATURE_NOT_SUPPORTED
+                | ERRCODE_PROGRAM_LIMIT_EXCEEDED
+                | ERRCODE_SYNTAX_ERROR
+                | ERRCODE_UNDEFINED_OBJECT
+        )
+}
+
+/// Returns the value, or the reason for the row path if a function rejects its arguments. Any other
+/// error is raised.
+///
+/// An executor node must not start a subtransaction, because committing one fails in parallel mode.
+/// None is needed here: an argument error leaves only memory, which belongs to `context`.
+///
 /// # Safety
-/// `state` must be initialized for the plan node of `context`.
-unsafe fn evaluate_in_subtransaction(
+/// `state` must be initialized for the plan node of `context`, and satisfy [`is_pure_expression`].
+unsafe fn evaluate_pure_expression(
     state: Pointer<ExprState>,
     context: *mut ExprContext,
 ) -> Result<Option<pg_sys::Datum>, String> {
-    // SAFETY: This is the sequence of a PL/pgSQL exception block. The value is in the memory of
-    // `context`, which outlives the subtransaction.
-    let result = unsafe {
-        let (memory, owner) = (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner);
-        pg_sys::BeginInternalSubTransaction(ptr::null());
-        pg_sys::CurrentMemoryContext = memory;
-        let evaluate = || {
-            Ok(pg_sys::ffi::pg_guard_ffi_boundary(|| {
-                evaluate_expression(state, context)
-            }))
-        };
-        let result = PgTryBuilder::new(evaluate)
-            .catch_others(|error| match error {
-                CaughtError::PostgresError(report) | CaughtError::ErrorReport(report) => {
-                    Err((report.sql_error_code(), report.message().to_owned()))
-                }
-                panic => panic.rethrow(),
-            })
-            .execute();
-        match result {
-            Ok(_) => pg_sys::ReleaseCurrentSubTransaction(),
-            Err(_) => pg_sys::RollbackAndReleaseCurrentSubTransaction(),
-        }
-        (pg_sys::CurrentMemoryContext, pg_sys::CurrentResourceOwner) = (memory, owner);
-        result
+    // SAFETY: The caller guarantees the arguments.
+    let evaluate = || unsafe {
+        Ok(pg_sys::ffi::pg_guard_ffi_boundary(|| {
+            evaluate_expression(state, context)
+        }))
     };
-    // Evaluating the expression again would not repeat these errors.
-    result.map_err(|(code, message)| match code {
-        PgSqlErrorCode::ERRCODE_QUERY_CANCELED
-        | PgSqlErrorCode::ERRCODE_LOCK_NOT_AVAILABLE
-        | PgSqlErrorCode::ERRCODE_T_R_DEADLOCK_DETECTED
-        | PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE => raise_error(code, message),
-        _ => format!("an expression without columns raised an error: {message}"),
-    })
+    PgTryBuilder::new(evaluate)
+        .catch_others(|error| match error {
+            CaughtError::PostgresError(report) if is_argument_error(report.sql_error_code()) => {
+                let message = report.message();
+                Err(format!(
+                    "an expression without columns raised an error: {message}"
+                ))
+            }
+            error => error.rethrow(),
+        })
+        .execute()
 }

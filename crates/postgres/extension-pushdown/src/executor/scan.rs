@@ -270,9 +270,9 @@ impl ColumnarScan {
     }
 
     /// PostgreSQL tests a condition without columns before it reads the inputs of its join. Returns
-    /// the index of the first one that is not known to be true, if it can guard a subquery.
+    /// the index of the first one that is not known to be true, if it can guard a subquery or user code.
     fn find_unpassed_gate(&self) -> Option<usize> {
-        if !(self.runtime_constants.iter()).any(RuntimeConstant::has_pending_subquery)
+        if !(self.runtime_constants.iter()).any(RuntimeConstant::is_deferred)
             && !self.local_inputs.has_pending_subplans()
         {
             return None;

@@ -24,7 +24,7 @@ pub type LocalRows = HashMap<i32, Vec<Vec<lakeshared_types::Datum>>>;
 pub enum ConstantValue {
     /// `None` is NULL.
     Known(Option<pg_sys::Datum>),
-    /// It needs a subquery that has not run, or it raised an error.
+    /// It needs a subquery or user code that has not run, or it raised an error.
     Missing,
     /// It is missing, and a probe has shown that no row reaches it.
     Unreached,

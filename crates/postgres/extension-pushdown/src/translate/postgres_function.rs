@@ -222,6 +222,37 @@ fn is_portable_node(node: Expr) -> bool {
     }
 }
 
+/// Returns whether `expression` applies only built-in functions to built-in types. It then runs no
+/// user code, has no side effect, and holds no resource except memory when it rejects a value.
+pub fn is_pure_expression(expression: Expr) -> bool {
+    use NodeTag::*;
+    const SESSION_FUNCTIONS: [u32; 5] = [
+        pg_sys::F_CURRENT_SETTING_TEXT,
+        pg_sys::F_CURRENT_SETTING_TEXT_BOOL,
+        pg_sys::F_NOW,
+        pg_sys::F_STATEMENT_TIMESTAMP,
+        pg_sys::F_TRANSACTION_TIMESTAMP,
+    ];
+    let is_pure_node = |node: Expr| match node.get_tag() {
+        T_BoolExpr | T_BooleanTest | T_CaseExpr | T_CaseTestExpr | T_CoalesceExpr | T_List
+        | T_NullTest | T_SQLValueFunction => true,
+        T_Const | T_Param => {
+            node.get_base_type() == pg_sys::UNKNOWNOID || is_portable_type(node.get_base_type())
+        }
+        _ if find_function(node).is_some_and(|oid| SESSION_FUNCTIONS.contains(&oid.to_u32())) => {
+            true
+        }
+        // SAFETY: A portable node is an expression.
+        _ => is_portable_node(node) && is_portable_type(unsafe { pg_sys::exprType(node.as_ptr()) }),
+    };
+    !expression.contains(|node| !is_pure_node(node))
+}
+
+/// Returns whether `node` is a call of a function that is not built in.
+pub fn is_user_function_call(node: Expr) -> bool {
+    find_function(node).is_some_and(|oid| !is_built_in(oid))
+}
+
 /// Adds the subexpressions of `node` that scan nodes evaluate to `arguments`. Returns `None` if the
 /// rest is not portable. Below a node that `is_closed`, PostgreSQL decides what is evaluated.
 fn collect_arguments(node: Expr, is_closed: bool, arguments: &mut Vec<Expr>) -> Option<()> {
