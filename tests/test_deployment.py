@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import struct
 import subprocess
@@ -14,6 +15,7 @@ import pytest
 
 from harness.cluster import get_program, list_process_tree, run_program, wait_until
 from harness.hosts import run_deployment
+from harness.writer import pause_processes
 
 SERVED_NODES = ["log1", "storage1", "scan1"]
 TOTAL_QUERY = "SELECT count(*), sum(id) FROM loan"
@@ -230,3 +232,27 @@ def test_store_that_ignores_conditions_is_refused_at_start(deployment, tmp_path)
     deployment.start_all_nodes()
     with deployment.connect() as connection:
         assert connection.execute(TOTAL_QUERY).fetchone() == EXPECTED_TOTAL
+
+
+def test_nodes_refuse_a_cluster_with_the_same_secret_and_another_prefix(deployment, tmp_path):
+    prefix = deployment.read_config()["object_store"]["prefix"]
+    path = write_changed_config(deployment, tmp_path, f'prefix = "{prefix}"', 'prefix = "second"')
+    run_program("lakeshared", "create", "--config", path)
+    output = run_program("lakeshared", "status", "--json", "--config", path)
+    problems = {report["name"]: report.get("problem") for report in json.loads(output)}
+    for name in SERVED_NODES:
+        assert "belongs to another cluster" in str(problems[name])
+
+
+def test_node_stops_if_its_cluster_is_created_again():
+    with run_deployment() as deployment:
+        for name in ["writer1", "log1", "storage1"]:
+            deployment.stop_node(name)
+        process = deployment.processes["scan1"]
+        with pause_processes([process.pid]):
+            deployment.stop_node("store")
+            shutil.rmtree(deployment.directory / "store")
+            deployment.start_node("store")
+            deployment.run_command("create")
+        assert process.wait(60) == 1
+        assert "deleted and created again" in deployment.read_log("scan1")

@@ -7,6 +7,7 @@ use std::time::Duration;
 use lakeshared_types::ShardMap;
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::LogIdCell;
 use crate::placement_cell::PlacementCell;
 use crate::{
     LogSettings, ObjectStoreConfig, ScanSettings, StorageSettings, TestStoreSettings,
@@ -17,6 +18,8 @@ pub(crate) const CONFIG_FORMAT_VERSION: u32 = 1;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
+    #[error("the cluster was deleted and created again after this process started")]
+    ReplacedCluster,
     #[error("cannot read {path}: {cause}")]
     Read {
         path: PathBuf,
@@ -138,6 +141,8 @@ pub struct ClusterConfig {
     pub nodes: Vec<NodeConfig>,
     #[serde(skip)]
     pub(crate) placement: PlacementCell,
+    #[serde(skip)]
+    pub(crate) log_id: LogIdCell,
 }
 
 impl ClusterConfig {
@@ -161,6 +166,7 @@ impl ClusterConfig {
             writer: WriterSettings::default(),
             nodes: Vec::new(),
             placement: PlacementCell::default(),
+            log_id: LogIdCell::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod balance;
 mod cluster;
+mod credentials;
 mod disk_space;
 mod log;
 mod node;

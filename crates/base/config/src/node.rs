@@ -10,6 +10,7 @@ use crate::{ClusterConfig, ConfigError, Role};
 const CONFIG_VARIABLE: &str = "LAKESHARED_CONFIG";
 const NODE_VARIABLE: &str = "LAKESHARED_NODE";
 const DATA_DIRECTORY_VARIABLE: &str = "LAKESHARED_DATA_DIR";
+const LOG_ID_VARIABLE: &str = "LAKESHARED_LOG_ID";
 
 #[derive(Clone, Debug)]
 pub struct NodeContext {
@@ -43,11 +44,14 @@ impl NodeContext {
 
     /// Returns the variables with which [`NodeContext::load_from_environment`] restores this
     /// context in a child process that can read the configuration at `config_path`.
-    pub fn build_environment(&self, config_path: &Path) -> [(&'static str, OsString); 3] {
+    pub fn build_environment(&self, config_path: &Path) -> [(&'static str, OsString); 4] {
+        let log_id = self.config.get_credentials().log_id;
+        let log_id = log_id.expect("a node binds its log ID before it starts a child");
         [
             (CONFIG_VARIABLE, config_path.into()),
             (NODE_VARIABLE, self.name.clone().into()),
             (DATA_DIRECTORY_VARIABLE, self.data_directory.clone().into()),
+            (LOG_ID_VARIABLE, log_id.to_string().into()),
         ]
     }
 
@@ -58,6 +62,9 @@ impl NodeContext {
             &get_variable(NODE_VARIABLE)?.to_string_lossy(),
             get_variable(DATA_DIRECTORY_VARIABLE)?.into(),
         )?;
+        let log_id = get_variable(LOG_ID_VARIABLE)?.to_string_lossy().parse();
+        let log_id = log_id.map_err(|_| ConfigError::MissingVariable(LOG_ID_VARIABLE))?;
+        context.config.bind_log_id(log_id)?;
         let placement_path = context.data_directory.join(NodeContext::PLACEMENT_NAME);
         context.config.follow_placement_file(&placement_path);
         Ok(context)

@@ -1,21 +1,27 @@
 //! Compares the connection time, round-trip time and throughput with and without TLS.
 
+use std::borrow::Cow;
 use std::time::{Duration, Instant};
 
-use lakeshared_net::{Connection, NetError, Service, bind_listener, serve_connections};
+use lakeshared_net::{
+    Connection, NetError, NodeCredentials, Service, bind_listener, serve_connections,
+};
 use serde_bytes::ByteBuf;
 
 const SERVICE: Service = Service {
     name: "sink",
     version: 1,
 };
-const SECRET: &str = "benchmark";
+const CREDENTIALS: NodeCredentials = NodeCredentials {
+    secret: Cow::Borrowed("benchmark"),
+    log_id: Some(1),
+};
 
 fn start_server(host: &str) -> std::io::Result<String> {
     let listener = bind_listener(&format!("{host}:0"))?;
     let address = listener.local_addr()?.to_string();
     std::thread::spawn(move || {
-        serve_connections(listener, SERVICE, SECRET, |mut connection| {
+        serve_connections(listener, SERVICE, &CREDENTIALS, |mut connection| {
             loop {
                 connection.receiver.receive::<ByteBuf>()?;
                 connection.sender.send(&())?;
@@ -40,7 +46,8 @@ fn main() -> Result<(), NetError> {
         ("TLS", start_server("127.0.0.2")?),
     ];
     for (name, address) in servers.iter().cycle().take(6) {
-        let connect = || Connection::connect(address, SERVICE, SECRET, Duration::from_secs(10));
+        let connect =
+            || Connection::connect(address, SERVICE, &CREDENTIALS, Duration::from_secs(10));
         let connect_time = measure_mean_time(200, || connect().map(drop))?;
         print!("{name:<9} connect {connect_time:>8.1?}");
         let mut connection = connect()?;

@@ -14,7 +14,7 @@ use crate::handshake::{
     ClientHandshake, MAX_HANDSHAKE_BYTES, negotiate_server_tls, run_server_handshake,
 };
 use crate::tls::{TlsReader, TlsSession, is_retryable};
-use crate::{NetError, Service};
+use crate::{NetError, NodeCredentials, Service};
 
 /// Encrypting in pieces keeps the ciphertext in the CPU cache, and bounds the time of the lock.
 const ENCRYPTION_CHUNK_BYTES: usize = 128 << 10;
@@ -30,10 +30,10 @@ impl Connection {
     pub fn connect(
         address: &str,
         service: Service,
-        secret: &str,
+        credentials: &NodeCredentials,
         timeout: Duration,
     ) -> Result<Connection, NetError> {
-        Connection::connect_with_preamble(address, &[], service, secret, timeout)
+        Connection::connect_with_preamble(address, &[], service, credentials, timeout)
     }
 
     /// Sends `preamble` before the handshake, for a server that shares its port with another
@@ -42,7 +42,7 @@ impl Connection {
         address: &str,
         preamble: &[u8],
         service: Service,
-        secret: &str,
+        credentials: &NodeCredentials,
         timeout: Duration,
     ) -> Result<Connection, NetError> {
         let mut stream = Err(io::Error::other(format!("{address} has no IP address")));
@@ -52,7 +52,7 @@ impl Connection {
         let mut stream = stream?;
         stream.set_nodelay(true)?;
         stream.write_all(preamble)?;
-        let mut handshake = ClientHandshake::start(stream, service, secret, timeout)?;
+        let mut handshake = ClientHandshake::start(stream, service, credentials, timeout)?;
         loop {
             if let Some(connection) = handshake.poll_connection()? {
                 return Ok(connection);
@@ -64,12 +64,12 @@ impl Connection {
     pub fn accept(
         stream: TcpStream,
         service: Service,
-        secret: &str,
+        credentials: &NodeCredentials,
     ) -> Result<Connection, NetError> {
         stream.set_nodelay(true)?;
-        let tls = negotiate_server_tls(&stream, secret)?;
+        let tls = negotiate_server_tls(&stream, &credentials.secret)?;
         let mut connection = Connection::new(Arc::new(stream), tls)?;
-        run_server_handshake(&mut connection, service, secret)?;
+        run_server_handshake(&mut connection, service, credentials)?;
         connection.lift_size_limit();
         Ok(connection)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use socket2::{Domain, Socket, Type};
 
 use crate::handshake::ClientHandshake;
-use crate::{Connection, NetError, Service};
+use crate::{Connection, NetError, NodeCredentials, Service};
 
 /// Yields an attempt on each IP address of a host.
 type Attempts = Box<dyn Iterator<Item = Result<ClientHandshake, NetError>> + Send>;
@@ -24,12 +24,13 @@ impl Connector {
     pub fn start(
         address: &str,
         service: Service,
-        secret: &str,
+        credentials: &NodeCredentials,
         timeout: Duration,
     ) -> Result<Connector, NetError> {
-        let secret = secret.to_owned();
-        let start_attempt =
-            move |address| ClientHandshake::start(open_stream(address)?, service, &secret, timeout);
+        let credentials = credentials.clone();
+        let start_attempt = move |address| {
+            ClientHandshake::start(open_stream(address)?, service, &credentials, timeout)
+        };
         let mut attempts: Attempts = Box::new(address.to_socket_addrs()?.map(start_attempt));
         let error = io::Error::other(format!("{address} has no IP address"));
         Ok(Connector {

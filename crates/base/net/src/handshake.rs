@@ -1,5 +1,6 @@
 //! The start of a connection: TLS where it is required, then mutual challenge-response
 //! authentication with the cluster secret, which is all that protects a loopback connection.
+//! Both ends then compare their log IDs, because clusters from one file share the secret.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsHandshake, TlsSession, is_retryable, requires_tls};
-use crate::{Connection, NetError, Service};
+use crate::{Connection, NetError, NodeCredentials, Service};
 
 /// The message size limit before the peer is authenticated.
 pub(crate) const MAX_HANDSHAKE_BYTES: usize = 1024;
@@ -34,10 +35,11 @@ pub(crate) struct ServerChallenge {
 pub(crate) struct ClientProof {
     nonce: Nonce,
     proof: [u8; 32],
+    log_id: Option<u64>,
 }
 
-/// `None` refuses the client.
-pub(crate) type ServerProof = Option<[u8; 32]>;
+/// The proof and the server's log ID. `None` refuses the client's secret.
+pub(crate) type ServerProof = Option<([u8; 32], Option<u64>)>;
 
 /// The result compares in constant time.
 fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {
@@ -47,6 +49,16 @@ fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blak
 
 pub(crate) fn build_secret_error() -> NetError {
     NetError::Handshake("the peer has a different cluster_secret".to_owned())
+}
+
+fn check_log_id(credentials: &NodeCredentials, peer_log_id: Option<u64>) -> Result<(), NetError> {
+    match credentials.log_id.zip(peer_log_id) {
+        Some((own_id, peer_id)) if own_id != peer_id => Err(NetError::Handshake(format!(
+            "the peer belongs to another cluster: its log ID is {peer_id:016x}, not \
+             {own_id:016x}; check object_store.prefix, and stop the nodes of earlier clusters"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn peek_byte(stream: &TcpStream, timeout: Duration) -> Result<u8, NetError> {
@@ -98,7 +110,7 @@ enum ClientStep {
 pub(crate) struct ClientHandshake {
     pub(crate) stream: Arc<TcpStream>,
     service: Service,
-    secret: String,
+    credentials: NodeCredentials,
     step: ClientStep,
     step_timeout: Duration,
     step_start_time: Instant,
@@ -108,14 +120,14 @@ impl ClientHandshake {
     pub(crate) fn start(
         stream: TcpStream,
         service: Service,
-        secret: &str,
+        credentials: &NodeCredentials,
         step_timeout: Duration,
     ) -> Result<ClientHandshake, NetError> {
         stream.set_read_timeout(Some(step_timeout))?;
         Ok(ClientHandshake {
             stream: Arc::new(stream),
             service,
-            secret: secret.to_owned(),
+            credentials: credentials.clone(),
             step: ClientStep::Greeting,
             step_timeout,
             step_start_time: Instant::now(),
@@ -144,7 +156,9 @@ impl ClientHandshake {
                 },
                 ClientStep::Proof(mut connection, expected_proof) => {
                     match connection.receiver.try_receive::<ServerProof>()? {
-                        Some(Some(proof)) if expected_proof == proof => {}
+                        Some(Some((proof, log_id))) if expected_proof == proof => {
+                            check_log_id(&self.credentials, log_id)?
+                        }
                         Some(_) => return Err(build_secret_error()),
                         None => break ClientStep::Proof(connection, expected_proof),
                     }
@@ -172,7 +186,7 @@ impl ClientHandshake {
         }
         if requires_tls(stream.peer_addr()?.ip()) {
             return Ok(Some(ClientStep::Tls(TlsHandshake::start_client(
-                &self.secret,
+                &self.credentials.secret,
             )?)));
         }
         stream.write_all(&[PLAINTEXT_MARKER])?;
@@ -193,9 +207,16 @@ impl ClientHandshake {
             )));
         }
         let nonce = rand::random();
-        let proof = compute_proof(&self.secret, "client", challenge.nonce, nonce).into();
-        connection.sender.send(&ClientProof { nonce, proof })?;
-        let expected_proof = compute_proof(&self.secret, "server", challenge.nonce, nonce);
+        let proof =
+            compute_proof(&self.credentials.secret, "client", challenge.nonce, nonce).into();
+        let log_id = self.credentials.log_id;
+        connection.sender.send(&ClientProof {
+            nonce,
+            proof,
+            log_id,
+        })?;
+        let expected_proof =
+            compute_proof(&self.credentials.secret, "server", challenge.nonce, nonce);
         Ok(ClientStep::Proof(connection, expected_proof))
     }
 }
@@ -203,9 +224,9 @@ impl ClientHandshake {
 pub(crate) fn run_server_handshake(
     connection: &mut Connection,
     service: Service,
-    secret: &str,
+    credentials: &NodeCredentials,
 ) -> Result<(), NetError> {
-    let nonce = rand::random();
+    let (secret, nonce) = (&credentials.secret, rand::random());
     connection.sender.send(&ServerChallenge {
         service_name: service.name.to_owned(),
         service_version: service.version,
@@ -213,8 +234,9 @@ pub(crate) fn run_server_handshake(
     })?;
     let client: ClientProof = connection.receiver.receive_within(SERVER_TIMEOUT)?;
     let is_valid = compute_proof(secret, "client", nonce, client.nonce) == client.proof;
-    let proof: ServerProof =
-        is_valid.then(|| compute_proof(secret, "server", nonce, client.nonce).into());
+    let proof = compute_proof(secret, "server", nonce, client.nonce).into();
+    let proof: ServerProof = is_valid.then_some((proof, credentials.log_id));
     connection.sender.send(&proof)?;
-    is_valid.then_some(()).ok_or_else(build_secret_error)
+    is_valid.then_some(()).ok_or_else(build_secret_error)?;
+    check_log_id(credentials, client.log_id)
 }

@@ -18,7 +18,7 @@ pub use certificate::{CertificateAuthority, Identity};
 pub use connection::{Connection, Receiver, Sender};
 pub use connector::Connector;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
-pub use lakeshared_types::Service;
+pub use lakeshared_types::{NodeCredentials, Service};
 pub use server::{bind_listener, serve_connections};
 pub use tls::{build_crypto_provider, is_tls_host};
 

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Connection, NetError, Service};
+use crate::{Connection, NetError, NodeCredentials, Service};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -19,18 +19,18 @@ pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
 pub fn serve_connections(
     listener: TcpListener,
     service: Service,
-    secret: &str,
+    credentials: &NodeCredentials,
     handle_connection: impl Fn(Connection) -> Result<(), NetError> + Send + Sync + 'static,
 ) -> ! {
-    let shared = Arc::new((secret.to_owned(), handle_connection));
+    let shared = Arc::new((credentials.clone(), handle_connection));
     loop {
         let shared = shared.clone();
         let spawn_result = listener.accept().and_then(|(stream, peer)| {
             std::thread::Builder::new()
                 .name(format!("{}-client", service.name))
                 .spawn(move || {
-                    let (secret, handle_connection) = &*shared;
-                    let connection = Connection::accept(stream, service, secret);
+                    let (credentials, handle_connection) = &*shared;
+                    let connection = Connection::accept(stream, service, credentials);
                     // A client with an event loop can become idle during its handshake.
                     if matches!(connection, Err(NetError::Timeout)) {
                         return;

@@ -1,15 +1,25 @@
 //! Connections with and without TLS.
 
+use std::borrow::Cow;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use lakeshared_net::{Connection, Connector, NetError, Service, bind_listener, serve_connections};
+use lakeshared_net::{
+    Connection, Connector, NetError, NodeCredentials, Service, bind_listener, serve_connections,
+};
 
 const PLAINTEXT_HOST: &str = "127.0.0.1";
 const TLS_HOST: &str = "127.0.0.2";
-const SECRET: &str = "right";
+const CREDENTIALS: NodeCredentials = NodeCredentials {
+    secret: Cow::Borrowed("right"),
+    log_id: Some(1),
+};
+const WRONG_SECRET: NodeCredentials = NodeCredentials {
+    secret: Cow::Borrowed("wrong"),
+    log_id: Some(1),
+};
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ECHO: Service = Service {
     name: "echo",
@@ -25,7 +35,7 @@ fn listen_on(host: &str) -> (TcpListener, String) {
 fn start_echo_server(host: &str) -> String {
     let (listener, address) = listen_on(host);
     std::thread::spawn(move || {
-        serve_connections(listener, ECHO, SECRET, |mut connection| {
+        serve_connections(listener, ECHO, &CREDENTIALS, |mut connection| {
             loop {
                 let message: String = connection.receiver.receive()?;
                 connection.sender.send(&message)?;
@@ -65,13 +75,13 @@ fn build_messages() -> Vec<String> {
 fn server_requires_matching_secret_and_version() {
     for host in [PLAINTEXT_HOST, TLS_HOST] {
         let address = start_echo_server(host);
-        let get_error = |service, secret| {
-            let result = Connection::connect(&address, service, secret, TIMEOUT);
+        let get_error = |service, credentials: &NodeCredentials| {
+            let result = Connection::connect(&address, service, credentials, TIMEOUT);
             result.err().unwrap().to_string()
         };
-        assert!(get_error(ECHO, "wrong").contains("different cluster_secret"));
+        assert!(get_error(ECHO, &WRONG_SECRET).contains("different cluster_secret"));
         let newer_service = Service { version: 2, ..ECHO };
-        assert!(get_error(newer_service, SECRET).contains("echo version 1"));
+        assert!(get_error(newer_service, &CREDENTIALS).contains("echo version 1"));
     }
 }
 
@@ -81,7 +91,7 @@ fn halves_work_concurrently_on_two_threads() {
         let Connection {
             mut sender,
             mut receiver,
-        } = Connection::connect(&start_echo_server(host), ECHO, SECRET, TIMEOUT).unwrap();
+        } = Connection::connect(&start_echo_server(host), ECHO, &CREDENTIALS, TIMEOUT).unwrap();
         std::thread::spawn(move || {
             for message in build_messages() {
                 sender.send(&message).unwrap();
@@ -97,7 +107,7 @@ fn halves_work_concurrently_on_two_threads() {
 fn nonblocking_connection_delivers_more_than_the_socket_buffers() {
     for host in [PLAINTEXT_HOST, TLS_HOST] {
         let address = start_echo_server(host);
-        let mut connection = Connection::connect(&address, ECHO, SECRET, TIMEOUT).unwrap();
+        let mut connection = Connection::connect(&address, ECHO, &CREDENTIALS, TIMEOUT).unwrap();
         connection.set_nonblocking().unwrap();
         let messages = build_messages();
         for message in &messages {
@@ -117,7 +127,7 @@ fn nonblocking_connection_delivers_more_than_the_socket_buffers() {
 fn payload_is_readable_on_the_wire_only_on_loopback() {
     for (host, is_readable) in [(PLAINTEXT_HOST, true), (TLS_HOST, false)] {
         let (address, chunks) = start_proxy(host, &start_echo_server(host));
-        let mut connection = Connection::connect(&address, ECHO, SECRET, TIMEOUT).unwrap();
+        let mut connection = Connection::connect(&address, ECHO, &CREDENTIALS, TIMEOUT).unwrap();
         connection.sender.send(&"loan balance").unwrap();
         connection.receiver.receive::<String>().unwrap();
         let traffic: Vec<u8> = chunks.try_iter().flatten().collect();
@@ -129,7 +139,7 @@ fn payload_is_readable_on_the_wire_only_on_loopback() {
 #[test]
 fn server_refuses_plaintext_off_loopback() {
     let (address, _chunks) = start_proxy(PLAINTEXT_HOST, &start_echo_server(TLS_HOST));
-    let result = Connection::connect(&address, ECHO, SECRET, TIMEOUT);
+    let result = Connection::connect(&address, ECHO, &CREDENTIALS, TIMEOUT);
     assert!(matches!(result, Err(NetError::Closed | NetError::Io(_))));
 }
 
@@ -137,7 +147,7 @@ fn server_refuses_plaintext_off_loopback() {
 fn handshake_with_a_silent_server_times_out() {
     for host in [PLAINTEXT_HOST, TLS_HOST] {
         let (_listener, address) = listen_on(host);
-        let result = Connection::connect(&address, ECHO, SECRET, Duration::from_millis(200));
+        let result = Connection::connect(&address, ECHO, &CREDENTIALS, Duration::from_millis(200));
         assert!(matches!(result, Err(NetError::Timeout)));
     }
 }
@@ -150,14 +160,17 @@ fn server_that_reads_ahead_of_a_preamble_loses_no_handshake_bytes() {
             let mut stream = listener.accept().unwrap().0;
             std::thread::sleep(Duration::from_millis(100));
             assert_eq!(stream.read(&mut [0; 4096]).unwrap(), 1);
-            Connection::accept(stream, ECHO, SECRET)
+            Connection::accept(stream, ECHO, &CREDENTIALS)
         });
-        Connection::connect_with_preamble(&address, &[7], ECHO, SECRET, TIMEOUT).unwrap();
+        Connection::connect_with_preamble(&address, &[7], ECHO, &CREDENTIALS, TIMEOUT).unwrap();
     }
 }
 
-fn connect_without_blocking(address: &str, secret: &str) -> Result<Connection, NetError> {
-    let mut connector = Connector::start(address, ECHO, secret, TIMEOUT)?;
+fn connect_without_blocking(
+    address: &str,
+    credentials: &NodeCredentials,
+) -> Result<Connection, NetError> {
+    let mut connector = Connector::start(address, ECHO, credentials, TIMEOUT)?;
     loop {
         match connector.poll_connection()? {
             Some(connection) => return Ok(connection),
@@ -170,12 +183,12 @@ fn connect_without_blocking(address: &str, secret: &str) -> Result<Connection, N
 fn connector_authenticates_and_reports_failures() {
     for host in [PLAINTEXT_HOST, TLS_HOST] {
         let address = start_echo_server(host);
-        let mut connection = connect_without_blocking(&address, SECRET).unwrap();
+        let mut connection = connect_without_blocking(&address, &CREDENTIALS).unwrap();
         let message = "x".repeat(4096);
         connection.sender.send(&message).unwrap();
         let response = connection.receiver.receive_within::<String>(TIMEOUT);
         assert_eq!(response.unwrap(), message);
-        let result = connect_without_blocking(&address, "wrong");
+        let result = connect_without_blocking(&address, &WRONG_SECRET);
         assert!(matches!(result, Err(NetError::Handshake(_))));
     }
 }
@@ -183,14 +196,37 @@ fn connector_authenticates_and_reports_failures() {
 #[test]
 fn connector_returns_while_the_server_is_silent() {
     let (_listener, address) = listen_on(TLS_HOST);
-    let mut connector = Connector::start(&address, ECHO, SECRET, TIMEOUT).unwrap();
+    let mut connector = Connector::start(&address, ECHO, &CREDENTIALS, TIMEOUT).unwrap();
     assert!(matches!(connector.poll_connection(), Ok(None)));
 
     let timeout = Duration::from_millis(1);
-    let mut connector = Connector::start(&address, ECHO, SECRET, timeout).unwrap();
+    let mut connector = Connector::start(&address, ECHO, &CREDENTIALS, timeout).unwrap();
     std::thread::sleep(timeout);
     assert!(matches!(
         connector.poll_connection(),
         Err(NetError::Timeout)
     ));
+}
+
+#[test]
+fn both_ends_refuse_another_log_id() {
+    for (log_id, is_accepted) in [(Some(1), true), (None, true), (Some(2), false)] {
+        let listener = bind_listener("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = move || Connection::accept(listener.accept().unwrap().0, ECHO, &CREDENTIALS);
+        let server = std::thread::spawn(accept);
+        let credentials = NodeCredentials {
+            log_id,
+            ..CREDENTIALS
+        };
+        let client_result = Connection::connect(&address, ECHO, &credentials, TIMEOUT);
+        for result in [client_result, server.join().unwrap()] {
+            assert_eq!(result.is_ok(), is_accepted);
+            assert!(
+                result
+                    .err()
+                    .is_none_or(|error| error.to_string().contains("another cluster"))
+            );
+        }
+    }
 }

@@ -1,11 +1,14 @@
 //! Calls between a client and a server in this process.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakeshared_net::{Connection, NetError, Service, bind_listener, serve_connections};
+use lakeshared_net::{
+    Connection, NetError, NodeCredentials, Service, bind_listener, serve_connections,
+};
 use lakeshared_rpc::{Client, Responder, serve_calls};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +16,10 @@ const SERVICE: Service = Service {
     name: "test",
     version: 1,
 };
-const SECRET: &str = "secret";
+const CREDENTIALS: NodeCredentials = NodeCredentials {
+    secret: Cow::Borrowed("secret"),
+    log_id: Some(1),
+};
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
@@ -52,8 +58,8 @@ async fn connect_client(
 ) -> Client {
     let listener = bind_listener("127.0.0.2:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    std::thread::spawn(move || serve_connections(listener, SERVICE, SECRET, serve));
-    let connection = Connection::connect(&address, SERVICE, SECRET, TIMEOUT).unwrap();
+    std::thread::spawn(move || serve_connections(listener, SERVICE, &CREDENTIALS, serve));
+    let connection = Connection::connect(&address, SERVICE, &CREDENTIALS, TIMEOUT).unwrap();
     Client::start(connection, silence_timeout).await.unwrap()
 }
 

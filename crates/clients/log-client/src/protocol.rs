@@ -138,8 +138,8 @@ pub fn open_session(
     purpose: Purpose,
     timeout: Duration,
 ) -> Result<Connection, NetError> {
-    let (address, secret) = (node.resolve_address(config), &config.cluster_secret.0);
-    let mut connection = Connection::connect(address, LOG_SERVICE, secret, timeout)?;
+    let (address, credentials) = (node.resolve_address(config), &config.get_credentials());
+    let mut connection = Connection::connect(address, LOG_SERVICE, credentials, timeout)?;
     let node_name = node.name.clone();
     connection.sender.send(&Hello { node_name, purpose })?;
     Ok(connection)

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, Instant};
 
-use lakeshared_config::{ClusterConfig, NodeConfig, Secret};
-use lakeshared_net::{Connection, Connector, NetError};
+use lakeshared_config::{ClusterConfig, NodeConfig};
+use lakeshared_net::{Connection, Connector, NetError, NodeCredentials};
 use lakeshared_types::failover::{Backoff, NodeHealth, RESPONSE_TIMEOUT};
 
 use crate::{RequestFrame, ResponseFrame, STORAGE_SERVICE};
@@ -23,7 +23,7 @@ enum State {
 pub(crate) struct Link {
     pub(crate) name: String,
     pub(crate) address: String,
-    secret: Secret,
+    credentials: NodeCredentials,
     pub(crate) hedge_delay: Duration,
     state: State,
     /// Counts closed connections. A request sent in an earlier epoch is lost.
@@ -45,7 +45,7 @@ impl Link {
         Link {
             name: node.name.clone(),
             address: node.address.clone(),
-            secret: config.cluster_secret.clone(),
+            credentials: config.get_credentials(),
             hedge_delay: config.storage.hedge_delay,
             state: State::Closed,
             epoch: 0,
@@ -76,8 +76,13 @@ impl Link {
     pub(crate) fn ensure_connection(&mut self, now: Instant) -> bool {
         if matches!(self.state, State::Closed) && now >= self.connect_time {
             self.connect_time = now;
-            let secret = &self.secret.0;
-            match Connector::start(&self.address, STORAGE_SERVICE, secret, RESPONSE_TIMEOUT) {
+            let credentials = &self.credentials;
+            match Connector::start(
+                &self.address,
+                STORAGE_SERVICE,
+                credentials,
+                RESPONSE_TIMEOUT,
+            ) {
                 Ok(connector) => self.state = State::Connecting(Box::new(connector), Vec::new()),
                 Err(error) => self.record_failure(error),
             }

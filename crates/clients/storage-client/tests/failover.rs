@@ -1,19 +1,23 @@
 //! The client against scripted storage nodes.
 
+use std::borrow::Cow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeConfig, ObjectStoreConfig, Placement, Role, Secret};
-use lakeshared_net::{Connection, NetError, bind_listener, serve_connections};
+use lakeshared_net::{Connection, NetError, NodeCredentials, bind_listener, serve_connections};
 use lakeshared_storage_client::{
     ClientError, ProgressMonitor, ReadPosition, Request, RequestFrame, Response, ResponseFrame,
     STORAGE_SERVICE, ShardProgress, StorageClient, StorageError,
 };
 use lakeshared_types::{Fork, Lsn, PAGE_SIZE, PageId, RelationId, ShardId};
 
-const SECRET: &str = "secret";
+const CREDENTIALS: NodeCredentials = NodeCredentials {
+    secret: Cow::Borrowed("secret"),
+    log_id: Some(1),
+};
 
 enum Behavior {
     Answer,
@@ -68,7 +72,7 @@ fn start_node(get_behavior: impl Fn() -> Behavior + Send + Sync + 'static) -> St
         connection.sender.send(&ResponseFrame { id, result })?;
     };
     std::thread::spawn(move || {
-        serve_connections(listener, STORAGE_SERVICE, SECRET, handle_connection)
+        serve_connections(listener, STORAGE_SERVICE, &CREDENTIALS, handle_connection)
     });
     address
 }
@@ -87,7 +91,7 @@ fn build_config(addresses: &[String]) -> ClusterConfig {
         secret_access_key: Secret(String::new()),
         use_instance_role: false,
     };
-    let mut config = ClusterConfig::new(Secret(SECRET.to_owned()), unused_store);
+    let mut config = ClusterConfig::new(Secret(CREDENTIALS.secret.into_owned()), unused_store);
     config.shard_map.blocks_per_stripe = 16;
     config.storage.hedge_delay = Duration::from_millis(20);
     for (index, address) in addresses.iter().enumerate() {

@@ -99,9 +99,13 @@ fn send_request(
         Some(result) => return result,
     }
     // The backend cannot be cancelled while it connects.
-    let (address, secret) = (&node.config.address, &get_cluster().cluster_secret.0);
-    let connection =
-        Connection::connect(address, SCAN_SERVICE, secret, timeout.min(RESPONSE_TIMEOUT))?;
+    let (address, credentials) = (&node.config.address, &get_cluster().get_credentials());
+    let connection = Connection::connect(
+        address,
+        SCAN_SERVICE,
+        credentials,
+        timeout.min(RESPONSE_TIMEOUT),
+    )?;
     connection.sender.set_write_timeout(LAST_RESORT_TIMEOUT)?;
     send_on(connection, true)
 }
@@ -119,8 +123,8 @@ fn connect_to_other_nodes(busy: &NodeConnection) {
         nodes.truncate(MAX_IDLE_CONNECTION_COUNT.saturating_sub(connections.len() + 1));
     });
     let start_attempt = |node: ScanNode| {
-        let (address, secret) = (&node.config.address, &get_cluster().cluster_secret.0);
-        let connector = Connector::start(address, SCAN_SERVICE, secret, RESPONSE_TIMEOUT);
+        let (address, credentials) = (&node.config.address, &get_cluster().get_credentials());
+        let connector = Connector::start(address, SCAN_SERVICE, credentials, RESPONSE_TIMEOUT);
         Some((node, connector.ok()?))
     };
     let mut attempts = Vec::from_iter(nodes.into_iter().filter_map(start_attempt));

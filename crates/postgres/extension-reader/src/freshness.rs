@@ -118,7 +118,7 @@ fn answer_requests_from(shared: &Shared, writer: &NodeConfig) -> Result<(), NetE
         &writer.address,
         &PREAMBLE,
         FRESHNESS_SERVICE,
-        &shared.node.config.cluster_secret.0,
+        &shared.node.config.get_credentials(),
         WRITER_TIMEOUT,
     )?;
     loop {

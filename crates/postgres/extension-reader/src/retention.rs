@@ -85,8 +85,9 @@ fn renew_hold(shared: &Shared, scan_node: &NodeConfig) {
 
 /// Returns when `scan_node` has left the placement.
 fn send_holds(shared: &Shared, scan_node: &NodeConfig) -> Result<(), NetError> {
-    let (address, secret) = (&scan_node.address, &shared.node.config.cluster_secret.0);
-    let mut connection = Connection::connect(address, SCAN_SERVICE, secret, SCAN_NODE_TIMEOUT)?;
+    let (address, credentials) = (&scan_node.address, &shared.node.config.get_credentials());
+    let mut connection =
+        Connection::connect(address, SCAN_SERVICE, credentials, SCAN_NODE_TIMEOUT)?;
     connection.sender.set_write_timeout(SCAN_NODE_TIMEOUT)?;
     let config = &shared.node.config;
     while config.get_placement().list_all_nodes().contains(&scan_node) {

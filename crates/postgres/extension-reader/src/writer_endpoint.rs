@@ -18,7 +18,7 @@ use crate::ffi;
 
 pub(crate) const FRESHNESS_SERVICE: Service = Service {
     name: "freshness",
-    version: 1,
+    version: 2,
 };
 /// The packet's length and `LIBRARY_REQUEST_CODE`.
 pub(crate) const PREAMBLE: [u8; 8] = (8 << 32 | 1234 << 16 | 7001_u64).to_be_bytes();
@@ -43,7 +43,7 @@ fn answer_requests(socket: BorrowedFd) -> Result<(), NetError> {
     let stream = TcpStream::from(socket.try_clone_to_owned()?);
     stream.set_nonblocking(false)?;
     let config = &NODE.get().expect("the hook is installed").config;
-    let mut connection = Connection::accept(stream, FRESHNESS_SERVICE, &config.cluster_secret.0)?;
+    let mut connection = Connection::accept(stream, FRESHNESS_SERVICE, &config.get_credentials())?;
     loop {
         let request = connection
             .receiver

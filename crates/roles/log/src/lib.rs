@@ -49,8 +49,8 @@ pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
     node.start_thread("repair", |node| repair::run_repair(&node))?;
     node.start_thread("trimming", |node| trimming::run_trimming(&node))?;
     node.start_thread("listener", |node| {
-        let secret = node.config.cluster_secret.0.clone();
-        lakeshared_net::serve_connections(listener, LOG_SERVICE, &secret, move |connection| {
+        let credentials = node.config.get_credentials();
+        lakeshared_net::serve_connections(listener, LOG_SERVICE, &credentials, move |connection| {
             session::serve_session(&node, connection)
         })
     })?;
@@ -85,6 +85,7 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         }
         std::thread::sleep(START_RETRY_DELAY);
     };
+    config.bind_log_id(record.log_id)?;
     let disk = DiskLog::open(directory, record.log_id, record.start_lsn, &config.log)
         .with_context(|| format!("cannot open the log in {}", directory.display()))?;
     let start = AcceptorStart {

@@ -80,9 +80,9 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
     let watcher = node.clone();
     spawn_thread("peer-watcher".to_owned(), move || watch_peers(&watcher));
     let server = node.clone();
-    let secret = config.cluster_secret.0.clone();
+    let credentials = config.get_credentials();
     spawn_thread("storage-accept".to_owned(), move || {
-        serve_connections(listener, STORAGE_SERVICE, &secret, move |connection| {
+        serve_connections(listener, STORAGE_SERVICE, &credentials, move |connection| {
             serve_client(&server, connection)
         })
     });

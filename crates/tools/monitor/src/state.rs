@@ -86,8 +86,9 @@ fn fetch_shard_statuses(
 }
 
 fn fetch_scan_status(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Result<ScanNodeStatus> {
-    let secret = &config.cluster_secret.0;
-    let mut connection = Connection::connect(&node.address, SCAN_SERVICE, secret, REQUEST_TIMEOUT)?;
+    let credentials = &config.get_credentials();
+    let mut connection =
+        Connection::connect(&node.address, SCAN_SERVICE, credentials, REQUEST_TIMEOUT)?;
     connection.sender.send(&ScanRequest::GetStatus)?;
     let status = connection.receiver.poll_message(REQUEST_TIMEOUT)?;
     status.with_context(|| format!("the node did not answer within {REQUEST_TIMEOUT:?}"))

@@ -158,12 +158,12 @@ impl QueryServer {
     }
 
     pub fn serve(self, listener: TcpListener) -> anyhow::Result<()> {
-        let secret = self.node.config.cluster_secret.clone();
+        let credentials = self.node.config.get_credentials();
         let server = Arc::new(self);
         let warmed_server = server.clone();
         let builder = std::thread::Builder::new().name("scan-warming".to_owned());
         builder.spawn(move || warmed_server.run_warming())?;
-        lakeshared_net::serve_connections(listener, SCAN_SERVICE, &secret.0, move |connection| {
+        lakeshared_net::serve_connections(listener, SCAN_SERVICE, &credentials, move |connection| {
             session::serve_connection(&server, connection)
         })
     }

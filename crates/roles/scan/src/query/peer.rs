@@ -5,9 +5,9 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use lakeshared_config::{NodeConfig, NodeContext, Placement, Role, Secret};
+use lakeshared_config::{NodeConfig, NodeContext, Placement, Role};
 use lakeshared_engine::PoolLoad;
-use lakeshared_net::{Connection, NetError};
+use lakeshared_net::{Connection, NetError, NodeCredentials};
 use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
 use lakeshared_rpc::{Call, Client};
 use lakeshared_types::failover::{HEARTBEAT_INTERVAL, MAX_SILENCE, NodeHealth, RESPONSE_TIMEOUT};
@@ -27,7 +27,7 @@ const MAX_POLLS_PER_INTERVAL: usize = 8;
 
 pub struct PeerPool {
     local_name: String,
-    secret: Secret,
+    credentials: NodeCredentials,
     runtime: Runtime,
     peers: Mutex<HashMap<String, Arc<Peer>>>,
 }
@@ -35,7 +35,7 @@ pub struct PeerPool {
 pub struct Peer {
     pub node: NodeConfig,
     pub health: NodeHealth,
-    secret: Secret,
+    credentials: NodeCredentials,
     client: Mutex<Option<Client>>,
     /// Held while connecting.
     connect_lock: tokio::sync::Mutex<()>,
@@ -54,7 +54,7 @@ impl PeerPool {
             .build()?;
         Ok(PeerPool {
             local_name: node.name.clone(),
-            secret: node.config.cluster_secret.clone(),
+            credentials: node.config.get_credentials(),
             runtime,
             peers: Mutex::default(),
         })
@@ -83,7 +83,7 @@ impl PeerPool {
         let mut peers = self.peers.lock();
         peers.retain(|_, peer| nodes.contains(&&peer.node));
         let get_peer = |node: &NodeConfig| {
-            let create_peer = || Arc::new(Peer::new(node, &self.secret));
+            let create_peer = || Arc::new(Peer::new(node, &self.credentials));
             (peers.entry(node.name.clone()).or_insert_with(create_peer)).clone()
         };
         nodes.into_iter().map(get_peer).collect()
@@ -91,11 +91,11 @@ impl PeerPool {
 }
 
 impl Peer {
-    fn new(node: &NodeConfig, secret: &Secret) -> Peer {
+    fn new(node: &NodeConfig, credentials: &NodeCredentials) -> Peer {
         Peer {
             node: node.clone(),
             health: NodeHealth::default(),
-            secret: secret.clone(),
+            credentials: credentials.clone(),
             client: Mutex::default(),
             connect_lock: tokio::sync::Mutex::default(),
             load: Mutex::default(),
@@ -147,10 +147,10 @@ impl Peer {
         if let Some(client) = self.find_client() {
             return Ok(client);
         }
-        let (address, secret) = (self.node.address.clone(), self.secret.clone());
+        let (address, credentials) = (self.node.address.clone(), self.credentials.clone());
         let mut handshake = tokio::task::spawn_blocking(move || {
             let mut connection =
-                Connection::connect(&address, SCAN_SERVICE, &secret.0, RESPONSE_TIMEOUT)?;
+                Connection::connect(&address, SCAN_SERVICE, &credentials, RESPONSE_TIMEOUT)?;
             connection
                 .sender
                 .send(&ScanRequest::Multiplex)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, Record, RetryPolicy, Versioned};
 use lakeshared_config::{ClusterConfig, Placement};
+use lakeshared_log_client::LogRecord;
 use lakeshared_types::ShardMap;
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +55,8 @@ impl ClusterRecord {
         Ok(result?)
     }
 
-    /// Returns the record of the complete cluster that `config` describes.
+    /// Returns the record of the complete cluster that `config` describes, and binds `config` to
+    /// its log.
     pub fn read(bucket: &Bucket, config: &ClusterConfig) -> anyhow::Result<Versioned<Self>> {
         let record = ClusterRecord::find(bucket)?.context(
             "it holds no cluster; check object_store.prefix, or run `lakeshared create`",
@@ -71,6 +73,7 @@ impl ClusterRecord {
             shard_map.shard_count,
             shard_map.blocks_per_stripe
         );
+        config.bind_log_id(LogRecord::read(bucket)?.log_id)?;
         Ok(record)
     }
 

@@ -76,11 +76,13 @@ fn poll_placement(bucket: &Bucket, config: &ClusterConfig, mut version: RecordVe
         std::thread::sleep(POLL_INTERVAL);
         match bucket.poll_record::<ClusterRecord>(RECORD_NAME, &version) {
             Ok(RecordUpdate::Unchanged) => {}
-            Ok(RecordUpdate::Changed(record)) => {
-                if let Err(error) = record.value.check_cluster_id(config) {
+            Ok(RecordUpdate::Changed(_)) => {
+                // The change can be the creation of another cluster with the same `cluster_id`.
+                let result = retry_while_unavailable(|| ClusterRecord::read(bucket, config));
+                let record = result.unwrap_or_else(|error| {
                     tracing::error!("{}: {error:#}", describe_bucket(config));
                     std::process::exit(1);
-                }
+                });
                 let placement = record.value.placement;
                 let (generation, phase) =
                     (placement.get_generation(), placement.get_change_phase());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeConfig, NodeContext, Role, Secret, TestStoreSettings};
 use lakeshared_lake::{Manifest, ShardOwner, create_manifest};
-use lakeshared_log_client::{NodeStatus, fetch_node_status};
+use lakeshared_log_client::{LogRecord, NodeStatus, fetch_node_status};
 use lakeshared_test_store::TestStore;
 use lakeshared_types::{Lsn, ShardId};
 use nix::sys::signal::{Signal, kill};
@@ -68,6 +68,8 @@ impl Cluster {
         )
         .unwrap();
         lakeshared_log::create_log(&cluster.config, ORIGIN_LSN).unwrap();
+        let log_id = LogRecord::read(&cluster.open_bucket()).unwrap().log_id;
+        cluster.config.bind_log_id(log_id).unwrap();
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
     }
