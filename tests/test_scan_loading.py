@@ -122,3 +122,17 @@ def test_first_scan_of_many_partitions_loads_them_together(
         rows = connection.execute("SELECT sum(id) FROM events").fetchall()
     assert rows == [(sum(range(partition_count)),)]
     assert cluster.read_log("scan1").count("loaded tables") <= 10
+
+
+@pytest.mark.parametrize("row_count", [0, 1000])
+def test_node_starts_from_a_manifest_between_creation_and_first_write(start_cluster, row_count):
+    cluster = start_cluster("--scan-nodes=1", "--config=storage.flush_interval=1h")
+    with cluster.connect() as connection, connection.transaction():
+        connection.execute("CREATE TABLE dealers (id int)")
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        cluster.flush()
+        connection.execute("INSERT INTO dealers SELECT generate_series(1, %s::int)", [row_count])
+    cluster.kill_nodes("scan1")
+    cluster.start()
+    with cluster.connect(columnar="require") as connection:
+        assert connection.execute("SELECT count(*) FROM dealers").fetchone() == (row_count,)

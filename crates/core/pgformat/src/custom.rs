@@ -25,6 +25,8 @@ pub const INFO_EXTEND: u8 = 0x20;
 pub const INFO_FILE: u8 = 0x30;
 /// The main data is a [`SlotChange`].
 pub const INFO_SLOT: u8 = 0x40;
+/// Like [`INFO_DESCRIPTOR`], for a table that has no page and whose creation has not committed.
+pub const INFO_INITIAL_DESCRIPTOR: u8 = 0x50;
 
 /// The ID of the record-header item that holds [`CommandIds`].
 pub const COMMAND_IDS_BLOCK_ID: u8 = 251;

@@ -132,9 +132,10 @@ impl Record<'_> {
             (ResourceManager::Storage, storage::TRUNCATE) => {
                 Event::Truncate(Truncation::parse(self.main_data)?)
             }
-            (ResourceManager::Lakeshared, custom::INFO_DESCRIPTOR) => {
-                Event::Descriptor(custom::decode_descriptor(self.main_data)?)
-            }
+            (
+                ResourceManager::Lakeshared,
+                custom::INFO_DESCRIPTOR | custom::INFO_INITIAL_DESCRIPTOR,
+            ) => Event::Descriptor(custom::decode_descriptor(self.main_data)?),
             (ResourceManager::Lakeshared, custom::INFO_EXTEND) => {
                 let (fork, block_count) = custom::decode_extend(self.main_data)?;
                 Event::Extend { fork, block_count }

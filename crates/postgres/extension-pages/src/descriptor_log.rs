@@ -66,8 +66,22 @@ unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: Rel
         return;
     }
     // SAFETY: the caller passes an open, locked relation.
-    let fingerprint = ensure_logged(&unsafe { build_descriptor(relation, relation_id) });
+    let fingerprint = unsafe {
+        let descriptor = build_descriptor(relation, relation_id);
+        ensure_logged(&descriptor, || is_new_and_empty(relation, relation_id))
+    };
     FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.insert(oid, fingerprint));
+}
+
+/// Returns whether this transaction created the storage `relation_id`, and has added no page.
+unsafe fn is_new_and_empty(relation: pg_sys::Relation, relation_id: RelationId) -> bool {
+    // SAFETY: the caller passes an open, locked relation.
+    unsafe {
+        ((*relation).rd_createSubid != 0 || (*relation).rd_firstRelfilelocatorSubid != 0)
+            && to_relation_id((*relation).rd_locator) == relation_id
+            && pg_sys::RelationGetNumberOfBlocksInFork(relation, pg_sys::ForkNumber::MAIN_FORKNUM)
+                == 0
+    }
 }
 
 fn is_logged(relation: RelationId, fingerprint: u64) -> bool {
@@ -76,7 +90,7 @@ fn is_logged(relation: RelationId, fingerprint: u64) -> bool {
 }
 
 /// Returns the fingerprint, which covers the relation ID and is never 0.
-fn ensure_logged(descriptor: &TableDescriptor) -> u64 {
+fn ensure_logged(descriptor: &TableDescriptor, is_initial: impl FnOnce() -> bool) -> u64 {
     let data = encode_descriptor(descriptor);
     let hash = blake3::hash(&data);
     let hash_prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
@@ -84,7 +98,7 @@ fn ensure_logged(descriptor: &TableDescriptor) -> u64 {
     let relation = descriptor.relation;
     if !is_logged(relation, fingerprint) {
         // The record comes first, so that it precedes the tuples of any backend that sees the entry.
-        wal::log_descriptor(&data);
+        wal::log_descriptor(&data, is_initial());
         let cache = &get_shared_state().relations;
         cache.set_value(relation, Property::DescriptorFingerprint, fingerprint);
     }
@@ -117,7 +131,7 @@ pub unsafe extern "C-unwind" fn finish_relation_copy(
     let descriptor = storage::call_shard(ShardId(0), lsn, subject, build_request, extract);
     if let Some(mut descriptor) = descriptor {
         descriptor.relation = destination;
-        ensure_logged(&descriptor);
+        ensure_logged(&descriptor, || false);
     }
 }
 

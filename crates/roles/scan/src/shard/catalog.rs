@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use lakeshared_pgformat::custom::INFO_INITIAL_DESCRIPTOR;
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_pgformat::{BlockChange, ByteReader, Event, FormatError, TransactionEnd};
 use lakeshared_plan::ScanError;
@@ -147,6 +148,12 @@ impl Catalog {
 
     pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), FormatError> {
         if let Some(event) = record.decode_event()? {
+            // A manifest lists a table only from its descriptor on. A catalog that started from one
+            // just before that has missed the creation of the fork.
+            if let (Event::Descriptor(descriptor), INFO_INITIAL_DESCRIPTOR) = (&event, record.info)
+            {
+                self.record_creation(descriptor.relation, record.end_lsn);
+            }
             self.apply_event(event, record.end_lsn);
         } else if (record.resource_manager, record.info)
             == (ResourceManager::Standby, RUNNING_TRANSACTIONS_INFO)
@@ -220,9 +227,7 @@ impl Catalog {
                 self.drop_relations(&end);
             }
             Event::CreateFork(fork) if fork.fork == Fork::Main => {
-                self.relations
-                    .entry(fork.relation)
-                    .or_insert(Relation::Empty { creation_lsn: lsn });
+                self.record_creation(fork.relation, lsn);
             }
             Event::Truncate(truncation) => {
                 let table = self.get_table(truncation.relation);
@@ -248,6 +253,11 @@ impl Catalog {
             | Event::CreateDatabase { .. }
             | Event::Extend { .. } => {}
         }
+    }
+
+    fn record_creation(&mut self, relation: RelationId, creation_lsn: Lsn) {
+        let entry = self.relations.entry(relation);
+        entry.or_insert(Relation::Empty { creation_lsn });
     }
 
     fn apply_descriptor(&mut self, descriptor: TableDescriptor, lsn: Lsn) {
