@@ -18,6 +18,14 @@ def list_postgres_pids(cluster: Cluster, name: str) -> list[int]:
     return list_process_tree(node_pid)[1:]
 
 
+def find_streamer_pid(cluster: Cluster, name: str) -> int:
+    for pid in list_postgres_pids(cluster, name):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            if b"streamer" in Path(f"/proc/{pid}/cmdline").read_bytes():
+                return pid
+    raise LookupError(f"{name} has no WAL streamer")
+
+
 def are_threads_stopped(pid: int) -> bool:
     states = []
     for path in Path(f"/proc/{pid}").glob("task/*/stat"):

@@ -18,7 +18,12 @@ from harness.cluster import (
     reserve_port_range,
     wait_until,
 )
-from harness.writer import list_postgres_pids, pause_processes, query_when_available
+from harness.writer import (
+    find_streamer_pid,
+    list_postgres_pids,
+    pause_processes,
+    query_when_available,
+)
 
 
 def restart_writer(cluster):
@@ -183,3 +188,24 @@ def test_idle_connection_does_not_delay_an_immediate_shutdown(start_cluster):
             idle_socket.connect((host, int(port)))
         wait_until(lambda: not any(map(is_process_running, pids)), "PostgreSQL has exited")
     connection.close()
+
+
+def test_damaged_local_wal_is_not_committed(start_cluster):
+    cluster = start_cluster("--set=wal_buffers=256kB", "--config=log.lease=10s")
+    cluster.query("CREATE TABLE payments AS SELECT 1 AS id")
+    streamer_pid = find_streamer_pid(cluster, "writer1")
+    sql = """SELECT * FROM pg_walfile_name_offset(
+                 pg_logical_emit_message(false, '', repeat('x', 800000)) - 600000)"""
+    with cluster.connect() as connection:
+        connection.execute(sql)
+        # The message overflows `wal_buffers`, so the streamer must read it from the file.
+        with pause_processes([streamer_pid]):
+            file_name, offset = connection.execute(sql).fetchone()
+            path = cluster.get_node("writer1").data_directory / "pgdata" / "pg_wal" / file_name
+            with path.open("r+b") as segment:
+                segment.seek(offset)
+                segment.write(b"damage" * 20)
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute("INSERT INTO payments VALUES (2)")
+    assert query_when_available(cluster, "SELECT id FROM payments") == [(1,)]
+    assert all(node.pid for node in cluster.list_nodes())

@@ -2,9 +2,10 @@
 
 use std::os::unix::fs::FileExt;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lakeshared_pgformat::wal::{
-    WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, find_last_record_end, find_record_end, get_segment_file_name,
+    WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, WalDecoder, find_last_record_end, find_record_end,
+    get_segment_file_name,
 };
 use lakeshared_types::Lsn;
 use pgrx::pg_sys;
@@ -26,20 +27,49 @@ pub(crate) fn wait_for_inserted_lsn() -> Lsn {
 
 /// Returns whole records from `start_lsn` on: at most `MAX_ENTRY_BYTES`, or one larger record.
 pub(crate) fn read_entry(start_lsn: Lsn, inserted_lsn: Lsn) -> anyhow::Result<Vec<u8>> {
-    if inserted_lsn.bytes_since(start_lsn) <= MAX_ENTRY_BYTES {
-        return read_range(start_lsn, inserted_lsn);
+    let mut has_read_file = false;
+    let entry = cut_entry(start_lsn, inserted_lsn, |end_lsn| {
+        read_range(start_lsn, end_lsn, &mut has_read_file)
+    })?;
+    // A damaged record that commits stops every node that follows the log, for good.
+    if has_read_file {
+        verify_records(start_lsn, &entry).context("a file in pg_wal is damaged")?;
     }
-    let mut entry = read_range(start_lsn, start_lsn + MAX_ENTRY_BYTES)?;
+    Ok(entry)
+}
+
+fn cut_entry(
+    start_lsn: Lsn,
+    inserted_lsn: Lsn,
+    mut read_through: impl FnMut(Lsn) -> anyhow::Result<Vec<u8>>,
+) -> anyhow::Result<Vec<u8>> {
+    if inserted_lsn.bytes_since(start_lsn) <= MAX_ENTRY_BYTES {
+        return read_through(inserted_lsn);
+    }
+    let mut entry = read_through(start_lsn + MAX_ENTRY_BYTES)?;
     let end_lsn = find_last_record_end(start_lsn, &entry)?;
     if end_lsn == start_lsn {
         let end_lsn = find_record_end(start_lsn, &entry)?.context("incomplete record header")?;
-        return read_range(start_lsn, end_lsn);
+        // The record's length is not verified yet.
+        return read_through(end_lsn.min(inserted_lsn));
     }
     entry.truncate(end_lsn.bytes_since(start_lsn) as usize);
     Ok(entry)
 }
 
-fn read_range(start_lsn: Lsn, end_lsn: Lsn) -> anyhow::Result<Vec<u8>> {
+/// Checks the page headers and checksums of `entry`, as its subscribers will.
+fn verify_records(start_lsn: Lsn, mut entry: &[u8]) -> anyhow::Result<()> {
+    let (end_lsn, mut decoder) = (start_lsn + entry.len() as u64, WalDecoder::new(start_lsn));
+    while decoder.decode_next(&mut entry)?.is_some() {}
+    let boundary = decoder.get_boundary();
+    ensure!(
+        boundary == end_lsn,
+        "the record at {boundary} extends beyond {end_lsn}"
+    );
+    Ok(())
+}
+
+fn read_range(start_lsn: Lsn, end_lsn: Lsn, has_read_file: &mut bool) -> anyhow::Result<Vec<u8>> {
     let mut data = vec![0; end_lsn.bytes_since(start_lsn) as usize];
     let mut filled_bytes = 0;
     while filled_bytes < data.len() {
@@ -53,6 +83,7 @@ fn read_range(start_lsn: Lsn, end_lsn: Lsn) -> anyhow::Result<Vec<u8>> {
                 TIMELINE,
             )
         };
+        *has_read_file |= copied_bytes == 0;
         filled_bytes += match copied_bytes {
             0 => read_evicted_page(lsn, remainder)?,
             _ => copied_bytes,
