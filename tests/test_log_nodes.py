@@ -1,9 +1,13 @@
 """Log nodes that lose their disks or are replaced while the ledger runs."""
 
 from contextlib import closing
+from functools import partial
+
+import psycopg
 
 from harness.cluster import reserve_port_range, wait_until
 from harness.ledger import FreshnessChecker, load_ledger, run_write_mix
+from harness.writer import query_when_available
 
 LOAN_COUNT = 10_000
 LOG_NODES = ["log1", "log2", "log3"]
@@ -73,3 +77,81 @@ def test_log_node_is_replaced_under_load(start_cluster):
         cluster.kill_nodes("log2")
         check_freshness(checker)
         assert write_mix.is_running()
+
+
+def get_log_lsn(cluster, name, field):
+    return cluster.get_node_reports()[name].get("log", {}).get(field, 0)
+
+
+def commit_without_log3(start_cluster):
+    """Returns a cluster in which only log1, log2 and running nodes have the last payment."""
+    cluster = start_cluster(
+        "--readers=1", "--set=autovacuum=off", "--config=storage.flush_interval=1h"
+    )
+    cluster.query("CREATE TABLE payments AS SELECT 1 AS amount")
+    lsn = cluster.flush()
+    wait_until(
+        lambda: get_log_lsn(cluster, "log3", "flush_lsn") >= lsn,
+        "log3 has the published WAL",
+    )
+    cluster.kill_nodes("log3")
+    cluster.query("INSERT INTO payments SELECT 10 FROM generate_series(1, 2000)")
+    for columnar in ["off", "require"]:
+        assert read_total(cluster.connect_to_reader, columnar) == 20001
+    return cluster
+
+
+def read_total(connect, columnar):
+    try:
+        with connect(columnar=columnar) as connection:
+            return connection.execute("SELECT sum(amount) FROM payments").fetchone()[0]
+    except psycopg.Error:
+        return None
+
+
+def prepare_forced_election(cluster):
+    cluster.kill_nodes("writer1", "log1", "log2")
+    cluster.kill_nodes("log2", empty_disks=True)
+    text = cluster.config_path.read_text()
+    cluster.config_path.write_text(
+        text.replace("unverified_nodes = false", "unverified_nodes = true")
+    )
+    for name in ["log2", "log3"]:
+        cluster.start_node(name)
+
+
+def test_forced_election_keeps_the_wal_that_storage_has_not_published_yet(start_cluster):
+    cluster = commit_without_log3(start_cluster)
+    prepare_forced_election(cluster)
+    wait_until(
+        lambda: (
+            get_log_lsn(cluster, "log3", "required_lsn") > get_log_lsn(cluster, "log3", "flush_lsn")
+        ),
+        "a storage node has reconnected",
+        60,
+    )
+    cluster.start_node("writer1")
+    wait_until(
+        lambda: "but storage has the WAL through" in cluster.read_log("writer1"),
+        "the election is refused",
+        60,
+    )
+    cluster.start_node("log1")
+    assert query_when_available(cluster, "SELECT sum(amount) FROM payments") == [(20001,)]
+
+
+def test_nodes_stop_serving_the_wal_that_a_forced_election_discarded(start_cluster):
+    cluster = commit_without_log3(start_cluster)
+    cluster.kill_nodes("storage1", "storage2")
+    prepare_forced_election(cluster)
+    cluster.start_node("writer1")
+    wait_until(lambda: not any(n.pid for n in cluster.list_nodes("scan")), "scan nodes exit", 60)
+    wait_until(lambda: "discarded the WAL" in cluster.read_log("reader1"), "the reader restarts")
+    for node in cluster.list_nodes("storage", "scan"):
+        cluster.start_node(node.name)
+    query_when_available(cluster, "SELECT 1")
+    cluster.query("INSERT INTO payments VALUES (1000000)")
+    for connect in [cluster.connect, cluster.connect_to_reader]:
+        for columnar in ["off", "require"]:
+            total = wait_until(partial(read_total, connect, columnar), "the total is readable")
+            assert total == 1000001

@@ -16,6 +16,7 @@ mod home_node;
 mod leadership;
 mod proposer;
 pub mod protocol;
+mod received_log;
 mod record;
 mod requester;
 mod shard_batch;

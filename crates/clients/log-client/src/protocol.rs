@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::TermHistory;
 use lakeshared_net::{Connection, NetError, Service};
 use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, ShardId, Term, Xid};
 use serde::{Deserialize, Serialize};
@@ -114,6 +115,11 @@ pub enum Delivery {
         start_lsn: Lsn,
         bytes: Bytes,
     },
+    /// The terms of the WAL in later messages.
+    History {
+        history: TermHistory,
+        commit_lsn: Lsn,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,6 +130,8 @@ pub struct NodeStatus {
     pub flush_lsn: Lsn,
     /// The LSN through which subscribers are served.
     pub commit_lsn: Lsn,
+    /// Storage has the WAL through this LSN, so no election can end the log below it.
+    pub required_lsn: Lsn,
     pub is_verified: bool,
     /// Segments that failed their checksums and are not repaired yet.
     pub corrupt_segment_count: usize,

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
+use lakeshared_consensus::TermHistory;
 use lakeshared_net::{NetError, Receiver};
 use lakeshared_types::Lsn;
 use lakeshared_types::failover::Backoff;
@@ -11,7 +12,7 @@ use lakeshared_types::failover::Backoff;
 use crate::discovery::{get_discovered_members, refresh_members};
 use crate::home_node::HomeNode;
 use crate::protocol::{Delivery, KEEPALIVE_INTERVAL, Purpose, SkippedRun, WalFilter, open_session};
-use crate::{LogNode, LsnRequester, ShardBatch};
+use crate::{LogNode, LsnRequester, ShardBatch, received_log};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubscriptionOptions {
@@ -60,6 +61,8 @@ pub struct Subscription {
     node_index: usize,
     home_node: HomeNode,
     receiver: Option<Receiver>,
+    /// What the connected node has reported.
+    history: TermHistory,
     /// Holds the other half of the connection.
     requester: LsnRequester,
     /// The time spent waiting since the node last sent a message.
@@ -111,6 +114,7 @@ impl Subscription {
             node_index: home_index,
             home_node: HomeNode::new(home_index),
             receiver: None,
+            history: TermHistory::default(),
             requester: LsnRequester::default(),
             silent_time: Duration::ZERO,
             connect_time: Instant::now(),
@@ -236,7 +240,21 @@ impl Subscription {
                 self.add_nodes(members);
                 Outcome::Pending
             }
-            Delivery::Fragment { start_lsn, bytes } if start_lsn == self.get_received_lsn() => {
+            Delivery::History {
+                history,
+                commit_lsn,
+            } => {
+                self.history = history;
+                // The process has the WAL below the start LSN from a manifest or a base backup.
+                match self.accept_wal(commit_lsn.min(self.get_received_lsn())) {
+                    true => Outcome::Pending,
+                    false => Outcome::NodeFailed,
+                }
+            }
+            Delivery::Fragment { start_lsn, bytes }
+                if start_lsn == self.get_received_lsn()
+                    && self.accept_wal(start_lsn + bytes.len() as u64) =>
+            {
                 self.record_progress();
                 self.fragments.extend_from_slice(&bytes);
                 Outcome::Pending
@@ -247,6 +265,11 @@ impl Subscription {
                 skipped_runs,
                 oldest_snapshot_lsn,
             } if start_lsn == self.get_received_lsn() => {
+                let skipped_byte_count: u64 = skipped_runs.iter().map(|run| run.byte_count).sum();
+                let end_lsn = start_lsn + bytes.len() as u64 + skipped_byte_count;
+                if end_lsn > start_lsn && !self.accept_wal(end_lsn) {
+                    return Outcome::NodeFailed;
+                }
                 self.record_progress();
                 let has_fragments = !self.fragments.is_empty();
                 if bytes.is_empty()
@@ -262,9 +285,7 @@ impl Subscription {
                         self.disconnect();
                     }
                 }
-                let start_lsn = self.next_lsn;
-                let skipped_byte_count: u64 = skipped_runs.iter().map(|run| run.byte_count).sum();
-                self.next_lsn = start_lsn + bytes.len() as u64 + skipped_byte_count;
+                let start_lsn = std::mem::replace(&mut self.next_lsn, end_lsn);
                 self.requester.record_batch(self.next_lsn);
                 self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
                 let batch = WalBatch {
@@ -287,6 +308,10 @@ impl Subscription {
                 Outcome::NodeFailed
             }
         }
+    }
+
+    fn accept_wal(&self, end_lsn: Lsn) -> bool {
+        received_log::accept_wal(&self.config.cluster_id, &self.history, end_lsn)
     }
 
     /// Former members stay in the list, because the node that reports may be out of date.

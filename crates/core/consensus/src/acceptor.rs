@@ -172,6 +172,11 @@ impl<S: LogStorage> Acceptor<S> {
         self.observe_membership(registry.membership);
     }
 
+    /// See [`AcceptorState::required_lsn`].
+    pub fn raise_required_lsn(&mut self, lsn: Lsn) {
+        self.required_lsn = self.required_lsn.max(lsn);
+    }
+
     /// Returns the reply, unless the request is to be answered by [`Acceptor::acknowledge`].
     pub fn handle_request(
         &mut self,

@@ -17,7 +17,10 @@ pub enum ElectionObstacle {
          set log.trust_unverified_nodes if they are lost"
     )]
     Unverified,
-    #[error("the log ends at {log_end}, but a manifest covers WAL through {required_lsn}")]
+    #[error(
+        "the log ends at {log_end}, but storage has the WAL through {required_lsn}; start a log \
+         node that has it, or restore the cluster"
+    )]
     BehindManifests { log_end: Lsn, required_lsn: Lsn },
 }
 

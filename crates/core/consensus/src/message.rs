@@ -105,7 +105,7 @@ pub struct AcceptorState {
     pub incarnation: Incarnation,
     pub history: TermHistory,
     pub flush_lsn: Lsn,
-    /// A manifest covers WAL through this LSN, so no valid log ends below it.
+    /// Storage has published the WAL through this LSN, or can, so no valid log ends below it.
     pub required_lsn: Lsn,
     /// Whether the log holds everything that this node has ever acknowledged and that can commit.
     pub is_verified: bool,

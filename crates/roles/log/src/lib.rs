@@ -88,10 +88,11 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
     config.bind_log_id(record.log_id)?;
     let disk = DiskLog::open(directory, record.log_id, record.start_lsn, &config.log)
         .with_context(|| format!("cannot open the log in {}", directory.display()))?;
+    let required_lsn = covered_lsns.iter().copied().max().unwrap_or_default();
     let start = AcceptorStart {
         registry: record.registry.clone(),
         incarnation: Incarnation(rand::random()),
-        required_lsn: covered_lsns.iter().copied().max().unwrap_or_default(),
+        required_lsn,
         lease_duration: config.log.lease,
         start_time,
     };
@@ -108,6 +109,8 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         gap_detected: Default::default(),
         members: record.list_members().into(),
         covered_lsn: covered_lsns.into_iter().min().unwrap_or_default().into(),
+        needed_lsn: Default::default(),
+        required_lsn: required_lsn.0.into(),
         fatal_errors,
     })
 }

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::Context;
@@ -39,6 +40,10 @@ pub(crate) struct Node {
     pub(crate) members: UnfairMutex<Vec<LogNode>>,
     /// Every shard's manifest covers the WAL through this LSN.
     pub(crate) covered_lsn: Mutex<Lsn>,
+    /// Shards or replication slots need the WAL from this LSN on. The repair thread takes each value.
+    pub(crate) needed_lsn: Mutex<Option<Lsn>>,
+    /// Storage has the WAL through this LSN. The commit path passes it to the acceptor.
+    pub(crate) required_lsn: AtomicU64,
     /// Ends `run_node`.
     pub(crate) fatal_errors: Sender<NodeError>,
 }
@@ -57,6 +62,14 @@ impl Node {
         if has_advanced {
             self.view.progress.notify_waiters();
         }
+    }
+
+    pub(crate) fn get_required_lsn(&self) -> Lsn {
+        Lsn(self.required_lsn.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn raise_required_lsn(&self, lsn: Lsn) {
+        self.required_lsn.fetch_max(lsn.0, Ordering::Relaxed);
     }
 
     /// Stops the node, unless its disk is only full: then it keeps serving reads and trimming.
@@ -83,6 +96,7 @@ impl Node {
             start_lsn: acceptor.get_storage().get_start_lsn(),
             flush_lsn: acceptor.get_storage().get_flush_lsn(),
             commit_lsn: acceptor.get_commit_lsn(),
+            required_lsn: self.get_required_lsn(),
             is_verified: acceptor.is_verified(),
             corrupt_segment_count,
             is_disk_full: is_disk_full || acceptor.get_storage().get_free_bytes() <= reserve_bytes,

@@ -28,14 +28,17 @@ pub(crate) fn run_repair(node: &Node) -> ! {
             scrub_time = Instant::now() + SCRUB_INTERVAL;
         }
         repair_segments(node);
+        if let Err(error) = repair_log_start(node) {
+            tracing::warn!("cannot fetch the start of the log: {error:#}");
+        }
         std::thread::sleep(REPAIR_INTERVAL);
     }
 }
 
-/// Reads the part of the log that is only on the disk. The reader records corrupt segments.
+/// Reads the log's files. The reader records corrupt segments.
 fn scrub_log(node: &Node) {
-    let end_lsn = node.view.state.lock().tail.get_start_lsn();
-    let mut reader = LogReader::new(&node.view);
+    let end_lsn = node.view.state.lock().get_scrub_end_lsn();
+    let mut reader = LogReader::for_scrub(&node.view);
     let mut next_lsn = Some(Lsn::INVALID);
     while let Some(lsn) = next_lsn.filter(|&lsn| lsn < end_lsn) {
         next_lsn = match reader.read_entries(lsn..end_lsn) {
@@ -81,6 +84,34 @@ fn repair_segment(node: &Node, start_lsn: Lsn) -> anyhow::Result<()> {
     Ok(acceptor
         .get_storage_mut()
         .replace_segment(&segment, &path)?)
+}
+
+/// A lost oldest segment looks like a trimmed one, except that its WAL is still needed.
+fn repair_log_start(node: &Node) -> anyhow::Result<()> {
+    let needed_lsn = node.needed_lsn.lock().take();
+    let state = node.view.state.lock();
+    let (end_lsn, history) = (state.start_lsn, state.history.clone());
+    let truncation_count = state.truncation_count;
+    drop(state);
+    if needed_lsn.is_none_or(|lsn| lsn >= end_lsn) {
+        return Ok(());
+    }
+    let excerpt = PeerReader::new(node).fetch_excerpt(Lsn::INVALID, &history);
+    let start_lsn = excerpt.map_or(end_lsn, |excerpt| excerpt.start_lsn);
+    if start_lsn >= end_lsn {
+        return Ok(());
+    }
+    let path = node.directory.join(TEMPORARY_FILE_NAME);
+    download_segment(node, start_lsn..end_lsn, &history, &path)?;
+
+    let mut acceptor = node.acceptor.lock();
+    let state = node.view.state.lock();
+    let is_unchanged = (state.truncation_count, state.start_lsn) == (truncation_count, end_lsn);
+    drop(state);
+    ensure!(is_unchanged, "the log was truncated or trimmed meanwhile");
+    (acceptor.get_storage_mut()).prepend_segment(start_lsn, &path)?;
+    tracing::info!(%start_lsn, %end_lsn, "fetched the missing start of the log");
+    Ok(())
 }
 
 fn download_segment(

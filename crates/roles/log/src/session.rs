@@ -112,6 +112,7 @@ fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, Nod
     let request_count = requests.len();
     let mut replies = Vec::new();
     let mut acceptor = node.acceptor.lock();
+    acceptor.raise_required_lsn(node.get_required_lsn());
     let now = read_boot_clock();
     for request in requests {
         replies.extend(acceptor.handle_request(request, now)?);

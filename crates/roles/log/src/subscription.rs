@@ -8,7 +8,10 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_log_client::protocol::{Delivery, KEEPALIVE_INTERVAL, SkippedRun, WalFilter};
+use lakeshared_consensus::TermStart;
+use lakeshared_log_client::protocol::{
+    Delivery, FilterScope, KEEPALIVE_INTERVAL, SkippedRun, WalFilter,
+};
 use lakeshared_net::{Connection, NetError, Sender};
 use lakeshared_types::Lsn;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -43,6 +46,7 @@ struct Subscriber<'a> {
     /// For WAL that is older than the node's index.
     own_index: RecordIndex,
     sent: Progress,
+    sent_term: Option<TermStart>,
     requested_lsn: Lsn,
 }
 
@@ -53,6 +57,10 @@ pub(crate) fn serve_subscription(
     min_interval: Duration,
     filter: Option<WalFilter>,
 ) -> Result<(), NetError> {
+    // A storage node publishes what it has received, so an election must not discard that.
+    if filter.is_some_and(|filter| matches!(filter.scope, FilterScope::Pages)) {
+        node.raise_required_lsn(start_lsn);
+    }
     let Some(permit) = node.subscription_limit.acquire_permit() else {
         tracing::debug!("closed a subscription because the node is at its limit");
         return Ok(());
@@ -68,6 +76,7 @@ pub(crate) fn serve_subscription(
             end_lsn: start_lsn,
             oldest_snapshot_lsn: Lsn::INVALID,
         },
+        sent_term: None,
         requested_lsn: Lsn::INVALID,
     };
     subscriber.stream_batches(min_interval, permit)
@@ -85,6 +94,7 @@ impl<'a> Subscriber<'a> {
         loop {
             permit.adjust_thread_priority();
             let available = wait_for_progress(node, self.sent);
+            self.send_changed_history()?;
             let send_time = Instant::now();
             if !is_lagging(node) {
                 last_current_time = send_time;
@@ -120,6 +130,20 @@ impl<'a> Subscriber<'a> {
                 None => self.connection.sender.send(&Delivery::Keepalive)?,
             }
         }
+    }
+
+    fn send_changed_history(&mut self) -> Result<(), NetError> {
+        let state = self.node.view.state.lock();
+        let last_term = state.history.get_last();
+        if std::mem::replace(&mut self.sent_term, last_term) == last_term {
+            return Ok(());
+        }
+        let (history, commit_lsn) = (state.history.clone(), state.commit_lsn);
+        drop(state);
+        self.connection.sender.send(&Delivery::History {
+            history: (*history).clone(),
+            commit_lsn,
+        })
     }
 
     /// Fails if the subscriber has disconnected. A send would report that only one batch later.

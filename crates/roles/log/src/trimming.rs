@@ -1,9 +1,10 @@
 //! Deletes WAL that every manifest has covered for the retention period.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use lakeshared_lake::{CoverageWatcher, LakeError, read_manifests};
+use lakeshared_lake::{CoverageWatcher, LakeError, Manifest, read_manifests};
 use lakeshared_types::Lsn;
 
 use crate::node::Node;
@@ -45,15 +46,33 @@ pub(crate) fn run_trimming(node: &Node) -> ! {
         if let Err(error) = node.reload_registry() {
             tracing::warn!(%error, "cannot read the log's registry");
         }
+        if let Err(error) = update_required_lsn(node) {
+            tracing::warn!(%error, "cannot read the manifests");
+        }
     }
+}
+
+/// Storage nodes keep publishing after this node's start, also while there is no writer.
+fn update_required_lsn(node: &Node) -> Result<(), LakeError> {
+    if node.acceptor.lock().is_verified() {
+        return Ok(());
+    }
+    for manifest in read_all_manifests(node)? {
+        node.raise_required_lsn(manifest.covered_lsn);
+    }
+    Ok(())
+}
+
+fn read_all_manifests(node: &Node) -> Result<Vec<Arc<Manifest>>, LakeError> {
+    let shards: Vec<_> = node.config.shard_map.list_shards().collect();
+    read_manifests(&node.bucket, &shards)
 }
 
 /// Returns the LSN that every shard covered `retention` ago, according to the manifests. The
 /// node's own samples reach back only to its start.
 fn read_expired_lsn(node: &Node) -> Result<Lsn, LakeError> {
-    let shards: Vec<_> = node.config.shard_map.list_shards().collect();
     let (retention, now) = (node.config.retention, SystemTime::now());
-    let manifests = read_manifests(&node.bucket, &shards)?;
+    let manifests = read_all_manifests(node)?;
     let lsns = (manifests.iter()).map(|manifest| manifest.gc.compute_due_horizon(retention, now));
     Ok(lsns.min().unwrap_or_default())
 }
@@ -68,6 +87,7 @@ fn trim_log(
     let known_lsn = expired_lsn.map_or_else(|| read_expired_lsn(node), Ok)?;
     let covered_lsn = watcher.poll_min_covered_lsn()?;
     *node.covered_lsn.lock() = covered_lsn;
+    *node.needed_lsn.lock() = Some(watcher.get_unneeded_lsn());
     let sampled_lsn = samples.add_sample(Instant::now(), covered_lsn, node.config.retention);
     let lsn = *expired_lsn.insert(known_lsn.max(sampled_lsn.unwrap_or_default()));
     let mut acceptor = node.acceptor.lock();

@@ -9,7 +9,7 @@ use lakeshared_types::Lsn;
 
 use super::history_file::{FILE_NAME, load_history};
 use super::segment::{
-    FRAME_HEADER_BYTES, FramePosition, SEGMENT_MAGIC, SegmentReader, read_start_lsn,
+    FRAME_HEADER_BYTES, FramePosition, SEGMENT_MAGIC, SegmentReader, read_first_frame,
 };
 
 /// Writes `content` to `directory` with recomputed checksums, and reads it as a segment. Returns
@@ -19,7 +19,8 @@ pub fn read_segment(directory: &Path, content: &[u8]) -> io::Result<Vec<(Lsn, By
     recompute_checksums(content.get_mut(SEGMENT_MAGIC.len()..).unwrap_or_default());
     let path = directory.join("input.segment");
     std::fs::write(&path, content)?;
-    let start_lsn = read_start_lsn(&path)?.ok_or(io::ErrorKind::InvalidData)?;
+    let first_frame = read_first_frame(&path)?;
+    let start_lsn = first_frame.ok_or(io::ErrorKind::InvalidData)?.start_lsn;
     let mut reader = SegmentReader::open(&path, FramePosition::at_segment_start(start_lsn))?;
     let mut entries = Vec::new();
     while let Some(frame) = reader.read_frame()? {

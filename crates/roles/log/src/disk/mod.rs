@@ -161,6 +161,16 @@ impl DiskLog {
         Ok(())
     }
 
+    /// Adds `source`, a synced file with the entries from `start_lsn` to the start of the log.
+    pub(crate) fn prepend_segment(&mut self, start_lsn: Lsn, source: &Path) -> io::Result<()> {
+        let path = preallocation::create_segment_path(&self.directory);
+        rename_durably(&self.directory, source, &path)?;
+        let mut state = self.view.state.lock();
+        state.segments.insert(0, Segment { start_lsn, path });
+        (self.start_lsn, state.start_lsn) = (start_lsn, start_lsn);
+        Ok(())
+    }
+
     /// Runs `operation` unless the disk has failed. A failure is final: after a failed sync the
     /// kernel may have dropped the data, and a second sync would report success.
     fn run_operation(

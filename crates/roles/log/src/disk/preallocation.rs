@@ -169,7 +169,7 @@ fn write_zeros(writer: &mut SegmentWriter, byte_count: u64) -> io::Result<()> {
 }
 
 /// The time only makes listings readable. The first frame decides a segment's position.
-fn create_segment_path(directory: &Path) -> PathBuf {
+pub(super) fn create_segment_path(directory: &Path) -> PathBuf {
     let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let (milliseconds, suffix) = (time.as_millis(), rand::random::<u32>());
     directory.join(format!("{milliseconds}-{suffix:08x}.{SEGMENT_EXTENSION}"))

@@ -14,31 +14,22 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 
 use super::files::{remove_file_if_present, sync_directory};
 use super::preallocation::RECYCLED_EXTENSION;
-use super::segment::{FramePosition, SEGMENT_EXTENSION, Segment, SegmentReader, read_start_lsn};
+use super::segment::{FramePosition, SEGMENT_EXTENSION, Segment, SegmentReader, read_first_frame};
 
 /// Returns the segments in order, and the end of the log if there is a segment.
 pub(crate) fn recover_segments(
     directory: &Path,
     history: &TermHistory,
 ) -> io::Result<(Vec<Segment>, Option<Lsn>)> {
-    let mut segments = list_segments(directory)?;
-    let mut end_lsn = None;
-    while let Some(segment) = segments.last() {
-        let segment_end = cut_segment(segment, history, Lsn::MAX)?;
-        if segment_end > segment.start_lsn {
-            end_lsn = Some(segment_end);
-            break;
-        }
-        tracing::warn!(path = %segment.path.display(), "removing a segment of an unknown term");
-        remove_file_if_present(&segment.path)?;
-        segments.pop();
-    }
+    let segments = list_segments(directory, history)?;
+    let cut_last_segment = |segment| cut_segment(segment, history, Lsn::MAX);
+    let end_lsn = segments.last().map(cut_last_segment).transpose()?;
     sync_directory(directory)?;
     Ok((segments, end_lsn))
 }
 
 /// Removes recycled files, and those without a valid first frame, which are usually unused spares.
-fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
+fn list_segments(directory: &Path, history: &TermHistory) -> io::Result<Vec<Segment>> {
     let mut segments = Vec::new();
     for entry in std::fs::read_dir(directory)? {
         let path = entry?.path();
@@ -53,8 +44,15 @@ fn list_segments(directory: &Path) -> io::Result<Vec<Segment>> {
         let file = File::open(&path)?;
         file.sync_all()?;
         posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
-        match read_start_lsn(&path)? {
-            Some(start_lsn) => segments.push(Segment { start_lsn, path }),
+        match read_first_frame(&path)? {
+            Some(frame) if frame.matches_history(history) => {
+                let start_lsn = frame.start_lsn;
+                segments.push(Segment { start_lsn, path });
+            }
+            Some(_) => {
+                tracing::warn!(path = %path.display(), "removing a segment of an unknown term");
+                remove_file_if_present(&path)?;
+            }
             None => remove_file_if_present(&path)?,
         }
     }
@@ -73,10 +71,7 @@ pub(crate) fn cut_segment(
     let mut reader = SegmentReader::open(&segment.path, end)?;
     while let Some(frame) = reader.read_frame()?
         && reader.position.lsn <= limit_lsn
-        && history
-            .find_term_at(frame.start_lsn)
-            .map(|start| start.term)
-            == Some(frame.term)
+        && frame.matches_history(history)
     {
         end = reader.position;
     }

@@ -9,6 +9,7 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
+use lakeshared_consensus::TermHistory;
 use lakeshared_types::{Lsn, Term};
 
 /// The last byte is the format version. No checksum covers it, so any other value counts as damage.
@@ -33,6 +34,12 @@ pub(crate) struct Frame {
 }
 
 impl Frame {
+    /// A frame of another term was truncated, and its file has returned from a backup.
+    pub(crate) fn matches_history(&self, history: &TermHistory) -> bool {
+        let term_start = history.find_term_at(self.start_lsn);
+        term_start.is_some_and(|start| start.term == self.term)
+    }
+
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         let frame_start = output.len();
         output.put_u32_le(0);
@@ -116,11 +123,11 @@ impl SegmentReader {
     }
 }
 
-/// Returns the LSN of the first frame, or `None` if the file does not start with a valid one.
-pub(crate) fn read_start_lsn(path: &Path) -> io::Result<Option<Lsn>> {
+/// Returns the first frame, or `None` if the file does not start with a valid one.
+pub(crate) fn read_first_frame(path: &Path) -> io::Result<Option<Frame>> {
     let mut file = File::open(path)?;
     if read_array(&mut file)?.as_ref() != Some(SEGMENT_MAGIC) {
         return Ok(None);
     }
-    Ok(Frame::decode(file)?.map(|frame| frame.start_lsn))
+    Frame::decode(file)
 }

@@ -177,6 +177,43 @@ fn recovery_drops_entries_that_the_history_assigns_to_another_term() {
 }
 
 #[test]
+fn truncated_entries_do_not_return_from_a_backup() {
+    let mut random = StdRng::seed_from_u64(7);
+    for kept_count in 1..20 {
+        let (directory, mut log, mut expected) = create_log(30, &mut random);
+        let segments = log.view.state.lock().segments.clone();
+        let read_file = |segment: Segment| (std::fs::read(&segment.path).unwrap(), segment.path);
+        let backup: Vec<_> = segments.into_iter().map(read_file).collect();
+        log.truncate(expected[kept_count].0).unwrap();
+        expected.truncate(kept_count);
+        begin_term(&mut log, 2);
+        expected.extend(append_entries(&mut log, 60, &mut random));
+        drop(log);
+        for (content, path) in backup {
+            std::fs::write(path, content).unwrap();
+        }
+
+        let log = open_log(&directory);
+        for (lsn, _) in &expected {
+            let result = LogReader::new(log.get_view()).read_entries(*lsn..*lsn + 1);
+            let entries = result.map_or(Vec::new(), |result| result.entries);
+            assert!(entries.iter().all(|entry| expected.contains(entry)));
+        }
+    }
+}
+
+#[test]
+fn scrub_reads_sealed_segments_whose_entries_are_in_memory() {
+    let (_directory, mut log, _) = create_log(0, &mut StdRng::seed_from_u64(8));
+    log.settings.tail_bytes = u64::MAX;
+    append_entries(&mut log, 30, &mut StdRng::seed_from_u64(8));
+    let path = log.view.state.lock().segments[0].path.clone();
+    std::fs::write(path, SEGMENT_MAGIC).unwrap();
+    let result = LogReader::for_scrub(log.get_view()).read_entries(ORIGIN_LSN..Lsn::MAX);
+    assert!(matches!(result, Err(ReadError::Segment { .. })));
+}
+
+#[test]
 fn disk_of_another_log_is_refused() {
     let (directory, ..) = create_log(1, &mut StdRng::seed_from_u64(5));
     let result = DiskLog::open(

@@ -64,6 +64,12 @@ pub(crate) struct ViewState {
 }
 
 impl ViewState {
+    /// The log below this LSN is in sealed segments, or only on the disk.
+    pub(crate) fn get_scrub_end_lsn(&self) -> Lsn {
+        let sealed_end_lsn = self.segments.last().map(|last| last.start_lsn);
+        (self.tail.get_start_lsn()).max(sealed_end_lsn.unwrap_or_default())
+    }
+
     /// Returns the segment that holds `lsn`, and the LSN at which it must end.
     pub(crate) fn find_segment(&self, lsn: Lsn) -> Option<(&Segment, Lsn)> {
         let segments = &self.segments;
@@ -98,11 +104,24 @@ struct Cursor {
 pub(crate) struct LogReader<'a> {
     view: &'a LogView,
     cursor: Option<Cursor>,
+    /// Whether it reads a sealed segment from its file even if the entries are in memory.
+    prefers_files: bool,
 }
 
 impl LogReader<'_> {
     pub(crate) fn new(view: &LogView) -> LogReader<'_> {
-        LogReader { view, cursor: None }
+        LogReader {
+            view,
+            cursor: None,
+            prefers_files: false,
+        }
+    }
+
+    pub(crate) fn for_scrub(view: &LogView) -> LogReader<'_> {
+        LogReader {
+            prefers_files: true,
+            ..LogReader::new(view)
+        }
     }
 
     /// Returns the first entries that overlap `range`, whole. It returns none only if there is none.
@@ -115,7 +134,11 @@ impl LogReader<'_> {
                 let log_start_lsn = state.start_lsn;
                 return Err(ReadError::Trimmed { log_start_lsn });
             }
-            let (history, tail_start) = (state.history.clone(), state.tail.get_start_lsn());
+            let history = state.history.clone();
+            let tail_start = match self.prefers_files {
+                true => state.get_scrub_end_lsn(),
+                false => state.tail.get_start_lsn(),
+            };
             let on_disk = state.find_segment(start_lsn);
             let Some((segment, segment_end)) = on_disk.filter(|_| start_lsn < tail_start) else {
                 let entries = state.tail.list_entries_after(start_lsn);
@@ -127,7 +150,7 @@ impl LogReader<'_> {
             drop(state);
 
             let file_range = start_lsn..end_lsn.min(segment_end).min(tail_start);
-            let result = self.read_file(&segment, truncation_count, file_range);
+            let result = self.read_file(&segment, &history, truncation_count, file_range);
             let mut state = self.view.state.lock();
             if state.truncation_count != truncation_count || start_lsn < state.start_lsn {
                 continue;
@@ -148,6 +171,7 @@ impl LogReader<'_> {
     fn read_file(
         &mut self,
         segment: &Segment,
+        history: &TermHistory,
         truncation_count: u64,
         range: Range<Lsn>,
     ) -> io::Result<Vec<(Lsn, Bytes)>> {
@@ -160,9 +184,10 @@ impl LogReader<'_> {
         let mut reader = SegmentReader::open(&segment.path, position)?;
         let mut entries = Vec::new();
         while reader.position.lsn < range.end {
-            let frame = reader.read_frame()?.ok_or_else(|| {
-                io::Error::other(format!("no valid frame for LSN {}", reader.position.lsn))
-            })?;
+            let lsn = reader.position.lsn;
+            let frame = (reader.read_frame()?)
+                .filter(|frame| frame.matches_history(history))
+                .ok_or_else(|| io::Error::other(format!("no valid frame for LSN {lsn}")))?;
             if reader.position.lsn > range.start {
                 entries.push((frame.start_lsn, frame.entry));
             }

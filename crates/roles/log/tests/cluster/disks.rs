@@ -145,3 +145,18 @@ fn log_that_ends_below_a_manifest_elects_no_writer() {
         end_lsn
     );
 }
+
+#[test]
+fn oldest_segment_is_fetched_again_if_its_first_frame_is_damaged() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.commit(3_000_000);
+    wait_for_catch_up(&cluster, &mut writer, 0, end_lsn);
+    cluster.kill_node(0);
+    flip_bit(&list_used_segments(&cluster.get_directory(0))[0], 17);
+    cluster.start_node(0);
+    writer.run_until("the log starts at its origin", |_| {
+        cluster.fetch_status(0).unwrap().start_lsn == ORIGIN_LSN
+    });
+    assert_complete_copy(&mut cluster, &mut writer, 0);
+}

@@ -1,0 +1,94 @@
+//! Detects that the log has discarded WAL that this process has received.
+//!
+//! That takes the loss of a majority of log disks, or `log.trust_unverified_nodes`. The log then
+//! reuses LSNs, so everything that the process has derived from the WAL is suspect.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use lakeshared_consensus::TermHistory;
+use lakeshared_types::Lsn;
+use parking_lot::Mutex;
+
+/// By cluster ID. The state of a process outlives its subscriptions.
+static RECEIVED_LOGS: Mutex<BTreeMap<String, ReceivedLog>> = Mutex::new(BTreeMap::new());
+
+#[derive(Default)]
+struct ReceivedLog {
+    /// The newest history that a log node has reported. It describes the WAL below `end_lsn`.
+    history: TermHistory,
+    end_lsn: Lsn,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an election discarded the WAL after {fork_lsn}, but this node has it through {end_lsn}")]
+struct ForkError {
+    fork_lsn: Lsn,
+    end_lsn: Lsn,
+}
+
+impl ReceivedLog {
+    fn accept_wal(&mut self, history: &TermHistory, end_lsn: Lsn) -> Result<bool, ForkError> {
+        let get_last_term = |history: &TermHistory| history.get_last().map(|start| start.term);
+        match get_last_term(history).cmp(&get_last_term(&self.history)) {
+            Ordering::Less if end_lsn > self.history.find_divergence(history) => return Ok(false),
+            Ordering::Less | Ordering::Equal => {}
+            Ordering::Greater => {
+                let (fork_lsn, end_lsn) = (self.history.find_divergence(history), self.end_lsn);
+                if fork_lsn < end_lsn {
+                    return Err(ForkError { fork_lsn, end_lsn });
+                }
+                self.history.clone_from(history);
+            }
+        }
+        self.end_lsn = self.end_lsn.max(end_lsn);
+        Ok(true)
+    }
+}
+
+/// Records that this process has the committed WAL through `end_lsn` of a log with `history`.
+/// Returns `false` instead if a later term has discarded that WAL.
+///
+/// It ends the process if `history` discards WAL of an earlier call. A returned error would leave
+/// other threads, and the backends of a reader, answering from that WAL.
+pub(crate) fn accept_wal(cluster_id: &str, history: &TermHistory, end_lsn: Lsn) -> bool {
+    let mut logs = RECEIVED_LOGS.lock();
+    let log = logs.entry(cluster_id.to_owned()).or_default();
+    log.accept_wal(history, end_lsn).unwrap_or_else(|error| {
+        tracing::error!("stopping: {error}; start the node again");
+        // SAFETY: the function has no preconditions. PostgreSQL takes this status for a crash.
+        unsafe { nix::libc::_exit(2) }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_consensus::{TermStart, WriterId};
+    use lakeshared_types::Term;
+
+    use super::*;
+
+    fn begin_term(history: &TermHistory, term: u64, start_lsn: u64) -> TermHistory {
+        history.continue_with(TermStart {
+            term: Term(term),
+            writer: WriterId(term),
+            start_lsn: Lsn(start_lsn),
+        })
+    }
+
+    #[test]
+    fn only_a_later_term_below_the_received_lsn_is_a_fork() {
+        let first = begin_term(&TermHistory::default(), 1, 10);
+        let (second, mut log) = (begin_term(&first, 2, 30), ReceivedLog::default());
+        assert_eq!(log.accept_wal(&first, Lsn(20)), Ok(true));
+        assert_eq!(log.accept_wal(&second, Lsn(20)), Ok(true));
+        // The second term never committed, so the third can start below it.
+        let third = begin_term(&first, 3, 20);
+        assert_eq!(log.accept_wal(&third, Lsn(40)), Ok(true));
+        assert_eq!(log.accept_wal(&first, Lsn(20)), Ok(true));
+        assert_eq!(log.accept_wal(&first, Lsn(21)), Ok(false));
+        let (fork_lsn, end_lsn) = (Lsn(39), Lsn(40));
+        let result = log.accept_wal(&begin_term(&third, 4, 39), Lsn(39));
+        assert_eq!(result, Err(ForkError { fork_lsn, end_lsn }));
+    }
+}
