@@ -213,7 +213,7 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
             "WITH t AS (SELECT buyer_id, sum(weight) AS total FROM orders GROUP BY 1)"
             " SELECT name FROM buyers JOIN t USING (buyer_id)"
             " WHERE total = (SELECT max(total) FROM t)",
-            "join: .* floating-point",
+            "join: .* differ between evaluations",
         ),
         (
             "SELECT count(*) FROM (SELECT row_number() OVER () FROM orders) o WHERE row_number = 1",

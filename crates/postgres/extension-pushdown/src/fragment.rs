@@ -95,6 +95,7 @@ pub struct Fragment {
 impl Fragment {
     pub fn new(source: Source, outputs: Vec<Expr>) -> Fragment {
         Fragment {
+            is_ordered: (source.list_branches().iter()).any(|branch| branch.is_ordered),
             source,
             grouping: None,
             outputs,
@@ -104,7 +105,6 @@ impl Fragment {
             sorted_row_count: 0.0,
             windows: Vec::new(),
             default_outputs: Vec::new(),
-            is_ordered: false,
             runtime_constants: Vec::new(),
             can_raise_error: false,
             notes: Vec::new(),

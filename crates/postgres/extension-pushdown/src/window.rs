@@ -66,6 +66,10 @@ impl Window {
         self.limit.is_some() || self.calls.iter().any(distinguishes_peers)
     }
 
+    pub fn has_no_keys(&self) -> bool {
+        self.clauses.is_empty() && self.partition_keys.is_empty()
+    }
+
     pub fn estimate_output_count(&self) -> f64 {
         let max_count = (self.limit).map_or(f64::INFINITY, |limit| {
             limit.max_rank as f64 * self.partition_count

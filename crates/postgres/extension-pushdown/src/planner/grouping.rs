@@ -67,7 +67,7 @@ fn specify_grouping(
             grouping: Some(grouping),
             ..Fragment::new(source.clone(), Vec::new())
         };
-        ScanSpecification::new(fragment, scan_columns.clone(), group_count)
+        ScanSpecification::new(root, fragment, scan_columns.clone(), group_count)
     };
     specify(&having).or_else(|reason| {
         let specification = specify(&[])?;

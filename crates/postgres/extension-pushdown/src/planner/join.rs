@@ -5,7 +5,7 @@ use std::ptr;
 use pgrx::pg_sys::{self, List, RelOptInfo};
 use pgrx::prelude::error;
 
-use super::describe::{describe_input, list_local_origins};
+use super::describe::{check_input_order, describe_input, list_local_origins};
 use super::path::{add_columnar_path, get_cheapest_path, is_worthwhile, specify_relation};
 use super::state::{add_join_note, read_state};
 use super::{LocalOrigin, Rel, Root};
@@ -91,9 +91,9 @@ pub fn add_join_path(root: Root, rel: Rel) -> bool {
     let Some(row_path) = get_cheapest_path(rel).filter(is_worthwhile) else {
         return true;
     };
-    let Ok(specification) =
-        specify_relation(root, rel).inspect_err(|reason| add_join_note(rel, reason))
-    else {
+    let specification = specify_relation(root, rel)
+        .and_then(|join| check_input_order(root, &join.fragment.source).map(|()| join));
+    let Ok(specification) = specification.inspect_err(|reason| add_join_note(rel, reason)) else {
         return false;
     };
     add_columnar_path(rel, row_path, specification);

@@ -20,6 +20,7 @@ mod state;
 mod table;
 mod table_cost;
 mod top_n;
+mod volatility;
 mod window;
 
 use std::cell::Cell;
@@ -38,7 +39,7 @@ use self::describe::JoinInputs;
 pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, plan_on_scan_nodes};
-use crate::nodes::{Pointer, read_expressions};
+use crate::nodes::Pointer;
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
 use crate::unguarded::{self, run_guarded};
 
@@ -289,7 +290,7 @@ unsafe extern "C-unwind" fn add_upper_paths(
     rel: *mut RelOptInfo,
     extra: *mut c_void,
 ) {
-    // SAFETY: The arguments are planner structures, and `stage` determines the type of `extra`.
+    // SAFETY: The arguments are planner structures.
     unsafe {
         if let Some(hook) = get_previous_hooks().create_upper_paths {
             hook(root, stage, input_rel, rel, extra);
@@ -308,13 +309,8 @@ unsafe extern "C-unwind" fn add_upper_paths(
         replan::enter_level(root);
         run_guarded(|| match stage {
             UpperRelationKind::UPPERREL_GROUP_AGG => {
-                let having = (*extra.cast::<pg_sys::GroupPathExtraData>()).havingQual;
-                grouping::add_grouping_path(
-                    root,
-                    input_rel,
-                    rel,
-                    Some(read_expressions(having.cast())),
-                );
+                let having = describe::list_having_conditions(root);
+                grouping::add_grouping_path(root, input_rel, rel, Some(having));
             }
             UpperRelationKind::UPPERREL_WINDOW => {
                 window::add_window_path(root, input_rel, rel, false)

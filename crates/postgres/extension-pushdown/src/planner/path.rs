@@ -12,6 +12,7 @@ use super::local_plan::{create_local_plans, estimate_local_cost};
 use super::path_tree::{contains_custom_path, copy_path};
 use super::replan::{is_columnar_forced, is_row_plan_forced};
 use super::state::{read_state, update_state};
+use super::volatility::reject_volatile_functions;
 use super::{
     Rel, Root, estimate_scan_parallelism, is_columnar_preferred, is_columnar_required,
     list_base_relations,
@@ -54,11 +55,13 @@ pub struct ScanSpecification {
 impl ScanSpecification {
     /// Optimizes and checks `fragment`, which is expected to return `row_count` rows.
     pub fn new(
+        root: Root,
         fragment: Fragment,
         scan_columns: Vec<Expr>,
         row_count: f64,
     ) -> Result<ScanSpecification, Unsupported> {
         let fragment = check_fragment(optimize_fragment(fragment))?;
+        reject_volatile_functions(root, fragment.runtime_constants.iter().copied())?;
         Ok(ScanSpecification {
             remote_cost: estimate_scan_cost(&fragment, row_count),
             fragment,
@@ -98,7 +101,7 @@ pub fn specify_description(
             format!("{operation}: {}", residual.reason),
         );
     }
-    let mut specification = ScanSpecification::new(fragment, columns, rel.read().rows)?;
+    let mut specification = ScanSpecification::new(root, fragment, columns, rel.read().rows)?;
     // PostgreSQL's estimate lacks the residual rows, and is too low for composite join keys.
     specification.transferred_row_count =
         specification.fragment.source.row_count.max(rel.read().rows);
@@ -237,7 +240,7 @@ pub fn offer_path(rel: Rel, path: Pointer<Path>, cheapest_path: Pointer<Path>) {
     unsafe { pg_sys::add_path(rel.as_ptr(), path.as_ptr()) };
 }
 
-fn estimate_expression_cost(expressions: &[Expr]) -> pg_sys::QualCost {
+pub fn estimate_expression_cost(expressions: &[Expr]) -> pg_sys::QualCost {
     let mut cost = pg_sys::QualCost::default();
     // SAFETY: The list holds expressions, and a null root is allowed.
     unsafe {

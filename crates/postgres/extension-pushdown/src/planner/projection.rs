@@ -2,13 +2,14 @@
 
 use pgrx::pg_sys::{self, Path, PathTarget};
 
-use super::describe::{describe_input, is_subplan, lower_expression};
+use super::describe::{check_input_order, describe_input, is_subplan, lower_expression};
 use super::path::{
     ScanSpecification, get_cheapest_path, is_worthwhile, list_scan_columns, list_scan_outputs,
     specify_relation,
 };
 use super::path_tree::copy_path;
 use super::state::add_note;
+use super::volatility::is_volatile;
 use super::{Rel, Root, is_scan_or_join};
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, Pointer, insert_unique, read_expressions};
@@ -37,7 +38,8 @@ pub fn specify_select_list(
     // SAFETY: The final target lists expressions.
     let expressions = unsafe { read_expressions((*target).exprs) };
     let has_subplans = has_subplans && expressions.iter().any(|node| node.contains(is_subplan));
-    if !(has_subplans || is_partitioned) || expressions.iter().any(|node| node.is_volatile()) {
+    if !(has_subplans || is_partitioned) || expressions.iter().any(|&node| is_volatile(root, node))
+    {
         return None;
     }
     let input_path = copy_path(get_cheapest_path(input_rel)?)?.0.as_ptr();
@@ -65,6 +67,7 @@ fn specify_subplans(
     expressions: &[Expr],
 ) -> Result<ScanSpecification, Unsupported> {
     let mut source = describe_input(root, input_rel)?;
+    check_input_order(root, &source)?;
     let mut scan_columns = list_scan_columns(input_rel, expressions);
     let mut outputs = list_scan_outputs(root, &source, &scan_columns)?;
     for &expression in expressions.iter().filter(|node| node.contains(is_subplan)) {
@@ -76,6 +79,7 @@ fn specify_subplans(
         }
     }
     ScanSpecification::new(
+        root,
         Fragment::new(source, outputs),
         scan_columns,
         input_rel.read().rows,

@@ -6,6 +6,7 @@ use super::path::{
 };
 use super::state::add_note;
 use super::top_n::specify_input;
+use super::volatility::is_volatile;
 use super::{Rel, Root};
 use crate::fragment::Fragment;
 use crate::translate::check_fragment;
@@ -29,6 +30,7 @@ pub fn add_sort_path(root: Root, input_rel: Rel, rel: Rel) -> Option<()> {
     let input = specify_input(root, input_rel).filter(|input| {
         input.transferred_row_count >= MIN_SORTED_ROW_COUNT
             && input.scan_columns == input.fragment.outputs
+            && !(input.residual_conditions.iter()).any(|&node| is_volatile(root, node))
     })?;
     let fragment = Fragment {
         // SAFETY: The list holds clauses of this query.

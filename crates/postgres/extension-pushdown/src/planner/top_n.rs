@@ -12,6 +12,7 @@ use super::path::{
 };
 use super::projection::specify_select_list;
 use super::state::{add_note, read_state};
+use super::volatility::has_volatile_subquery;
 use super::{Rel, Root, is_scan_or_join, is_updatable_cursor};
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, Pointer};
@@ -40,8 +41,17 @@ pub fn add_ordered_paths(root: Root, input_rel: Rel, rel: Rel) {
     if root.read().sort_pathkeys.is_null() || is_updatable_cursor(root) {
         return;
     }
-    // SAFETY: `parse` is the query.
-    let has_limit = unsafe { !(*root.read().parse).limitCount.is_null() };
+    // SAFETY: `parse` is the query, and its target list has at least the sort keys.
+    let (has_limit, outputs) = unsafe {
+        (
+            !(*root.read().parse).limitCount.is_null(),
+            Expr::new(root.read().processed_tlist),
+        )
+    };
+    // PostgreSQL postpones a volatile function until after the sort, but not one in a subquery.
+    if has_volatile_subquery(root, outputs) {
+        return add_note(input_rel, "sort", &Unsupported::new("volatile functions"));
+    }
     let row_path = get_cheapest_path(input_rel).filter(|path| has_limit && is_worthwhile(path));
     if let Some((row_path, input)) =
         row_path.and_then(|path| Some((path, specify_input(root, input_rel)?)))

@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, NodeTag, Path};
 
-use super::describe::{describe_query_source, describe_windows};
+use super::describe::{check_input_order, describe_query_source, describe_windows};
 use super::path::{
     ScanSpecification, build_columnar_path, get_cheapest_path, is_worthwhile, offer_path,
 };
@@ -12,6 +12,7 @@ use crate::fragment::Fragment;
 use crate::node_builders::build_constant;
 use crate::nodes::{Expr, Pointer, insert_unique, read_expressions};
 use crate::translate::Unsupported;
+use crate::window::Window;
 
 fn list_targets(path: Pointer<Path>) -> Vec<Expr> {
     // SAFETY: Every path has a target, which lists expressions.
@@ -102,6 +103,9 @@ fn specify_windows(
 ) -> Result<ScanSpecification, Unsupported> {
     let mut fragment = Fragment::new(describe_query_source(root)?, Vec::new());
     describe_windows(root, &mut fragment, is_distinct)?;
+    if fragment.grouping.is_none() && fragment.windows.iter().all(Window::has_no_keys) {
+        check_input_order(root, &fragment.source)?;
+    }
     let group_outputs =
         (fragment.grouping.as_ref()).map_or(Vec::new(), |grouping| grouping.list_outputs());
     let is_output = |node: Expr| {
@@ -126,7 +130,7 @@ fn specify_windows(
         row_counts.fold(row_path.read().rows, f64::min),
         fragment.outputs.clone(),
     );
-    ScanSpecification::new(fragment, columns, row_count)
+    ScanSpecification::new(root, fragment, columns, row_count)
 }
 
 /// Adds a path to `rel` if it has the result of all set operations of `root`.
@@ -179,7 +183,7 @@ pub fn add_set_operation_path(root: Root, rel: Rel) {
         row_path.read().rows,
     );
     let specification = describe_query_source(root).and_then(|source| {
-        ScanSpecification::new(Fragment::new(source, outputs), columns, row_count)
+        ScanSpecification::new(root, Fragment::new(source, outputs), columns, row_count)
     });
     match specification
         .map(|specification| build_columnar_path(rel, row_path, row_count, specification))

@@ -6,7 +6,9 @@ use pgrx::pg_sys::{self, JoinType, List, NodeTag, RestrictInfo};
 
 use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
 use super::{Description, ResidualCondition};
-use crate::nodes::{Expr, Pointer, has_security_barrier, read_list};
+use crate::nodes::{Expr, Pointer, has_security_barrier, read_expressions, read_list};
+use crate::planner::path::estimate_expression_cost;
+use crate::planner::volatility::{is_volatile, reject_volatile_functions};
 use crate::planner::{Rel, Root};
 use crate::source::{Condition, Input, KeyOperand, Source};
 use crate::translate::{Unsupported, check_join_key, check_predicate};
@@ -19,13 +21,14 @@ const EXPRESSION_SELECTIVITY: f64 = 0.1;
 
 /// Sorts conditions as the executor does: by security level and then by cost. A cheap, leakproof
 /// condition has the lowest level, but if it reads a column it follows the policies: scan nodes can
-/// refuse it for the value of a hidden row.
+/// refuse it for the value of a hidden row. With a volatile condition, the order is exactly the executor's.
 ///
 /// # Safety
 /// `list` must hold `RestrictInfo` nodes of `root`.
 pub unsafe fn list_sorted_conditions(root: Root, list: *mut List) -> Vec<Pointer<RestrictInfo>> {
     // SAFETY: The caller guarantees the element type.
     let mut conditions = unsafe { read_list::<RestrictInfo>(list) };
+    let keeps_order = has_volatile_condition(root, &conditions);
     conditions.sort_by_cached_key(|condition| {
         let mut cost = pg_sys::QualCost::default();
         // SAFETY: The arguments are planner structures.
@@ -42,11 +45,25 @@ pub unsafe fn list_sorted_conditions(root: Root, list: *mut List) -> Vec<Pointer
         // The bits of a non-negative float sort like its value.
         (
             !condition.read().pseudoconstant,
-            !is_policy(root, *condition) && !condition.read().clause_relids.is_null(),
+            !keeps_order
+                && !is_policy(root, *condition)
+                && !condition.read().clause_relids.is_null(),
             security_level,
             cost.per_tuple.to_bits(),
         )
     });
+    conditions
+}
+
+fn has_volatile_condition(root: Root, conditions: &[Pointer<RestrictInfo>]) -> bool {
+    (conditions.iter()).any(|&condition| is_volatile(root, get_clause(condition)))
+}
+
+/// Returns the conditions of `HAVING` in the executor's order, which is by cost.
+pub fn list_having_conditions(root: Root) -> Vec<Expr> {
+    // SAFETY: `parse` is the query, and a preprocessed HAVING clause is a list of conditions.
+    let mut conditions = unsafe { read_expressions((*root.read().parse).havingQual.cast()) };
+    conditions.sort_by_cached_key(|&node| estimate_expression_cost(&[node]).per_tuple.to_bits());
     conditions
 }
 
@@ -170,6 +187,7 @@ pub fn add_predicate(
     is_policy: bool,
     scope: SubplanScope,
 ) -> Result<(Source, bool), Unsupported> {
+    reject_volatile_functions(root, [clause])?;
     let lowered = lower_subplans(root, source.clone(), clause, scope)?;
     let count_distinct = |operand| estimate_distinct_count(root, operand);
     let condition = build_condition(lowered.expression, selectivity, count_distinct)?;
@@ -193,9 +211,9 @@ impl Description {
     /// A condition moves ahead of a residual one only if that has no visible effect: it raises no
     /// error for a row that the residual condition hides, and changes no volatile function's call
     /// count. None precedes a policy, since `EXPLAIN` would count the hidden rows that satisfy it.
-    pub fn check_reordering(&self, can_raise_error: bool) -> Result<(), Unsupported> {
+    fn check_reordering(&self, root: Root, can_raise_error: bool) -> Result<(), Unsupported> {
         let blocks_reordering = |earlier: &ResidualCondition| {
-            can_raise_error || earlier.is_policy || earlier.clause.is_volatile()
+            can_raise_error || earlier.is_policy || is_volatile(root, earlier.clause)
         };
         match self.residual_conditions.iter().any(blocks_reordering) {
             true => Err(Unsupported::new(
@@ -216,7 +234,8 @@ impl Description {
         let is_policy = is_policy(root, condition);
         let result = add_predicate(root, &self.source, clause, selectivity, is_policy, scope)
             .and_then(|(source, can_raise_error)| {
-                self.check_reordering(can_raise_error).map(|()| source)
+                self.check_reordering(root, can_raise_error)
+                    .map(|()| source)
             });
         match result {
             Ok(source) => self.source = source,
@@ -257,9 +276,12 @@ pub fn apply_restrictions(
             correction *= selectivity / pg_sys::DEFAULT_EQ_SEL;
         }
     }
+    // With a volatile condition, a policy is not sorted before the leakproof conditions.
+    let may_precede_policy = conditions.iter().any(|&other| is_policy(root, other))
+        && has_volatile_condition(root, &conditions);
     // The view's conditions cannot be told from those that the planner has moved into the view.
     if let Some(residual) = description.residual_conditions.first()
-        && is_below_security_barrier(root)
+        && (may_precede_policy || is_below_security_barrier(root))
     {
         let build_residual = |&condition| ResidualCondition {
             clause: get_clause(condition),

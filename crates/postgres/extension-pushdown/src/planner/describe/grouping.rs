@@ -5,10 +5,21 @@ use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause};
 use super::query::{find_top_relation, get_sort_expression};
 use super::window::estimate_key_count;
 use crate::fragment::{Grouping, GroupingCall};
-use crate::nodes::{Expr, insert_unique, read_cells, read_integers, read_list};
+use crate::node_builders::build_expression_list;
+use crate::nodes::{Expr, Pointer, insert_unique, read_cells, read_integers, read_list};
 use crate::planner::Root;
 use crate::source::{Input, Source};
 use crate::translate::{Unsupported, check_grouping_operator};
+
+unsafe extern "C-unwind" {
+    fn check_functional_grouping(
+        relation_oid: pg_sys::Oid,
+        range_index: pg_sys::Index,
+        levels_up: pg_sys::Index,
+        keys: *mut List,
+        constraint_oids: *mut *mut List,
+    ) -> bool;
+}
 
 /// Returns the distinct keys of `clauses`, and the `tleSortGroupRef` of each. It omits constants,
 /// which do not change the groups and which PostgreSQL evaluates itself.
@@ -56,8 +67,15 @@ pub fn describe_grouping(
         ..Grouping::default()
     };
     let calls = add_outputs(&mut grouping, expressions);
-    // An ungrouped column depends on a grouped primary key, which is not unique across inheritance children.
-    let ungrouped_columns = &grouping.keys[references.len()..];
+    // PostgreSQL takes an ungrouped column from any row of the group. Its planner also produces such
+    // columns, by splitting or rewriting a copy of a key, and those vary within a group.
+    let (keys, ungrouped_columns) = grouping.keys.split_at(references.len());
+    if !(ungrouped_columns.iter()).all(|&column| has_grouped_primary_key(root, column, keys)) {
+        return Err(Unsupported::new(
+            "an expression that reads the inputs of a group key",
+        ));
+    }
+    // A primary key is not unique across inheritance children.
     let has_ungrouped_columns = !ungrouped_columns.is_empty();
     let range_indexes: Vec<_> = ungrouped_columns
         .iter()
@@ -99,6 +117,11 @@ pub fn describe_grouping(
     if has_ungrouped_columns && !grouping.sets.is_empty() {
         return Err(Unsupported::new("grouping sets with ungrouped columns"));
     }
+    if !grouping.sets.is_empty() && may_omit_sort_key(root, &grouping.keys) {
+        return Err(Unsupported::new(
+            "sorted grouping sets with an equality condition on a key",
+        ));
+    }
     for call in calls {
         let function = call.downcast::<pg_sys::GroupingFunc>();
         let function = function.filter(|_| !grouping.sets.is_empty());
@@ -108,6 +131,47 @@ pub fn describe_grouping(
         grouping.calls.push(GroupingCall { call, key_indexes });
     }
     Ok(grouping)
+}
+
+/// Returns whether `column` belongs to a table whose primary key is part of `keys`.
+fn has_grouped_primary_key(root: Root, column: Expr, keys: &[Expr]) -> bool {
+    let Some(var) = column.downcast::<pg_sys::Var>() else {
+        return false;
+    };
+    let (keys, mut constraint_oids) = (build_expression_list(keys), std::ptr::null_mut());
+    // SAFETY: A column of the query has an entry in the array, and `keys` lists expressions.
+    unsafe {
+        let entry = **root.read().simple_rte_array.add(var.varno as usize);
+        entry.rtekind == pg_sys::RTEKind::RTE_RELATION
+            && pg_sys::ffi::pg_guard_ffi_boundary(|| {
+                check_functional_grouping(
+                    entry.relid,
+                    var.varno as u32,
+                    0,
+                    keys,
+                    &mut constraint_oids,
+                )
+            })
+    }
+}
+
+/// PostgreSQL 17 omits a sort key that `WHERE` equates with a constant or an earlier key, although
+/// grouping sets then replace it with NULL. The order above them is then that of its own aggregation.
+fn may_omit_sort_key(root: Root, keys: &[Expr]) -> bool {
+    // SAFETY: `parse` is the query, and the list holds equivalence classes.
+    unsafe {
+        let query = &*root.read().parse;
+        let makes_key_redundant = |class: Pointer<pg_sys::EquivalenceClass>| {
+            let is_member = |key: &&Expr| {
+                let relids = std::ptr::null_mut();
+                !pg_sys::find_ec_member_matching_expr(class.as_ptr(), key.as_ptr(), relids)
+                    .is_null()
+            };
+            keys.iter().filter(is_member).count() + usize::from(class.read().ec_has_const) > 1
+        };
+        (query.hasWindowFuncs || !query.sortClause.is_null() || !query.distinctClause.is_null())
+            && (read_list(root.read().eq_classes).into_iter()).any(makes_key_redundant)
+    }
 }
 
 fn has_many_distinct_values(root: Root, grouping: &Grouping) -> bool {

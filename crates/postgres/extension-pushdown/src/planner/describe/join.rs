@@ -10,9 +10,10 @@ use super::local::{describe_join_input, list_local_origins};
 use super::subplan::SubplanScope;
 use super::unnest::{describe_unnest, find_unnested_array};
 use super::{Description, build_condition, describe_input, estimate_distinct_count};
-use crate::nodes::{Pointer, read_expressions};
+use crate::nodes::{Pointer, read_expressions, read_list};
 use crate::planner::local_plan::estimate_local_cost;
 use crate::planner::state::{add_join_note, read_state};
+use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{LocalOrigin, Rel, Root};
 use crate::source::{Condition, Input, Source, is_subset};
 use crate::translate::{Unsupported, check_join_key};
@@ -64,6 +65,13 @@ pub fn describe_join(root: Root, rel: Rel) -> Result<Description, Unsupported> {
 }
 
 fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Description, Unsupported> {
+    for list in [
+        inputs.restrict_list,
+        inputs.inner_rel.read().baserestrictinfo,
+    ] {
+        // SAFETY: Both lists hold `RestrictInfo` nodes.
+        reject_volatile_functions(root, unsafe { read_list(list) }.into_iter().map(get_clause))?;
+    }
     let probe = describe_join_input(root, inputs.outer_rel)?;
     if is_lateral_subquery(inputs.inner_rel) {
         return describe_lateral_join(root, rel, inputs, probe);

@@ -14,10 +14,11 @@ use crate::node_builders::build_var;
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
 use crate::planner::local_plan::{LocalOrigin, can_plan_twice};
 use crate::planner::path_tree::get_custom_path_depth;
+use crate::planner::volatility::{has_volatile_subplan, is_volatile};
 use crate::planner::{Rel, Root, list_base_relations};
 use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
 use crate::source::{Input, LocalSource, RelationNames, Source};
-use crate::translate::Unsupported;
+use crate::translate::{Unsupported, is_user_function_call};
 
 /// The subplan repeats a part of the row path, so each level of nesting can double the plan's size.
 const MAX_NESTED_SCAN_DEPTH: usize = 5;
@@ -45,8 +46,16 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
         let expressions: Vec<_> = (members.iter())
             .flat_map(|&member| list_expressions(root, member, members.len() > 1))
             .collect();
-        // A row path that takes over evaluates the input again.
-        if expressions.iter().any(|node| node.is_volatile()) {
+        let may_read_cte = (members.iter()).any(|member| {
+            matches!(
+                member.read().rtekind,
+                RTEKind::RTE_CTE | RTEKind::RTE_SUBQUERY
+            )
+        });
+        // The input is computed whole, and again by a row path that takes over.
+        if expressions.iter().any(|&node| is_volatile(root, node))
+            || (may_read_cte && has_volatile_subplan(root))
+        {
             return Err(Unsupported::new("an input with volatile functions"));
         }
         let entry = get_range_entry(root, members[0]).read();
@@ -70,6 +79,11 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             can_raise_error: !is_self_contained
                 || entry.rtekind == RTEKind::RTE_CTE
                 || expressions.iter().any(|node| node.contains(is_call)),
+            is_repeatable: (members.iter())
+                .all(|member| member.read().rtekind != RTEKind::RTE_SUBQUERY)
+                && !(expressions.iter()).any(|node| {
+                    node.contains(|node| super::is_subplan(node) || is_user_function_call(node))
+                }),
             owner: Cell::new(None),
         };
         let describe_member = |&member: &Rel| RelationNames {
@@ -88,13 +102,12 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
     })
 }
 
-/// Describes the result of the planned, uncorrelated query level `root` as a local input.
+/// Describes the result of the planned, uncorrelated subplan `root` as a local input.
 pub fn describe_local_query(root: Root) -> Option<Fragment> {
     // SAFETY: A planned level has a query and a final relation, and its target entries hold expressions.
-    let (is_volatile, rel, outputs) = unsafe {
+    let (rel, outputs) = unsafe {
         let stage = pg_sys::UpperRelationKind::UPPERREL_FINAL;
         (
-            pg_sys::contain_volatile_functions(root.read().parse.cast()),
             Pointer::new(pg_sys::fetch_upper_rel(
                 root.as_ptr(),
                 stage,
@@ -119,10 +132,11 @@ pub fn describe_local_query(root: Root) -> Option<Fragment> {
         rel,
         may_read_parameters: true,
         can_raise_error: true,
+        is_repeatable: false,
         owner: Cell::new(None),
     };
-    let source =
-        build_local_source(origin, vec![names], columns.clone()).filter(|_| !is_volatile)?;
+    let source = build_local_source(origin, vec![names], columns.clone())
+        .filter(|_| !has_volatile_subplan(root))?;
     Some(Fragment::new(source, columns))
 }
 

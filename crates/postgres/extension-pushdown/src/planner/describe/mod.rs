@@ -13,6 +13,7 @@ mod local;
 mod outer_values;
 mod placeholder;
 mod query;
+mod repeatability;
 mod set_operation;
 mod subplan;
 mod subquery;
@@ -25,17 +26,20 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, RTEKind, RangeTblEntry, RelOptKind};
 
-pub use self::condition::{build_condition, estimate_distinct_count, examine_variable, get_clause};
+pub use self::condition::{
+    build_condition, estimate_distinct_count, examine_variable, get_clause, list_having_conditions,
+};
 pub use self::grouping::{describe_grouping, lower_grouping};
 pub use self::join::JoinInputs;
 pub use self::local::list_local_origins;
 pub use self::placeholder::{is_placeholder, replace_placeholders};
 pub use self::query::{
-    describe_query_source, describe_sort_clauses, describe_top_n, describe_windows,
-    list_init_plan_parameters,
+    check_input_order, describe_query_source, describe_sort_clauses, describe_top_n,
+    describe_windows, list_init_plan_parameters,
 };
+pub use self::repeatability::is_repeatable;
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
-pub use self::subquery::{build_subquery_source, is_repeatable};
+pub use self::subquery::build_subquery_source;
 pub use self::table::{describe_table, find_queried_table, is_user_table};
 use super::state::{read_state, update_state};
 use super::{Rel, Root};

@@ -4,15 +4,16 @@ use std::rc::Rc;
 
 use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause, SubPlan, TargetEntry};
 
-use super::condition::add_predicate;
+use super::condition::{add_predicate, list_having_conditions};
 use super::set_operation::describe_set_operations;
-use super::subplan::{SubplanScope, lower_subplans};
+use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
 use super::window::{add_distinct_window, add_limit_window, add_window_functions};
 use super::{describe_grouping, describe_input};
 use crate::fragment::{Fragment, SortClause, TopN};
-use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
+use crate::nodes::{Expr, Pointer, read_integers, read_list};
 use crate::planner::init_plans::can_adopt_init_plans;
 use crate::planner::join_order::optimize_fragment;
+use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{Rel, Root};
 use crate::source::{Input, Source};
 use crate::translate::{Unsupported, check_fragment};
@@ -91,11 +92,11 @@ pub fn list_init_plan_parameters(root: Root) -> Vec<i32> {
 
 /// Describes the `FROM` and `WHERE` clauses of a planned query level.
 pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
-    // SAFETY: `parse` is the query, and the target list is a node.
-    let (query, is_volatile) = unsafe {
+    // SAFETY: `parse` is the query, and `processed_tlist` is its target list.
+    let (query, outputs) = unsafe {
         (
             &*root.read().parse,
-            pg_sys::contain_volatile_functions(root.read().processed_tlist.cast()),
+            list_target_expressions(root.read().processed_tlist, true),
         )
     };
     let rejections = [
@@ -104,16 +105,40 @@ pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
             "a data-modifying CTE",
         ),
         (query.hasTargetSRFs, "set-returning functions"),
-        (is_volatile, "volatile functions"),
     ];
     if let Some(&(_, construct)) = rejections.iter().find(|(is_present, _)| *is_present) {
         return Err(Unsupported::new(construct));
     }
+    reject_volatile_functions(root, outputs)?;
     if !query.setOperations.is_null() {
         return describe_set_operations(root);
     }
     let rel = find_top_relation(root).ok_or_else(|| Unsupported::new("this kind of subquery"))?;
     describe_input(root, rel)
+}
+
+/// A query without `ORDER BY` returns the rows of a sorted view or subquery in their order. Fails if
+/// a scan of `source`, the `FROM` clause of `root`, would lose that order.
+pub fn check_input_order(root: Root, source: &Source) -> Result<(), Unsupported> {
+    // A lateral subquery and the inner side of a semi join are sorted only to select their rows.
+    let mut range_indexes = source.list_range_indexes();
+    // SAFETY: Each other range index is that of a base relation.
+    range_indexes.retain(|&index| unsafe {
+        !is_synthetic_range_index(index)
+            && (*pg_sys::find_base_rel(root.as_ptr(), index))
+                .lateral_relids
+                .is_null()
+    });
+    let mut has_sorted_input = false;
+    source.walk(&mut |source| {
+        has_sorted_input |= matches!(&source.input, Input::Subquery(subquery)
+            if range_indexes.contains(&subquery.range_index)
+                && subquery.branches.iter().any(|branch| branch.is_ordered));
+    });
+    match has_sorted_input && root.read().sort_pathkeys.is_null() {
+        true => Err(Unsupported::new("keeping the order of a sorted subquery")),
+        false => Ok(()),
+    }
 }
 
 /// An enclosing level cannot read the parameters of this level's uncorrelated subqueries, so they
@@ -164,12 +189,12 @@ pub fn describe_windows(
     fragment: &mut Fragment,
     is_distinct: bool,
 ) -> Result<(), Unsupported> {
-    // SAFETY: `parse` is the query, and a preprocessed HAVING clause is a list of conditions.
+    // SAFETY: `parse` is the query, and `processed_tlist` is its target list.
     let (query, mut expressions, having) = unsafe {
         (
             &*root.read().parse,
             list_target_expressions(root.read().processed_tlist, true),
-            read_expressions((*root.read().parse).havingQual.cast()),
+            list_having_conditions(root),
         )
     };
     let is_grouped = query.hasAggs
@@ -185,20 +210,13 @@ pub fn describe_windows(
         grouping.conditions = having;
         fragment.grouping = Some(grouping);
     }
-    fragment.is_ordered = fragment
-        .source
-        .list_branches()
-        .iter()
-        .any(|branch| branch.is_ordered);
     add_window_functions(root, fragment, &expressions)?;
     if is_distinct && !is_distinct_grouping {
         add_distinct_window(root, fragment)?;
     }
     // A query such as `row_number() OVER ()` above a sorted subquery relies on the input's order.
     let relies_on_input_order = |window: &Window| {
-        window.distinguishes_peers()
-            && (fragment.is_ordered
-                || (window.clauses.is_empty() && window.partition_keys.is_empty()))
+        window.distinguishes_peers() && (fragment.is_ordered || window.has_no_keys())
     };
     match fragment.windows.iter().any(relies_on_input_order) {
         true => Err(Unsupported::new(

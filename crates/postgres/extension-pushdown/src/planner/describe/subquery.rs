@@ -6,14 +6,15 @@ use std::rc::Rc;
 use pgrx::pg_sys::{self, CommonTableExpr, RTEKind};
 
 use super::condition::apply_restrictions;
-use super::local::list_column_names;
+use super::local::{list_column_names, list_local_origins};
 use super::query::{describe_query_clauses, describe_query_source, finish_query};
 use super::subplan::{SubplanScope, get_subplan_root};
 use super::table::{get_alias, list_children};
-use super::{Description, describe_input, get_range_entry};
+use super::{Description, describe_input, get_range_entry, is_repeatable};
 use crate::fragment::{Fragment, SharedCte};
-use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
+use crate::nodes::{Pointer, read_expressions, read_integers, read_list};
 use crate::planner::join_order::{estimate_fragment_cost, optimize_fragment};
+use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{Rel, Root};
 use crate::source::{Input, Source, SubquerySource};
 use crate::translate::Unsupported;
@@ -29,18 +30,6 @@ pub fn build_subquery_source(subquery: SubquerySource, row_count: f64) -> Source
         partial_group_key: None,
         row_count: row_count.max(1.0),
     }
-}
-
-/// Returns whether two evaluations of `fragment` return equal rows. A limit or a window chooses among
-/// ties, and a floating-point aggregate depends on the order of the rows.
-pub fn is_repeatable(fragment: &Fragment) -> bool {
-    let is_float =
-        |node: &Expr| [pg_sys::FLOAT4OID, pg_sys::FLOAT8OID].contains(&node.get_base_type());
-    let mut aggregates = (fragment.grouping.iter()).flat_map(|grouping| &grouping.aggregates);
-    fragment.top_n.is_none()
-        && fragment.windows.is_empty()
-        && !aggregates.any(is_float)
-        && (fragment.source.list_branches().into_iter()).all(is_repeatable)
 }
 
 pub fn describe_subquery(root: Root, rel: Rel) -> Result<Description, Unsupported> {
@@ -117,18 +106,20 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
         reference_count: definition.read().cterefcount as usize,
         cost: estimate_fragment_cost(&fragment, rel.read().tuples),
     });
-    // All references, and all rescans of one, must see the same rows.
-    let is_read_once = definition.read().cterefcount == 1 && root.read().parent_root.is_null();
     // Another query level can become another scan. PostgreSQL then keeps a small result for both.
     if definition.read().cterefcount > count_references(root, entry)
         && is_small_summary(&fragment, rel)
     {
         return Err(Unsupported::new("sharing a CTE between scans"));
     }
-    match is_read_once || is_repeatable(&fragment) {
+    // All references, and all rescans of one, must see the same rows. Neither is counted in
+    // `cterefcount`, which the parser sets before the planner inlines other CTEs.
+    let has_repeatable_inputs =
+        list_local_origins(&fragment.source).all(|origin| origin.is_repeatable);
+    match has_repeatable_inputs && is_repeatable(&fragment) {
         true => Ok(fragment),
         false => Err(Unsupported::new(
-            "a shared CTE with LIMIT or floating-point aggregates",
+            "a materialized CTE whose rows can differ between evaluations",
         )),
     }
 }
@@ -137,9 +128,7 @@ fn describe_union_branches(root: Root, rel: Rel) -> Result<Vec<Fragment>, Unsupp
     let describe_branch = |(child, link): (Rel, Pointer<pg_sys::AppendRelInfo>)| {
         // SAFETY: The list has an expression for each column of the union.
         let outputs = unsafe { read_expressions(link.read().translated_vars) };
-        if outputs.iter().any(|output| output.is_volatile()) {
-            return Err(Unsupported::new("volatile functions"));
-        }
+        reject_volatile_functions(root, outputs.iter().copied())?;
         Ok(optimize_fragment(Fragment::new(
             describe_input(root, child)?,
             outputs,
