@@ -110,6 +110,24 @@ def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
             )
 
 
+def test_restore_to_a_time_omits_later_changes_that_need_no_commit(start_cluster):
+    source = start_cluster(FAST_STORE, "--retention=1h", "--set=autovacuum=off")
+    source.query("CREATE DATABASE ledger")
+    source.query("CREATE TABLE payments (id serial); INSERT INTO payments DEFAULT VALUES")
+    source.query("BEGIN; INSERT INTO payments DEFAULT VALUES; PREPARE TRANSACTION 'earlier'")
+    [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.query("ROLLBACK PREPARED 'earlier'")
+    source.query("BEGIN; SELECT setval('payments_id_seq', 1); PREPARE TRANSACTION 'later'")
+    source.query("DROP DATABASE ledger")
+    restored = start_cluster(
+        FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}"
+    )
+    assert restored.query("SELECT gid FROM pg_prepared_xacts") == [("earlier",)]
+    assert restored.query("SELECT nextval('payments_id_seq') > 2") == [(True,)]
+    with restored.connect("ledger") as connection:
+        assert connection.execute("SELECT current_database()").fetchone() == ("ledger",)
+
+
 def test_source_is_refused_as_the_destination(source):
     with pytest.raises(RuntimeError, match="has the source's cluster_id"):
         source.run_admin_command("restore", f"--from={source.config_path}")

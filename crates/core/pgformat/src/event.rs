@@ -20,6 +20,8 @@ pub enum Event {
     /// `PREPARE TRANSACTION`. The record's main data is the two-phase state file without its CRC.
     Prepare {
         xid: Xid,
+        /// See [`TransactionEnd::timestamp`].
+        timestamp: i64,
         subtransactions: Vec<Xid>,
         /// The LSN at the replication origin, or 0.
         origin_lsn: Lsn,
@@ -257,7 +259,8 @@ fn decode_prepare(main_data: &[u8]) -> Result<Event> {
     let mut reader = ByteReader::new(main_data);
     reader.read_bytes(8)?;
     let xid = reader.read_xid()?;
-    reader.read_bytes(16)?;
+    reader.read_bytes(4)?;
+    let timestamp = reader.read_u64()? as i64;
     let subtransaction_count = reader.read_u32()?;
     reader.read_bytes(22)?;
     let global_id_length = usize::from(reader.read_u16()?);
@@ -265,6 +268,7 @@ fn decode_prepare(main_data: &[u8]) -> Result<Event> {
     reader.read_bytes(8 + align_to_maximum(global_id_length))?;
     Ok(Event::Prepare {
         xid,
+        timestamp,
         subtransactions: reader.read_list(subtransaction_count, ByteReader::read_xid)?,
         origin_lsn,
     })

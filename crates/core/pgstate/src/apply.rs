@@ -72,6 +72,7 @@ impl SystemState {
                 xid,
                 subtransactions,
                 origin_lsn,
+                ..
             } => {
                 self.advance_origin(record.origin_id, origin_lsn, lsn);
                 let xids = std::iter::once(xid).chain(subtransactions).collect();

@@ -1,5 +1,6 @@
 //! The part of the WAL that changes the system state, from which restore rebuilds earlier states.
 
+use lakeshared_pgformat::Event;
 use lakeshared_pgformat::wal::record_types::{heap2, xlog};
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_types::{BlockNumber, ForkId, Lsn, Xid};
@@ -27,6 +28,13 @@ struct ArchivedRecord<'a> {
     origin_id: u16,
     #[serde(with = "serde_bytes")]
     main_data: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RecordTime {
+    /// In microseconds since 2000-01-01 UTC.
+    pub timestamp: i64,
+    pub is_commit: bool,
 }
 
 /// Records with blocks only extend forks, and the listed ones never change the state.
@@ -106,16 +114,22 @@ impl SystemState {
 }
 
 impl<'a> StateChange<'a> {
-    /// Returns the timestamp of a commit, in microseconds since 2000-01-01 UTC.
-    pub fn find_commit_time(&self) -> Result<Option<i64>, StateError> {
+    /// Returns the timestamp of a commit, an abort or a prepare record. No other record has one.
+    pub fn find_record_time(&self) -> Result<Option<RecordTime>, StateError> {
         let event = match self.build_record(Lsn::INVALID)? {
             Some(record) => record.decode_event()?,
             None => None,
         };
-        Ok(match event {
-            Some(lakeshared_pgformat::Event::Commit(end)) => Some(end.timestamp),
-            _ => None,
-        })
+        let (timestamp, is_commit) = match event {
+            Some(Event::Commit(end)) => (end.timestamp, true),
+            Some(Event::Abort(end)) => (end.timestamp, false),
+            Some(Event::Prepare { timestamp, .. }) => (timestamp, false),
+            _ => return Ok(None),
+        };
+        Ok(Some(RecordTime {
+            timestamp,
+            is_commit,
+        }))
     }
 
     pub fn get_start_lsn(&self) -> Lsn {

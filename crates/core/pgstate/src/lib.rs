@@ -31,7 +31,7 @@ mod versioned;
 
 pub use apply::is_status_truncation;
 pub use buffer_list::{BufferGroup, BufferList};
-pub use changes::StateChange;
+pub use changes::{RecordTime, StateChange};
 pub use chunks::Chunk;
 pub use compression::decompress_lz4;
 pub use control::Counters;

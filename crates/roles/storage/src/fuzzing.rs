@@ -16,7 +16,7 @@ pub fn read_state_file(content: &[u8]) -> anyhow::Result<Vec<u8>> {
     let data = decode_chunk(content)?;
     std::hint::black_box(postcard::from_bytes::<Vec<SizeChange>>(&data).is_ok());
     for change in decode_changes(&data).flatten() {
-        std::hint::black_box(change.find_commit_time().is_ok());
+        std::hint::black_box(change.find_record_time().is_ok());
     }
     Ok(data)
 }

@@ -1,6 +1,7 @@
 //! The choice of a restore's LSN, and the system state at it.
 
 use std::fmt;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -22,7 +23,8 @@ pub enum RestoreTarget {
     /// The highest LSN that every shard has published.
     Newest,
     Lsn(Lsn),
-    /// The highest LSN that includes no commit with a later timestamp.
+    /// The end of the last commit, abort or prepare record up to this time that follows no later
+    /// commit. The records after it have no timestamp, and some take effect without a commit.
     Time(SystemTime),
 }
 
@@ -32,17 +34,6 @@ impl fmt::Display for RestoreTarget {
             RestoreTarget::Newest => formatter.write_str("the newest published LSN"),
             RestoreTarget::Lsn(lsn) => write!(formatter, "LSN {lsn}"),
             RestoreTarget::Time(time) => humantime::format_rfc3339_micros(time).fmt(formatter),
-        }
-    }
-}
-
-impl RestoreTarget {
-    /// Returns whether the target is at or after a position with this LSN and newest commit.
-    fn includes_position(self, lsn: Lsn, commit_time: i64) -> bool {
-        match self {
-            RestoreTarget::Newest => true,
-            RestoreTarget::Lsn(target_lsn) => lsn <= target_lsn,
-            RestoreTarget::Time(time) => commit_time <= encode_timestamp(time),
         }
     }
 }
@@ -69,21 +60,26 @@ pub(crate) fn find_position(
         )
     };
     ensure!(oldest_lsn <= newest_lsn, retention_error());
-    if let RestoreTarget::Lsn(lsn) = target {
-        ensure!(oldest_lsn <= lsn, retention_error());
-        ensure!(
-            lsn <= newest_lsn,
-            "{target} is not in the object store: every shard has published up to {newest_lsn}"
-        );
-    }
     let last_commit_time = Catalog::decode(slowest)?.storage_state.last_commit_time;
-    if !target.includes_position(newest_lsn, last_commit_time) {
-        let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+    let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+    let target_lsn = match target {
+        RestoreTarget::Newest => newest_lsn,
+        RestoreTarget::Lsn(lsn) => lsn,
+        RestoreTarget::Time(time) => {
+            let lsn = find_lsn_at_time(context, manifest, encode_timestamp(time), oldest_lsn)?;
+            lsn.with_context(retention_error)?.min(newest_lsn)
+        }
+    };
+    ensure!(oldest_lsn <= target_lsn, retention_error());
+    ensure!(
+        target_lsn <= newest_lsn,
+        "{target} is not in the object store: every shard has published up to {newest_lsn}"
+    );
+    if target_lsn < newest_lsn {
         let checkpoint = (list_checkpoints(manifest).into_iter())
-            .rfind(|item| target.includes_position(item.lsn, item.last_commit_time))
+            .rfind(|item| item.lsn <= target_lsn)
             .with_context(retention_error)?;
-        let position = replay_changes(context, manifest, checkpoint, target, oldest_lsn)?;
-        let position = position.with_context(retention_error)?;
+        let position = replay_changes(context, manifest, checkpoint, target_lsn, oldest_lsn)?;
         // Otherwise the last change passed both the target and `newest_lsn`, without a commit.
         if position.state.get_lsn() <= newest_lsn {
             return Ok(position);
@@ -95,45 +91,97 @@ pub(crate) fn find_position(
     })
 }
 
-/// Returns `None` if `target` excludes a change at or below `oldest_lsn`.
+/// Returns the LSN of [`RestoreTarget::Time`], but at least `oldest_lsn`. Returns `None` if a record at
+/// or below `oldest_lsn` is later than `timestamp`.
+fn find_lsn_at_time(
+    context: &Context,
+    manifest: &Manifest,
+    timestamp: i64,
+    oldest_lsn: Lsn,
+) -> anyhow::Result<Option<Lsn>> {
+    let mut checkpoints = list_checkpoints(manifest);
+    checkpoints.insert(Checkpoint {
+        lsn: manifest.covered_lsn,
+        last_commit_time: Catalog::decode(manifest)?.storage_state.last_commit_time,
+    });
+    checkpoints.retain(|checkpoint| checkpoint.last_commit_time <= timestamp);
+    // A checkpoint can follow the record without a commit between them, so the search goes backward.
+    let mut end_lsn = manifest.covered_lsn;
+    for checkpoint in checkpoints.into_iter().rev() {
+        let (mut found_lsn, mut is_expired) = (None, false);
+        visit_changes(context, manifest, checkpoint.lsn, |change| {
+            if end_lsn < change.end_lsn {
+                return Ok(ControlFlow::Break(()));
+            }
+            match change.find_record_time()? {
+                Some(time) if time.timestamp <= timestamp => {
+                    (found_lsn, is_expired) = (Some(change.end_lsn), false);
+                }
+                Some(time) => {
+                    is_expired |= change.end_lsn <= oldest_lsn;
+                    if time.is_commit {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                }
+                None => {}
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if is_expired {
+            break;
+        } else if found_lsn.is_some() || checkpoint.lsn <= oldest_lsn {
+            return Ok(found_lsn.max(Some(oldest_lsn)));
+        }
+        end_lsn = checkpoint.lsn;
+    }
+    Ok(None)
+}
+
+/// Passes each archived change above `start_lsn` to `visit_change` once, in order.
+fn visit_changes(
+    context: &Context,
+    manifest: &Manifest,
+    start_lsn: Lsn,
+    mut visit_change: impl FnMut(&StateChange<'_>) -> anyhow::Result<ControlFlow<()>>,
+) -> anyhow::Result<()> {
+    let mut visited_lsn = start_lsn;
+    for file in list_change_files(manifest, start_lsn) {
+        let data = download_chunk(&context.caches.bucket, file)?;
+        for change in decode_changes(&data) {
+            let change = change.with_context(|| format!("{} is corrupt", file.name))?;
+            if visited_lsn < change.end_lsn {
+                visited_lsn = change.end_lsn;
+                if visit_change(&change)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
 fn replay_changes(
     context: &Context,
     manifest: &Manifest,
     checkpoint: Checkpoint,
-    target: RestoreTarget,
+    target_lsn: Lsn,
     oldest_lsn: Lsn,
-) -> anyhow::Result<Option<Position>> {
+) -> anyhow::Result<Position> {
     let mut position = Position {
         state: download_checkpoint(context, manifest, checkpoint)?,
         last_commit_time: checkpoint.last_commit_time,
     };
-    for file in list_change_files(manifest, checkpoint.lsn) {
-        let data = download_chunk(&context.caches.bucket, file)?;
-        for change in decode_changes(&data) {
-            let change = change.with_context(|| format!("{} is corrupt", file.name))?;
-            if change.end_lsn <= position.state.get_lsn() {
-                continue;
-            }
-            let commit_time = position.get_commit_time_after(&change)?;
-            if !target.includes_position(change.end_lsn, commit_time) {
-                if oldest_lsn <= position.state.get_lsn() {
-                    return Ok(Some(position));
-                } else if change.end_lsn <= oldest_lsn {
-                    return Ok(None);
-                }
-                // `oldest_lsn` is a record boundary, so this change stands for several records, and
-                // none of them ends a transaction.
-            }
-            position.state.apply_change(&change)?;
-            position.last_commit_time = commit_time;
+    visit_changes(context, manifest, checkpoint.lsn, |change| {
+        // `oldest_lsn` is a record boundary, so a change across it stands for several records, and
+        // none of them ends a transaction.
+        if target_lsn < change.end_lsn && oldest_lsn <= position.state.get_lsn() {
+            return Ok(ControlFlow::Break(()));
         }
-    }
-    Ok(Some(position))
-}
-
-impl Position {
-    fn get_commit_time_after(&self, change: &StateChange<'_>) -> anyhow::Result<i64> {
-        let commit_time = change.find_commit_time()?;
-        Ok(self.last_commit_time.max(commit_time.unwrap_or(i64::MIN)))
-    }
+        position.state.apply_change(change)?;
+        if let Some(time) = change.find_record_time()?.filter(|time| time.is_commit) {
+            position.last_commit_time = position.last_commit_time.max(time.timestamp);
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(position)
 }
