@@ -2,7 +2,7 @@
 
 import threading
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPResponse
@@ -11,6 +11,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from harness.cluster import Cluster
+from harness.hosts import Deployment
 
 
 @dataclass
@@ -29,8 +30,13 @@ class StoreRequest:
 
 
 @contextmanager
-def record_store_requests(cluster: Cluster) -> Iterator[tuple[Path, list[StoreRequest]]]:
-    """Yields a configuration file that names a proxy, and the requests that the proxy forwards."""
+def record_store_requests(
+    cluster: Cluster | Deployment, is_forwarded: Callable[[StoreRequest], bool] = lambda _: True
+) -> Iterator[tuple[Path, list[StoreRequest]]]:
+    """Yields a configuration file that names a proxy, and the requests that the proxy receives.
+
+    `is_forwarded` can delay a request. If it returns false, the response has status 503.
+    """
     config_text = cluster.config_path.read_text()
     endpoint = tomllib.loads(config_text)["object_store"]["endpoint"]
     requests: list[StoreRequest] = []
@@ -41,6 +47,9 @@ def record_store_requests(cluster: Cluster) -> Iterator[tuple[Path, list[StoreRe
             address = urlsplit(endpoint).netloc
             request = StoreRequest(address, self.command, self.path, dict(self.headers), body)
             requests.append(request)
+            if not is_forwarded(request):
+                self.send_error(503)
+                return
             response, response_body = request.send_to_store()
             self.send_response_only(response.status)
             for name, value in [*response.getheaders(), ("Connection", "close")]:

@@ -197,6 +197,24 @@ impl Bucket {
         self.write_record(name, Some(expected_version), value)
     }
 
+    /// Writes the record in place of any object `name`. It fails with [`BucketError::Conflict`] once
+    /// `is_allowed` returns false.
+    ///
+    /// Each PUT is conditional on an ETag that was read before `is_allowed` returned true. So a
+    /// delayed PUT cannot replace what was written after the permission ended.
+    pub fn overwrite_record<T: Record>(
+        &self,
+        name: &str,
+        value: &T,
+        is_allowed: impl Fn() -> Result<bool, BucketError>,
+    ) -> Result<(), BucketError> {
+        let content = encode_record(&WriteHistory::default().add_write(), value);
+        self.synchronize_object(name, || match is_allowed()? {
+            true => Ok(Some(content.clone())),
+            false => Err(BucketError::Conflict { name: name.into() }),
+        })
+    }
+
     /// Makes the plain object `name` hold the result of `read_content`, unless that is `None`.
     ///
     /// `read_content` must never return an earlier content again. Each PUT is conditional on an

@@ -181,7 +181,7 @@ pub fn get_shard_directory(shard: ShardId) -> String {
     format!("shards/{:04}", shard.0)
 }
 
-pub(crate) fn get_manifest_name(shard: ShardId) -> String {
+pub fn get_manifest_name(shard: ShardId) -> String {
     format!("{}/manifest", get_shard_directory(shard))
 }
 

@@ -23,7 +23,9 @@ mod watcher;
 pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
 pub use coverage::CoverageWatcher;
 pub use error::LakeError;
-pub use files::{Extent, FileKind, FileRef, FileUploader, UploadBatch, get_shard_directory};
+pub use files::{
+    Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
+};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use history_pin::HistoryPin;
 pub use holds::{HoldCache, release_holds};

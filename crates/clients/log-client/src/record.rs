@@ -54,21 +54,17 @@ impl Record for LogRecord {
 }
 
 impl LogRecord {
-    /// Creates an empty log whose members are the log nodes of `config`. It fails with
-    /// [`BucketError::Conflict`] if the log exists.
-    pub fn create(
-        bucket: &Bucket,
-        config: &ClusterConfig,
-        start_lsn: Lsn,
-    ) -> Result<(), BucketError> {
+    pub const OBJECT_NAME: &str = RECORD_NAME;
+
+    /// Returns the record of an empty log whose members are the log nodes of `config`.
+    pub fn build_initial(config: &ClusterConfig, start_lsn: Lsn) -> LogRecord {
         let nodes = LogNode::list_configured(config);
-        let record = LogRecord {
+        LogRecord {
             log_id: rand::random(),
             start_lsn,
             registry: Registry::new((0..nodes.len() as u32).map(NodeId).collect()),
             nodes,
-        };
-        bucket.create_record(RECORD_NAME, &record).map(drop)
+        }
     }
 
     pub fn read(bucket: &Bucket) -> Result<LogRecord, BucketError> {

@@ -34,8 +34,17 @@ pub struct ImportedAccessRules {
     ident_maps: Vec<String>,
 }
 
-impl Record for ImportedAccessRules {
-    const FORMAT_VERSION: u32 = 1;
+/// It holds `None` unless the cluster descends from an import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRulesRecord(pub Option<ImportedAccessRules>);
+
+impl Record for AccessRulesRecord {
+    const FORMAT_VERSION: u32 = 2;
+
+    /// Version 1 always has rules, and postcard prefixes `Some` with 1.
+    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [&[1], encoding].concat())
+    }
 }
 
 impl ImportedAccessRules {

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, RetryPolicy};
 use lakeshared_config::{ClusterConfig, WriterSettings};
-use lakeshared_log_client::Leadership;
+use lakeshared_log_client::{Leadership, LogRecord};
 use lakeshared_types::Lsn;
 
 use crate::saved_files::{delete_saved_files, has_unlogged_relations, upload_saved_files};
@@ -37,8 +37,14 @@ pub(crate) fn save_local_files(
         bytes.context("PostgreSQL did not shut down cleanly")?,
     ));
     let bucket = Bucket::connect(&config.object_store)?;
-    leadership
-        .hold_lease_during(|| upload_saved_files(&bucket, data_directory, lsn, Some(deadline)))?;
+    leadership.hold_lease_during(|| {
+        let policy = RetryPolicy {
+            total_timeout: deadline.saturating_duration_since(Instant::now()),
+            ..RetryPolicy::default()
+        };
+        let log_id = LogRecord::read(&bucket.with_retry_policy(policy))?.log_id;
+        upload_saved_files(&bucket, data_directory, log_id, lsn, Some(deadline))
+    })?;
     tracing::info!(%lsn, "saved unlogged relations and statistics");
     Ok(())
 }

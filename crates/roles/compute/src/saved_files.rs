@@ -1,9 +1,10 @@
 //! The local files that PostgreSQL keeps across a clean restart only: unlogged relations and
 //! cumulative statistics.
 //!
-//! They are stored as the objects `writer/LSN/INDEX`, and are valid only while the log ends at that
-//! LSN. The next writer's first record therefore invalidates them, and a crash cannot bring back old
-//! rows. Part 0 is uploaded last, so it exists only if all parts do.
+//! They are stored as the objects `writer/LSN-LOG_ID/INDEX`, and are valid only while that log ends at
+//! that LSN. The next writer's first record therefore invalidates them, and a crash cannot bring back
+//! old rows. Part 0 is uploaded last, so it exists only if all parts do. Each attempt to create the
+//! cluster has its own log ID.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -15,6 +16,7 @@ use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
 use lakeshared_config::WriterSettings;
 use lakeshared_lake::map_concurrently;
+use lakeshared_log_client::LogRecord;
 use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
 use lakeshared_types::{Fork, Lsn};
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,7 @@ use walkdir::WalkDir;
 
 use lakeshared_installation::recreate_directory;
 
-pub const SAVED_FILES_DIRECTORY: &str = "writer";
+const SAVED_FILES_DIRECTORY: &str = "writer";
 const FORMAT_VERSION: u8 = 1;
 const PART_BYTES: u64 = 16 << 20;
 /// What each extent counts toward `PART_BYTES` beside its data. It exceeds the length of any path.
@@ -102,8 +104,8 @@ fn format_directory_name(lsn: Lsn) -> String {
     format!("{SAVED_FILES_DIRECTORY}/{:016X}", lsn.0)
 }
 
-fn format_part_name(lsn: Lsn, index: usize) -> String {
-    format!("{}/{index}", format_directory_name(lsn))
+fn format_part_name(log_id: u64, lsn: Lsn, index: usize) -> String {
+    format!("{}-{log_id:016x}/{index}", format_directory_name(lsn))
 }
 
 /// Returns the files below `root/directory`, relative to `root`.
@@ -186,6 +188,7 @@ fn read_extent(root: &Path, extent: &Extent) -> anyhow::Result<serde_bytes::Byte
 pub fn upload_saved_files(
     bucket: &Bucket,
     root: &Path,
+    log_id: u64,
     lsn: Lsn,
     deadline: Option<Instant>,
 ) -> anyhow::Result<()> {
@@ -210,7 +213,10 @@ pub fn upload_saved_files(
                 .context("writer.shutdown_timeout has passed")?;
         }
         let bucket = bucket.with_retry_policy(policy);
-        Ok(bucket.put_object(&format_part_name(lsn, index), part.encode_object()?.into())?)
+        Ok(bucket.put_object(
+            &format_part_name(log_id, lsn, index),
+            part.encode_object()?.into(),
+        )?)
     };
     map_concurrently(
         &Vec::from_iter(1..parts.len()),
@@ -244,13 +250,14 @@ impl SavedFiles {
         directory: &Path,
     ) -> anyhow::Result<Option<SavedFiles>> {
         recreate_directory(directory, 0o700)?;
-        let first_name = format_part_name(lsn, 0);
+        let log_id = LogRecord::read(bucket)?.log_id;
+        let first_name = format_part_name(log_id, lsn, 0);
         let first_object = match bucket.get_object(&first_name) {
             Err(BucketError::NotFound { .. }) => return Ok(None),
             result => result?,
         };
         let extract_part = |index: usize| {
-            let name = format_part_name(lsn, index);
+            let name = format_part_name(log_id, lsn, index);
             let read_part = || {
                 let part = match index {
                     0 => Part::decode_object(&first_object)?,

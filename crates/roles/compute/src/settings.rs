@@ -1,9 +1,11 @@
 //! PostgreSQL's settings and access rules.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use lakeshared_config::split_address;
+use lakeshared_installation::{Installation, run_to_completion};
 use lakeshared_net::is_tls_host;
 
 use crate::access_rules::{ImportedAccessRules, format_hba_file};
@@ -142,6 +144,22 @@ pub(crate) fn build_library_list(user_libraries: &str) -> String {
         "" | "\"\"" => "lakeshared".to_owned(),
         libraries => format!("lakeshared,{libraries}"),
     }
+}
+
+/// Fails if PostgreSQL refuses a name or a value in `user_settings`. See [`Installation::locate`] for
+/// `owner_directory`.
+pub fn check_settings(
+    user_settings: &BTreeMap<String, String>,
+    owner_directory: &Path,
+) -> anyhow::Result<()> {
+    let installation = Installation::locate(owner_directory)?;
+    let mut command = installation.build_command("postgres", Path::new("/"));
+    command.args(["-C", "port", "--config_file=/dev/null"]);
+    for (name, value) in user_settings {
+        validate_setting(&name.to_ascii_lowercase(), value)?;
+        command.arg(format!("--{name}={value}"));
+    }
+    run_to_completion(&mut command, "").context("invalid PostgreSQL setting")
 }
 
 fn validate_setting(name: &str, value: &str) -> anyhow::Result<()> {

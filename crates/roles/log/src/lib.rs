@@ -57,13 +57,6 @@ pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
     Err(error_receiver.recv()?.into())
 }
 
-/// Records in the object store that the cluster's log exists and starts at `start_lsn`. Its members
-/// are the log nodes of `config`.
-pub fn create_log(config: &ClusterConfig, start_lsn: Lsn) -> anyhow::Result<()> {
-    let bucket = Bucket::connect(&config.object_store)?;
-    LogRecord::create(&bucket, config, start_lsn).context("cannot create the log")
-}
-
 /// Creates `directory` durably, and locks it until the result is dropped.
 fn lock_directory(directory: &Path) -> anyhow::Result<File> {
     std::fs::create_dir_all(directory)?;

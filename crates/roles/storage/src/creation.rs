@@ -4,15 +4,13 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use lakeshared_lake::{
-    FileKind, FileUploader, ImageEntry, LakeError, Manifest, create_manifest, map_concurrently,
-    read_manifest,
-};
+use lakeshared_lake::{FileKind, FileUploader, ImageEntry, Manifest, map_concurrently};
 use lakeshared_pgstate::SystemState;
-use lakeshared_types::{BlockNumber, Generation, PAGE_SIZE, Page, ShardId, ShardMap, StripeId};
+use lakeshared_types::{
+    BlockNumber, Generation, Lsn, PAGE_SIZE, Page, ShardId, ShardMap, StripeId,
+};
 
 use crate::catalog::Catalog;
 use crate::context::IO_CONCURRENCY;
@@ -60,17 +58,11 @@ pub(crate) trait StripeSource: Sync {
     ) -> anyhow::Result<StripeContent>;
 }
 
-/// Fails if `bucket` holds a cluster, to which no file may be added.
-pub(crate) fn check_bucket_is_unused(bucket: &Bucket) -> anyhow::Result<()> {
-    let result = read_manifest(bucket, ShardId(0));
-    ensure!(
-        result.is_err(),
-        "the new cluster's bucket and prefix already hold a cluster; choose another object_store.prefix"
-    );
-    match result {
-        Err(LakeError::MissingManifest(_)) => Ok(()),
-        result => Ok(result.map(drop)?),
-    }
+/// A new cluster's shards. Their files are uploaded under unique names, but their manifests are not.
+pub struct InitialShards {
+    pub start_lsn: Lsn,
+    pub manifests: Vec<Manifest>,
+    pub subscriptions: Vec<DetachedSubscription>,
 }
 
 pub(crate) struct ClusterBuilder<'a> {
@@ -84,8 +76,7 @@ pub(crate) struct ClusterBuilder<'a> {
 
 impl ClusterBuilder<'_> {
     /// Holds at most [`IO_CONCURRENCY`] stripes in memory.
-    pub(crate) fn create_manifests(&self) -> anyhow::Result<Vec<DetachedSubscription>> {
-        check_bucket_is_unused(self.bucket)?;
+    pub(crate) fn upload_shards(&self) -> anyhow::Result<InitialShards> {
         let mut state = self.state.clone();
         state.set_system_identifier(generate_system_identifier()?);
         let shards: Vec<ShardId> = self.shard_map.list_shards().collect();
@@ -107,11 +98,11 @@ impl ClusterBuilder<'_> {
         for (stripe, image) in images.into_iter().flatten() {
             manifests[usize::from(self.shard_map.get_shard(stripe).0)].add_image(stripe, image);
         }
-        map_concurrently(&manifests, IO_CONCURRENCY, |manifest| {
-            create_manifest(self.bucket, manifest)
-                .with_context(|| format!("cannot create the manifest of shard {}", manifest.shard))
-        })?;
-        Ok(subscriptions.into_iter().flatten().collect())
+        Ok(InitialShards {
+            start_lsn: self.state.get_lsn(),
+            manifests,
+            subscriptions: subscriptions.into_iter().flatten().collect(),
+        })
     }
 
     fn create_uploader(&self, shard: ShardId) -> FileUploader {

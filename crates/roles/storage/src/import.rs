@@ -14,20 +14,18 @@ use lakeshared_pgstate::read_data_directory;
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PAGE_SIZE, ShardMap, StripeId};
 
 use crate::creation::{
-    ClusterBuilder, ProgressCallback, StripeContent, StripeSource, encode_timestamp,
+    ClusterBuilder, InitialShards, ProgressCallback, StripeContent, StripeSource, encode_timestamp,
 };
-use crate::subscriptions::DetachedSubscription;
 
 const BLOCKS_PER_SEGMENT_FILE: BlockNumber = 131_072;
 
-/// Uploads a cleanly shut down data directory as the first manifest of every shard, and returns
-/// the LSN at which the log starts and the subscriptions that were detached from their slots.
+/// Uploads the pages and the system state of a cleanly shut down data directory.
 pub fn upload_data_directory(
     bucket: &Bucket,
     shard_map: ShardMap,
     data_directory: &Path,
     report_progress: ProgressCallback<'_>,
-) -> anyhow::Result<(Lsn, Vec<DetachedSubscription>)> {
+) -> anyhow::Result<InitialShards> {
     let directory = read_data_directory(data_directory)?;
     let builder = ClusterBuilder {
         bucket,
@@ -40,7 +38,7 @@ pub fn upload_data_directory(
         },
         report_progress,
     };
-    Ok((directory.state.get_lsn(), builder.create_manifests()?))
+    builder.upload_shards()
 }
 
 struct SegmentFiles {

@@ -34,7 +34,7 @@ mod threads;
 mod verify;
 mod version;
 
-pub use creation::ProgressCallback;
+pub use creation::{InitialShards, ProgressCallback};
 pub use import::upload_data_directory;
 pub use node::run_node;
 pub use restore::{RestoreReport, RestoreTarget, restore_cluster};

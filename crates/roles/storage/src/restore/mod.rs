@@ -16,23 +16,20 @@ use lakeshared_types::{BlockNumber, Lsn, ShardMap, StripeId};
 
 use crate::context::Context;
 use crate::creation::{
-    ClusterBuilder, ProgressCallback, StripeContent, StripeSource, check_bucket_is_unused,
-    decode_timestamp,
+    ClusterBuilder, InitialShards, ProgressCallback, StripeContent, StripeSource, decode_timestamp,
 };
 use crate::rebuild::PageBuilder;
-use crate::subscriptions::DetachedSubscription;
 use crate::version::Version;
 pub use position::RestoreTarget;
 pub(crate) use position::find_position;
 
 pub struct RestoreReport {
-    /// The new cluster has exactly the commits at or below this LSN, and its log starts here.
-    pub lsn: Lsn,
+    /// They have exactly the commits at or below their start LSN.
+    pub shards: InitialShards,
     /// The time of the newest restored commit, or else of the source's creation.
     pub last_commit_time: SystemTime,
     /// The LSN up to which every shard of the source had published.
     pub newest_lsn: Lsn,
-    pub subscriptions: Vec<DetachedSubscription>,
 }
 
 /// Copies the cluster of `source` as it was at `target` into `bucket`. It reads only the source's
@@ -50,7 +47,6 @@ pub fn restore_cluster(
         shard_map.blocks_per_stripe == stripe_size,
         "the new cluster's shard_map.blocks_per_stripe must be the source's, {stripe_size}"
     );
-    check_bucket_is_unused(bucket)?;
     let source_bucket = Bucket::connect(&source.object_store)?;
     let pin = HistoryPin::acquire(&source_bucket, source.shard_map, "restore")?;
     let manifests = pin.read_manifests()?;
@@ -65,13 +61,12 @@ pub fn restore_cluster(
         source: &SourceCluster::open(&context, &manifests, &position.state)?,
         report_progress,
     };
-    let subscriptions = builder.create_manifests()?;
+    let shards = builder.upload_shards()?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     Ok(RestoreReport {
-        lsn: position.state.get_lsn(),
+        shards,
         last_commit_time: decode_timestamp(position.last_commit_time),
         newest_lsn: covered_lsns.min().unwrap_or_default(),
-        subscriptions,
     })
 }
 

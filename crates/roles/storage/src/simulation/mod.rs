@@ -114,12 +114,16 @@ impl Simulation {
             let (config, directory) = (build_config(), tempfile::tempdir().unwrap());
             let bucket = Bucket::new(store.objects.clone()).unwrap();
             write_data_directory(directory.path());
-            let start_lsn =
-                upload_data_directory(&bucket, config.shard_map, directory.path(), &|_, _| {});
+            let shards =
+                upload_data_directory(&bucket, config.shard_map, directory.path(), &|_, _| {})
+                    .unwrap();
+            for manifest in &shards.manifests {
+                lakeshared_lake::create_manifest(&bucket, manifest).unwrap();
+            }
             Simulation {
                 workload: Mutex::new(Workload::new(
                     StdRng::from_rng(&mut random),
-                    start_lsn.unwrap().0,
+                    shards.start_lsn,
                 )),
                 last_manifest: Mutex::new(read_manifest(&bucket, SHARD).unwrap()),
                 random: Mutex::new(random),

@@ -1,19 +1,24 @@
 //! The object that holds an imported server's access rules, so that every node gets them.
 
 use anyhow::{anyhow, ensure};
-use lakeshared_bucket::Bucket;
-use lakeshared_compute::ImportedAccessRules;
+use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_compute::{AccessRulesRecord, ImportedAccessRules};
 use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 
 use super::Origin;
+use super::claim::Claim;
 use super::record::use_bucket;
 use super::watch::retry_while_unavailable;
 
 const RECORD_NAME: &str = "access/rules";
 
 /// Gives the new cluster of `config` the access rules of `origin`.
-pub fn copy_access_rules(config: &ClusterConfig, origin: &Origin) -> anyhow::Result<()> {
+pub fn copy_access_rules(
+    config: &ClusterConfig,
+    origin: &Origin,
+    claim: &Claim,
+) -> anyhow::Result<()> {
     let is_overridden = ImportedAccessRules::is_overridden(&config.writer.postgres);
     let rules = match origin {
         Origin::Import(source) if !is_overridden => Some(ImportedAccessRules::read_source(source)?),
@@ -22,16 +27,11 @@ pub fn copy_access_rules(config: &ClusterConfig, origin: &Origin) -> anyhow::Res
                 is_overridden || !ImportedAccessRules::is_overridden(&source.writer.postgres),
                 "the source restricts access with hba_file; set writer.postgres.hba_file for the new cluster too"
             );
-            use_bucket(source, read_record)?
+            use_bucket(source, |bucket| Ok(read_access_rules(bucket)?))?
         }
         _ => None,
     };
-    if let Some(rules) = rules {
-        use_bucket(config, |bucket| {
-            Ok(bucket.create_record(RECORD_NAME, &rules)?)
-        })?;
-    }
-    Ok(())
+    claim.write_record(RECORD_NAME, &AccessRulesRecord(rules))
 }
 
 /// Waits for the object store. Returns `None` unless the cluster descends from an import.
@@ -40,12 +40,13 @@ pub fn load_access_rules(config: &ClusterConfig) -> anyhow::Result<Option<Import
     // The client's threads must not receive the signals that the supervisor reads.
     let thread = spawn_without_signals("access-rules", move || {
         use_bucket(&config, |bucket| {
-            retry_while_unavailable(|| read_record(bucket))
+            retry_while_unavailable(|| Ok(read_access_rules(bucket)?))
         })
     })?;
     (thread.join()).map_err(|_| anyhow!("the thread that reads the access rules panicked"))?
 }
 
-fn read_record(bucket: &Bucket) -> anyhow::Result<Option<ImportedAccessRules>> {
-    Ok(bucket.read_record(RECORD_NAME)?.map(|record| record.value))
+pub fn read_access_rules(bucket: &Bucket) -> Result<Option<ImportedAccessRules>, BucketError> {
+    let record = bucket.read_record::<AccessRulesRecord>(RECORD_NAME)?;
+    Ok(record.and_then(|record| record.value.0))
 }

@@ -2,26 +2,19 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use lakeshared_bucket::{Bucket, BucketError, PROBE_OBJECT_NAME, RecordVersion, Versioned};
-use lakeshared_config::{ClusterConfig, Placement};
-use lakeshared_lake::map_concurrently;
-use lakeshared_storage::{DetachedSubscription, RestoreTarget, upload_data_directory};
-use lakeshared_types::Lsn;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::ClusterConfig;
+use lakeshared_lake::{get_manifest_name, map_concurrently};
+use lakeshared_log_client::LogRecord;
+use lakeshared_storage::{InitialShards, RestoreTarget, upload_data_directory};
 
 use super::access_rules::copy_access_rules;
-use super::record::{ClusterRecord, RECORD_NAME, use_bucket};
+use super::claim::Claim;
+use super::record::use_bucket;
 use crate::data::restore::{check_destination, restore_shards};
 use crate::progress::Progress;
 
-/// The directories in which an interrupted creation can have left objects.
-const CREATED_DIRECTORIES: [&str; 4] = [
-    "access",
-    "log",
-    "shards",
-    lakeshared_compute::SAVED_FILES_DIRECTORY,
-];
-const CONCURRENT_SWAP_COUNT: usize = 8;
+const MANIFEST_CONCURRENCY: usize = 16;
 
 /// Where a new cluster's data comes from.
 pub enum Origin {
@@ -44,27 +37,37 @@ pub fn create_cluster(
     if let Origin::Restore { source, .. } = origin {
         check_destination(config, source)?;
     }
-    let Versioned { mut value, version } =
-        use_bucket(config, |bucket| claim_bucket(bucket, config))?;
-    copy_access_rules(config, origin)?;
-    let (start_lsn, subscriptions) = upload_shards(config, origin, work_directory)?;
-    for subscription in subscriptions {
+    let claim = use_bucket(config, |bucket| Claim::acquire(bucket, config))?;
+    copy_access_rules(config, origin, &claim)?;
+    let bucket = Bucket::connect(&config.object_store)?;
+    let (shards, data_directory) = upload_shards(&bucket, config, origin, work_directory)?;
+    let log = LogRecord::build_initial(config, shards.start_lsn);
+    if let Some(directory) = data_directory {
+        lakeshared_compute::upload_saved_files(
+            &bucket,
+            &directory,
+            log.log_id,
+            log.start_lsn,
+            None,
+        )?;
+    }
+    map_concurrently(&shards.manifests, MANIFEST_CONCURRENCY, |manifest| {
+        claim.write_record(&get_manifest_name(manifest.shard), manifest)
+    })?;
+    claim.write_record(LogRecord::OBJECT_NAME, &log)?;
+    for subscription in shards.subscriptions {
         println!("{subscription}");
     }
-    lakeshared_log::create_log(config, start_lsn)?;
-    value.is_complete = true;
-    use_bucket(config, |bucket| {
-        let result = bucket.swap_record(RECORD_NAME, &version, &value);
-        result.map(drop).context("cannot finish the creation")
-    })
+    claim.finish_creation()
 }
 
-/// Writes each shard's first manifest, and returns the log's start LSN and the subscriptions.
+/// Also returns the data directory that the shards come from, if there is one.
 fn upload_shards(
+    bucket: &Bucket,
     config: &ClusterConfig,
     origin: &Origin,
     work_directory: &Path,
-) -> anyhow::Result<(Lsn, Vec<DetachedSubscription>)> {
+) -> anyhow::Result<(InitialShards, Option<PathBuf>)> {
     let data_directory = match origin {
         Origin::Empty => lakeshared_compute::create_initial_data_directory(config, work_directory)?,
         Origin::Import(source) => {
@@ -78,7 +81,10 @@ fn upload_shards(
             )?
         }
         Origin::Restore { source, target } => {
-            return restore_shards(config, source, *target, work_directory);
+            return Ok((
+                restore_shards(config, source, *target, work_directory)?,
+                None,
+            ));
         }
     };
     let progress = matches!(origin, Origin::Import(_)).then(|| Progress::new("Uploading"));
@@ -87,74 +93,7 @@ fn upload_shards(
             progress.report_bytes(completed, total);
         }
     };
-    let bucket = Bucket::connect(&config.object_store)?;
-    let (lsn, subscriptions) =
-        upload_data_directory(&bucket, config.shard_map, &data_directory, &report_progress)?;
-    lakeshared_compute::upload_saved_files(&bucket, &data_directory, lsn, None)?;
-    Ok((lsn, subscriptions))
-}
-
-/// Writes an incomplete record, which also makes a concurrent creation fail.
-fn claim_bucket(
-    bucket: &Bucket,
-    config: &ClusterConfig,
-) -> anyhow::Result<Versioned<ClusterRecord>> {
-    let value = ClusterRecord {
-        cluster_id: config.cluster_id.clone(),
-        shard_map: config.shard_map,
-        is_complete: false,
-        placement: Placement::build_initial(config),
-    };
-    let previous = ClusterRecord::find(bucket)?;
-    match &previous {
-        Some(previous) => {
-            previous.value.check_cluster_id(config)?;
-            ensure!(!previous.value.is_complete, "the cluster already exists");
-        }
-        None => check_empty(bucket)?,
-    }
-    bucket.check_conditional_put()?;
-    let version = match previous {
-        Some(previous) => previous.version,
-        None => bucket.create_record(RECORD_NAME, &value)?,
-    };
-    let version = swap_concurrently(bucket, &version, &value)?;
-    for directory in CREATED_DIRECTORIES {
-        let objects = bucket.list_objects(directory)?;
-        let names: Vec<String> = objects.into_iter().map(|object| object.name).collect();
-        bucket.delete_objects(&names)?;
-    }
-    Ok(Versioned { value, version })
-}
-
-fn check_empty(bucket: &Bucket) -> anyhow::Result<()> {
-    for object in bucket.list_objects("")? {
-        ensure!(
-            object.name == PROBE_OBJECT_NAME,
-            "it is not empty, but holds {}; choose another object_store.prefix",
-            object.name
-        );
-    }
-    Ok(())
-}
-
-/// Replaces the record by several requests at once, to detect a store that checks a condition and
-/// writes in separate steps.
-fn swap_concurrently(
-    bucket: &Bucket,
-    version: &RecordVersion,
-    record: &ClusterRecord,
-) -> anyhow::Result<RecordVersion> {
-    let swap = |_: &()| match bucket.swap_record(RECORD_NAME, version, record) {
-        Err(BucketError::Conflict { .. }) => Ok(None),
-        result => result.map(Some),
-    };
-    let results = map_concurrently(&[(); CONCURRENT_SWAP_COUNT], CONCURRENT_SWAP_COUNT, swap)?;
-    let mut versions = results.into_iter().flatten();
-    let version = versions.next().context("another creation is running")?;
-    ensure!(
-        versions.next().is_none(),
-        "its conditional PUT is not atomic: two requests replaced the same version"
-    );
-    Ok(version)
+    let shards =
+        upload_data_directory(bucket, config.shard_map, &data_directory, &report_progress)?;
+    Ok((shards, Some(data_directory)))
 }

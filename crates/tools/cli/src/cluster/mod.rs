@@ -1,12 +1,13 @@
 //! The cluster's record in the object store, and the operations on it.
 
 mod access_rules;
+mod claim;
 mod create;
 mod rebalance;
 mod record;
 mod watch;
 
-pub use access_rules::load_access_rules;
+pub use access_rules::{load_access_rules, read_access_rules};
 pub use create::{Origin, create_cluster};
 pub use rebalance::{
     ChangeTimeouts, add_nodes, adopt_configured_nodes, rebalance_shards, remove_nodes,

@@ -8,7 +8,7 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_sql_client::query_node;
-use lakeshared_storage::{DetachedSubscription, RestoreTarget, restore_cluster};
+use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
@@ -67,13 +67,13 @@ pub fn check_destination(config: &ClusterConfig, source: &ClusterConfig) -> anyh
     load_placement(source).context("cannot read the source")
 }
 
-/// Writes each shard's first manifest, prints the position, and returns its LSN and the subscriptions.
+/// Uploads each shard's files, and prints the position.
 pub fn restore_shards(
     config: &ClusterConfig,
     source: &ClusterConfig,
     target: RestoreTarget,
     work_directory: &Path,
-) -> anyhow::Result<(Lsn, Vec<DetachedSubscription>)> {
+) -> anyhow::Result<InitialShards> {
     if let Err(error) = flush_source(source) {
         eprintln!("warning: commits that the source has not published are not restored: {error:#}");
     }
@@ -91,11 +91,11 @@ pub fn restore_shards(
     )?;
     println!(
         "Restored to LSN {}, with the commits up to {}. The source had published up to LSN {}.",
-        report.lsn,
+        report.shards.start_lsn,
         format_rfc3339_micros(report.last_commit_time),
         report.newest_lsn
     );
-    Ok((report.lsn, report.subscriptions))
+    Ok(report.shards)
 }
 
 /// Makes a running source publish every commit that it has acknowledged.

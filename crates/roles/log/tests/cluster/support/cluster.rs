@@ -67,9 +67,11 @@ impl Cluster {
             &Manifest::new(ShardId(0), ORIGIN_LSN),
         )
         .unwrap();
-        lakeshared_log::create_log(&cluster.config, ORIGIN_LSN).unwrap();
-        let log_id = LogRecord::read(&cluster.open_bucket()).unwrap().log_id;
-        cluster.config.bind_log_id(log_id).unwrap();
+        let record = LogRecord::build_initial(&cluster.config, ORIGIN_LSN);
+        (cluster.open_bucket())
+            .create_record(LogRecord::OBJECT_NAME, &record)
+            .unwrap();
+        cluster.config.bind_log_id(record.log_id).unwrap();
         nodes.into_iter().for_each(|node| cluster.start_node(node));
         cluster
     }
