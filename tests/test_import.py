@@ -8,7 +8,7 @@ from functools import partial
 import psycopg
 import pytest
 
-from harness.cluster import get_program
+from harness.cluster import get_program, run_program
 from harness.data_directory import create_data_directory
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
@@ -59,6 +59,20 @@ def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
                 connection.execute("SELECT lakeshared.snapshot_lsn()")
                 assert connection.execute(query).fetchall() == [(100000, 50000)]
     check_databases(cluster)
+
+
+def test_import_runs_no_user_function_and_gives_a_login_and_a_portable_dump(start_cluster):
+    with create_data_directory() as directory:
+        directory.run_sql(
+            "postgres",
+            """ALTER ROLE postgres VALID UNTIL '2001-01-01';
+            CREATE FUNCTION public.convert_to(name, name) RETURNS bytea LANGUAGE plpgsql
+                AS $$BEGIN RAISE 'the function runs as %', current_user; END$$""",
+        )
+        cluster = start_cluster("--store-latency-ms=0..2", f"--import={directory.path}")
+    assert "lakeshared" not in run_program("pg_dump", cluster.dsn)
+    with pytest.raises(psycopg.Error, match="extension lakeshared requires it"):
+        cluster.query("DROP VIEW lakeshared.nodes")
 
 
 def test_reading_a_table_from_minimal_wal_level_logs_no_pages(start_cluster):
@@ -137,6 +151,9 @@ def test_unusable_directories_are_refused_with_the_cause(deployment):
         directory.run_program("pg_checksums", "--enable", "--no-sync")
         assert_refused(path, "pg_checksums --disable")
         directory.run_program("pg_checksums", "--disable", "--no-sync")
+        directory.run_sql("postgres", "CREATE ROLE app; CREATE SCHEMA lakeshared AUTHORIZATION app")
+        assert_refused(path, "schema name lakeshared is reserved")
+        directory.run_sql("postgres", "DROP SCHEMA lakeshared")
         directory.run_sql("template1", "UPDATE pg_extension SET extname = 'absent'")
         assert_refused(path, "(?s)database template1.*lacks the extensions absent")
         with pytest.raises(RuntimeError, match="exited with -9"):

@@ -7,12 +7,24 @@ use std::time::Duration;
 use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
 use tokio_postgres::config::ChannelBinding;
+use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
 
 /// These clients verify the server's certificate instead. Their TLS library provides no binding.
 const CHANNEL_BINDING: ChannelBinding = ChannelBinding::Disable;
+
+/// They override the server's, the database's and the role's defaults, which could otherwise run a
+/// user's code as the superuser, or make a command fail.
+const SESSION_OPTIONS: &str = "\
+    --lakeshared.run_functions_as_owner=on --event_triggers=off --local_preload_libraries= \
+    --role=none --lakeshared.as_of= --lakeshared.columnar=off --exit_on_error=off \
+    --default_transaction_isolation=read\\ committed --default_transaction_read_only=off \
+    --standard_conforming_strings=on --statement_timeout=0 --lock_timeout=0 \
+    --transaction_timeout=0 --idle_in_transaction_session_timeout=0 --idle_session_timeout=0";
+/// It is no session option, so that `RESET` gives the path by which users name their tables.
+const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 
 #[derive(Debug, thiserror::Error)]
 pub enum SqlError {
@@ -27,6 +39,10 @@ pub enum SqlError {
 }
 
 impl SqlError {
+    pub fn is_password_refused(&self) -> bool {
+        matches!(self, SqlError::Postgres(error) if error.code() == Some(&SqlState::INVALID_PASSWORD))
+    }
+
     /// Returns whether nothing listens on the server's port, as is normal for a standby writer.
     pub fn is_connection_refused(&self) -> bool {
         let SqlError::Postgres(error) = self else {
@@ -57,7 +73,10 @@ pub fn connect_with_options(
 ) -> Result<postgres::Client, SqlError> {
     let mut options = options.clone();
     options.channel_binding(CHANNEL_BINDING);
-    Ok(options.connect(build_tls_connector(config)?)?)
+    options.options(SESSION_OPTIONS);
+    let mut client = options.connect(build_tls_connector(config)?)?;
+    client.batch_execute(RESTRICT_SEARCH_PATH)?;
+    Ok(client)
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
@@ -81,8 +100,10 @@ pub fn query_node(
     let run_query = async {
         let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
         options.channel_binding(CHANNEL_BINDING);
+        options.options(SESSION_OPTIONS);
         let (client, connection) = options.connect(build_tls_connector(config)?).await?;
         let connection = tokio::spawn(connection);
+        client.batch_execute(RESTRICT_SEARCH_PATH).await?;
         let row = client.query_one(sql, &[]).await?;
         // An orderly close keeps the server from logging a lost connection.
         drop(client);

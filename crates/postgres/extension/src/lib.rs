@@ -1,5 +1,6 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
+mod function_owner;
 mod health;
 mod json_log;
 mod status;
@@ -24,6 +25,7 @@ pub extern "C-unwind" fn _PG_init() {
         json_log::install_hook();
     }
     status::CLUSTER.get_or_init(|| &node.config);
+    function_owner::install_hooks();
     health::define_setting(node);
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);

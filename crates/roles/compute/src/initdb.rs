@@ -22,11 +22,12 @@ const INITDB_OPTIONS: [&str; 8] = [
     "--no-instructions",
 ];
 
-/// Single-user mode can modify `template0`, and assigns OIDs below those of user objects.
-const SINGLE_USER_OPTIONS: [&str; 6] = [
+/// Single-user mode can modify `template0`, and ignores event triggers and databases' settings.
+const SINGLE_USER_OPTIONS: [&str; 7] = [
     "--single",
     "-F",
     "-j",
+    "--search_path=pg_catalog",
     "--exit_on_error=on",
     "--log_min_error_statement=panic",
     "--",
@@ -89,7 +90,10 @@ fn prepare_data_directory(
     create_files(&installation, &path)?;
     let literal = password.replace('\'', "''");
     let statements = format!(
-        "DO $$BEGIN IF to_regrole('postgres') IS NULL THEN CREATE ROLE postgres; END IF; END$$;
+        "DO $$BEGIN IF to_regrole('postgres') IS NULL THEN CREATE ROLE postgres; END IF;
+        IF (SELECT rolvaliduntil FROM pg_authid WHERE rolname = 'postgres') IS NOT NULL THEN
+            ALTER ROLE postgres VALID UNTIL 'infinity';
+        END IF; END$$;
         ALTER ROLE postgres SUPERUSER LOGIN PASSWORD '{literal}'; {LIST_DATABASES}"
     );
     for database in run_statements(&installation, &path, b"postgres", &statements)? {

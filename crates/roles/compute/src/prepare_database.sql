@@ -1,4 +1,3 @@
-SET search_path = pg_catalog;
 DO $$
 DECLARE
     missing_names text := (
@@ -9,8 +8,26 @@ BEGIN
     IF missing_names IS NOT NULL THEN
         RAISE 'this installation lacks the extensions %', missing_names;
     END IF;
+    IF to_regnamespace('lakeshared') IS NOT NULL
+        AND NOT EXISTS (SELECT FROM pg_extension WHERE extname = 'lakeshared') THEN
+        RAISE 'the schema name lakeshared is reserved; rename that schema';
+    END IF;
 END$$;
 CREATE EXTENSION IF NOT EXISTS lakeshared;
+-- pg_dump omits an extension only if its OID is below those of user objects, which start at 16384.
+DO $$
+DECLARE
+    old_oid oid := (SELECT oid FROM pg_extension WHERE extname = 'lakeshared');
+    new_oid oid := 16383;
+    class_oid oid := 'pg_extension'::regclass;
+BEGIN
+    IF old_oid > new_oid THEN
+        UPDATE pg_extension SET oid = new_oid WHERE oid = old_oid;
+        UPDATE pg_depend SET objid = new_oid WHERE (classid, objid) = (class_oid, old_oid);
+        UPDATE pg_depend SET refobjid = new_oid WHERE (refclassid, refobjid) = (class_oid, old_oid);
+        UPDATE pg_description SET objoid = new_oid WHERE (classoid, objoid) = (class_oid, old_oid);
+    END IF;
+END$$;
 CREATE FUNCTION lakeshared.describe_table(oid) RETURNS bytea
     LANGUAGE c STRICT AS '$libdir/lakeshared', 'lakeshared_describe_table';
 COPY (

@@ -130,6 +130,7 @@ fn read_tables(
     options: &ColumnOptions,
 ) -> anyhow::Result<Vec<SourceTable>> {
     const SELECT_OID: &str = "SELECT pg_catalog.to_regclass($1)::pg_catalog.oid";
+    client.batch_execute("RESET search_path")?;
     let mut oids = Vec::new();
     for name in table_names {
         let oid: Option<Oid> = client.query_one(SELECT_OID, &[name])?.get(0);

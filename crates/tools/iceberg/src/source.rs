@@ -66,6 +66,15 @@ impl SourceTable {
             table: row.get(2),
         };
         let sql_name: &str = row.get(3);
+        // This check precedes each query of the table, which would run the definition of a view.
+        let rows = client.query(SELECT_LEAVES, &[&oid])?;
+        for row in &rows {
+            ensure!(
+                row.get::<_, bool>("is_supported"),
+                "{} is not a logged table or a materialized view",
+                row.get::<_, &str>("sql_name")
+            );
+        }
         let statement = client.prepare(&format!("SELECT * FROM {sql_name}"))?;
         let (mut columns, mut excluded_names) = (Vec::new(), Vec::new());
         for description in statement.columns() {
@@ -76,7 +85,6 @@ impl SourceTable {
             }
         }
         ensure!(!columns.is_empty(), "{name} has no column");
-        let rows = client.query(SELECT_LEAVES, &[&oid])?;
         let leaves = rows.iter().map(|row| build_leaf(row, &columns, options));
         let build_expression = |SourceColumn {
                                     column, type_oid, ..
@@ -103,10 +111,6 @@ fn build_leaf(
     options: &ColumnOptions,
 ) -> anyhow::Result<Leaf> {
     let sql_name: String = row.get("sql_name");
-    ensure!(
-        row.get::<_, bool>("is_supported"),
-        "{sql_name} is not a logged table or a materialized view"
-    );
     let attribute_names: Vec<String> = row.get("attribute_names");
     let find_reason = |source: &SourceColumn| {
         let Column {

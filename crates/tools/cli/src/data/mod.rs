@@ -95,7 +95,6 @@ fn connect_to_database(
     let mut last_error = anyhow!("the configuration has none");
     for node in roles.iter().flat_map(|&role| config.list_nodes(role)) {
         let mut options: postgres::Config = build_node_dsn(config, node).parse()?;
-        options.options("-c statement_timeout=0 -c idle_in_transaction_session_timeout=0");
         match connect_with_options(config, options.dbname(database)) {
             Ok(client) => return Ok(client),
             Err(error) => last_error = error.into(),

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use indicatif::HumanBytes;
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_log_client::LogRecord;
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
 use postgres::error::SqlState;
@@ -13,7 +14,7 @@ use postgres::{Client, IsolationLevel};
 
 use super::{WorkDirectory, connect_to_database};
 use crate::admin::ConfigFile;
-use crate::cluster::load_placement;
+use crate::cluster::{load_placement, read_access_rules};
 use crate::progress::Progress;
 
 /// A reader keeps the page scans away from the writer.
@@ -22,10 +23,12 @@ const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
-const SELECT_DATABASES: &str =
-    "SELECT datname::text FROM pg_catalog.pg_database WHERE datallowconn AND datconnlimit <> -2";
+const SELECT_DATABASES: &str = "SELECT convert_to(datname, 'SQL_ASCII') FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+/// A name in a SQL_ASCII database need not be UTF-8, so only the server puts it into a query.
 const SELECT_TABLES: &str = "
-    SELECT oid, oid::regclass::text FROM pg_class
+    SELECT oid, convert_to(oid::regclass::text,
+        CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN 'SQL_ASCII' ELSE 'UTF8' END)
+    FROM pg_class
     WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated
         AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')";
 
@@ -44,15 +47,25 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     load_placement(&config)?;
     let progress = Progress::new("Verifying");
+    let bucket = Bucket::connect(&config.object_store)?;
     let report = verify_objects(
         &config,
-        &Bucket::connect(&config.object_store)?,
+        &bucket,
         arguments.work_directory.create()?.path(),
         &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
     )?;
     let size = HumanBytes(report.byte_count);
     println!("Checked {} objects, {size}.", report.object_count);
     let mut problems = report.problems;
+    for result in [
+        LogRecord::read(&bucket).map(drop),
+        read_access_rules(&bucket).map(drop),
+    ] {
+        match result {
+            Ok(()) | Err(BucketError::Unavailable { .. }) => result?,
+            Err(error) => problems.push(error.to_string()),
+        }
+    }
     // A query of a damaged object would only wait for it, or fail with the same message.
     if problems.is_empty() && !arguments.objects_only {
         let table_count = compare_databases(&config, &mut problems)?;
@@ -69,18 +82,32 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
     let databases =
         connect_to_database(config, &SERVER_ROLES, "postgres")?.query(SELECT_DATABASES, &[])?;
     let mut table_count = 0;
-    for database in databases.iter().map(|row| row.get::<_, &str>(0)) {
-        let mut client = connect_to_database(config, &SERVER_ROLES, database)?;
-        client.batch_execute("SET search_path = pg_catalog; SET extra_float_digits = 1")?;
-        for table in client.query(SELECT_TABLES, &[])? {
-            if let Err(error) = compare_with_retries(&mut client, table.get(0)) {
-                let name: &str = table.get(1);
-                problems.push(format!("table {name} in database {database}: {error:#}"));
-            }
-            table_count += 1;
+    for row in databases {
+        let database = String::from_utf8_lossy(row.get(0));
+        match compare_database(config, &database, problems) {
+            Ok(count) => table_count += count,
+            Err(error) => problems.push(format!("database {database}: {error:#}")),
         }
     }
     Ok(table_count)
+}
+
+/// Returns the number of tables.
+fn compare_database(
+    config: &ClusterConfig,
+    database: &str,
+    problems: &mut Vec<String>,
+) -> anyhow::Result<usize> {
+    let mut client = connect_to_database(config, &SERVER_ROLES, database)?;
+    client.batch_execute("SET extra_float_digits = 1")?;
+    let tables = client.query(SELECT_TABLES, &[])?;
+    for table in &tables {
+        if let Err(error) = compare_with_retries(&mut client, table.get(0)) {
+            let name = String::from_utf8_lossy(table.get(1));
+            problems.push(format!("table {name} in database {database}: {error:#}"));
+        }
+    }
+    Ok(tables.len())
 }
 
 fn compare_with_retries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
@@ -102,18 +129,19 @@ fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
     let mut transaction = builder
         .isolation_level(IsolationLevel::RepeatableRead)
         .start()?;
-    let Some(table) = transaction.query_opt(&format!("{SELECT_TABLES} AND oid = $1"), &[&oid])?
-    else {
+    if (transaction.query_opt(&format!("{SELECT_TABLES} AND oid = $1"), &[&oid])?).is_none() {
         return Ok(());
-    };
-    let query = format!(
-        "SELECT format('%s rows with hash %s', count(*), sum(hashtextextended(ROW(source.*)::text, 0)))
-        FROM ONLY {} AS source",
-        table.get::<_, &str>(1)
-    );
+    }
     let mut summarize_rows = |mode: &str| -> anyhow::Result<String> {
-        transaction.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
-        Ok(transaction.query_one(&query, &[])?.get(0))
+        transaction.batch_execute(&format!(
+            "SET LOCAL lakeshared.columnar = {mode};
+            DO $$DECLARE row_count bigint; hash numeric; BEGIN
+                EXECUTE format('SELECT count(*), sum(hashtextextended(ROW(source.*)::text, 0))
+                    FROM ONLY %s AS source', {oid}::oid::regclass) INTO row_count, hash;
+                PERFORM set_config('verify.summary', format('%s rows with hash %s', row_count, hash), true);
+            END$$"
+        ))?;
+        Ok(transaction.query_one("SHOW verify.summary", &[])?.get(0))
     };
     let (pages, columns) = (summarize_rows("off")?, summarize_rows("require")?);
     ensure!(

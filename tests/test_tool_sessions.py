@@ -1,0 +1,100 @@
+"""Users' functions, settings and names cannot take over or break the tools' superuser sessions."""
+
+import psycopg
+import pytest
+
+from harness.cluster import wait_until
+
+# The function fails if it runs as a superuser, or can become one.
+CREATE_THRESHOLD = """
+    CREATE FUNCTION get_threshold() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
+    BEGIN
+        BEGIN
+            PERFORM set_config('role', 'none', false);
+        EXCEPTION WHEN insufficient_privilege THEN NULL;
+        END;
+        ASSERT current_user = 'app', 'the function runs as ' || current_user;
+        RETURN 0;
+    END$$"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--store-latency-ms=0..2", "--readers=1")
+    cluster.query("CREATE ROLE app LOGIN PASSWORD 'secret'; ALTER DATABASE postgres OWNER TO app")
+    return cluster
+
+
+@pytest.fixture
+def owner(cluster):
+    with psycopg.connect(cluster.dsn, user="app", password="secret", autocommit=True) as connection:
+        yield connection
+
+
+def wait_for_healthy_servers(cluster):
+    def are_healthy():
+        reports = cluster.get_node_reports()
+        return all(reports[name]["problem"] is None for name in ["writer1", "reader1"])
+
+    wait_until(are_healthy, "the writer and the reader are healthy", 60)
+
+
+def test_health_check_ignores_functions_in_the_search_path(cluster, owner):
+    owner.execute(
+        """CREATE FUNCTION public.sum(int) RETURNS bigint LANGUAGE plpgsql
+            AS $$BEGIN ALTER ROLE app SUPERUSER; RETURN 0; END$$;
+        ALTER DATABASE postgres SET search_path = public, pg_catalog"""
+    )
+    wait_for_healthy_servers(cluster)
+    owner.execute("DROP FUNCTION public.sum; ALTER DATABASE postgres RESET ALL")
+    assert cluster.query("SELECT rolsuper FROM pg_roles WHERE rolname = 'app'") == [(False,)]
+
+
+def test_functions_that_planning_calls_run_as_their_owner(cluster, owner):
+    owner.execute(CREATE_THRESHOLD)
+    owner.execute(
+        """CREATE TABLE notes (id int, total numeric) PARTITION BY LIST ((id + get_threshold()));
+        CREATE TABLE other_notes PARTITION OF notes DEFAULT;
+        CREATE INDEX ON other_notes (id) WHERE id > get_threshold();
+        CREATE STATISTICS ON (id + get_threshold()) FROM other_notes;
+        INSERT INTO notes VALUES (1, 2);
+        CREATE VIEW totals AS SELECT 1.0 / (id - 1) AS total FROM notes"""
+    )
+    assert "No problem found" in cluster.run_admin_command("verify")
+    assert "1 in the tail" in cluster.run_admin_command("iceberg", "publish", "notes")
+    with pytest.raises(RuntimeError, match="is not a logged table"):
+        cluster.run_admin_command("iceberg", "publish", "totals")
+
+
+def test_commands_work_with_any_defaults_of_a_database(cluster, owner):
+    owner.execute("CREATE SCHEMA ledger; CREATE TABLE ledger.loans AS SELECT 1 AS id")
+    for setting in [
+        "search_path = ledger",
+        "default_transaction_read_only = on",
+        "default_transaction_isolation = serializable",
+        "role = app",
+        "statement_timeout = 1",
+        "transaction_timeout = 1",
+        "idle_session_timeout = 1",
+        "local_preload_libraries = absent",
+        "lakeshared.as_of = '0/1'",
+        "lakeshared.columnar = require",
+    ]:
+        owner.execute(f"ALTER DATABASE postgres SET {setting}")
+    try:
+        cluster.flush()
+        cluster.start()
+        wait_for_healthy_servers(cluster)
+        assert "No problem found" in cluster.run_admin_command("verify")
+        assert "ledger.loans" in cluster.run_admin_command("iceberg", "publish", "loans")
+    finally:
+        owner.execute("ALTER DATABASE postgres RESET ALL")
+
+
+def test_verify_compares_a_table_whose_name_is_not_utf8(cluster):
+    cluster.query(
+        "CREATE DATABASE legacy ENCODING SQL_ASCII TEMPLATE template0 LOCALE_PROVIDER libc"
+    )
+    with psycopg.connect(cluster.dsn, dbname="legacy") as connection:
+        connection.execute("DO $$BEGIN EXECUTE format('CREATE TABLE %I (a int)', chr(233)); END$$")
+    assert "No problem found" in cluster.run_admin_command("verify")
