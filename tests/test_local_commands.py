@@ -1,5 +1,6 @@
 """The `lakeshared local` commands."""
 
+import json
 import os
 import re
 import socket
@@ -7,6 +8,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from harness.cluster import (
@@ -16,6 +18,7 @@ from harness.cluster import (
     list_process_tree,
     reserve_port_range,
     run_program,
+    wait_until,
 )
 
 
@@ -57,6 +60,52 @@ def test_mistyped_setting_is_reported_and_not_kept(cluster):
     assert cluster.query("SELECT 1") == [(1,)]
 
 
+def test_failed_up_restores_the_configuration_and_the_placement(cluster):
+    config_text, names = cluster.config_path.read_text(), cluster.get_node_reports().keys()
+    with pytest.raises(RuntimeError, match="holds no cluster"):
+        cluster.start("--config=object_store.prefix=other")
+    assert cluster.config_path.read_text() == config_text
+    cluster.stop()
+    with pytest.raises(RuntimeError, match="absent_library"):
+        cluster.start("--storage-nodes=3", "--set=shared_preload_libraries=absent_library")
+    assert cluster.config_path.read_text() == config_text
+    cluster.start_node("store")
+
+    def has_previous_placement():
+        command = [get_program("lakeshared"), "status", "--json", "--config", cluster.config_path]
+        result = subprocess.run(command, capture_output=True, text=True)
+        return not result.stderr and {item["name"] for item in json.loads(result.stdout)} == names
+
+    wait_until(has_previous_placement, "the stored placement has the previous nodes", 60)
+    cluster.start()
+
+
+def test_cluster_survives_an_interruption_of_its_first_up(tmp_path):
+    cluster = Cluster(tmp_path)
+    with reserve_port_range() as base_port:
+        options = [f"--base-port={base_port}", "--readers=0", "--set=shared_buffers=16MB"]
+        command = [get_program("lakeshared"), "local", "up", "--data-dir", tmp_path, *options]
+        try:
+            with subprocess.Popen(command) as process:
+                wait_until((tmp_path / "nodes/writer1").exists, "the writer has started")
+                process.kill()
+            cluster.dsn = cluster.get_status()["writer_dsn"]
+
+            def run_first_query():
+                with suppress(psycopg.OperationalError):
+                    return cluster.query("SELECT 1")
+
+            wait_until(run_first_query, "the writer answers")
+            cluster.query("CREATE TABLE payments AS SELECT 1 AS id")
+            cluster.stop()
+            # The previous release left this file after such an interruption.
+            (tmp_path / "incomplete").touch(exist_ok=False)
+            cluster.start(*options)
+            assert cluster.query("TABLE payments") == [(1,)]
+        finally:
+            cluster.stop()
+
+
 def test_busy_port_is_reported(tmp_path):
     cluster = Cluster(tmp_path / "with space")
     with reserve_port_range() as base_port:
@@ -67,6 +116,10 @@ def test_busy_port_is_reported(tmp_path):
             ):
                 cluster.start("--base-port", base_port)
             assert {node.pid for node in cluster.list_nodes()} == {None}
+            with pytest.raises(RuntimeError, match="creation has not finished"):
+                cluster.start_node("writer1")
+            with pytest.raises(RuntimeError, match="work_memory"):
+                cluster.start("--base-port", base_port, "--set=work_memory=4MB")
             cluster.start("--base-port", base_port)
             assert cluster.query("SELECT 1") == [(1,)]
         finally:

@@ -1,17 +1,18 @@
 //! The files of a local cluster.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use lakeshared_config::{ClusterConfig, NodeConfig};
+use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 
 use crate::config_file::write_private_file;
 use crate::data_directory::create_private_directory;
 
 const CONFIG_FILE_NAME: &str = "cluster.toml";
-/// Exists from before the first file is written until the cluster is complete. Only then may
-/// `nodes` be discarded.
+/// Exists from before the first file is written until before the first node other than the object
+/// store starts. Only meanwhile may `nodes` be discarded.
 const INCOMPLETE_MARKER_NAME: &str = "incomplete";
 
 pub struct ClusterDirectory {
@@ -58,8 +59,18 @@ impl ClusterDirectory {
         self.get_config_path().exists()
     }
 
-    pub fn is_created(&self) -> bool {
-        self.has_config() && !self.root.join(INCOMPLETE_MARKER_NAME).exists()
+    /// Returns false only if the cluster cannot have taken a commit.
+    pub fn is_created(&self) -> anyhow::Result<bool> {
+        if !self.has_config() {
+            return Ok(false);
+        }
+        // The previous release removed the marker only after all nodes had started.
+        for node in &self.load_config()?.nodes {
+            if node.role != Role::Store && self.get_data_directory(node).try_exists()? {
+                return Ok(true);
+            }
+        }
+        Ok(!self.root.join(INCOMPLETE_MARKER_NAME).try_exists()?)
     }
 
     /// Discards what an interrupted creation left, or checks that the directory is unused.
@@ -68,7 +79,7 @@ impl ClusterDirectory {
         let nodes_directory = self.root.join("nodes");
         if nodes_directory.exists() {
             ensure!(
-                marker_path.exists(),
+                marker_path.exists() && self.has_config(),
                 "{} exists, but {} is missing; restore that file or choose another --data-dir",
                 nodes_directory.display(),
                 self.get_config_path().display()
@@ -80,8 +91,10 @@ impl ClusterDirectory {
     }
 
     pub fn finish_creation(&self) -> anyhow::Result<()> {
-        std::fs::remove_file(self.root.join(INCOMPLETE_MARKER_NAME))?;
-        self.sync_root()
+        match std::fs::remove_file(self.root.join(INCOMPLETE_MARKER_NAME)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => self.sync_root(),
+        }
     }
 
     pub fn load_config(&self) -> anyhow::Result<ClusterConfig> {

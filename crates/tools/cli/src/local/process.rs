@@ -59,6 +59,17 @@ fn is_killed(pid: Pid) -> bool {
     mask.is_some_and(|mask| mask >> (Signal::SIGKILL as u32 - 1) & 1 == 1)
 }
 
+/// Fails unless `node` can listen on its addresses.
+pub fn check_ports(node: &NodeConfig) -> anyhow::Result<()> {
+    // A process that exits releases its lock before its ports.
+    for address in std::iter::once(&node.address).chain(&node.metrics_address) {
+        if !wait_until(PORT_RELEASE_TIMEOUT, || Ok(bind_listener(address).is_ok()))? {
+            bind_listener(address).with_context(|| format!("cannot start {}", node.name))?;
+        }
+    }
+    Ok(())
+}
+
 /// A node process that this command started.
 pub struct StartedNode {
     pub node: NodeConfig,
@@ -76,12 +87,7 @@ impl StartedNode {
         if find_process(directory, node)?.is_some() {
             return Ok(None);
         }
-        // A process that exits releases its lock before its ports.
-        for address in std::iter::once(&node.address).chain(&node.metrics_address) {
-            if !wait_until(PORT_RELEASE_TIMEOUT, || Ok(bind_listener(address).is_ok()))? {
-                bind_listener(address).with_context(|| format!("cannot start {}", node.name))?;
-            }
-        }
+        check_ports(node)?;
         let (log_path, lock_path) = (directory.get_log_path(node), directory.get_lock_path(node));
         for parent in [log_path.parent(), lock_path.parent()]
             .into_iter()
@@ -149,6 +155,10 @@ impl StartedNode {
 /// Waits until a node other than PostgreSQL accepts connections. A timeout is no error, because
 /// the node first needs the object store, which can still be stopped.
 pub fn start_node(directory: &ClusterDirectory, node: &NodeConfig) -> anyhow::Result<()> {
+    ensure!(
+        directory.is_created()?,
+        "the cluster's creation has not finished; if `local up` was interrupted, run it again"
+    );
     let Some(mut started) = StartedNode::spawn(directory, node)? else {
         eprintln!("{} is already running", node.name);
         return Ok(());

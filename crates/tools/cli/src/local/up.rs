@@ -4,32 +4,39 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use lakeshared_compute::check_settings;
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, SHARDED_ROLES};
-use lakeshared_sql_client::{connect_to_node, connect_to_writer};
+use lakeshared_sql_client::{SqlError, connect_to_node, connect_to_writer};
 
 use super::directory::ClusterDirectory;
 use super::options::UpOptions;
-use super::process::{StartedNode, find_process, stop_nodes, wait_until};
-use crate::cluster::{Origin, adopt_configured_nodes, create_cluster, replace_stopped_nodes};
+use super::process::{StartedNode, check_ports, find_process, stop_nodes, wait_until};
+use crate::cluster::{
+    Origin, adopt_configured_nodes, create_cluster, load_placement, replace_stopped_nodes,
+};
 use crate::data_directory::create_private_directory;
 
 /// Storage nodes with empty disks may first have to download files and replay WAL.
 const READY_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// On failure, stops the nodes that it started and restores the previous configuration, so that a
-/// mistyped option does not outlive the command.
+/// On failure, stops the nodes that it started and restores the previous configuration and
+/// placement, so that a mistyped option does not outlive the command.
 pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyhow::Result<()> {
     let _lock = directory.lock()?;
     let previous = directory
-        .is_created()
+        .is_created()?
         .then(|| directory.load_config())
         .transpose()?;
     let origin = options.build_origin()?;
     ensure!(
         previous.is_none() || matches!(origin, Origin::Empty),
-        "--import and --restore need a new --data-dir"
+        "--import and --restore need a new --data-dir; omit them to start the cluster that this one holds"
     );
     let config = options.build_config(previous.as_ref())?;
+    if previous.as_ref().map(|previous| &previous.writer.postgres) != Some(&config.writer.postgres)
+    {
+        check_settings(&config.writer.postgres, &directory.get_work_directory())?;
+    }
     let running_nodes = match &previous {
         Some(previous) => check_running_nodes(directory, previous, &config)?,
         None => {
@@ -55,20 +62,14 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
         config: &config,
         origin: previous.is_none().then_some(origin),
         has_followers,
+        has_read_placement: false,
         started_nodes: Vec::new(),
     };
     if let Err(error) = launcher.start_all() {
-        stop_nodes(
-            directory,
-            launcher.started_nodes.iter().map(|started| &started.node),
-        )?;
-        if let Some(previous) = previous.filter(|previous| *previous != interim_config) {
-            directory.save_config(&previous)?;
+        if let Err(error) = launcher.revert_changes(previous.as_ref()) {
+            eprintln!("warning: cannot restore the previous configuration: {error:#}");
         }
         return Err(error);
-    }
-    if has_followers {
-        adopt_configured_nodes(&config)?;
     }
     if !leaving_nodes.is_empty() {
         stop_nodes(directory, &leaving_nodes)?;
@@ -117,11 +118,17 @@ struct Launcher<'a> {
     origin: Option<Origin>,
     /// Whether a storage or scan node was already running.
     has_followers: bool,
+    /// Whether the placement of an existing cluster can have changed.
+    has_read_placement: bool,
     started_nodes: Vec<StartedNode>,
 }
 
 impl Launcher<'_> {
     fn start_all(&mut self) -> anyhow::Result<()> {
+        if self.origin.is_some() {
+            // The creation is final, so what can be checked is checked before it.
+            self.config.nodes.iter().try_for_each(check_ports)?;
+        }
         self.start_roles(&[Role::Store])?;
         self.wait_for_listeners()?;
         if let Some(origin) = &self.origin {
@@ -131,8 +138,9 @@ impl Launcher<'_> {
                 .context("cannot create the cluster")?;
             std::fs::remove_dir_all(work_directory)?;
         } else if !self.has_followers {
-            replace_stopped_nodes(self.config)?;
+            self.change_placement(self.config)?;
         }
+        self.directory.finish_creation()?;
         self.start_roles(&[
             Role::Log,
             Role::Storage,
@@ -143,10 +151,36 @@ impl Launcher<'_> {
         self.wait_for_listeners()?;
         self.wait_for_writer()?;
         self.wait_for_readers()?;
-        if self.origin.is_some() {
-            self.directory.finish_creation()?;
+        if self.has_followers {
+            self.change_placement(self.config)?;
         }
         Ok(())
+    }
+
+    /// Moves the shards to the nodes of `config`.
+    fn change_placement(&mut self, config: &ClusterConfig) -> anyhow::Result<()> {
+        load_placement(config)?;
+        self.has_read_placement = true;
+        match self.has_followers {
+            true => adopt_configured_nodes(config),
+            false => replace_stopped_nodes(config),
+        }
+    }
+
+    /// If the shards cannot move back, the new nodes keep running and stay in the configuration.
+    fn revert_changes(&mut self, previous: Option<&ClusterConfig>) -> anyhow::Result<()> {
+        if let Some(previous) = previous
+            && self.has_read_placement
+            && previous != self.config
+        {
+            // The running object store has the new configuration's address.
+            let mut config = previous.clone();
+            config.object_store.clone_from(&self.config.object_store);
+            self.change_placement(&config)?;
+        }
+        let started_nodes = self.started_nodes.iter().map(|started| &started.node);
+        stop_nodes(self.directory, started_nodes)?;
+        previous.map_or(Ok(()), |previous| self.directory.save_config(previous))
     }
 
     fn start_roles(&mut self, roles: &[Role]) -> anyhow::Result<()> {
@@ -199,6 +233,14 @@ impl Launcher<'_> {
         let mut last_result = Ok(());
         wait_until(READY_TIMEOUT, || {
             last_result = probe();
+            let error = last_result
+                .as_ref()
+                .err()
+                .and_then(|error| error.downcast_ref());
+            ensure!(
+                !error.is_some_and(SqlError::is_password_refused),
+                "{subject} refuses the password of postgres; after ALTER ROLE, pass the new one as --config writer.superuser_password=PASSWORD"
+            );
             self.started_nodes
                 .iter_mut()
                 .try_for_each(StartedNode::check_running)?;
