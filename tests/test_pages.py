@@ -7,6 +7,7 @@ import pytest
 
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
+from harness.pages import list_pages_changed_by_eviction
 from harness.writer import pause_processes
 
 EXTENSIONS = ["amcheck", "bloom", "pageinspect", "pg_buffercache", "pg_prewarm", "pg_visibility"]
@@ -230,6 +231,46 @@ def test_sequence_neither_skips_on_eviction_nor_repeats_after_crash(cluster):
     assert cluster.query("SELECT nextval('counter')")[0][0] > last_value
 
 
+def test_copied_sequences_repeat_no_value_after_eviction_or_crash(cluster):
+    """5 and 28 values together use up one WAL record, and 5 and 10 do not."""
+    copy_actions = {"set_logged": "SET LOGGED", "start_with": "START WITH 9", "template": None}
+    call_counts = {"eviction": 28, "crash": 10}
+
+    def fetch_last_value(connection, name, call_count):
+        sql = f"SELECT max(nextval('{name}')) FROM generate_series(1, {call_count})"
+        return fetch_value(connection, sql)
+
+    def create_sequences(connection, method):
+        for fault in call_counts:
+            persistence = "UNLOGGED" if method == "set_logged" else ""
+            connection.execute(f"CREATE {persistence} SEQUENCE {method}_{fault}")
+            fetch_last_value(connection, f"{method}_{fault}", 5)
+            if copy_actions[method]:
+                connection.execute(f"ALTER SEQUENCE {method}_{fault} {copy_actions[method]}")
+
+    def fetch_last_values(fault, call_count):
+        with cluster.connect("sequence_copy") as connection:
+            names = [f"{method}_{fault}" for method in copy_actions]
+            return {name: fetch_last_value(connection, name, call_count) for name in names}
+
+    cluster.query("CREATE DATABASE sequence_template")
+    with cluster.connect("sequence_template") as connection:
+        connection.execute("CREATE EXTENSION pg_buffercache")
+        create_sequences(connection, "template")
+    cluster.query("CREATE DATABASE sequence_copy TEMPLATE sequence_template")
+    with cluster.connect("sequence_copy") as connection:
+        create_sequences(connection, "set_logged")
+        create_sequences(connection, "start_with")
+        old_values = fetch_last_values("eviction", call_counts["eviction"])
+        old_values |= fetch_last_values("crash", call_counts["crash"])
+        connection.execute("""SELECT pg_buffercache_evict(bufferid)
+            FROM pg_buffercache JOIN pg_class USING (relfilenode) WHERE relname ~ '_eviction$'""")
+    new_values = fetch_last_values("eviction", 1)
+    cluster.restart_from_empty_disks()
+    new_values |= fetch_last_values("crash", 1)
+    assert [name for name, value in new_values.items() if value <= old_values[name]] == []
+
+
 def test_truncated_relation_regrows_without_old_pages_or_visibility_bits(cluster):
     size_sql = "SELECT pg_relation_size('shrinking', f) FROM unnest('{main,fsm,vm}'::text[]) f"
     cluster.query("CREATE TABLE shrinking AS SELECT generate_series(1, 200000) AS id")
@@ -310,6 +351,22 @@ def test_every_index_type_with_tiny_caches(tiny_cluster, modifier):
     with tiny_cluster.connect(columnar="off") as connection:
         assert check_all_indexes(connection, table) == results
         connection.execute(f"SELECT bt_index_parent_check('{table}_number_idx', true, true)")
+
+
+def test_copied_database_has_every_index_type_intact(cluster):
+    cluster.query("CREATE DATABASE index_template")
+    with cluster.connect("index_template", columnar="off") as connection:
+        connection.execute("CREATE EXTENSION bloom")
+        create_indexed_table(connection, "TABLE copied")
+        insert_indexed_rows(connection, "copied", 1, 6000)
+        create_all_indexes(connection, "copied")
+        results = check_all_indexes(connection, "copied")
+    cluster.query("CREATE DATABASE index_copy TEMPLATE index_template")
+    assert list_pages_changed_by_eviction(cluster, "index_copy") == []
+    with cluster.connect("index_copy", columnar="off") as connection:
+        sql = "SELECT brin_summarize_new_values('copied_serial_number_idx')"
+        assert fetch_value(connection, sql) == 0
+        assert check_all_indexes(connection, "copied") == results
 
 
 def test_unlogged_relations_are_empty_and_usable_after_restart(cluster):

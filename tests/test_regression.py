@@ -5,6 +5,7 @@ import re
 import pytest
 
 from harness.cluster import run_program
+from harness.pages import list_pages_changed_by_eviction, stop_autovacuum
 from harness.suites import (
     CACHE_OPTIONS,
     ISOLATION_DRIVER,
@@ -46,6 +47,13 @@ def dump_rows(cluster):
 def test_regression_suite(start_cluster, regression_directory, options):
     cluster = start_cluster("--set=max_prepared_transactions=10", *options)
     assert run_schedule(cluster, REGRESSION_DRIVER, regression_directory, "parallel_schedule") == {}
+
+    if not options:
+        # These buffers still hold the pages as PostgreSQL changed them.
+        stop_autovacuum(cluster)
+        assert list_pages_changed_by_eviction(cluster, "regression") == []
+        cluster.query("CREATE DATABASE regression_copy TEMPLATE regression")
+        assert list_pages_changed_by_eviction(cluster, "regression_copy") == []
 
     rows = dump_rows(cluster)
     cluster.flush(image_all_stripes=bool(options))

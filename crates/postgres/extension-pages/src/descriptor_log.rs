@@ -106,17 +106,10 @@ fn ensure_logged(descriptor: &TableDescriptor, is_initial: impl FnOnce() -> bool
 }
 
 /// `CREATE DATABASE` cannot read the template's catalogs, so the descriptor comes from storage.
-#[pg_guard]
-pub unsafe extern "C-unwind" fn finish_relation_copy(
-    oid: Oid,
-    source: *const RelFileLocator,
-    destination: *const RelFileLocator,
-) {
+pub fn copy_descriptor(oid: Oid, source: RelationId, destination: RelationId) {
     if !is_user_object(oid) {
         return;
     }
-    // SAFETY: both locators are valid.
-    let (source, destination) = unsafe { (to_relation_id(*source), to_relation_id(*destination)) };
     // The template has no running transactions, so its last committed descriptor is flushed.
     let lsn = wal::get_flush_lsn();
     let build_request = |position| Request::Descriptor {

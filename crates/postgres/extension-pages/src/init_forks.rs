@@ -4,7 +4,7 @@
 //! checkpoint, which this server may never reach, so new init forks are written out at commit.
 
 use std::cell::RefCell;
-use std::ffi::{c_int, c_void};
+use std::ffi::c_void;
 
 use lakeshared_pgformat::page::get_page_lsn;
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page, PageId};
@@ -12,6 +12,7 @@ use pgrx::{pg_guard, pg_sys};
 
 use crate::ffi::{ForkNumber, is_before_commit, to_locator};
 use crate::wal;
+use crate::write_out::use_locked_buffer;
 
 thread_local! {
     /// The init fork pages that the current transaction added.
@@ -57,19 +58,8 @@ fn flush_page(page: PageId) {
     unsafe {
         let relation = pg_sys::smgropen(locator, pg_sys::INVALID_PROC_NUMBER);
         // A rollback to a savepoint can have removed the fork.
-        if !pg_sys::smgrexists(relation, fork_number) {
-            return;
+        if pg_sys::smgrexists(relation, fork_number) {
+            use_locked_buffer(page, |buffer| pg_sys::FlushOneBuffer(buffer));
         }
-        let buffer = pg_sys::ReadBufferWithoutRelcache(
-            locator,
-            fork_number,
-            page.block,
-            pg_sys::ReadBufferMode::RBM_NORMAL,
-            std::ptr::null_mut(),
-            true,
-        );
-        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as c_int);
-        pg_sys::FlushOneBuffer(buffer);
-        pg_sys::UnlockReleaseBuffer(buffer);
     }
 }

@@ -46,7 +46,7 @@ pub fn register_external_storage() {
         create_relation,
         measure_relations,
         prepare_heap_write: descriptor_log::prepare_heap_write,
-        finish_relation_copy: descriptor_log::finish_relation_copy,
+        finish_relation_copy,
         choose_chunk_size,
         start_chunk,
         needs_page_images: std::array::from_fn(|id| {
@@ -85,6 +85,18 @@ unsafe extern "C-unwind" fn create_relation(relation: SMgrRelation, persistence:
         }
     }
     forks::register_relation(id, is_local);
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn finish_relation_copy(
+    oid: Oid,
+    source: *const pg_sys::RelFileLocator,
+    destination: *const pg_sys::RelFileLocator,
+) {
+    // SAFETY: both locators are valid.
+    let [source, destination] = unsafe { [*source, *destination] }.map(ffi::to_relation_id);
+    write_out::finish_sequence_copy(destination);
+    descriptor_log::copy_descriptor(oid, source, destination);
 }
 
 #[pg_guard]

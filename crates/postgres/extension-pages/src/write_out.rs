@@ -3,9 +3,11 @@
 use lakeshared_pgformat::page::{
     MAX_UNLOGGED_PAGE_LSN, PAGE_HEADER_SIZE, PageHeader, get_line_pointer,
 };
-use lakeshared_types::{Fork, PAGE_SIZE, Page, PageId};
+use lakeshared_types::{Fork, PAGE_SIZE, Page, PageId, RelationId};
 use pgrx::pg_sys;
 
+use crate::ffi::{ForkNumber, to_locator};
+use crate::forks;
 use crate::shared_state::get_shared_state;
 use crate::wal::{self, is_all_zeros};
 use crate::written_lsn::LsnKey;
@@ -30,6 +32,42 @@ pub unsafe fn write_page(page_id: PageId, buffer: *mut Page) {
     };
     let written_lsns = &get_shared_state().written_lsns;
     written_lsns.advance(LsnKey::Page(page_id), lsn);
+}
+
+/// Call this after `CREATE DATABASE` has copied `relation`. The `log_cnt` of a copied sequence counts
+/// values that only the source's WAL covers.
+pub fn finish_sequence_copy(relation: RelationId) {
+    let page_id = relation.with_fork(Fork::Main).with_block(0);
+    if forks::get_block_count(page_id.fork) != Some(1) {
+        return;
+    }
+    // SAFETY: the block exists, and `write_page` gets a share-locked page.
+    unsafe {
+        use_locked_buffer(page_id, |buffer| {
+            write_page(page_id, pg_sys::BufferGetPage(buffer).cast())
+        })
+    };
+}
+
+/// Calls `operation` with the page's buffer, pinned and share-locked.
+///
+/// # Safety
+/// The block must exist, in an init fork or a permanent relation that no other process can drop.
+pub unsafe fn use_locked_buffer(page_id: PageId, operation: impl FnOnce(pg_sys::Buffer)) {
+    // SAFETY: the caller's guarantee.
+    unsafe {
+        let buffer = pg_sys::ReadBufferWithoutRelcache(
+            to_locator(page_id.fork.relation),
+            page_id.fork.fork as ForkNumber,
+            page_id.block,
+            pg_sys::ReadBufferMode::RBM_NORMAL,
+            std::ptr::null_mut(),
+            true,
+        );
+        pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as i32);
+        operation(buffer);
+        pg_sys::UnlockReleaseBuffer(buffer);
+    }
 }
 
 /// Returns a copy of the page if it has changes, other than hints, that the WAL lacks.
