@@ -164,6 +164,21 @@ class Cluster:
     def start_node(self, name: str) -> None:
         self.run_local_command("start", name)
 
+    @contextmanager
+    def run_node_process(self, name: str, config_path: Path) -> Iterator[subprocess.Popen[bytes]]:
+        """Runs a process as the node `name`, with its own configuration and an empty disk."""
+        with (
+            tempfile.TemporaryDirectory(dir=self.directory) as directory,
+            (self.directory / "logs" / f"{name}.log").open("ab") as log_file,
+        ):
+            command = [get_program("lakeshared"), "node", name, f"--config={config_path}"]
+            command.append(f"--data-dir={directory}")
+            with subprocess.Popen(command, stdout=log_file, stderr=log_file) as process:
+                try:
+                    yield process
+                finally:
+                    process.kill()
+
     def kill_nodes(self, *names: str, empty_disks: bool = False) -> None:
         """Sends SIGKILL to all of `names` at once and waits for them and their children to exit."""
         nodes = [node for node in self.list_nodes() if node.name in names]

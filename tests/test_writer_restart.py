@@ -82,6 +82,27 @@ def test_multixacts_survive(cluster):
     assert cluster.query("SELECT count(*), sum(value) FROM shared_rows") == [(row_count, row_count)]
 
 
+def test_writer_and_reader_start_from_a_base_backup_of_many_parts(start_cluster):
+    cluster = start_cluster("--readers=1", "--set=max_prepared_transactions=200")
+    size_sql = "SELECT count(*) * 262144 FROM pg_ls_dir('pg_multixact/members')"
+    lock_sql = "SELECT count(*) FROM (SELECT FROM dealers FOR KEY SHARE) locked"
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE dealers AS SELECT generate_series(1, 500) AS id")
+        for index in range(200):
+            connection.execute(
+                f"""BEGIN; SELECT FROM dealers WHERE random() < 0.5 FOR KEY SHARE;
+                    PREPARE TRANSACTION '{index}'"""
+            )
+        while connection.execute(size_sql).fetchone()[0] < 48 << 20:
+            connection.execute(lock_sql)
+    cluster.restart_from_empty_disks()
+    assert cluster.query(size_sql)[0][0] >= 48 << 20
+    assert cluster.query(lock_sql) == [(500,)]
+    assert cluster.query("SELECT id FROM dealers FOR UPDATE SKIP LOCKED") == []
+    with cluster.connect_to_reader() as reader:
+        assert reader.execute("SELECT count(*) FROM dealers").fetchall() == [(500,)]
+
+
 def test_databases_tablespaces_relation_maps_and_unlogged_tables_survive(cluster):
     with cluster.connect() as connection:
         connection.execute("SET allow_in_place_tablespaces = on")

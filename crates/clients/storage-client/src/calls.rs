@@ -1,12 +1,18 @@
 //! Typed requests. The blocking ones take `check_interrupts`, which can unwind or jump out.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use lakeshared_config::Role;
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId, ShardId};
 
 use crate::{
-    ClientError, MAX_PAGES_PER_REQUEST, ReadPosition, Request, Response, ShardStatus,
+    BackupCursor, ClientError, MAX_PAGES_PER_REQUEST, ReadPosition, Request, Response, ShardStatus,
     StorageClient, Ticket,
 };
+
+const BACKUP_SHARD: ShardId = ShardId(0);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl StorageClient {
     /// Returns how many pages from `first_page` on fit in one request.
@@ -99,19 +105,41 @@ impl StorageClient {
 
     /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
     pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
-        self.request_base_backup(Request::BaseBackup { lsn })
+        self.fetch_backup_parts(ReadPosition::exactly_at(lsn))
     }
 
-    /// Returns the serialized system state at some recent LSN.
+    /// Returns the serialized system state at or after the LSN of the most advanced follower. The WAL
+    /// after a partitioned follower's LSN can be trimmed.
     pub fn fetch_latest_base_backup(&mut self) -> Result<Bytes, ClientError> {
-        self.request_base_backup(Request::LatestBaseBackup)
+        let placement = self.config.get_placement();
+        let mut min_lsn = Lsn::INVALID;
+        for node in placement.list_shard_followers(Role::Storage, BACKUP_SHARD) {
+            let mut client = StorageClient::for_node(&self.config, &node.name);
+            client.set_timeout(STATUS_TIMEOUT);
+            if let Ok(status) = client.get_shard_status(BACKUP_SHARD) {
+                min_lsn = min_lsn.max(status.applied_lsn).max(status.covered_lsn);
+            }
+        }
+        self.fetch_backup_parts(ReadPosition::at_or_after(min_lsn))
     }
 
-    fn request_base_backup(&mut self, request: Request) -> Result<Bytes, ClientError> {
-        match self.call_shard(ShardId(0), request, &mut || {})? {
-            Response::BaseBackup(data) => Ok(data),
-            _ => Err(ClientError::UnexpectedResponse),
+    /// The timeout applies to each part.
+    fn fetch_backup_parts(&mut self, mut position: ReadPosition) -> Result<Bytes, ClientError> {
+        let (mut backup, mut pending_cursor) = (Vec::new(), Some(BackupCursor::default()));
+        while let Some(cursor) = pending_cursor {
+            let request = Request::BaseBackup { position, cursor };
+            let Response::BaseBackup {
+                lsn,
+                data,
+                next_cursor,
+            } = self.call_shard(BACKUP_SHARD, request, &mut || {})?
+            else {
+                return Err(ClientError::UnexpectedResponse);
+            };
+            backup.extend_from_slice(&data);
+            (position, pending_cursor) = (ReadPosition::exactly_at(lsn), next_cursor);
         }
+        Ok(backup.into())
     }
 
     pub fn get_shard_status(&mut self, shard: ShardId) -> Result<ShardStatus, ClientError> {

@@ -39,7 +39,7 @@ pub struct Ticket(u64);
 /// Connects lazily. Interrupt callbacks run only while the client is consistent, so they can unwind.
 pub struct StorageClient {
     pub(crate) shard_map: ShardMap,
-    config: ClusterConfig,
+    pub(crate) config: ClusterConfig,
     /// Set if all requests go to this node.
     only_node_name: Option<String>,
     /// A link stays after its node has left, so that indexes remain valid.

@@ -14,6 +14,7 @@ pub use client::{ClientError, StorageClient, Ticket};
 pub use page_buffers::release_page_buffers;
 pub use progress::ProgressMonitor;
 pub use protocol::{
-    CacheStatus, MAX_PAGES_PER_REQUEST, MIN_BULK_PAGE_COUNT, ReadPosition, Request, RequestFrame,
-    Response, ResponseFrame, STORAGE_SERVICE, ShardProgress, ShardStatus, StorageError,
+    BackupCursor, CacheStatus, MAX_PAGES_PER_REQUEST, MIN_BULK_PAGE_COUNT, ReadPosition, Request,
+    RequestFrame, Response, ResponseFrame, STORAGE_SERVICE, ShardProgress, ShardStatus,
+    StorageError,
 };

@@ -42,6 +42,13 @@ impl ReadPosition {
     }
 }
 
+/// A position in a base backup. The default is its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupCursor {
+    pub chunk_index: usize,
+    pub byte_offset: usize,
+}
+
 /// Every request is idempotent, so a client can send it to several nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -67,9 +74,11 @@ pub enum Request {
         relation: RelationId,
         position: ReadPosition,
     },
-    /// The serialized system state at exactly `lsn`, which must be the end of the log.
+    /// One part of the serialized system state. A node has that state at its applied LSN, and at the
+    /// LSN of each base backup of which it has recently sent a part other than the last.
     BaseBackup {
-        lsn: Lsn,
+        position: ReadPosition,
+        cursor: BackupCursor,
     },
     Status,
     /// Succeeds once the shard's manifest covers `lsn`. With `image_all_stripes`, every change at
@@ -78,8 +87,6 @@ pub enum Request {
         lsn: Lsn,
         image_all_stripes: bool,
     },
-    /// The serialized system state at the shard's applied LSN.
-    LatestBaseBackup,
     /// Starts fetching the files of the stripe with `page`, and is answered at once.
     PrefetchStripe {
         page: PageId,
@@ -103,7 +110,12 @@ pub enum Response {
         byte_count: u64,
     },
     Descriptor(Option<TableDescriptor>),
-    BaseBackup(Bytes),
+    BaseBackup {
+        lsn: Lsn,
+        data: Bytes,
+        /// `None` in the last part.
+        next_cursor: Option<BackupCursor>,
+    },
     Status(ShardStatus),
     Flushed,
     PrefetchAccepted,

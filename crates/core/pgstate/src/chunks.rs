@@ -2,12 +2,13 @@
 //!
 //! A chunk is a format version byte, a postcard body, and the CRC-32C of both.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lakeshared_pgformat::custom::validate_file_path;
 use lakeshared_types::{Lsn, RelationId};
 use serde::{Deserialize, Serialize};
-use serde_bytes::{ByteBuf, Bytes};
+use serde_bytes::Bytes;
 
 use crate::relations::{RelationBucket, get_bucket_index};
 use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES, Slru};
@@ -70,6 +71,12 @@ impl Chunk<'_> {
             }
             Source::Segment(data) | Source::File(data) => seal(&(self.version, Bytes::new(data))),
         }
+    }
+
+    /// Returns the name and the compressed encoding. A base backup concatenates these entries.
+    pub fn encode_backup_entry(&self) -> Vec<u8> {
+        let data = lz4_flex::compress_prepend_size(&self.encode());
+        postcard::to_stdvec(&(&self.name, Bytes::new(&data))).expect("the lengths are known")
     }
 }
 
@@ -146,7 +153,22 @@ impl SystemState {
         chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
         known_state: Option<&SystemState>,
     ) -> Result<SystemState, StateError> {
-        let mut chunks: BTreeMap<&str, &[u8]> = chunks.into_iter().collect();
+        SystemState::assemble_state(chunks, known_state, |_, data| Ok(data.into()))
+    }
+
+    /// `unpack_chunk` returns a chunk's encoding. SLRU segments are unpacked one at a time.
+    fn assemble_state<'a>(
+        chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+        known_state: Option<&SystemState>,
+        unpack_chunk: impl Fn(&str, &'a [u8]) -> Result<Cow<'a, [u8]>, StateError>,
+    ) -> Result<SystemState, StateError> {
+        let (segments, other_chunks): (Vec<_>, Vec<_>) = (chunks.into_iter())
+            .partition(|(name, _)| SLRU_DIRECTORIES.iter().any(|path| name.starts_with(path)));
+        let other_chunks = (other_chunks.into_iter())
+            .map(|(name, data)| Ok((name, unpack_chunk(name, data)?)))
+            .collect::<Result<Vec<_>, StateError>>()?;
+        let mut chunks: BTreeMap<&str, &[u8]> =
+            (other_chunks.iter().map(|(name, data)| (*name, &data[..]))).collect();
         let mut take_chunk = |name: &str| {
             let data = chunks.remove(name);
             data.ok_or_else(|| StateError::Corrupt(format!("chunk {name} is missing")))
@@ -179,6 +201,9 @@ impl SystemState {
             } else {
                 state.add_segment_chunk(name, data)?;
             }
+        }
+        for (name, data) in segments {
+            state.add_segment_chunk(name, &unpack_chunk(name, data)?)?;
         }
         if state.list_versions() != expected_versions {
             let message = "the chunks are not those that the header chunk lists";
@@ -227,26 +252,27 @@ impl SystemState {
         Ok(())
     }
 
-    /// Encodes the whole state as one compressed message.
+    /// The result has no size limit: PostgreSQL keeps up to 20 GB of multixact members.
     pub fn encode_base_backup(&self) -> Vec<u8> {
-        let compress_chunk = |chunk: Chunk<'_>| {
-            let data = lz4_flex::compress_prepend_size(&chunk.encode());
-            (chunk.name, ByteBuf::from(data))
-        };
-        let chunks: Vec<_> = self.list_chunks().into_iter().map(compress_chunk).collect();
-        seal(&chunks)
+        let mut data = Vec::new();
+        for chunk in self.list_chunks() {
+            data.append(&mut chunk.encode_backup_entry());
+        }
+        data
     }
 
-    pub fn decode_base_backup(data: &[u8]) -> Result<SystemState, StateError> {
-        let decompress_chunk = |(name, data): (&'_ str, &Bytes)| {
-            let result = crate::decompress_lz4(data);
+    pub fn decode_base_backup(mut data: &[u8]) -> Result<SystemState, StateError> {
+        let mut entries: Vec<(&str, &[u8])> = Vec::new();
+        while !data.is_empty() {
+            let (entry, remainder) = postcard::take_from_bytes(data)
+                .map_err(|error| StateError::Corrupt(format!("base backup: {error}")))?;
+            entries.push(entry);
+            data = remainder;
+        }
+        SystemState::assemble_state(entries, None, |name, data| {
+            let result = crate::decompress_lz4(data).map(Cow::Owned);
             result.map_err(|error| StateError::Corrupt(format!("chunk {name}: {error}")))
-        };
-        let compressed: Vec<(&str, &Bytes)> = unseal("base backup", data)?;
-        let contents = compressed.iter().copied().map(decompress_chunk);
-        let contents = contents.collect::<Result<Vec<_>, _>>()?;
-        let names = compressed.iter().map(|&(name, _)| name);
-        SystemState::from_chunks(names.zip(contents.iter().map(Vec::as_slice)))
+        })
     }
 }
 

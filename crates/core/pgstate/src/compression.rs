@@ -23,9 +23,7 @@ mod tests {
 
     #[test]
     fn base_backup_with_an_impossible_chunk_size_is_refused() {
-        let chunks = vec![("header", vec![u8::MAX; 8])];
-        let mut data = postcard::to_extend(&chunks, vec![1]).unwrap();
-        data.extend(crc32c::crc32c(&data).to_le_bytes());
+        let data = postcard::to_stdvec(&("header", vec![u8::MAX; 8])).unwrap();
         let error = SystemState::decode_base_backup(&data).err().unwrap();
         assert!(error.to_string().contains("cannot expand"), "{error}");
     }

@@ -11,6 +11,7 @@ use lakeshared_lake::{CoverageWatcher, ReadMode};
 use lakeshared_types::{Lsn, ShardId, ShardMap, StripeId};
 use parking_lot::{Mutex, RwLock};
 
+use crate::base_backup::BaseBackups;
 use crate::cache::Caches;
 use crate::shared_state::SharedState;
 
@@ -29,6 +30,7 @@ pub(crate) struct Context {
     /// Watches the shards that garbage collection waits for. A simulation has one.
     pub(crate) coverage: Mutex<CoverageWatcher>,
     pub(crate) shared_state: SharedState,
+    pub(crate) base_backups: BaseBackups,
     pub(crate) settings: StorageSettings,
     pub(crate) retention: Duration,
     pub(crate) caches: Caches,
@@ -54,6 +56,7 @@ impl Context {
             followed_shards: RwLock::default(),
             coverage: CoverageWatcher::new(bucket.clone(), config.shard_map.list_shards()).into(),
             shared_state: SharedState::default(),
+            base_backups: BaseBackups::default(),
             settings: config.storage.clone(),
             retention: config.retention,
             caches: Caches::open(bucket, directory, &config.storage)?,

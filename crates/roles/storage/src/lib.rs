@@ -1,6 +1,7 @@
 //! The storage node. It follows the log, serves pages at any retained LSN, and publishes each
 //! shard's log files and images to the object store.
 
+mod base_backup;
 mod cache;
 mod catalog;
 mod connection;

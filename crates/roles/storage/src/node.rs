@@ -142,6 +142,7 @@ impl Node {
                     *self.shards[&shard.id].write() = None;
                 }
             }
+            self.context.base_backups.remove_idle_backups();
             let old_counts: Vec<usize> = threads.iter().map(|thread| thread.shards.len()).collect();
             for (shard, watcher) in self.load_missing_shards() {
                 let task = MaintenanceTask::new(Maintainer::new(shard.clone(), watcher, false));

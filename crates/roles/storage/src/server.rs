@@ -58,10 +58,9 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
             let descriptor = shard.read_state(|state| state.get_descriptor(relation).cloned());
             Ok(Response::Descriptor(descriptor.map(Arc::unwrap_or_clone)))
         }
-        Request::BaseBackup { lsn } => return encode_base_backup(shard, lsn),
-        Request::LatestBaseBackup => {
-            let state = shard.read_state(SystemState::clone);
-            Ok(Response::BaseBackup(state.encode_base_backup().into()))
+        Request::BaseBackup { position, cursor } => {
+            let backups = &shard.context.base_backups;
+            return backups.read_part(position, cursor, || copy_state(shard, position));
         }
         Request::PrefetchStripe { page } => {
             check_shard(shard, page)?;
@@ -207,17 +206,18 @@ fn compute_usage(shard: &Shard, tablespace: Option<Oid>, database: Option<Oid>) 
     }
 }
 
-fn encode_base_backup(shard: &Shard, lsn: Lsn) -> Result<Response, StorageError> {
-    wait_for_position(shard, ReadPosition::exactly_at(lsn))?;
+fn copy_state(shard: &Shard, position: ReadPosition) -> Result<SystemState, StorageError> {
+    let max_lsn = wait_for_position(shard, position)?;
     let state = shard.read_state(SystemState::clone);
-    if state.get_lsn() != lsn {
+    if !(position.min_lsn..=max_lsn).contains(&state.get_lsn()) {
         let message = format!(
-            "LSN {lsn} is not the end of the log, which has reached {}",
+            "LSN {} is not the end of the log, which has reached {}",
+            position.min_lsn,
             state.get_lsn()
         );
         return Err(StorageError::InvalidRequest(message));
     }
-    Ok(Response::BaseBackup(state.encode_base_backup().into()))
+    Ok(state)
 }
 
 fn request_flush(

@@ -1,6 +1,7 @@
 //! A deterministic simulation of one shard: two storage nodes, a reader with a pin, and an object
 //! store with faults. Everything but the threads, the clock and the log is the production code.
 
+mod base_backups;
 mod checks;
 mod followers;
 mod groups;

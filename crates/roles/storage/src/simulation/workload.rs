@@ -244,6 +244,17 @@ impl Workload {
         self.set_size(fork, lsn, Some(size));
     }
 
+    pub(super) fn store_file(&mut self, path: &str, contents: &[u8]) {
+        let data = custom::FileChange::Write { path, contents }
+            .encode()
+            .unwrap();
+        self.append_record(NewRecord::new(
+            ResourceManager::Lakeshared,
+            custom::INFO_FILE,
+            &data,
+        ));
+    }
+
     fn truncate_fork(&mut self, first_removed: PageId) {
         let (fork, size) = (first_removed.fork, first_removed.block);
         let main_fork_flag = encode_words(&[1]);

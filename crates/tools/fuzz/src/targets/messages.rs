@@ -10,7 +10,7 @@ use lakeshared_log_client::protocol::{Delivery, Hello, Purpose, SkippedRun};
 use lakeshared_log_client::{NodeStatus, ShardBatch};
 use lakeshared_net::fuzzing::count_handshake_frames;
 use lakeshared_plan::{ScanNodeStatus, ScanResponse};
-use lakeshared_storage_client::{Request, RequestFrame, Response, ResponseFrame};
+use lakeshared_storage_client::{ReadPosition, Request, RequestFrame, Response, ResponseFrame};
 use lakeshared_types::{Lsn, ShardId};
 
 use super::Seeds;
@@ -79,11 +79,18 @@ pub fn build_message_seeds() -> Seeds {
         is_low_priority: false,
         id: 1,
         shard: ShardId(1),
-        request: Request::BaseBackup { lsn: start_lsn },
+        request: Request::BaseBackup {
+            position: ReadPosition::exactly_at(start_lsn),
+            cursor: Default::default(),
+        },
     };
     let response = ResponseFrame {
         id: 1,
-        result: Ok(Response::BaseBackup(bytes.clone())),
+        result: Ok(Response::BaseBackup {
+            lsn: start_lsn,
+            data: bytes.clone(),
+            next_cursor: None,
+        }),
     };
     let mut seeds = vec![
         join_input(&(0u8, hello), &[]),

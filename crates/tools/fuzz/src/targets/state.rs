@@ -64,13 +64,11 @@ pub fn build_chunk_seeds() -> Seeds {
 }
 
 pub fn parse_base_backup(input: &[u8]) -> Result<()> {
-    Ok(SystemState::decode_base_backup(&append_checksum(input)).map(drop)?)
+    Ok(SystemState::decode_base_backup(input).map(drop)?)
 }
 
 pub fn build_base_backup_seeds() -> Seeds {
-    Ok(vec![
-        strip_checksum(&get_initial_state().encode_base_backup()).to_vec(),
-    ])
+    Ok(vec![get_initial_state().encode_base_backup()])
 }
 
 /// The input is the list's body, without compression and checksum.
