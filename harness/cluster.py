@@ -230,7 +230,7 @@ class Cluster:
         return {report["name"]: report for report in reports}
 
     def set_store_faults(self, **overrides: object) -> None:
-        """Overrides `failure_rate` or `block_uploads` of the running object store."""
+        """Overrides `failure_rate`, `block_uploads` or `request_faults` of the object store."""
         path = self.get_node("store").data_directory / "faults.json"
         path.with_suffix(".new").write_text(json.dumps(overrides))
         path.with_suffix(".new").replace(path)

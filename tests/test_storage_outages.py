@@ -1,13 +1,15 @@
-"""Scans, transactions and health checks while nothing reaches the object store."""
+"""Scans, transactions, health checks and garbage collection while object store requests fail."""
 
+import threading
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 
 import pytest
-from psycopg import errors
+from psycopg import OperationalError, errors
 
 from harness.cluster import wait_until
 from harness.ledger import QUERIES, FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
+from harness.store_proxy import record_store_requests
 
 LOAN_COUNT = 50_000
 OUTAGE_SECONDS = 60
@@ -87,3 +89,92 @@ def test_storage_at_its_memory_limit_refuses_transactions(start_cluster):
         wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")
         connection.execute("INSERT INTO entries VALUES (0, '')")
         assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(60001,)]
+
+
+def test_failed_listings_delete_no_pinned_or_held_file(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=2s", "--store-latency-ms=1..5")
+    for table in ["held", "pinned"]:
+        cluster.query(f"CREATE TABLE {table} AS SELECT generate_series(1, 1000) AS id")
+    cluster.flush(image_all_stripes=True)
+    cluster.run_admin_command("iceberg", "publish", "held")
+    held_files, pinned_files = map(cluster.list_parquet_files, ["held", "pinned"])
+    assert held_files and pinned_files
+    held_file, pinned_file = max(held_files), max(pinned_files)
+
+    def advance_log():
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        cluster.flush()
+
+    with cluster.connect_to_reader() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        wait_until((cluster.bucket_directory / "pins/reader1").exists, "the reader has a pin")
+        faults = {"LIST": {"rate": 0.5, "kind": "misleading_status"}, "DELETE": {"rate": 0.2}}
+        cluster.set_store_faults(request_faults=faults | {"GET": {"rate": 0.1}})
+        cluster.query("DELETE FROM held; DELETE FROM pinned")
+        cluster.flush(image_all_stripes=True)
+        # An unprotected file is deleted after twice the retention.
+        end_time = time.monotonic() + 10
+        while time.monotonic() < end_time:
+            advance_log()
+            assert pinned_file.exists()
+        assert reader.execute("SELECT count(*) FROM pinned").fetchall() == [(1000,)]
+    wait_until(lambda: advance_log() or not pinned_file.exists(), "the unpinned image is deleted")
+    assert "No problem found" in cluster.run_admin_command("verify", "--objects-only")
+    assert held_file.exists()
+
+
+@contextmanager
+def refuse_requests_of_storage1(cluster, is_refused):
+    """Starts refusing once storage1 owns the shards for which it is the preferred follower."""
+    has_fault = threading.Event()
+
+    def list_generations():
+        shards = cluster.get_node_reports()["storage1"].get("shards", [])
+        return [shard["generation"] for shard in shards if shard["owner"] == "storage1"]
+
+    old_generations = wait_until(list_generations, "storage1 owns a shard")
+    cluster.kill_nodes("storage1")
+    proxy = record_store_requests(
+        cluster, lambda request: not (has_fault.is_set() and is_refused(request))
+    )
+    with proxy as (config_path, _), cluster.run_node_process("storage1", config_path):
+        wait_until(lambda: list_generations() > old_generations, "storage1 owns a shard again")
+        has_fault.set()
+        yield
+
+
+def test_follower_without_the_object_store_delays_no_write_and_no_reader(start_cluster):
+    cluster = start_cluster(
+        "--readers=1",
+        "--retention=2s",
+        "--config=shard_map.shard_count=1",
+        "--config=log.segment_bytes=1048576",
+        "--config=storage.flush_interval=1s",
+        "--config=storage.takeover_delay=200ms",
+        "--config=storage.flush_size_mib=2",
+        "--config=storage.unpublished_memory_mib=8",
+        "--config=writer.max_publication_lag_mib=32",
+    )
+
+    def is_follower_behind_the_log():
+        cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 8000000))")
+        cluster.query("INSERT INTO entries SELECT repeat('x', 1000) FROM generate_series(1, 4000)")
+        cluster.flush()
+        reports = cluster.get_node_reports()
+        [shard] = reports["storage1"]["shards"]
+        start_lsns = [report["log"]["start_lsn"] for report in reports.values() if "log" in report]
+        return min(start_lsns) > shard["applied_lsn"] + (32 << 20)
+
+    cluster.query("CREATE TABLE entries (padding text)")
+    with refuse_requests_of_storage1(cluster, lambda _: True):
+        cluster.kill_nodes("reader1", empty_disks=True)
+        wait_until(is_follower_behind_the_log, "the log is trimmed past storage1")
+        wait_until(lambda: "storage1" in list_degraded_nodes(cluster), "storage1 is degraded")
+        cluster.start_node("reader1")
+        sql = "SELECT count(*) FROM entries"
+
+        def query_reader():
+            with suppress(OperationalError), cluster.connect_to_reader(name="reader1") as reader:
+                return reader.execute(sql).fetchall()
+
+        assert wait_until(query_reader, "the reader answers", 60) == cluster.query(sql)

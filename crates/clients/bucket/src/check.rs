@@ -79,7 +79,11 @@ impl Bucket {
         let request = self
             .store
             .put_opts(&path, PROBE_CONTENT.into(), mode.into());
-        match attempt.run_request(0, request).await {
+        match attempt.run_request(request).await {
+            // Two requests overlapped, which says nothing about the condition.
+            Err(AttemptError::Store(error)) if error.to_string().contains("409 Conflict") => {
+                Err(AttemptError::Store(error))
+            }
             Err(AttemptError::Store(Error::Precondition { .. } | Error::AlreadyExists { .. })) => {
                 Ok(false)
             }

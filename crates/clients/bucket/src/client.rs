@@ -15,7 +15,9 @@ use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, Retry
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
+use crate::responses::ValidatingConnector;
 use crate::retry::{Attempt, AttemptError};
+use crate::uplink::Uplink;
 use crate::{BucketError, RetryPolicy};
 
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -41,6 +43,7 @@ pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) retry_policy: RetryPolicy,
+    pub(crate) uplink: Arc<Uplink>,
     download_permits: Arc<Semaphore>,
 }
 
@@ -60,6 +63,7 @@ impl Bucket {
             .with_region(&config.region)
             .with_bucket_name(&config.bucket)
             .with_client_options(client_options)
+            .with_http_connector(ValidatingConnector)
             .with_retry(no_retries);
         // Without keys, even empty ones, the library asks the instance metadata service.
         if !config.use_instance_role {
@@ -84,6 +88,7 @@ impl Bucket {
             store,
             runtime: Arc::new(runtime),
             retry_policy: RetryPolicy::default(),
+            uplink: Arc::new(Uplink::new()),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_MIB)),
         })
     }
@@ -160,7 +165,8 @@ impl Bucket {
         let path = Path::from(name);
         let upload = self.retry_policy.retry_operation(name, |attempt| {
             let request = self.store.put(&path, content.clone().into());
-            attempt.run_request(content.len() as u64, request)
+            self.uplink
+                .run_upload(attempt, content.len() as u64, request)
         });
         upload.await.map(drop)
     }
@@ -171,7 +177,7 @@ impl Bucket {
         let list_once = |attempt: Attempt| async move {
             let mut stream = self.store.list(Some(path));
             let mut objects = Vec::new();
-            while let Some(object) = attempt.run_request(0, stream.try_next()).await? {
+            while let Some(object) = attempt.run_request(stream.try_next()).await? {
                 objects.push(ObjectInfo {
                     name: object.location.into(),
                     byte_count: object.size,
@@ -200,7 +206,7 @@ impl Bucket {
 
     async fn delete_with_retries(&self, name: &str) -> Result<(), BucketError> {
         let path = Path::from(name);
-        let delete_once = |attempt: Attempt| attempt.run_request(0, self.store.delete(&path));
+        let delete_once = |attempt: Attempt| attempt.run_request(self.store.delete(&path));
         match self.retry_policy.retry_operation(name, delete_once).await {
             Err(BucketError::NotFound { .. }) => Ok(()),
             result => result,
@@ -223,7 +229,7 @@ impl Bucket {
     ) -> Result<(Bytes, Option<String>), AttemptError> {
         let path = Path::from(name);
         let request = self.store.get_opts(&path, options);
-        let response = attempt.run_request(0, request).await?;
+        let response = attempt.run_request(request).await?;
         let etag = response.meta.e_tag.clone();
         let mut content = Vec::new();
         // The size is only a hint, so an absurd one must not abort the process.
@@ -231,7 +237,7 @@ impl Bucket {
         // The timeout applies to each piece. When many downloads share a link, a timeout on the whole
         // body would discard all of them shortly before their end.
         let mut pieces = response.into_stream();
-        while let Some(piece) = attempt.run_request(0, pieces.try_next()).await? {
+        while let Some(piece) = attempt.run_request(pieces.try_next()).await? {
             content.extend_from_slice(&piece);
         }
         Ok((content.into(), etag))

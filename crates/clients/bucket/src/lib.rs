@@ -4,7 +4,9 @@ mod check;
 mod client;
 mod error;
 mod record;
+mod responses;
 mod retry;
+mod uplink;
 
 pub use bytes::Bytes;
 pub use check::PROBE_OBJECT_NAME;

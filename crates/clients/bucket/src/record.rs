@@ -300,7 +300,7 @@ impl Bucket {
         });
         let (path, byte_count) = (Path::from(name), content.len() as u64);
         let request = self.store.put_opts(&path, content.into(), mode.into());
-        let refusal = match attempt.run_request(byte_count, request).await {
+        let refusal = match self.uplink.run_upload(attempt, byte_count, request).await {
             Ok(result) => return Ok(PutOutcome::Stored { etag: result.e_tag }),
             Err(AttemptError::Store(Error::Precondition { .. })) if attempt.is_first => {
                 return Ok(PutOutcome::Refused);

@@ -6,9 +6,6 @@ use tokio::time::Instant;
 
 use crate::BucketError;
 
-/// An attempt's timeout allows for a transfer at this rate.
-const MIN_BYTES_PER_SECOND: f64 = 10e6;
-
 /// Timeouts and backoff delays double this many times at most.
 const MAX_DOUBLING_COUNT: u32 = 5;
 
@@ -46,14 +43,12 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    /// Runs `request`, which transfers about `byte_count` bytes, under this attempt's timeout.
+    /// Runs `request` under this attempt's timeout.
     pub async fn run_request<T>(
         self,
-        byte_count: u64,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, AttemptError> {
-        let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_BYTES_PER_SECOND);
-        let timeout = double_duration(self.base_timeout + transfer_time, self.timeout_count);
+        let timeout = double_duration(self.base_timeout, self.timeout_count);
         match tokio::time::timeout(timeout, request).await {
             Ok(result) => result.map_err(AttemptError::Store),
             Err(_) => Err(AttemptError::TimedOut),
@@ -109,12 +104,14 @@ fn double_duration(duration: Duration, doubling_count: u32) -> Duration {
 
 fn is_permanent_error(error: &object_store::Error) -> bool {
     use object_store::Error;
-    matches!(
-        error,
-        Error::PermissionDenied { .. }
-            | Error::Unauthenticated { .. }
-            | Error::InvalidPath { .. }
-            | Error::NotSupported { .. }
-            | Error::NotImplemented { .. }
-    )
+    // DeleteObjects reports a refusal for each key, which the library returns as a generic error.
+    error.to_string().contains("(code: AccessDenied)")
+        || matches!(
+            error,
+            Error::PermissionDenied { .. }
+                | Error::Unauthenticated { .. }
+                | Error::InvalidPath { .. }
+                | Error::NotSupported { .. }
+                | Error::NotImplemented { .. }
+        )
 }

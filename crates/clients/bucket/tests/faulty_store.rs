@@ -1,11 +1,12 @@
-//! The client against an S3 server whose uploads fail, are slow, or land although they fail.
+//! The client against an S3 server whose requests fail, are slow, or land although they fail.
 
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError, Bytes, Record, RecordUpdate, RetryPolicy};
-use lakeshared_config::TestStoreSettings;
+use lakeshared_config::{Secret, TestStoreSettings};
 use lakeshared_test_store::TestStore;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,89 @@ fn start_store(failure_rate: f64) -> (TestStore, Bucket) {
         total_timeout: Duration::from_secs(120),
     });
     (store, bucket)
+}
+
+fn set_faults(store: &TestStore, json: &str) {
+    std::fs::write(store.get_bucket_directory().join("../../faults.json"), json).unwrap();
+}
+
+#[test]
+fn failed_requests_never_look_like_absent_objects() {
+    let (store, bucket) = start_store(0.0);
+    let single_attempt_bucket = bucket.with_retry_policy(RetryPolicy {
+        total_timeout: Duration::ZERO,
+        ..RetryPolicy::default()
+    });
+    bucket.create_record("pins/a", &Entries::default()).unwrap();
+    for kind in [
+        "internal_error",
+        "slow_down",
+        "misleading_status",
+        "incomplete",
+    ] {
+        let fault = format!(r#"{{"rate": 1, "kind": "{kind}"}}"#);
+        let faults = format!(r#"{{"LIST": {fault}, "GET": {fault}, "DELETE": {fault}}}"#);
+        set_faults(&store, &format!(r#"{{"request_faults": {faults}}}"#));
+        for result in [
+            single_attempt_bucket.list_objects("pins").map(drop),
+            single_attempt_bucket
+                .read_record::<Entries>("pins/a")
+                .map(drop),
+            single_attempt_bucket.delete_object("other"),
+        ] {
+            let is_unavailable = matches!(result, Err(BucketError::Unavailable { .. }));
+            assert!(is_unavailable, "{kind}: {result:?}");
+        }
+    }
+    let faults = r#"{"LIST": {"rate": 0.5}, "GET": {"rate": 0.5}, "DELETE": {"rate": 0.5}}"#;
+    set_faults(&store, &format!(r#"{{"request_faults": {faults}}}"#));
+    for index in 0..30 {
+        let name = format!("pins/{index}");
+        bucket.put_object(&name, name.clone().into()).unwrap();
+        assert_eq!(bucket.get_object(&name).unwrap(), name);
+        bucket.delete_object(&name).unwrap();
+        assert_eq!(bucket.list_objects("pins").unwrap().len(), 1);
+    }
+}
+
+/// Returns the endpoint of a proxy whose connections together forward 16 kB of requests in 8 ms.
+fn start_slow_proxy(store: &TestStore) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let store_address = store.config.endpoint.replace("http://", "");
+    let link = Arc::new(Mutex::new(()));
+    std::thread::spawn(move || {
+        for client in listener.incoming() {
+            let client = Arc::new(client.unwrap());
+            let server = Arc::new(TcpStream::connect(&store_address).unwrap());
+            let (source, destination, link) = (server.clone(), client.clone(), link.clone());
+            std::thread::spawn(move || std::io::copy(&mut &*source, &mut &*destination));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 16_000];
+                while let Ok(byte_count @ 1..) = (&*client).read(&mut buffer)
+                    && (&*server).write_all(&buffer[..byte_count]).is_ok()
+                {
+                    let _guard = link.lock().unwrap();
+                    std::thread::sleep(Duration::from_millis(8));
+                }
+            });
+        }
+    });
+    endpoint
+}
+
+#[test]
+fn concurrent_uploads_finish_on_a_slow_link() {
+    let (mut store, _) = start_store(0.0);
+    store.config.endpoint = start_slow_proxy(&store);
+    let bucket = Bucket::connect(&store.config).unwrap();
+    let bucket = bucket.with_retry_policy(RetryPolicy {
+        total_timeout: Duration::ZERO,
+        ..RetryPolicy::default()
+    });
+    let content = Bytes::from(vec![0; 2 << 20]);
+    let objects = ["a", "b", "c", "d"].map(|name| (name.to_owned(), content.clone()));
+    assert!((0..10).any(|_| bucket.put_objects(&objects, objects.len()).is_ok()));
 }
 
 #[test]
@@ -147,12 +231,7 @@ fn a_store_that_blocks_uploads_is_unavailable() {
         total_timeout: Duration::from_millis(100),
         ..RetryPolicy::default()
     });
-    let data_directory = store.get_bucket_directory().join("../..");
-    std::fs::write(
-        data_directory.join("faults.json"),
-        r#"{"block_uploads": true}"#,
-    )
-    .unwrap();
+    set_faults(&store, r#"{"block_uploads": true}"#);
     let result = bucket.create_record("record", &Entries::default());
     assert!(matches!(result, Err(BucketError::Unavailable { .. })));
 }
@@ -209,4 +288,39 @@ fn download_that_progresses_outlasts_the_attempt_timeout() {
     let bucket = Bucket::connect(&store.config).unwrap();
     let content = bucket.with_retry_policy(single_attempt).get_object("slow");
     assert_eq!(content.unwrap(), "x".repeat(20));
+}
+
+/// Returns a client of a server that answers every request with `status` and the S3 error `code`.
+fn connect_to_failing_server(status: &'static str, code: &'static str) -> Bucket {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let config = lakeshared_test_store::build_client_config(&address, Secret("secret".to_owned()));
+    std::thread::spawn(move || {
+        let body = format!("<Error><Code>{code}</Code></Error>");
+        let headers = format!("Connection: close\r\nContent-Length: {}", body.len());
+        for mut stream in listener.incoming().flatten() {
+            (BufReader::new(&stream).lines().map_while(Result::ok)).find(String::is_empty);
+            let _ = write!(stream, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}");
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    Bucket::connect(&config)
+        .unwrap()
+        .with_retry_policy(RetryPolicy {
+            attempt_timeout: Duration::from_secs(60),
+            total_timeout: Duration::ZERO,
+            ..RetryPolicy::default()
+        })
+}
+
+#[test]
+fn checks_explain_a_redirect_and_take_no_conflict_as_proof() {
+    let bucket = connect_to_failing_server("301 Moved Permanently", "PermanentRedirect");
+    let result = bucket.check_access();
+    assert!(
+        matches!(result, Err(BucketError::Unusable(cause)) if cause.contains("another region"))
+    );
+    let bucket = connect_to_failing_server("409 Conflict", "ConditionalRequestConflict");
+    let result = bucket.check_conditional_put();
+    assert!(matches!(result, Err(BucketError::Unavailable { .. })));
 }

@@ -1,5 +1,6 @@
-//! Latency and upload faults.
+//! Latency and faults.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -22,6 +23,37 @@ pub enum UploadFault {
     FailedThenStored,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Operation {
+    List,
+    Get,
+    Delete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequestFault {
+    /// Status 500.
+    InternalError,
+    /// Status 503.
+    SlowDown,
+    /// Status 200 with an error document. For GET it is status 404, as from a gateway.
+    MisleadingStatus,
+    /// A listing or a download ends early. A deletion is reported as failed, and happens later.
+    Incomplete,
+    /// Status 403, or an error for each key of a deletion.
+    AccessDenied,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RequestFaults {
+    rate: f64,
+    /// By default, any kind except `access_denied`.
+    kind: Option<RequestFault>,
+}
+
 #[derive(Deserialize)]
 pub enum ConditionHeader {
     #[serde(rename = "If-Match")]
@@ -38,6 +70,8 @@ struct Overrides {
     block_uploads: bool,
     /// The condition of PUT that is accepted but not enforced, as in some S3 servers.
     ignored_header: Option<ConditionHeader>,
+    #[serde(default)]
+    request_faults: HashMap<Operation, RequestFaults>,
 }
 
 pub struct FaultInjector {
@@ -76,6 +110,14 @@ impl FaultInjector {
         [Failed, Slow, StoredThenFailed, FailedThenStored]
             .choose(&mut rand::rng())
             .copied()
+    }
+
+    pub fn draw_request_fault(&self, operation: Operation) -> Option<RequestFault> {
+        use RequestFault::{Incomplete, InternalError, MisleadingStatus, SlowDown};
+        let faults = self.read_overrides().request_faults.remove(&operation)?;
+        let transient_kinds = [InternalError, SlowDown, MisleadingStatus, Incomplete];
+        let kind = (faults.kind).or(transient_kinds.choose(&mut rand::rng()).copied());
+        kind.filter(|_| rand::random::<f64>() < faults.rate)
     }
 
     pub fn get_ignored_header(&self) -> Option<ConditionHeader> {

@@ -6,15 +6,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use http::StatusCode;
 use s3s::dto::{
     CommonPrefix, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ETagCondition, GetObjectInput, GetObjectOutput, HeadObjectInput,
     HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object, PutObjectInput,
-    PutObjectOutput, Timestamp,
+    PutObjectOutput, StreamingBlob, Timestamp,
 };
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::faults::{ConditionHeader, FaultInjector, UploadFault};
+use crate::faults::{ConditionHeader, FaultInjector, Operation, RequestFault, UploadFault};
 use crate::files::{ObjectFiles, OpenObject, PutCondition, PutOutcome};
 
 /// S3's limit for a single-part upload.
@@ -42,6 +43,47 @@ impl StoreService {
             return Err(s3_error!(NoSuchBucket));
         }
         Ok(())
+    }
+
+    /// Returns an injected error, or a fault that the caller must inject.
+    fn draw_fault(&self, operation: Operation) -> S3Result<Option<RequestFault>> {
+        let mut internal_error = s3_error!(InternalError, "injected failure");
+        match self.faults.draw_request_fault(operation) {
+            Some(RequestFault::InternalError) => Err(internal_error),
+            Some(RequestFault::SlowDown) => Err(s3_error!(SlowDown)),
+            Some(RequestFault::MisleadingStatus) => {
+                internal_error.set_status_code(match operation {
+                    Operation::Get => StatusCode::NOT_FOUND,
+                    Operation::List | Operation::Delete => StatusCode::OK,
+                });
+                Err(internal_error)
+            }
+            Some(RequestFault::AccessDenied) if operation != Operation::Delete => {
+                Err(s3_error!(AccessDenied))
+            }
+            fault => Ok(fault),
+        }
+    }
+
+    fn run_delayed(&self, operation: impl Future<Output: Send> + Send + 'static) {
+        let delay = tokio::time::sleep(self.faults.draw_long_delay());
+        tokio::spawn(async move {
+            delay.await;
+            operation.await;
+        });
+    }
+
+    /// The outer error is that of the whole request, and the inner one that of `key`.
+    async fn delete_key(&self, key: String) -> S3Result<S3Result<()>> {
+        let deletion = self.run_blocking(move |files| files.delete(&key));
+        Ok(match self.draw_fault(Operation::Delete)? {
+            None => Ok(deletion.await?),
+            Some(RequestFault::AccessDenied) => Err(s3_error!(AccessDenied)),
+            Some(_) => {
+                self.run_delayed(deletion);
+                Err(s3_error!(InternalError))
+            }
+        })
     }
 
     /// Returns a future that runs `operation` on a blocking thread once it is polled.
@@ -154,11 +196,7 @@ impl S3 for StoreService {
             Some(UploadFault::Failed) => return Err(injected_error()),
             Some(UploadFault::StoredThenFailed) => return upload.await.and(Err(injected_error())),
             Some(UploadFault::FailedThenStored) => {
-                let delay = tokio::time::sleep(self.faults.draw_long_delay());
-                tokio::spawn(async move {
-                    delay.await;
-                    upload.await
-                });
+                self.run_delayed(upload);
                 return Err(injected_error());
             }
         }
@@ -178,6 +216,7 @@ impl S3 for StoreService {
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let input = request.input;
         log_request("GET", &input.key, 0);
+        let is_incomplete = self.draw_fault(Operation::Get)?.is_some();
         let OpenObject {
             file,
             metadata,
@@ -195,10 +234,16 @@ impl S3 for StoreService {
             let mut body = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut body, range.start).map(|()| body)
         };
-        let body = self.run_blocking(read_range).await?;
+        let body = Bytes::from(self.run_blocking(read_range).await?);
         Ok(S3Response::new(GetObjectOutput {
             content_length: Some(body.len() as i64),
-            body: Some(s3s::Body::from(body).into()),
+            body: Some(match is_incomplete {
+                true => StreamingBlob::wrap(futures::stream::iter([
+                    Ok(body.slice(..body.len() / 2)),
+                    Err(io::Error::other("injected failure")),
+                ])),
+                false => s3s::Body::from(body).into(),
+            }),
             content_range,
             e_tag: Some(ETag::Strong(etag)),
             last_modified: get_modification_time(&metadata),
@@ -228,8 +273,7 @@ impl S3 for StoreService {
     ) -> S3Result<S3Response<DeleteObjectOutput>> {
         let input = request.input;
         self.begin_request(&input.bucket).await?;
-        self.run_blocking(move |files| files.delete(&input.key))
-            .await?;
+        self.delete_key(input.key).await??;
         Ok(S3Response::new(DeleteObjectOutput::default()))
     }
 
@@ -239,17 +283,25 @@ impl S3 for StoreService {
     ) -> S3Result<S3Response<DeleteObjectsOutput>> {
         let input = request.input;
         self.begin_request(&input.bucket).await?;
-        let mut deleted = Vec::new();
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for object in input.delete.objects {
-            deleted.push(DeletedObject {
-                key: Some(object.key.clone()),
-                ..Default::default()
-            });
-            self.run_blocking(move |files| files.delete(&object.key))
-                .await?;
+            let key = Some(object.key.clone());
+            match self.delete_key(object.key).await? {
+                Ok(()) => deleted.push(DeletedObject {
+                    key,
+                    ..Default::default()
+                }),
+                Err(error) => errors.push(s3s::dto::Error {
+                    key,
+                    code: Some(error.code().as_str().to_owned()),
+                    message: Some("injected failure".to_owned()),
+                    ..Default::default()
+                }),
+            }
         }
         Ok(S3Response::new(DeleteObjectsOutput {
             deleted: Some(deleted),
+            errors: Some(errors),
             ..Default::default()
         }))
     }
@@ -263,7 +315,12 @@ impl S3 for StoreService {
         let prefix = input.prefix.clone().unwrap_or_default();
         log_request("LIST", &prefix, 0);
         let objects = self.run_blocking(move |files| files.list(&prefix)).await?;
-        Ok(S3Response::new(build_list_page(input, objects)))
+        let mut page = build_list_page(input, objects);
+        if self.draw_fault(Operation::List)?.is_some() {
+            (page.contents, page.key_count) = (None, None);
+            (page.is_truncated, page.next_continuation_token) = (Some(true), None);
+        }
+        Ok(S3Response::new(page))
     }
 }
 

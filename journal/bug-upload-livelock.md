@@ -1,0 +1,18 @@
+# A backlog was never published over a slow link
+
+**Found by** an independent tester (a model) of storage.
+
+**How it showed.** Behind a link of 6 MB/s, 200 MB of rows were unpublished after 140 s, although 840 MB had been sent.
+
+**Cause.** Each upload's timeout assumed 10 MB/s for that upload alone, while all shards uploaded at once. The timeout doubled only
+within one operation, and the next one started from the shortest again. So every attempt was cancelled before it ended.
+
+**Fix.** An upload's allowance runs at its share of the process's concurrent uploads. The assumed rate of the link is shared, halves
+after each timeout and recovers with each success. Downloads already had a timeout for each piece.
+
+**Rejected.** A limit on the bytes in flight would slow fast links, on which S3 needs many connections. A timeout on progress cannot be measured
+from above the socket buffers, which take megabytes for each connection.
+
+**Cost.** After an outage, a stuck upload is abandoned later, until one succeeds.
+
+**Test.** `concurrent_uploads_finish_on_a_slow_link` in the bucket crate.
