@@ -174,6 +174,28 @@ def test_wrong_setting_stops_the_node_with_a_message(start_cluster, setting, exp
         start_cluster(f"--set={setting}")
 
 
+def test_setting_that_the_startup_process_rejects_stops_the_node(start_cluster):
+    cluster = start_cluster("--set=max_prepared_transactions=10")
+    cluster.query("BEGIN; CREATE TABLE payments (id int); PREPARE TRANSACTION 'pending'")
+    cluster.stop()
+    with pytest.raises(RuntimeError, match="PostgreSQL could not start"):
+        cluster.start("--set=max_prepared_transactions=0")
+    assert "maximum number of prepared transactions" in cluster.read_log("writer1")
+
+
+def test_backends_of_a_killed_postmaster_are_ended_before_the_restart(start_cluster):
+    cluster = start_cluster()
+    connection = cluster.connect()
+    backend_pid = connection.info.backend_pid
+    # Like one that is busy writing temporary files, a paused backend does not notice the crash.
+    with pause_processes([backend_pid]):
+        os.kill(list_postgres_pids(cluster, "writer1")[0], signal.SIGKILL)
+        wait_until(lambda: "starting over" in cluster.read_log("writer1"), "the writer restarts")
+        assert not is_process_running(backend_pid)
+    connection.close()
+    assert query_when_available(cluster, "SELECT 1") == [(1,)]
+
+
 def test_release_tree_and_data_below_a_private_directory(tmp_path):
     tmp_path.chmod(0o700)
     shutil.copytree(DIST_DIRECTORY, tmp_path / "dist", ignore=shutil.ignore_patterns("include"))

@@ -12,6 +12,8 @@ use crate::{LogNode, LogRecord, NodeStatus};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A running writer connects to every member within this time.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
@@ -19,6 +21,11 @@ pub enum MembershipError {
     InvalidMembers,
     #[error("log node {name} must be running before it is added: {cause}")]
     Unreachable { name: String, cause: NetError },
+    #[error(
+        "log node {name} is a member, but the writer does not reach it; if its address has changed, \
+         restart the other nodes with the new configuration, or give it a new name"
+    )]
+    Ignored { name: String },
     #[error("another membership change replaced this one")]
     Replaced,
     #[error(
@@ -50,6 +57,7 @@ pub fn change_members(
     let bucket = Bucket::connect(&config.object_store)?;
     let members = validate_members(config, &LogRecord::read(&bucket)?, member_names)?;
     let member_ids = begin_change(&bucket, &members)?;
+    let mut completion_time = None;
     loop {
         let record = LogRecord::read(&bucket)?;
         let membership = &record.registry.membership;
@@ -58,19 +66,36 @@ pub fn change_members(
             return Err(MembershipError::Replaced);
         }
         // The writer learns of the change from any node's acknowledgements, and finishes it.
-        for node in record.list_members() {
-            if let Err(error) = request_status(config, &node, Purpose::ReloadRegistry) {
-                tracing::debug!(node.name, %error, "cannot announce the membership");
-            }
-        }
+        let statuses = announce_membership(config, &record);
         if target_ids.is_none() {
-            return Ok(());
+            let has_writer = statuses.iter().any(|(_, status)| status.has_writer);
+            let is_ignored = |(_, status): &(String, NodeStatus)| has_writer && !status.has_writer;
+            let Some((name, _)) = statuses.into_iter().find(is_ignored) else {
+                return Ok(());
+            };
+            if completion_time.get_or_insert_with(Instant::now).elapsed() > CONTACT_TIMEOUT {
+                return Err(MembershipError::Ignored { name });
+            }
         }
         if start_time.elapsed() > timeout {
             return Err(MembershipError::Timeout(timeout));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Returns the name and the status of each member that answers.
+fn announce_membership(config: &ClusterConfig, record: &LogRecord) -> Vec<(String, NodeStatus)> {
+    let announce = |node: LogNode| {
+        let result = request_status(config, &node, Purpose::ReloadRegistry);
+        let result = result.inspect_err(
+            |error| tracing::debug!(node.name, %error, "cannot announce the membership"),
+        );
+        Some((node.name, result.ok()?))
+    };
+    (record.list_members().into_iter())
+        .filter_map(announce)
+        .collect()
 }
 
 fn validate_members(

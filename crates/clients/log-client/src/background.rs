@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
-use lakeshared_consensus::{NodeId, Registration, Registry};
+use lakeshared_consensus::{NodeId, Registry, RegistryChange};
 use lakeshared_net::{Connection, NetError};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::signal::{SigSet, SigmaskHow};
@@ -70,13 +70,10 @@ impl Background {
         })
     }
 
-    pub(crate) fn start_registration(
-        self: &Arc<Self>,
-        registration: Registration,
-    ) -> io::Result<()> {
+    pub(crate) fn start_registration(self: &Arc<Self>, change: RegistryChange) -> io::Result<()> {
         self.start_task("log-register", move |background| {
             let record = background.access_record(|bucket| {
-                LogRecord::update(bucket, |record| record.registry.register_term(registration))
+                LogRecord::update(bucket, |record| record.registry.apply_change(change))
             });
             if record.is_none() {
                 std::thread::sleep(REGISTRATION_RETRY_DELAY);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
 use lakeshared_net::NetError;
@@ -14,6 +14,7 @@ use lakeshared_types::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::background::spawn_without_signals;
+use crate::discovery::{get_discovered_members, refresh_members, wait_for_members};
 use crate::event_loop::{EventLoop, build_settings};
 use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, ProposerError};
@@ -88,6 +89,17 @@ impl Leadership {
         self.is_deposed.load(Ordering::Relaxed)
     }
 
+    /// Learns the members that have joined since the election, for [`Leadership::release`] and
+    /// [`Leadership::hold_lease_during`]. It waits at most `timeout` for the object store.
+    pub fn discover_members(&self, timeout: Duration) {
+        wait_for_members(&self.config, timeout);
+    }
+
+    /// Returns whether another writer has taken the log over.
+    pub fn has_successor(&self, bucket: &Bucket) -> Result<bool, BucketError> {
+        Ok(LogRecord::read(bucket)?.registry.takeover_term > self.handover.get_term())
+    }
+
     /// Lets another writer win at once, instead of after the lease. No process that trusts the
     /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
     /// within 0.2 s keeps its lease until it expires.
@@ -105,6 +117,7 @@ impl Leadership {
         std::thread::scope(|scope| {
             scope.spawn(move || {
                 while completion_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                    refresh_members(&self.config);
                     send_to_all_nodes(&self.config, &self.handover, Request::Hold);
                 }
             });
@@ -120,8 +133,12 @@ fn send_to_all_nodes(
     build_request: fn(WriterId) -> Request,
 ) {
     let mut nodes = LogNode::list_configured(config);
-    let is_unconfigured = |node: &&LogNode| config.get_node(&node.name).is_err();
-    nodes.extend(handover.nodes.iter().filter(is_unconfigured).cloned());
+    let members = get_discovered_members(config).unwrap_or_default();
+    for node in members.iter().chain(&handover.nodes) {
+        if !nodes.iter().any(|known| known.name == node.name) {
+            nodes.push(node.clone());
+        }
+    }
     let request = &build_request(handover.term.ballot.writer);
     std::thread::scope(|scope| {
         for node in &nodes {
@@ -147,7 +164,8 @@ fn send_lease_request(
     reply.map(drop)
 }
 
-/// Returns `None` if no known member is reachable, because all of them may have been replaced.
+/// Returns `None` if another writer deposed the candidate before its handover, or if no known member
+/// is reachable, because all of them may have been replaced.
 fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, ProposerError> {
     let mut diagnosis_time = Instant::now();
     loop {
@@ -156,7 +174,7 @@ fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, Proposer
             return Ok(Some(term));
         }
         if event_loop.proposer.is_deposed() {
-            return Err(ProposerError::Deposed);
+            return Ok(None);
         }
         if diagnosis_time.elapsed() < DIAGNOSIS_INTERVAL {
             continue;

@@ -133,6 +133,8 @@ pub struct NodeStatus {
     /// Storage has the WAL through this LSN, so no election can end the log below it.
     pub required_lsn: Lsn,
     pub is_verified: bool,
+    /// A writer that holds the lease has reached the node within `log.lease`.
+    pub has_writer: bool,
     /// Segments that failed their checksums and are not repaired yet.
     pub corrupt_segment_count: usize,
     /// The node has at most `writer.min_log_reserve_mib` of space for WAL.

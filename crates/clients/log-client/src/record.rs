@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError, Record, Versioned};
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
-use lakeshared_consensus::{NodeId, Registry};
+use lakeshared_consensus::{Ballot, Membership, NodeId, Registry};
 use lakeshared_types::Lsn;
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,14 @@ pub struct LogRecord {
 }
 
 impl Record for LogRecord {
-    const FORMAT_VERSION: u32 = 1;
+    const FORMAT_VERSION: u32 = 2;
+
+    /// Version 1 lacks `takeover_term`, which becomes 0.
+    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
+        let (_, nodes) =
+            postcard::take_from_bytes::<(u64, Lsn, Ballot, Membership)>(encoding).ok()?;
+        (version == 1).then(|| [&encoding[..encoding.len() - nodes.len()], &[0], nodes].concat())
+    }
 }
 
 impl LogRecord {

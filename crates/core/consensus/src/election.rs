@@ -6,7 +6,7 @@ use std::time::Duration;
 use lakeshared_types::Lsn;
 
 use crate::membership::compute_majority_value;
-use crate::{AcceptorState, Ballot, Membership, NodeId, ProposerSettings};
+use crate::{AcceptorState, Ballot, Membership, NodeId, ProposerSettings, WriterId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ElectionObstacle {
@@ -31,16 +31,25 @@ pub(crate) struct Round {
     pub(crate) membership: Membership,
     pub(crate) deadline: Duration,
     pub(crate) votes: BTreeMap<NodeId, AcceptorState>,
+    /// The proposer, if it knows every commit because no other writer has taken the log over since
+    /// it did. A pre-vote assumes that of an established proposer.
+    incumbent: Option<WriterId>,
     next_send_times: BTreeMap<NodeId, Duration>,
 }
 
 impl Round {
-    pub(crate) fn new(ballot: Option<Ballot>, membership: Membership, deadline: Duration) -> Round {
+    pub(crate) fn new(
+        ballot: Option<Ballot>,
+        membership: Membership,
+        deadline: Duration,
+        incumbent: Option<WriterId>,
+    ) -> Round {
         Round {
             ballot,
             membership,
             deadline,
             votes: BTreeMap::new(),
+            incumbent,
             next_send_times: BTreeMap::new(),
         }
     }
@@ -75,10 +84,11 @@ impl Round {
     }
 
     /// Returns the vote with the most advanced log, if the votes prove that it holds every
-    /// committed entry.
+    /// committed entry. `commit_lsn` is the proposer's own.
     pub(crate) fn find_donor(
         &self,
         settings: &ProposerSettings,
+        commit_lsn: Lsn,
     ) -> Result<&AcceptorState, ElectionObstacle> {
         let has_voted = |node| self.votes.contains_key(&node);
         let is_trusted = |node| {
@@ -95,7 +105,12 @@ impl Round {
         // Every commit is on a majority of `members`, which meets any verified majority. Without
         // one, hearing from all members finds a copy unless all copies were lost.
         let members = &self.membership.members;
-        if !compute_majority_value(members, is_trusted) && !members.iter().copied().all(has_voted) {
+        let has_all_commits = compute_majority_value(members, is_trusted)
+            || members.iter().copied().all(has_voted)
+            || self
+                .incumbent
+                .is_some_and(|writer| donor.has_log_of(writer, commit_lsn));
+        if !has_all_commits {
             return Err(ElectionObstacle::Unverified);
         }
         match self.votes.values().map(|vote| vote.required_lsn).max() {

@@ -24,4 +24,4 @@ pub use message::{
     Request, WriterId,
 };
 pub use proposer::{Proposer, ProposerSettings, TermHandover};
-pub use registry::{Registration, Registry};
+pub use registry::{Registration, Registry, RegistryChange};

@@ -85,6 +85,8 @@ pub struct Append {
     /// Entries are never split or merged, so all logs have the same entry boundaries.
     pub entries: Vec<Bytes>,
     pub announcement: Announcement,
+    /// Without a lease, the proposer may have a successor that this acceptor does not hear.
+    pub has_lease: bool,
     /// On the proposer's clock. `None` asks for no acknowledgement.
     pub send_time: Option<Duration>,
 }
@@ -113,6 +115,15 @@ pub struct AcceptorState {
     pub is_following: bool,
     /// Whether no lease prevents a vote for the requesting writer.
     pub can_vote: bool,
+}
+
+impl AcceptorState {
+    /// Returns whether the log reaches `lsn`, and `writer` won its last term. It is then a prefix of
+    /// that writer's log.
+    pub(crate) fn has_log_of(&self, writer: WriterId, lsn: Lsn) -> bool {
+        let last_term = self.history.find_term_at(self.flush_lsn);
+        self.flush_lsn >= lsn && last_term.is_some_and(|start| start.writer == writer)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::election::{ElectionObstacle, Round};
 use crate::replication::{Replication, Source};
 use crate::{
     AcceptorState, Acknowledgement, Announcement, Ballot, EntryBuffer, Membership, NodeId,
-    Registration, Registry, Reply, Request, TermHistory, TermStart, WriterId,
+    Registration, Registry, RegistryChange, Reply, Request, TermHistory, TermStart, WriterId,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -37,6 +37,7 @@ pub struct TermHandover {
     pub log_end: Lsn,
     membership: Membership,
     history: TermHistory,
+    takeover_term: Option<Term>,
     lease_expiry: Duration,
 }
 
@@ -60,6 +61,9 @@ enum Election {
     Collecting(Round),
     RegistrationDue,
     Registering,
+    /// A new writer has the votes, and must record that in the registry before its term begins.
+    TakeoverDue(Round),
+    RecordingTakeover(Round),
     /// A first term was won. It is abandoned at this time unless it commits, because the only
     /// acceptor that holds its log may have failed.
     Committing(Duration),
@@ -75,6 +79,9 @@ pub struct Proposer {
     /// The newest membership known, which can be newer than that of the current term.
     membership: Membership,
     election: Election,
+    /// The term in which this writer took the log over, until it sees a later takeover. A campaigning
+    /// proposer also forgets it when it registers another term, which acceptors can adopt at any time.
+    takeover_term: Option<Term>,
     replication: Option<Replication>,
     /// Holds at least the entries above `commit_lsn`.
     buffer: EntryBuffer,
@@ -90,7 +97,13 @@ impl Proposer {
             settings,
             writer,
             stage: Stage::Campaigning,
-            election: Election::Collecting(Round::new(None, membership.clone(), Duration::ZERO)),
+            election: Election::Collecting(Round::new(
+                None,
+                membership.clone(),
+                Duration::ZERO,
+                None,
+            )),
+            takeover_term: None,
             membership,
             replication: None,
             buffer: EntryBuffer::new(Lsn::INVALID),
@@ -110,6 +123,7 @@ impl Proposer {
         let replication = Replication::new(ballot, handover.membership, handover.history);
         proposer.replication = Some(replication);
         proposer.buffer = EntryBuffer::new(handover.log_end);
+        proposer.takeover_term = handover.takeover_term;
         proposer.lease_expiry = handover.lease_expiry;
         proposer.establish(handover.log_end);
         proposer
@@ -134,6 +148,7 @@ impl Proposer {
             log_end,
             membership: replication.membership.clone(),
             history: replication.history.clone(),
+            takeover_term: self.takeover_term,
             lease_expiry: self.lease_expiry,
         })
     }
@@ -174,7 +189,8 @@ impl Proposer {
     /// Returns how much more a quorum of disks can hold, or `u64::MAX` while that is unknown.
     pub fn get_free_bytes(&self) -> u64 {
         let replication = self.replication.as_ref();
-        replication.map_or(u64::MAX, Replication::compute_free_bytes)
+        let max_age = self.settings.lease_duration;
+        (replication.and_then(|term| term.compute_free_bytes(max_age))).unwrap_or(u64::MAX)
     }
 
     /// Returns why an election that a quorum answers cannot be won. Waiting for a quorum is not
@@ -183,7 +199,7 @@ impl Proposer {
         let Election::Collecting(round) = &self.election else {
             return None;
         };
-        let obstacle = round.find_donor(&self.settings).err();
+        let obstacle = round.find_donor(&self.settings, self.commit_lsn).err();
         obstacle.filter(|obstacle| *obstacle != ElectionObstacle::NoQuorum)
     }
 
@@ -247,6 +263,7 @@ impl Proposer {
             announcement: self.announcement,
             settings: &self.settings,
             can_verify: self.stage != Stage::HandedOver,
+            has_lease: now < self.lease_expiry,
         };
         self.replication.as_mut()?.take_request(node, &source, now)
     }
@@ -266,36 +283,59 @@ impl Proposer {
         }
     }
 
-    /// Returns a change that the caller must apply with [`Registry::register_term`] and then report
+    /// Returns a change that the caller must apply with [`Registry::apply_change`] and then report
     /// to [`Proposer::finish_registration`].
-    pub fn take_registration(&mut self) -> Option<Registration> {
-        if self.election != Election::RegistrationDue {
-            return None;
+    pub fn take_registration(&mut self) -> Option<RegistryChange> {
+        match &self.election {
+            Election::RegistrationDue => {
+                self.election = Election::Registering;
+                self.takeover_term
+                    .take_if(|_| self.stage == Stage::Campaigning);
+                let replication = self.replication.as_ref();
+                let joint_term = replication.filter(|term| term.can_leave_joint_membership());
+                Some(RegistryChange::RegisterTerm(Registration {
+                    writer: self.writer,
+                    committed_generation: joint_term.map(|term| term.membership.generation),
+                }))
+            }
+            Election::TakeoverDue(round) => {
+                let ballot = round.ballot?;
+                self.election = Election::RecordingTakeover(round.clone());
+                Some(RegistryChange::RecordTakeover(ballot))
+            }
+            _ => None,
         }
-        self.election = Election::Registering;
-        let replication = self.replication.as_ref();
-        let joint_term = replication.filter(|term| term.can_leave_joint_membership());
-        Some(Registration {
-            writer: self.writer,
-            committed_generation: joint_term.map(|term| term.membership.generation),
-        })
     }
 
-    /// `registry` is the value that this registration is known to have stored, or `None` if the
-    /// registration failed or its outcome is unknown.
+    /// `registry` is the value that this change is known to have stored, or `None` if the change
+    /// failed or its outcome is unknown.
     pub fn finish_registration(&mut self, registry: Option<Registry>, now: Duration) {
-        if self.election == Election::Registering {
-            let ballot = registry.map(|registry| {
+        match (&self.election, registry) {
+            (Election::Registering, Some(registry)) => {
                 self.membership = registry.membership;
-                registry.ballot
-            });
-            self.start_round(ballot, now);
+                self.takeover_term
+                    .take_if(|term| *term != registry.takeover_term);
+                self.start_round(Some(registry.ballot), now);
+            }
+            (Election::RecordingTakeover(round), Some(registry))
+                if round.ballot == Some(registry.ballot) =>
+            {
+                self.takeover_term = Some(registry.ballot.term);
+                self.begin_term(registry.ballot, &round.clone(), now);
+            }
+            (Election::Registering | Election::RecordingTakeover(_), _) => {
+                self.start_round(None, now)
+            }
+            _ => {}
         }
     }
 
     fn start_round(&mut self, ballot: Option<Ballot>, now: Duration) {
         let deadline = now + self.settings.election_timeout;
-        self.election = Election::Collecting(Round::new(ballot, self.membership.clone(), deadline));
+        let is_incumbent = self.is_established() && self.takeover_term.is_some();
+        let incumbent = is_incumbent.then_some(self.writer);
+        let round = Round::new(ballot, self.membership.clone(), deadline, incumbent);
+        self.election = Election::Collecting(round);
     }
 
     fn request_election(&mut self, now: Duration) {
@@ -334,15 +374,16 @@ impl Proposer {
             return;
         };
         round.record_state(node, state);
-        let Ok(donor) = round.find_donor(&self.settings) else {
+        if round.find_donor(&self.settings, self.commit_lsn).is_err() {
             return;
-        };
+        }
+        let round = round.clone();
         match round.ballot {
             None => self.election = Election::RegistrationDue,
-            Some(ballot) => {
-                let (donor, round) = (donor.clone(), round.clone());
-                self.begin_term(ballot, &donor, round, now);
+            Some(_) if self.stage == Stage::Campaigning => {
+                self.election = Election::TakeoverDue(round);
             }
+            Some(ballot) => self.begin_term(ballot, &round, now),
         }
     }
 
@@ -363,17 +404,17 @@ impl Proposer {
         }
     }
 
-    fn begin_term(&mut self, ballot: Ballot, donor: &AcceptorState, round: Round, now: Duration) {
+    fn begin_term(&mut self, ballot: Ballot, round: &Round, now: Duration) {
+        let donor = round.find_donor(&self.settings, self.commit_lsn);
+        let donor = donor.expect("the round was won");
         let start_lsn = donor.flush_lsn;
         if self.stage == Stage::Campaigning {
             self.buffer = EntryBuffer::new(start_lsn);
             self.election = Election::Committing(now + self.settings.election_timeout);
         } else {
-            // If this writer wrote the donor's last term, the donor's log is a prefix of its own.
-            // The buffered entries beyond that prefix are sent again in the new term.
-            let last_term = donor.history.find_term_at(start_lsn);
-            let is_own_log = last_term.is_some_and(|start| start.writer == self.writer)
-                && (self.commit_lsn..=self.buffer.get_end_lsn()).contains(&start_lsn);
+            // The buffered entries beyond the donor's log are sent again in the new term.
+            let is_own_log = donor.has_log_of(self.writer, self.commit_lsn)
+                && start_lsn <= self.buffer.get_end_lsn();
             if !is_own_log {
                 return self.finish(Stage::Deposed);
             }
@@ -384,7 +425,7 @@ impl Proposer {
             writer: self.writer,
             start_lsn,
         });
-        let mut replication = Replication::new(ballot, round.membership, history);
+        let mut replication = Replication::new(ballot, round.membership.clone(), history);
         for (node, vote) in &round.votes {
             replication.record_state(*node, vote);
         }
@@ -396,6 +437,22 @@ impl Proposer {
             return;
         };
         replication.record_acknowledgement(node, reply);
+        // A term that a losing candidate registered makes each restarted acceptor refuse this one.
+        // It is overtaken now, so that a restart does not have to wait for the object store.
+        let needs_new_term = reply.registered_term > replication.ballot.term
+            || reply.generation > replication.membership.generation
+            || replication.can_leave_joint_membership();
+        self.advance_commit_lsn();
+        // The term need not be committed: a new membership can be the only way to a quorum.
+        if needs_new_term {
+            self.request_election(now);
+        }
+    }
+
+    fn advance_commit_lsn(&mut self) {
+        let Some(replication) = &self.replication else {
+            return;
+        };
         let Some(commit_lsn) = replication.compute_commit_lsn() else {
             return;
         };
@@ -404,14 +461,9 @@ impl Proposer {
             self.lease_expiry = self.lease_expiry.max(expiry);
         }
         let lowest_lsn = replication.compute_lowest_flush_lsn();
-        // A term that a losing candidate registered makes each restarted acceptor refuse this one.
-        // It is overtaken now, because an election may be impossible after those restarts.
-        let needs_new_term = reply.registered_term > replication.ballot.term
-            || reply.generation > replication.membership.generation
-            || replication.can_leave_joint_membership();
         // Acknowledgements can cover entries of the process that resumed the term.
         let commit_lsn = commit_lsn.min(self.buffer.get_end_lsn());
-        if self.stage == Stage::Campaigning && self.election != Election::Registering {
+        if self.stage == Stage::Campaigning && self.takeover_term.is_some() {
             self.establish(commit_lsn);
         }
         if self.stage == Stage::Established {
@@ -420,9 +472,6 @@ impl Proposer {
             let retained_lsn = Lsn(self.commit_lsn.0.saturating_sub(retained_bytes));
             let discarded_lsn = lowest_lsn.clamp(retained_lsn, self.commit_lsn);
             self.buffer.discard_through(discarded_lsn);
-        }
-        if needs_new_term {
-            self.request_election(now);
         }
     }
 }

@@ -12,6 +12,16 @@ pub struct Registry {
     /// The highest term, and the writer that registered it.
     pub ballot: Ballot,
     pub membership: Membership,
+    /// The last term in which the log passed to a new writer. Before this names its term, a new
+    /// writer changes no acceptor's log.
+    pub takeover_term: Term,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum RegistryChange {
+    RegisterTerm(Registration),
+    /// A new writer has won this ballot. It has no effect once a later term is registered.
+    RecordTakeover(Ballot),
 }
 
 /// A proposer's request for a new term.
@@ -31,6 +41,17 @@ impl Registry {
                 members,
                 next_members: None,
             },
+            takeover_term: Term(0),
+        }
+    }
+
+    pub fn apply_change(&mut self, change: RegistryChange) {
+        match change {
+            RegistryChange::RegisterTerm(registration) => self.register_term(registration),
+            RegistryChange::RecordTakeover(ballot) if ballot == self.ballot => {
+                self.takeover_term = ballot.term;
+            }
+            RegistryChange::RecordTakeover(_) => {}
         }
     }
 

@@ -36,6 +36,7 @@ pub(crate) struct Source<'a> {
     pub(crate) settings: &'a ProposerSettings,
     /// Whether no other process can be appending in this term.
     pub(crate) can_verify: bool,
+    pub(crate) has_lease: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -146,11 +147,15 @@ impl Replication {
         self.membership.compute_quorum_value(get_send_time)
     }
 
-    /// An acceptor that has not reported yet counts as having space.
-    pub(crate) fn compute_free_bytes(&self) -> u64 {
-        let get_free_bytes = |node| self.followers.get(&node)?.free_bytes;
-        let membership = &self.membership;
-        membership.compute_quorum_value(|node| get_free_bytes(node).unwrap_or(u64::MAX))
+    /// Returns `None` until a quorum has reported. An acceptor whose last report is `max_age` older
+    /// than the quorum's counts as full, because it stores nothing.
+    pub(crate) fn compute_free_bytes(&self, max_age: Duration) -> Option<u64> {
+        let min_send_time = self.compute_lease_start()?.saturating_sub(max_age);
+        self.membership.compute_quorum_value(|node| {
+            let follower = self.followers.get(&node)?;
+            let is_recent = follower.acknowledged_send_time >= Some(min_send_time);
+            follower.free_bytes.filter(|_| is_recent)
+        })
     }
 
     pub(crate) fn compute_lowest_flush_lsn(&self) -> Lsn {
@@ -216,6 +221,7 @@ impl Follower {
             start_lsn,
             entries,
             announcement: source.announcement,
+            has_lease: source.has_lease,
             send_time: needs_reply.then_some(now),
         })
     }

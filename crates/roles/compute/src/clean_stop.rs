@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, RetryPolicy};
 use lakeshared_config::{ClusterConfig, WriterSettings};
 use lakeshared_log_client::{Leadership, LogRecord};
@@ -37,14 +37,19 @@ pub(crate) fn save_local_files(
         bytes.context("PostgreSQL did not shut down cleanly")?,
     ));
     let bucket = Bucket::connect(&config.object_store)?;
-    leadership.hold_lease_during(|| {
+    let has_successor = leadership.hold_lease_during(|| {
         let policy = RetryPolicy {
             total_timeout: deadline.saturating_duration_since(Instant::now()),
             ..RetryPolicy::default()
         };
         let log_id = LogRecord::read(&bucket.with_retry_policy(policy))?.log_id;
-        upload_saved_files(&bucket, data_directory, log_id, lsn, Some(deadline))
+        upload_saved_files(&bucket, data_directory, log_id, lsn, Some(deadline))?;
+        anyhow::Ok(leadership.has_successor(&bucket)?)
     })?;
+    ensure!(
+        !has_successor,
+        "another writer started before the upload ended"
+    );
     tracing::info!(%lsn, "saved unlogged relations and statistics");
     Ok(())
 }

@@ -1,33 +1,24 @@
 //! A running postmaster and its children.
 
-use std::io::{self, Read};
-use std::net::Shutdown;
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
+use std::io;
 use std::process::{Child, Command, ExitStatus};
-use std::time::Duration;
 
+use nix::sys::prctl::set_child_subreaper;
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::waitpid;
 use nix::unistd::Pid;
 
-/// How long to wait for processes that outlive the postmaster.
-const ORPHAN_TIMEOUT: Duration = Duration::from_millis(500);
-
+/// It must be used on the main thread, and be the only child of this process.
 pub(crate) struct Server {
     postmaster: Child,
-    /// Every PostgreSQL process inherits the other end as its standard input. So this end reaches
-    /// end of file when the last one has exited, even if the postmaster was killed.
-    exit_socket: UnixStream,
 }
 
 impl Server {
     pub(crate) fn start(mut command: Command) -> io::Result<Server> {
-        let (exit_socket, input) = UnixStream::pair()?;
-        exit_socket.shutdown(Shutdown::Write)?;
-        exit_socket.set_read_timeout(Some(ORPHAN_TIMEOUT))?;
+        // Each backend has its own session, so only a new parent can find all of them.
+        set_child_subreaper(true)?;
         Ok(Server {
-            postmaster: command.stdin(OwnedFd::from(input)).spawn()?,
-            exit_socket,
+            postmaster: command.spawn()?,
         })
     }
 
@@ -49,11 +40,27 @@ impl Server {
         Ok(())
     }
 
-    /// Ends the postmaster immediately if it still runs, and returns whether all of its children
-    /// have exited.
-    pub(crate) fn stop(mut self) -> io::Result<bool> {
+    /// Ends the postmaster immediately if it still runs, and then every process that outlives it.
+    pub(crate) fn stop(mut self) -> io::Result<()> {
         self.send_signal(Signal::SIGQUIT)?;
         self.postmaster.wait()?;
-        Ok(matches!(self.exit_socket.read(&mut [0]), Ok(0)))
+        loop {
+            let orphans = list_children()?;
+            if orphans.is_empty() {
+                return Ok(());
+            }
+            for &orphan in &orphans {
+                kill(orphan, Signal::SIGKILL)?;
+            }
+            for orphan in orphans {
+                waitpid(orphan, None)?;
+            }
+        }
     }
+}
+
+fn list_children() -> io::Result<Vec<Pid>> {
+    let text = std::fs::read_to_string("/proc/thread-self/children")?;
+    let parse_pid = |word: &str| word.parse().map(Pid::from_raw).map_err(io::Error::other);
+    text.split_whitespace().map(parse_pid).collect()
 }

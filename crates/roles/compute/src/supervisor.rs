@@ -1,6 +1,7 @@
 //! A node's life cycle: campaign if it is a writer, build a data directory, run PostgreSQL, and
 //! start over.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::process::Command;
@@ -35,6 +36,12 @@ const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
 const FULL_DISK_DELAY: Duration = Duration::from_secs(2);
+/// A clean stop waits this long for the log's current members.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A fault can end single starts, but this many in a row have a cause that a restart keeps.
+const MAX_FAILED_START_COUNT: u32 = 5;
+/// A start that fails later than this was waiting for another node.
+const MAX_FAILED_START_TIME: Duration = Duration::from_secs(10);
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
 /// thread before any other starts, because later threads inherit its signal mask.
@@ -49,6 +56,7 @@ pub fn run_node(
         installation: Installation::locate(&node.data_directory)?,
         settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
         data_directory: node.data_directory.join("pgdata"),
+        failed_start_count: Cell::new(0),
         stop_signals: SignalFd::with_flags(
             &stop_signals,
             SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
@@ -74,6 +82,8 @@ struct Supervisor<'a> {
     installation: Installation,
     settings: Settings,
     data_directory: PathBuf,
+    /// How many servers in a row have exited by themselves before their first commit.
+    failed_start_count: Cell<u32>,
     stop_signals: SignalFd,
 }
 
@@ -102,6 +112,7 @@ impl Supervisor<'_> {
         }
         let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
             .context("cannot start PostgreSQL")?;
+        let start_time = Instant::now();
         let mut start_lsn = leadership
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
@@ -120,17 +131,21 @@ impl Supervisor<'_> {
         {
             tracing::error!("cannot keep unlogged relations and statistics: {error:#}");
         }
-        if server.stop()?
-            && let Some(leadership) = leadership
-        {
+        server.stop()?;
+        if let Some(leadership) = leadership {
             leadership.release();
         }
         let Some(status) = exit_status else {
             return Ok(Outcome::Stop);
         };
+        let is_failed_start = start_lsn.is_some()
+            && status.code().is_some()
+            && start_time.elapsed() < MAX_FAILED_START_TIME;
+        (self.failed_start_count).update(|count| if is_failed_start { count + 1 } else { 0 });
         // The postmaster writes this file once it has loaded its libraries and opened its port.
         ensure!(
-            self.data_directory.join("postmaster.opts").exists(),
+            self.data_directory.join("postmaster.opts").exists()
+                && self.failed_start_count.get() < MAX_FAILED_START_COUNT,
             "PostgreSQL could not start ({status}); its message is above. If a value from ALTER SYSTEM \
              is the cause, add the setting's name to writer.ignored_system_settings"
         );
@@ -142,6 +157,7 @@ impl Supervisor<'_> {
     fn stop_cleanly(&self, server: &mut Server, leadership: &Leadership) -> anyhow::Result<()> {
         let (config, path) = (&self.node.config, &self.data_directory);
         let deadline = clean_stop::compute_deadline(config, path);
+        leadership.discover_members(DISCOVERY_TIMEOUT);
         while server.get_exit_status()?.is_none() {
             ensure!(Instant::now() < deadline, "PostgreSQL's shutdown timed out");
             // A starting server has no streamer yet, which the last checkpoint needs.

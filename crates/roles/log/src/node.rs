@@ -85,7 +85,10 @@ impl Node {
 
     pub(crate) fn get_status(&self) -> NodeStatus {
         // Waiting for `view` while holding `acceptor` would delay commits.
-        let corrupt_segment_count = self.view.state.lock().corrupt_segments.len();
+        let state = self.view.state.lock();
+        let corrupt_segment_count = state.corrupt_segments.len();
+        let contact_time = state.writer_contact_time;
+        drop(state);
         let is_disk_full = lakeshared_config::is_disk_full(&self.directory);
         let reserve_bytes = u64::from(self.config.writer.min_log_reserve_mib) << 20;
         let _status_guard = self.status_lock.lock();
@@ -98,6 +101,7 @@ impl Node {
             commit_lsn: acceptor.get_commit_lsn(),
             required_lsn: self.get_required_lsn(),
             is_verified: acceptor.is_verified(),
+            has_writer: contact_time.is_some_and(|time| time.elapsed() < self.config.log.lease),
             corrupt_segment_count,
             is_disk_full: is_disk_full || acceptor.get_storage().get_free_bytes() <= reserve_bytes,
         }

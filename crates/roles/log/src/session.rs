@@ -110,6 +110,9 @@ fn is_readable(connection: &Connection) -> bool {
 
 fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, NodeError> {
     let request_count = requests.len();
+    let is_leased =
+        |request: &Request| matches!(request, Request::Append(append) if append.has_lease);
+    let has_lease = requests.iter().any(is_leased);
     let mut replies = Vec::new();
     let mut acceptor = node.acceptor.lock();
     acceptor.raise_required_lsn(node.get_required_lsn());
@@ -119,7 +122,7 @@ fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, Nod
     }
     // A refused request is answered at once. Subscribers need not wait for this node's own sync.
     let has_accepted = replies.len() < request_count;
-    node.publish_progress(&acceptor, has_accepted);
+    node.publish_progress(&acceptor, has_accepted && has_lease);
     if acceptor.needs_catch_up() {
         node.gap_detected.notify_one();
     }

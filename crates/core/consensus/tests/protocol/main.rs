@@ -4,6 +4,7 @@
 //! larger exhaustive models.
 
 mod model;
+mod progress;
 mod simulation;
 mod storage;
 mod world;

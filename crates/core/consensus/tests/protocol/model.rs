@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use lakeshared_consensus::{LogStorage, NodeId, ProposerSettings, Reply, Request, WriterId};
+use lakeshared_consensus::{
+    LogStorage, NodeId, ProposerSettings, RegistryChange, Reply, Request, WriterId,
+};
 use lakeshared_types::Lsn;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -15,7 +17,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::get_test_scale;
 use crate::storage::MemoryStorage;
-use crate::world::{Bug, World};
+use crate::world::{Bug, World, apply_registry_change};
 
 const NOW: Duration = Duration::ZERO;
 const SETTINGS: ProposerSettings = ProposerSettings {
@@ -73,6 +75,9 @@ enum Action {
     Campaign {
         process: usize,
     },
+    RecordTakeover {
+        process: usize,
+    },
     Exchange {
         process: usize,
         node: usize,
@@ -115,6 +120,7 @@ impl Protocol {
         run_campaign(&mut world, first_writer).expect("the first pre-vote succeeds");
         for node in (0..member_count).cycle().take(member_count * 6) {
             run_exchange(&mut world, first_writer, node);
+            change_registry(&mut world, first_writer);
         }
         world.start_writer();
         let initial = State {
@@ -142,6 +148,10 @@ impl Protocol {
                 spend(&mut budget.terms)?;
                 run_campaign(world, process)?;
                 state.active_count = state.active_count.max(process + 1);
+            }
+            Action::RecordTakeover { process } => {
+                let change = change_registry(world, process)?;
+                matches!(change, RegistryChange::RecordTakeover(_)).then_some(())?;
             }
             Action::Exchange { process, node } => {
                 run_exchange(world, process, node);
@@ -266,10 +276,16 @@ fn run_campaign(world: &mut World, process: usize) -> Option<()> {
     world.processes[process].proposer.check_timeout(NOW);
     answer_probes(world, process);
 
+    let change = change_registry(world, process)?;
+    matches!(change, RegistryChange::RegisterTerm(_)).then_some(())
+}
+
+fn change_registry(world: &mut World, process: usize) -> Option<RegistryChange> {
     let proposer = &mut world.processes[process].proposer;
-    world.registry.register_term(proposer.take_registration()?);
+    let change = proposer.take_registration()?;
+    apply_registry_change(&mut world.registry, change, world.bug);
     proposer.finish_registration(Some(world.registry.clone()), NOW);
-    Some(())
+    Some(change)
 }
 
 impl Model for Protocol {
@@ -288,6 +304,7 @@ impl Model for Protocol {
         for process in 0..world.processes.len() {
             let is_established = world.processes[process].proposer.is_established();
             add_action(budget.terms > 0, Action::Campaign { process });
+            add_action(!is_established, Action::RecordTakeover { process });
             add_action(
                 budget.appends > 0 && is_established,
                 Action::Append { process },
@@ -436,7 +453,10 @@ fn run_random_walk(protocol: &Protocol, seed: u64) -> (State, Vec<Action>) {
         protocol.actions(&state, &mut actions);
         // With equal weights, all faults would be spent in the first steps.
         let get_weight = |action: &Action| match action {
-            Action::Exchange { .. } | Action::CatchUp { .. } | Action::Append { .. } => 10,
+            Action::Exchange { .. }
+            | Action::CatchUp { .. }
+            | Action::Append { .. }
+            | Action::RecordTakeover { .. } => 10,
             Action::Campaign { .. } | Action::ReplaceFirstNodes => 3,
             _ => 1,
         };
@@ -476,6 +496,13 @@ fn model_catches_each_seeded_bug() {
             },
         ),
         (Bug::TrustUnverifiedNodes, DISK_LOSS),
+        (
+            Bug::SkipTakeoverRecord,
+            Budget {
+                terms: 2,
+                ..DISK_LOSS
+            },
+        ),
         (
             Bug::SkipSync,
             Budget {

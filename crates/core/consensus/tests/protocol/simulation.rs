@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lakeshared_consensus::{
-    Announcement, LogExcerpt, LogStorage, NodeId, ProposerSettings, Registration, Registry, Reply,
-    Request,
+    Announcement, LogExcerpt, LogStorage, NodeId, ProposerSettings, Registry, RegistryChange,
+    Reply, Request,
 };
 use lakeshared_types::Lsn;
 use rand::rngs::StdRng;
@@ -18,11 +18,11 @@ use crate::storage::MemoryStorage;
 use crate::world::{Bug, Violation, World};
 
 const SEED_COUNT: u64 = 1000;
-const TICK: Duration = Duration::from_millis(5);
+pub const TICK: Duration = Duration::from_millis(5);
 const FAULTY_TICK_COUNT: u32 = 1500;
 const MAX_RECOVERY_TICK_COUNT: u32 = 3000;
 const MAX_DELAY_TICK_COUNT: u32 = 150;
-const SETTINGS: ProposerSettings = ProposerSettings {
+pub const SETTINGS: ProposerSettings = ProposerSettings {
     lease_duration: Duration::from_millis(90),
     heartbeat_interval: Duration::from_millis(20),
     retry_interval: Duration::from_millis(10),
@@ -38,7 +38,7 @@ enum Event {
     Reply(usize, usize, Reply),
     Excerpt(usize, LogExcerpt),
     /// A conditional PUT arrives: the process, the value that it read, and its change.
-    Put(usize, Registry, Registration),
+    Put(usize, Registry, RegistryChange),
     PutResult(usize, Option<Registry>),
 }
 
@@ -299,11 +299,11 @@ impl Simulation {
     }
 
     /// A PUT whose outcome is unknown may or may not have been stored.
-    fn swap_registry(&mut self, expected: Registry, change: Registration) -> Option<Registry> {
+    fn swap_registry(&mut self, expected: Registry, change: RegistryChange) -> Option<Registry> {
         let is_ambiguous = self.random.random_bool(self.loss_rate * 2.0);
         let is_stored = self.world.registry == expected && (!is_ambiguous || self.random.random());
         let mut updated = expected;
-        updated.register_term(change);
+        updated.apply_change(change);
         if is_stored {
             self.world.registry = updated.clone();
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lakeshared_consensus::{
     Acceptor, AcceptorStart, Incarnation, LogExcerpt, LogStorage, NodeId, Proposer,
-    ProposerSettings, Registry, Reply, Request, WriterId,
+    ProposerSettings, Registry, RegistryChange, Reply, Request, WriterId,
 };
 use lakeshared_types::{Lsn, Term};
 
@@ -25,6 +25,16 @@ pub enum Bug {
     IgnoreLease,
     /// A registration with an unknown outcome counts as stored.
     TrustAmbiguousPut,
+    /// The registry keeps naming the first writer, which therefore trusts unverified nodes.
+    SkipTakeoverRecord,
+}
+
+pub fn apply_registry_change(registry: &mut Registry, change: RegistryChange, bug: Option<Bug>) {
+    let takeover_term = registry.takeover_term;
+    registry.apply_change(change);
+    if bug == Some(Bug::SkipTakeoverRecord) && takeover_term > Term(0) {
+        registry.takeover_term = takeover_term;
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -188,6 +188,11 @@ fn truncated_entries_do_not_return_from_a_backup() {
         expected.truncate(kept_count);
         begin_term(&mut log, 2);
         expected.extend(append_entries(&mut log, 60, &mut random));
+        // Without its successor, a restored segment is read beyond the truncation.
+        let state = log.view.state.lock();
+        let (successor, _) = state.find_segment(expected[kept_count].0).unwrap();
+        std::fs::remove_file(&successor.path).unwrap();
+        drop(state);
         drop(log);
         for (content, path) in backup {
             std::fs::write(path, content).unwrap();

@@ -59,7 +59,7 @@ pub(crate) struct ViewState {
     pub(crate) corrupt_segments: BTreeSet<Lsn>,
     pub(crate) commit_lsn: Lsn,
     pub(crate) announcement: Announcement,
-    /// When a writer's request was last accepted.
+    /// When a request of a writer with a lease was last accepted.
     pub(crate) writer_contact_time: Option<Instant>,
 }
 

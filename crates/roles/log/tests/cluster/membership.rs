@@ -1,7 +1,9 @@
 //! Replacing log nodes while the writer commits.
 
 use lakeshared_config::Role;
-use lakeshared_log_client::{MembershipError, Subscription, change_members, list_members};
+use lakeshared_log_client::{
+    Leadership, MembershipError, Subscription, change_members, list_members,
+};
 
 use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content};
 
@@ -53,4 +55,53 @@ fn all_nodes_are_replaced_while_commits_continue() {
     let mut writer = Writer::elect(&cluster.config, 2);
     assert_eq!(writer.proposer.get_end_lsn(), end_lsn);
     writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
+}
+
+#[test]
+fn change_fails_if_the_writer_does_not_know_the_new_address_of_a_member() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    cluster.kill_node(2);
+    cluster.add_node(Role::Log);
+    let address = cluster.config.nodes.pop().unwrap().address;
+    cluster.config.nodes.last_mut().unwrap().address = address;
+    cluster.start_node(2);
+    writer.commit(10_000);
+    let config = cluster.config.clone();
+    let change =
+        std::thread::spawn(move || change_members(&config, &["log0", "log1", "log2"], TIMEOUT));
+    writer.run_until("the change ends", |_| change.is_finished());
+    let result = change.join().unwrap();
+    assert!(matches!(result, Err(MembershipError::Ignored { name }) if name == "log2"));
+}
+
+#[test]
+fn stopped_writer_holds_the_lease_on_members_that_joined_in_its_term() {
+    let mut cluster = Cluster::start_with(|_| {});
+    let mut writer = Writer::elect(&cluster.config, 1);
+    for _ in 0..2 {
+        let node = cluster.add_node(Role::Log);
+        cluster.start_node(node);
+    }
+    let config = cluster.config.clone();
+    let change =
+        std::thread::spawn(move || change_members(&config, &["log2", "log3", "log4"], TIMEOUT));
+    writer.run_until("the change ends", |_| change.is_finished());
+    change.join().unwrap().unwrap();
+
+    writer.leadership.discover_members(TIMEOUT);
+    writer.commit(10_000);
+    drop(writer.proposer);
+    let config = cluster.config.clone();
+    let standby = std::thread::spawn(move || Leadership::campaign(&config).unwrap());
+    writer.leadership.hold_lease_during(|| {
+        std::thread::sleep(cluster.config.log.lease * 2);
+        assert!(!standby.is_finished());
+    });
+    standby.join().unwrap();
+    assert!(
+        (writer.leadership)
+            .has_successor(&cluster.open_bucket())
+            .unwrap()
+    );
 }

@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Registration, WriterId};
-use lakeshared_log_client::{Leadership, LogRecord, ProposerState, Subscription, read_boot_clock};
+use lakeshared_log_client::protocol::{Delivery, Purpose, open_session};
+use lakeshared_log_client::{
+    Leadership, LogRecord, ProposerState, Subscription, list_members, read_boot_clock,
+};
 use lakeshared_types::Term;
 
 use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content, wait_until};
@@ -20,6 +23,18 @@ fn start_standby(config: &ClusterConfig) -> JoinHandle<(Leadership, Duration)> {
 
 fn read_registered_term(config: &ClusterConfig) -> Term {
     let record = LogRecord::read(&Bucket::connect(&config.object_store).unwrap());
+    record.unwrap().registry.ballot.term
+}
+
+fn register_failed_term(config: &ClusterConfig) -> Term {
+    let registration = Registration {
+        writer: WriterId(1),
+        committed_generation: None,
+    };
+    let bucket = Bucket::connect(&config.object_store).unwrap();
+    let record = LogRecord::update(&bucket, |record| {
+        record.registry.register_term(registration)
+    });
     record.unwrap().registry.ballot.term
 }
 
@@ -159,15 +174,7 @@ fn writer_overtakes_the_term_of_a_failed_candidate() {
     for node in 0..3 {
         wait_for_catch_up(&cluster, &mut writer, node, lsn);
     }
-    let registration = Registration {
-        writer: WriterId(1),
-        committed_generation: None,
-    };
-    let bucket = Bucket::connect(&cluster.config.object_store).unwrap();
-    let record = LogRecord::update(&bucket, |record| {
-        record.registry.register_term(registration)
-    });
-    let failed_term = record.unwrap().registry.ballot.term;
+    let failed_term = register_failed_term(&cluster.config);
     wait_until("the writer has a higher term", || {
         writer.commit(10_000);
         cluster.fetch_status(2).unwrap().term > failed_term
@@ -180,4 +187,53 @@ fn writer_overtakes_the_term_of_a_failed_candidate() {
     cluster.start_node(1);
     let end_lsn = writer.commit(100_000);
     writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
+}
+
+#[test]
+fn writer_commits_with_a_node_that_restarted_into_the_term_of_a_failed_candidate() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    cluster.kill_node(2);
+    writer.commit(100_000);
+    cluster.kill_node(1);
+    register_failed_term(&cluster.config);
+    cluster.start_node(1);
+    let end_lsn = writer.commit(100_000);
+    writer.assert_content(&cluster.config, ORIGIN_LSN..end_lsn, 1);
+}
+
+#[test]
+fn node_that_hears_only_a_writer_without_a_lease_sends_its_subscribers_away() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let start_lsn = writer.commit(10_000);
+    wait_for_catch_up(&cluster, &mut writer, 0, start_lsn);
+    cluster.kill_node(1);
+    cluster.kill_node(2);
+    let node = &list_members(&cluster.config).unwrap()[0];
+    let purpose = Purpose::Subscribe {
+        start_lsn,
+        min_interval: Duration::ZERO,
+        filter: None,
+    };
+    let mut connection = open_session(&cluster.config, node, purpose, TIMEOUT).unwrap();
+    writer.run_until("the node reports that it lags", |_| {
+        let delivery = connection.receiver.poll_message(Duration::from_millis(1));
+        matches!(delivery.unwrap(), Some(Delivery::Lagging))
+    });
+}
+
+#[test]
+fn free_space_of_a_stopped_node_does_not_count() {
+    let mut cluster = Cluster::start();
+    cluster.kill_node(0);
+    cluster.config.log.max_bytes = Some(1_000_000);
+    cluster.start_node(0);
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let end_lsn = writer.commit(10_000);
+    wait_for_catch_up(&cluster, &mut writer, 2, end_lsn);
+    cluster.kill_node(2);
+    writer.run_until("the writer needs the small disk", |proposer| {
+        proposer.get_free_bytes() < 1_000_000
+    });
 }

@@ -141,7 +141,7 @@ impl Cluster {
         owner.publish(&manifest).unwrap();
     }
 
-    fn open_bucket(&self) -> Bucket {
+    pub fn open_bucket(&self) -> Bucket {
         Bucket::connect(&self.config.object_store).unwrap()
     }
 

@@ -1,0 +1,134 @@
+//! Fixed schedules in which the log must make progress although some nodes stay down.
+
+use std::time::Duration;
+
+use lakeshared_consensus::NodeId;
+
+use crate::simulation::{SETTINGS, TICK};
+use crate::storage::MemoryStorage;
+use crate::world::World;
+
+/// Several election timeouts.
+const TICK_COUNT: usize = 200;
+
+/// Writers and five nodes, of which the first three are members.
+struct Schedule {
+    world: World,
+    now: Duration,
+}
+
+impl Schedule {
+    fn new() -> Schedule {
+        let mut world = World::new((3, 5), SETTINGS, None);
+        world.start_writer();
+        Schedule {
+            world,
+            now: Duration::ZERO,
+        }
+    }
+
+    /// Runs one tick in which `process` reaches the registry and `nodes`.
+    fn run_tick(&mut self, process: usize, nodes: &[usize]) {
+        self.now += TICK;
+        let (world, now) = (&mut self.world, self.now);
+        let proposer = &mut world.processes[process].proposer;
+        proposer.check_timeout(now);
+        for &node in nodes {
+            (world.nodes[node].acceptor).observe_registry(world.registry.clone());
+            let proposer = &mut world.processes[process].proposer;
+            let request = proposer.take_request(NodeId(node as u32), now);
+            let reply = request.and_then(|request| world.deliver_request(node, request, now));
+            if let Some(reply) = reply.or_else(|| world.acknowledge(node)) {
+                world.deliver_reply(process, node, reply, now);
+            }
+        }
+        let proposer = &mut world.processes[process].proposer;
+        if let Some(change) = proposer.take_registration() {
+            world.registry.apply_change(change);
+            proposer.finish_registration(Some(world.registry.clone()), now);
+        }
+        assert_eq!(world.violation, None);
+    }
+
+    fn run_ticks(&mut self, process: usize, nodes: &[usize]) {
+        (0..TICK_COUNT).for_each(|_| self.run_tick(process, nodes));
+    }
+
+    fn can_commit(&mut self, process: usize, nodes: &[usize]) -> bool {
+        self.run_ticks(process, nodes);
+        self.world.append(process, 1);
+        self.run_ticks(process, nodes);
+        let proposer = &self.world.processes[process].proposer;
+        proposer.get_commit_lsn() == proposer.get_end_lsn()
+    }
+
+    fn change_members(&mut self, members: [u32; 3]) {
+        self.world.change_members(members.map(NodeId).to_vec());
+    }
+}
+
+#[test]
+fn change_to_failed_nodes_can_be_reverted() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1, 2]));
+    schedule.change_members([2, 3, 4]);
+    // The added nodes fail after their votes.
+    let ballot = schedule.world.processes[0].proposer.get_ballot();
+    while schedule.world.processes[0].proposer.get_ballot() == ballot {
+        schedule.run_tick(0, &[3, 4, 0, 1, 2]);
+    }
+    assert!(!schedule.can_commit(0, &[0, 1, 2]));
+    schedule.change_members([0, 1, 2]);
+    assert!(schedule.can_commit(0, &[0, 1, 2]));
+}
+
+#[test]
+fn failed_member_is_replaced_although_another_restarts() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1]));
+    schedule.change_members([0, 1, 3]);
+    let ballot = schedule.world.registry.ballot;
+    while schedule.world.registry.ballot == ballot {
+        schedule.run_tick(0, &[0, 1, 3]);
+    }
+    schedule.world.restart_node(1, None, schedule.now);
+    assert!(schedule.can_commit(0, &[0, 1, 3]));
+}
+
+#[test]
+fn deposed_writer_cannot_win_with_a_node_that_lost_the_commits_of_its_successor() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1, 2]));
+    let successor = schedule.world.start_writer();
+    assert!(schedule.can_commit(successor, &[1, 2]));
+    let empty_disk = MemoryStorage::new(None);
+    (schedule.world).restart_node(1, Some(empty_disk), schedule.now);
+    assert!(!schedule.can_commit(0, &[0, 1]));
+}
+
+#[test]
+fn late_acknowledgements_do_not_establish_an_abandoned_term() {
+    let mut schedule = Schedule::new();
+    while schedule.world.processes[0].proposer.get_ballot().is_none() {
+        schedule.run_tick(0, &[0, 1, 2]);
+    }
+    let (world, now) = (&mut schedule.world, schedule.now);
+    let late_replies = [0, 1].map(|node| {
+        let proposer = &mut world.processes[0].proposer;
+        let request = proposer.take_request(NodeId(node as u32), now).unwrap();
+        assert_eq!(world.deliver_request(node, request, now), None);
+        (node, world.acknowledge(node).unwrap())
+    });
+    // The candidate times out, and registers another term.
+    let ballot = world.registry.ballot;
+    schedule.run_ticks(0, &[]);
+    schedule.run_tick(0, &[0, 1]);
+    assert!(schedule.world.registry.ballot > ballot);
+    for (node, reply) in late_replies {
+        schedule.world.deliver_reply(0, node, reply, schedule.now);
+    }
+    assert_eq!(schedule.world.hand_over(0), None);
+    schedule.run_ticks(0, &[0, 1, 2]);
+    let resumed = schedule.world.hand_over(0).unwrap();
+    assert!(schedule.can_commit(resumed, &[0, 1, 2]));
+}
