@@ -2,6 +2,7 @@
 
 import re
 
+import psycopg
 import pytest
 
 from harness.differential.compare import get_outcome, list_columnar_scans
@@ -125,6 +126,7 @@ def test_a_volatile_function_runs_as_often_as_on_pages(columnar, pages, sql):
         "SELECT loan_id, dealer_id FROM loans ORDER BY status LIMIT 2000",
         "SELECT scale(rate), count(*) FROM loans GROUP BY rate",
         "SELECT scale(max(rate)), dealer_id FROM loans GROUP BY 2",
+        "SELECT loan_id, dealer_id FROM dealers TABLESAMPLE BERNOULLI (50) NATURAL JOIN loans",
         "SELECT any_value(loan_id), dealer_id FROM loans GROUP BY 2",
         "SELECT (array_agg(loan_id ORDER BY status))[1], dealer_id FROM loans GROUP BY 2",
     ],
@@ -163,3 +165,79 @@ def test_a_cte_that_chooses_among_ties_is_evaluated_once(columnar, definition, q
 )
 def test_rows_keep_the_order_that_the_query_names(columnar, pages, sql):
     assert fetch_last_result(columnar, sql) == fetch_last_result(pages, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """SET TimeZone = 'EST5EDT,0/0,J365/25';
+            SELECT max(extract(hour FROM opened_at AT TIME ZONE 'UTC')),
+                extract(epoch FROM max(opened_at::timestamptz))
+            FROM loans""",
+        "SELECT sum(pg_column_size(balance)) FROM loans",
+        "WITH copy AS MATERIALIZED (TABLE loans) SELECT sum(pg_column_size(balance)) FROM copy",
+        "SELECT sum((SELECT pg_column_size(balance))) FROM (TABLE loans OFFSET 0) l",
+        """SELECT DISTINCT ON (dealer_id) dealer_id, upper(unnest(ARRAY[status, 'new'])) AS tag
+            FROM loans ORDER BY dealer_id, loan_id DESC, tag""",
+    ],
+    ids=["daylight_time", "column_size", "size_in_cte", "size_in_subquery", "distinct_on_unnest"],
+)
+def test_an_uncommon_function_gives_the_result_of_pages(columnar, pages, sql):
+    assert fetch_last_result(columnar, sql) == fetch_last_result(pages, sql)
+
+
+def test_a_join_returns_rows_that_need_a_toasted_value_of_its_build_side(columnar, pages):
+    pages.execute("""
+        CREATE TABLE contracts (dealer_id int PRIMARY KEY, terms jsonb STORAGE EXTERNAL);
+        INSERT INTO contracts
+        SELECT n, jsonb_build_object('open', repeat('x', n / 49 * 9000))
+        FROM generate_series(0, 49) n;
+        CREATE TABLE payments AS
+        SELECT n / 10000 AS dealer_id, 'open' AS status, md5(n::text) AS memo
+        FROM generate_series(0, 499999) n;
+        ANALYZE contracts, payments
+    """)
+    sql = "SELECT memo FROM payments JOIN contracts USING (dealer_id) WHERE terms ? status"
+    assert len(set(columnar.execute(sql))) == 500000
+
+
+def test_an_error_in_partition_pruning_keeps_its_fields(columnar):
+    columnar.execute("""
+        CREATE TABLE fees (dealer_id int) PARTITION BY LIST (dealer_id);
+        CREATE TABLE first_fees PARTITION OF fees FOR VALUES IN (1);
+        CREATE TABLE other_fees PARTITION OF fees DEFAULT;
+        CREATE FUNCTION get_dealer_id() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN
+            IF current_setting('app.dealer_id') = '' THEN
+                RAISE 'app.dealer_id is not set' USING ERRCODE = 'PT401', TABLE = 'fees';
+            END IF;
+            RETURN current_setting('app.dealer_id');
+        END$$;
+        SET app.dealer_id = 1;
+        PREPARE count_fees AS SELECT count(*) FROM fees WHERE dealer_id = get_dealer_id()
+    """)
+    assert list_columnar_scans(columnar, "EXECUTE count_fees")
+    with pytest.raises(psycopg.Error) as error:
+        columnar.execute("RESET app.dealer_id; EXECUTE count_fees")
+    assert (error.value.sqlstate, error.value.diag.table_name) == ("PT401", "fees")
+
+
+def test_a_false_outer_condition_sends_no_request_for_each_row(columnar, pages):
+    sql = """SELECT sum((SELECT count(*) FROM dealers d WHERE loan_id % 100 = 0
+        AND d.dealer_id > l.dealer_id)) FROM (TABLE loans ORDER BY loan_id OFFSET 19000) l"""
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    scans = [scan for scan in list_columnar_scans(columnar, sql) if "dealers" in scan["Relations"]]
+    request_count = sum(scan.get("Image Rows", 0) + scan.get("Tail Rows", 0) for scan in scans) / 50
+    assert 10 <= request_count < 100
+
+
+def test_a_chain_of_full_joins_does_not_take_exponential_time(columnar, pages):
+    joins = "".join(
+        f" FULL JOIN (SELECT DISTINCT dealer_id * {step} FROM dealers) d{step} (loan_id)"
+        " USING (loan_id)"
+        for step in range(500, 520)
+    )
+    sql = f"SELECT count(*), sum(loan_id), sum(balance) FROM loans {joins}"
+    columnar.execute("SET statement_timeout = '60s'")
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    scans = list_columnar_scans(columnar, sql)
+    assert [scan["Relations"].count("FULL JOIN") for scan in scans] == [20]

@@ -197,12 +197,15 @@ def test_a_cursor_without_scroll_is_not_materialized(cluster):
             connection.execute("FETCH PRIOR FROM ids")
 
 
-def test_where_current_of_finds_a_table_below_union_all(columnar):
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM events WHERE id = 5 UNION ALL SELECT kind FROM kinds WHERE kind > 0",
+        "SELECT id FROM (SELECT id FROM events WHERE id = 5 OFFSET 0) selected",
+    ],
+)
+def test_where_current_of_finds_a_table_below_union_all_or_a_subquery(columnar, sql):
     with columnar.transaction(force_rollback=True):
-        columnar.execute("""
-            DECLARE ids CURSOR FOR
-            SELECT id FROM events WHERE id = 5 UNION ALL SELECT kind FROM kinds WHERE kind > 0;
-            FETCH ids
-        """)
+        columnar.execute(f"DECLARE ids CURSOR FOR {sql}; FETCH ids")
         deleted_rows = columnar.execute("DELETE FROM events WHERE CURRENT OF ids RETURNING id")
         assert deleted_rows.fetchall() == [(5,)]

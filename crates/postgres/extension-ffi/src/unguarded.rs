@@ -9,8 +9,8 @@ use std::ffi::{c_char, c_int};
 
 pub use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::pg_sys::{
-    ExecScanAccessMtd, ExecScanRecheckMtd, ExplainState, IntoClause, List, ParamListInfo,
-    PlanState, PlannedStmt, PlannerInfo, Query, QueryDesc, QueryEnvironment, RelOptInfo,
+    EState, ExecScanAccessMtd, ExecScanRecheckMtd, ExplainState, IntoClause, List, ParamListInfo,
+    Plan, PlanState, PlannedStmt, PlannerInfo, Query, QueryDesc, QueryEnvironment, RelOptInfo,
     ScanDirection, ScanState, TupleTableSlot,
 };
 
@@ -51,6 +51,7 @@ unsafe extern "C-unwind" {
         parameters: ParamListInfo,
         environment: *mut QueryEnvironment,
     );
+    pub fn ExecInitNode(plan: *mut Plan, executor: *mut EState, flags: c_int) -> *mut PlanState;
     pub fn ExecScan(
         node: *mut ScanState,
         fetch_row: ExecScanAccessMtd,

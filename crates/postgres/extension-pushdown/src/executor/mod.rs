@@ -24,8 +24,8 @@ use pgrx::prelude::*;
 
 use self::scan::ColumnarScan;
 pub use self::switch::install_executor_hooks;
-use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
-use crate::unguarded;
+use crate::nodes::{Pointer, SyncWrapper, get_relation_name, read_list};
+use crate::unguarded::{self, run_guarded};
 
 pub const SCAN_NAME: &CStr = c"ColumnarScan";
 
@@ -172,17 +172,23 @@ unsafe extern "C-unwind" fn create_state(_plan: *mut pg_sys::CustomScan) -> *mut
     .cast()
 }
 
-#[pg_guard]
+/// This follows the rules of [`crate::unguarded`], since partition pruning runs user code.
 unsafe extern "C-unwind" fn begin_scan(
     node: *mut CustomScanState,
     executor: *mut pg_sys::EState,
     flags: c_int,
 ) {
     // SAFETY: The node comes from `create_state`, and lives in the query's memory context.
+    // `create_scan_plan` made its plan, which has one child.
     unsafe {
-        let scan = ColumnarScan::new(Pointer::new(node), flags);
-        let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
-        (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
+        let children = (*(*node).ss.ps.plan.cast::<pg_sys::CustomScan>()).custom_plans;
+        let row_plan = run_guarded(|| read_list(children)[0].as_ptr());
+        let row_plan = unguarded::ExecInitNode(row_plan, executor, flags);
+        run_guarded(|| {
+            let scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan));
+            let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
+            (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
+        });
     }
 }
 
@@ -192,7 +198,7 @@ unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut TupleT
     unsafe {
         let scan = get_scan(node);
         if !scan.is_started() {
-            switch::observe_scan_start(scan.was_started, || scan.start());
+            switch::observe_scan_start(scan.start_count > 0, || scan.start());
         }
         match scan.get_row_path_reason() {
             Some(_) => scan.fetch_from_row_path(),

@@ -27,6 +27,10 @@ use crate::source::Input;
 use crate::translate::{ConstantValue, Translation, translate_fragment};
 use crate::unguarded::{self, run_guarded};
 
+/// After this many starts, a false condition without columns selects the row path, which tests it
+/// without a request. That choice is final, so a few outer rows do not justify it.
+const MAX_UNGATED_START_COUNT: u64 = 16;
+
 thread_local! {
     /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
     /// including those inside row paths, do not wait for the same timeout again.
@@ -74,8 +78,8 @@ pub struct ColumnarScan {
     pub row_plan: Pointer<PlanState>,
     runtime_constants: Vec<RuntimeConstant>,
     local_inputs: LocalInputs,
-    /// Whether the next start is a rescan.
-    pub was_started: bool,
+    /// The number of starts that have returned. Each but the first is a rescan.
+    pub start_count: u64,
     /// One for each output of the fragment.
     output_layouts: Vec<OutputLayout>,
     /// It is decided at executor start, since later writes are invisible to the snapshot.
@@ -88,9 +92,8 @@ pub struct ColumnarScan {
 }
 
 impl ColumnarScan {
-    pub fn new(node: Pointer<CustomScanState>, flags: i32) -> ColumnarScan {
-        // SAFETY: The node is initialized up to its begin callback, and `create_scan_plan` made its
-        // plan, which has one child.
+    pub fn new(node: Pointer<CustomScanState>, row_plan: Pointer<PlanState>) -> ColumnarScan {
+        // SAFETY: The node is initialized up to its begin callback, and `create_scan_plan` made its plan.
         unsafe {
             let (plan, executor) = (
                 &*node.read().ss.ps.plan.cast::<pg_sys::CustomScan>(),
@@ -98,9 +101,7 @@ impl ColumnarScan {
             );
             let fragment = Fragment::decode(plan.custom_private);
             super::explain::name_set_operation_columns(plan, &fragment);
-            let row_plan = read_list::<pg_sys::Plan>(plan.custom_plans)[0];
-            let row_plan = pg_sys::ExecInitNode(row_plan.as_ptr(), executor, flags);
-            (*node.as_ptr()).custom_ps = pg_sys::lappend(ptr::null_mut(), row_plan.cast());
+            (*node.as_ptr()).custom_ps = pg_sys::lappend(ptr::null_mut(), row_plan.as_ptr().cast());
             let constants = pg_sys::ExecInitExprList(plan.custom_exprs, node.as_ptr().cast());
             let columns = PgTupleDesc::from_pg_unchecked(
                 (*node.read().ss.ss_ScanTupleSlot).tts_tupleDescriptor,
@@ -125,10 +126,10 @@ impl ColumnarScan {
             ColumnarScan {
                 node,
                 fragment,
-                row_plan: Pointer::new(row_plan),
+                row_plan,
                 runtime_constants,
                 local_inputs: LocalInputs::default(),
-                was_started: false,
+                start_count: 0,
                 output_layouts,
                 lsn,
                 checked_catalog_version: None,
@@ -160,7 +161,6 @@ impl ColumnarScan {
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
     pub unsafe fn start(&mut self) {
-        self.was_started = true;
         // SAFETY: The caller guarantees the absence of destructors.
         unsafe {
             run_guarded(|| {
@@ -191,6 +191,7 @@ impl ColumnarScan {
             }
         }
         self.local_inputs = LocalInputs::default();
+        self.start_count += 1;
     }
 
     fn check_catalog(&mut self) {
@@ -270,9 +271,11 @@ impl ColumnarScan {
     }
 
     /// PostgreSQL tests a condition without columns before it reads the inputs of its join. Returns
-    /// the index of the first one that is not known to be true, if it can guard a subquery or user code.
+    /// the index of the first one that is not known to be true, if it can guard a subquery or user
+    /// code, or if it saves a request for each outer row.
     fn find_unpassed_gate(&self) -> Option<usize> {
-        if !(self.runtime_constants.iter()).any(RuntimeConstant::is_deferred)
+        if self.start_count < MAX_UNGATED_START_COUNT
+            && !(self.runtime_constants.iter()).any(RuntimeConstant::is_deferred)
             && !self.local_inputs.has_pending_subplans()
         {
             return None;

@@ -21,6 +21,8 @@ pub struct RelationState {
     pub specifications: Vec<Rc<ScanSpecification>>,
     /// Why operations on top of the relation were not pushed down.
     pub notes: Vec<String>,
+    /// Whether the statement can ask how a value of this table is stored, once that is known.
+    pub may_inspect_representation: Option<bool>,
 }
 
 thread_local! {

@@ -74,6 +74,13 @@ fn read_transitions(zone: *mut pg_tz) -> Result<TimeZone, Unsupported> {
         if time == START_SECONDS {
             time_zone.initial_offset = offset_before as i32;
         }
+        // With daylight saving time all year, two transitions coincide. Only the first is reported.
+        let last_transition = time_zone.transitions.last();
+        if last_transition.is_some_and(|&(_, offset)| offset != offset_before as i32) {
+            return Err(Unsupported::new(
+                "a time zone with simultaneous transitions",
+            ));
+        }
         if status == 0 {
             return Ok(time_zone);
         }

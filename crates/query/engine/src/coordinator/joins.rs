@@ -20,6 +20,10 @@ use crate::join::{estimate_key_set_bytes, estimate_ranked_bytes, estimate_sort_b
 /// indexing a row of a broadcast.
 const PARTITIONING_COST_FACTOR: usize = 2;
 
+/// A right or full join reads its probe side twice, so `n` nested ones read it `2^n` times. The result
+/// of this many is materialized for the next one.
+const MAX_NESTED_REWRITE_COUNT: usize = 2;
+
 #[derive(Clone, Copy)]
 pub struct Join<'p> {
     pub kind: JoinKind,
@@ -132,6 +136,17 @@ impl Coordinator<'_> {
         };
         let columns = join.find_used_columns(used_columns)?;
         let build_rows = self.materialize_plan(build, &columns.build)?;
+        let nested_count = count_nested_rewrites(probe);
+        let mut materialized_probe = None;
+        if reads_probe_twice(kind)
+            && nested_count > 0
+            && nested_count.is_multiple_of(MAX_NESTED_REWRITE_COUNT)
+        {
+            let probe_rows = self.materialize_plan(probe, &columns.probe)?;
+            materialized_probe = Some(self.read_relation(probe_rows).plan);
+        }
+        let probe = materialized_probe.as_ref().unwrap_or(probe);
+        let join = Join { probe, ..join };
         if let Some(plan) = self.rewrite_join(join, &build_rows)? {
             return self.lower_plan(&plan, used_columns);
         }
@@ -280,5 +295,21 @@ fn find_first_probe(plan: &Plan) -> Option<&Plan> {
         Plan::HashJoin { probe, .. } => find_first_probe(probe).or(Some(probe)),
         Plan::Filter { input, .. } | Plan::Project { input, .. } => find_first_probe(input),
         _ => None,
+    }
+}
+
+fn reads_probe_twice(kind: JoinKind) -> bool {
+    matches!(kind, JoinKind::Right | JoinKind::Full)
+}
+
+/// Returns the largest number of right and full joins on a path through the probe sides of `plan`.
+fn count_nested_rewrites(plan: &Plan) -> usize {
+    match plan {
+        Plan::HashJoin { kind, probe, .. } => {
+            usize::from(reads_probe_twice(*kind)) + count_nested_rewrites(probe)
+        }
+        _ => (plan.list_inputs().into_iter().map(count_nested_rewrites))
+            .max()
+            .unwrap_or(0),
     }
 }

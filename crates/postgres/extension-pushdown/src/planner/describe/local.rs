@@ -79,8 +79,9 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             can_raise_error: !is_self_contained
                 || entry.rtekind == RTEKind::RTE_CTE
                 || expressions.iter().any(|node| node.contains(is_call)),
-            is_repeatable: (members.iter())
-                .all(|member| member.read().rtekind != RTEKind::RTE_SUBQUERY)
+            is_repeatable: members
+                .iter()
+                .all(|&member| has_repeatable_rows(root, member))
                 && !(expressions.iter()).any(|node| {
                     node.contains(|node| super::is_subplan(node) || is_user_function_call(node))
                 }),
@@ -100,6 +101,14 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
         )
         .ok_or(reason)
     })
+}
+
+/// A subquery can choose among ties, a sample is random, and a foreign table ignores the snapshot.
+fn has_repeatable_rows(root: Root, rel: Rel) -> bool {
+    let entry = get_range_entry(root, rel).read();
+    entry.rtekind != RTEKind::RTE_SUBQUERY
+        && entry.tablesample.is_null()
+        && entry.relkind as u8 != pg_sys::RELKIND_FOREIGN_TABLE
 }
 
 /// Describes the result of the planned, uncorrelated subplan `root` as a local input.

@@ -14,6 +14,7 @@ mod outer_values;
 mod placeholder;
 mod query;
 mod repeatability;
+mod representation;
 mod set_operation;
 mod subplan;
 mod subquery;

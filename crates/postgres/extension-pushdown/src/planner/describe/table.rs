@@ -6,6 +6,7 @@ use lakeshared_plan::ComparisonOperator;
 use pgrx::pg_sys::{self, AppendRelInfo};
 
 use super::condition::apply_restrictions;
+use super::representation::may_inspect_representation;
 use super::subplan::SubplanScope;
 use super::{Description, get_range_entry};
 use crate::nodes::{Pointer, read_c_string, read_list};
@@ -133,6 +134,11 @@ pub fn describe_table(
     rel: Rel,
     lowers_subplans: bool,
 ) -> Result<Description, Unsupported> {
+    if may_inspect_representation(root, rel) {
+        return Err(Unsupported::new(
+            "functions of a value's storage, such as pg_column_size",
+        ));
+    }
     let leaves = list_leaves(root, rel);
     let leaf_oids =
         (leaves.iter()).map(|&leaf| check_storage(get_range_entry(root, leaf).read().relid));

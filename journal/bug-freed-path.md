@@ -1,0 +1,14 @@
+# The planner hooks could read a freed path
+
+**Found by** an independent tester (a model) of the planner, by reading the code. It was never seen to fail.
+
+**Cause.** PostgreSQL adds an input path that is already sorted to the ordered relation as it is, and frees it if another path there
+dominates it. The input relation still lists it. The hook for `ORDER BY ... LIMIT` reads that list afterwards, and its own columnar
+path can be the one that dominates.
+
+**Fix.** Patch `0502` makes `add_path` free only the paths of its own relation. Copying paths in the hook would not do, since a
+`Gather Merge` can cause the same before the hook runs.
+
+**Cost.** A few paths stay allocated until planning ends.
+
+**Test.** None fails without it: a release build does not overwrite freed memory, and no query was found that reuses the chunk in time.
