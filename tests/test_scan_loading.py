@@ -136,3 +136,29 @@ def test_node_starts_from_a_manifest_between_creation_and_first_write(start_clus
     cluster.start()
     with cluster.connect(columnar="require") as connection:
         assert connection.execute("SELECT count(*) FROM dealers").fetchone() == (row_count,)
+
+
+def test_recent_snapshots_do_not_keep_the_versions_of_a_requested_load(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster("--scan-nodes=1", "--readers=1", "--config=scan.file_cache_mib=0")
+    cluster.query("CREATE TABLE loans AS SELECT 0 AS version FROM generate_series(1, 1000)")
+    cluster.flush(image_all_stripes=True)
+    cluster.kill_nodes("scan1")
+    cluster.start()
+    dead_row_counts = [0]
+
+    def are_dead_rows_compacted() -> bool:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        cluster.query("UPDATE loans SET version = version + 1")
+        # The writer's oldest snapshot passes the reader's during the upload.
+        cluster.flush()
+        assert reader.execute("SELECT count(*) FROM loans").fetchall() == [(1000,)]
+        reader.execute("COMMIT")
+        shards = cluster.get_node_reports()["scan1"]["scan"]["shards"]
+        tables = [table for shard in shards for table in shard["tables"]]
+        dead_row_counts.append(sum(table["dead_row_count"] for table in tables))
+        return dead_row_counts[-1] + 30_000 < 1000 * len(dead_row_counts)
+
+    with cluster.connect_to_reader(columnar="require") as reader:
+        wait_until(are_dead_rows_compacted, "the versions have expired after 60 s", timeout=240)

@@ -40,7 +40,9 @@ pub struct HistoryDemand {
     pub retained_lsn: Lsn,
     /// A load could not reach below this LSN.
     pub unavailable_below: Lsn,
-    pub last_use: Instant,
+    /// The shard's applied LSN at the last request. Only scans below it need restored versions.
+    restored_below: Lsn,
+    last_use: Instant,
 }
 
 impl Default for HistoryDemand {
@@ -49,16 +51,24 @@ impl Default for HistoryDemand {
             requested_lsn: None,
             retained_lsn: Lsn::MAX,
             unavailable_below: Lsn::INVALID,
+            restored_below: Lsn::INVALID,
             last_use: Instant::now(),
         }
     }
 }
 
 impl HistoryDemand {
-    pub fn request_lsn(&mut self, lsn: Lsn) {
+    pub fn request_lsn(&mut self, lsn: Lsn, applied_lsn: Lsn) {
         self.requested_lsn = Some(self.requested_lsn.map_or(lsn, |other| other.min(lsn)));
         self.retained_lsn = self.retained_lsn.min(lsn);
+        self.restored_below = applied_lsn;
         self.last_use = Instant::now();
+    }
+
+    pub fn record_scan(&mut self, lsn: Lsn) {
+        if lsn < self.restored_below {
+            self.last_use = Instant::now();
+        }
     }
 
     /// Records that a load for `attempted_lsn` could reach back to `oldest_lsn`. Scans that still

@@ -343,10 +343,8 @@ impl ShardState {
                 table, last_use, ..
             }) if lsn >= table.get_floor() => {
                 *last_use = Instant::now();
-                if lsn < self.oldest_snapshot_lsn
-                    && let Some(demand) = self.history_demands.get_mut(&id)
-                {
-                    demand.last_use = *last_use;
+                if let Some(demand) = self.history_demands.get_mut(&id) {
+                    demand.record_scan(lsn);
                 }
                 Ok(Some(table.take_snapshot(lsn, is_needed)))
             }
@@ -363,7 +361,7 @@ impl ShardState {
         if lsn < demand.unavailable_below {
             return Err(refuse_old_snapshot(lsn, demand.unavailable_below));
         }
-        demand.request_lsn(lsn);
+        demand.request_lsn(lsn, self.applied_lsn);
         Ok(())
     }
 }

@@ -46,8 +46,9 @@ pub fn load_table(
     let descriptor = Arc::new(entry.descriptor.clone());
     let fork = descriptor.relation.with_fork(Fork::Main);
     // Vacuum can truncate rows that an `as_of` snapshot or a reader's snapshot still sees.
-    let truncated_stripe =
-        reader.find_last_truncated_stripe(fork, oldest_lsn.max(entry.creation_lsn));
+    // Stripes that were truncated at or below `floor` are omitted, so no lower LSN is readable.
+    let floor = (oldest_lsn.min(reader.get_manifest().covered_lsn)).max(entry.creation_lsn);
+    let truncated_stripe = reader.find_last_truncated_stripe(fork, floor);
     let stripe_count = entry.block_count.div_ceil(shard_map.blocks_per_stripe);
     let stripe_count = stripe_count.max(truncated_stripe.map_or(0, |stripe| stripe.index + 1));
 
@@ -71,11 +72,7 @@ pub fn load_table(
     let parts = map_concurrently(&stripes, MAX_LOADING_STRIPE_COUNT, |&stripe| {
         (shard.resources.image_slots).run_in_slot(|| load_one_stripe(stripe))
     })?;
-    let mut table = Table::new(
-        shard.resources.store.clone(),
-        descriptor,
-        entry.creation_lsn,
-    );
+    let mut table = Table::new(shard.resources.store.clone(), descriptor, floor);
     parts.into_iter().for_each(|part| table.absorb(part));
     Ok(table)
 }
