@@ -122,6 +122,55 @@ def test_new_definitions_and_grants_apply_to_the_next_statement(cluster, writer,
         assert get_value(connection, "SELECT current_user") == "newcomer"
 
 
+@pytest.mark.parametrize("columnar", ["off", "prefer"])
+def test_sql_function_is_planned_again_after_a_change_in_its_transaction(cluster, writer, columnar):
+    writer.execute("""
+        DROP TABLE IF EXISTS receipts, old_receipts;
+        CREATE TABLE receipts (amount bigint) PARTITION BY LIST (amount);
+        CREATE OR REPLACE FUNCTION find_receipt() RETURNS text STABLE LANGUAGE sql
+            AS 'SELECT concat(max(amount)) FROM receipts';
+        CREATE OR REPLACE FUNCTION get_receipt() RETURNS text STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN find_receipt(); END'
+    """)
+    changes = {
+        "": "SELECT",
+        "1": "CREATE TABLE others PARTITION OF receipts DEFAULT; INSERT INTO receipts VALUES (1)",
+        "2": "ALTER TABLE receipts RENAME TO old_receipts; SELECT 2 AS amount INTO receipts",
+        "2.50": "ALTER TABLE receipts ALTER amount TYPE numeric USING amount + 0.50",
+    }
+    with cluster.connect_to_reader(columnar=columnar) as reader, reader.transaction():
+        for expected, change in changes.items():
+            writer.execute(change)
+            assert get_value(reader, "SELECT get_receipt()") == expected
+
+
+@pytest.mark.parametrize("command", ["COMMIT", "ROLLBACK", "COMMIT AND CHAIN"])
+def test_each_transaction_of_a_procedure_is_fresh(writer, reader, command):
+    writer.execute("DROP TABLE IF EXISTS balances; CREATE TABLE balances AS SELECT 1000 AS amount")
+    procedure = f"""DO $$ BEGIN
+        ASSERT (TABLE balances) = 1000;
+        RAISE NOTICE 'started';
+        WHILE (TABLE balances) <> 750 LOOP {command}; END LOOP;
+    END $$"""
+    reader.add_notice_handler(lambda _: writer.execute("UPDATE balances SET amount = 750"))
+    reader.execute("SET statement_timeout = '30s'")
+    reader.execute(procedure)
+
+
+def test_imported_snapshot_ends_with_its_transaction_in_a_procedure(cluster, writer, reader):
+    writer.execute("CREATE TABLE payoffs AS SELECT 1000 AS amount")
+    with cluster.connect_to_reader() as exporter, exporter.transaction():
+        name = get_value(exporter, "SELECT pg_export_snapshot()")
+        writer.execute("UPDATE payoffs SET amount = 750")
+        reader.execute(f"""DO $$ BEGIN
+            COMMIT;
+            SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}';
+            ASSERT (TABLE payoffs) = 1000;
+            COMMIT;
+            ASSERT (TABLE payoffs) = 750;
+        END $$""")
+
+
 def test_databases_and_rewritten_catalogs_are_followed(cluster, writer):
     writer.execute("CREATE DATABASE second")
     other_writer = cluster.connect("second")

@@ -6,7 +6,7 @@ from datetime import timedelta
 import pytest
 from psycopg import errors
 
-from harness.cluster import wait_until
+from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, read_text_rows, run_write_mix
 
 LOAN_COUNT = 5_000
@@ -98,6 +98,70 @@ def test_earlier_definitions_and_dropped_tables_are_served(cluster, writer, is_r
         reader.execute("RESET lakeshared.as_of")
         with pytest.raises(errors.UndefinedTable):
             reader.execute("TABLE shapes")
+
+
+@pytest.mark.parametrize("table", ["vacuumed1", "vacuumed2", "vacuumed3"])
+def test_table_is_loaded_again_for_a_position_before_its_truncation(cluster, writer, table):
+    count = f"SELECT count(*) FROM {table}"
+    full_lsn = commit_change(writer, f"CREATE TABLE {table} AS SELECT generate_series(1, 1000)")
+    writer.execute("SET lakeshared.columnar = prefer")
+    assert writer.execute(count).fetchall() == [(1000,)]
+    writer.execute(f"DELETE FROM {table}")
+
+    def truncate_table():
+        writer.execute(f"VACUUM {table}")
+        return writer.execute(f"SELECT pg_relation_size('{table}')").fetchall() == [(0,)]
+
+    wait_until(truncate_table, "VACUUM has truncated the table")
+    empty_lsn = commit_change(writer, "SELECT pg_logical_emit_message(true, '', '')")
+    # The floor of the loaded table passes `empty_lsn` meanwhile, so the next scan loads it again.
+    for _ in range(3):
+        writer.execute("SELECT pg_logical_emit_message(true, '', '')")
+        cluster.flush()
+    with cluster.connect_to_reader(columnar="require") as reader:
+        assert query_as_of(reader, empty_lsn, count) == [(0,)]
+        assert query_as_of(reader, full_lsn, count) == [(1000,)]
+
+
+def test_cached_plans_and_functions_follow_the_position(writer, reader):
+    lsn = commit_change(
+        writer,
+        """CREATE TABLE fees AS SELECT 10 AS amount; CREATE TABLE rates AS TABLE fees;
+           CREATE TABLE old_fees () INHERITS (fees); INSERT INTO old_fees VALUES (100);
+           CREATE SCHEMA tenant; CREATE TABLE tenant.rates AS SELECT 100 AS amount;
+           CREATE TABLE limits AS TABLE rates; CREATE TABLE prices (amount int);
+           CREATE FUNCTION get_price() RETURNS text LANGUAGE plpgsql AS
+           'DECLARE price prices.amount%TYPE := 1.25; BEGIN RETURN price; END'""",
+    )
+    writer.execute("""
+        DROP TABLE old_fees, tenant.rates; CREATE TABLE tenant.limits AS SELECT 100 AS amount;
+        ALTER TABLE prices ALTER amount TYPE numeric
+    """)
+    reader.execute("SET search_path = tenant, public")
+    queries = ["SELECT sum(amount) FROM fees", "TABLE rates", "TABLE limits", "SELECT get_price()"]
+    for as_of, expected in [("", [10, 10, 100, "1.25"]), (lsn, [110, 100, 10, "1"])] * 2:
+        reader.execute(f"SET lakeshared.as_of = '{as_of}'")
+        assert [reader.execute(sql, prepare=True).fetchone()[0] for sql in queries] == expected
+
+
+def test_cursor_at_an_earlier_position_survives_a_setting(writer, reader):
+    lsn = commit_change(writer, "CREATE TABLE closed_loans AS SELECT 7 AS id")
+    writer.execute("DROP TABLE closed_loans")
+    reader.execute(f"""
+        BEGIN; SET lakeshared.as_of = '{lsn}';
+        DECLARE ids CURSOR FOR SELECT query_to_xml('TABLE closed_loans', true, true, '')
+            FROM closed_loans;
+        SET LOCAL statement_timeout = '1min'
+    """)
+    assert "<id>7</id>" in reader.execute("FETCH ids").fetchone()[0]
+
+
+def test_parallel_dump_reads_an_earlier_position(cluster, writer, tmp_path):
+    lsn = commit_change(writer, "CREATE TABLE dumped AS SELECT 'old value' AS value")
+    writer.execute("DROP TABLE dumped")
+    dsn = f"{cluster.reader_dsn} options='-c lakeshared.as_of={lsn}'"
+    run_program("pg_dump", "--format=d", "--jobs=2", "--table=dumped", f"--file={tmp_path}", dsn)
+    assert "old value" in run_program("pg_restore", "--file=-", tmp_path)
 
 
 def test_timestamp_finds_the_commits_before_it(cluster, writer):

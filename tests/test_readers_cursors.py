@@ -131,6 +131,81 @@ def test_function_in_cursor_fails_on_a_validated_constraint(writer, reader):
         reader.execute("FETCH counts")
 
 
+def test_function_in_cursor_fails_on_a_dropped_child_table(writer, reader):
+    writer.execute("ALTER TABLE other INHERIT targets")
+    reader.execute(f"DECLARE counts CURSOR FOR {CURSOR_QUERY}")
+    assert reader.execute("FETCH counts").fetchall() == [(ROW_COUNT + 1,)]
+    writer.execute("DROP TABLE other")
+    with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
+        reader.execute("SELECT 1; FETCH counts")
+
+
+@pytest.mark.parametrize("change", ["DROP value", "RENAME value TO fee", "ADD fee int DEFAULT 5"])
+def test_only_cursor_with_whole_rows_fails_on_changed_columns(writer, reader, change):
+    reader.execute("DECLARE objects CURSOR FOR SELECT to_jsonb(targets) FROM targets")
+    reader.execute("DECLARE columns CURSOR FOR TABLE targets")
+    writer.execute("ALTER TABLE targets ALTER value SET DEFAULT 1")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH objects").fetchall() == [({"id": 1, "value": None},)]
+    writer.execute(f"ALTER TABLE targets {change}")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH columns").fetchall() == [(1, None)]
+    with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
+        reader.execute("FETCH objects")
+
+
+def test_cursor_conflicts_with_a_new_index_that_reuses_its_file(writer, reader):
+    writer.execute("ALTER TABLE other ADD code varchar(20); CREATE INDEX ON other (code)")
+    reader.execute("DECLARE codes CURSOR FOR SELECT code FROM other WHERE code = 'A'")
+    writer.execute("ALTER TABLE other ALTER code TYPE varchar(40)")
+    with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
+        reader.execute("SELECT 1")
+
+
+def test_cursor_conflicts_with_a_rewrite_of_its_core_catalog(writer, reader):
+    reader.execute("DECLARE names CURSOR FOR TABLE pg_attribute ORDER BY attrelid, attnum")
+    reader.execute("FETCH names")
+    writer.execute("VACUUM FULL pg_attribute")
+    with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
+        reader.execute("SELECT 1")
+
+
+@pytest.mark.parametrize("command", ["VACUUM ANALYZE", "REINDEX TABLE"])
+def test_open_large_object_fails_only_on_a_rewrite(writer, reader, command):
+    [(oid,)] = writer.execute("SELECT lo_from_bytea(0, 'ab')")
+    [(descriptor,)] = reader.execute(f"SELECT lo_open({oid}, x'40000'::int)")
+    writer.execute(f"SELECT lo_unlink({oid})")
+    writer.execute(f"{command} pg_largeobject")
+    if command == "VACUUM ANALYZE":
+        assert reader.execute(f"SELECT loread({descriptor}, 2)").fetchall() == [(b"ab",)]
+    else:
+        with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
+            reader.execute(f"SELECT loread({descriptor}, 2)")
+
+
+def test_completed_unnamed_portal_causes_no_conflict(writer, reader):
+    assert reader.execute("SELECT id FROM targets WHERE id = %s", [1]).fetchall() == [(1,)]
+    writer.execute("TRUNCATE targets")
+    assert reader.execute("SELECT id FROM targets WHERE id > %s", [0]).fetchall() == []
+
+
+def test_toast_pointers_pass_between_a_cursor_and_later_queries(writer, reader):
+    writer.execute("""
+        CREATE TABLE contracts (body text STORAGE EXTERNAL);
+        INSERT INTO contracts VALUES (repeat('a', 10000));
+        CREATE FUNCTION get_body() RETURNS text LANGUAGE sql AS 'TABLE contracts';
+        CREATE FUNCTION fetch_body(source refcursor, OUT body text) LANGUAGE plpgsql
+            AS 'BEGIN FETCH source INTO body; END'
+    """)
+    reader.execute("DECLARE both_bodies CURSOR FOR SELECT body || get_body() FROM contracts")
+    reader.execute("DECLARE old_body CURSOR FOR TABLE contracts")
+    writer.execute("UPDATE contracts SET body = repeat('b', 10000)")
+    writer.execute("VACUUM contracts")
+    writer.execute("INSERT INTO other VALUES (2)")
+    assert reader.execute("SELECT fetch_body('old_body')").fetchall() == [("a" * 10000,)]
+    assert reader.execute("FETCH both_bodies").fetchall() == [("a" * 10000 + "b" * 10000,)]
+
+
 @pytest.fixture(scope="module")
 def latin1_database(cluster):
     with cluster.connect() as connection:

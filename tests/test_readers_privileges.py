@@ -109,6 +109,47 @@ def test_role_of_an_earlier_position_is_not_kept(scenario):
         scenario.reader.execute("RESET lakeshared.as_of")
 
 
+@pytest.mark.parametrize("has_grant", [False, True])
+def test_cursor_does_not_read_new_rows_with_earlier_privileges(scenario, has_grant):
+    scenario.run_on_writer(
+        """GRANT USAGE ON SCHEMA {user} TO {user};
+           CREATE FUNCTION fetch_text(source refcursor, OUT value text) LANGUAGE plpgsql
+               AS 'BEGIN FETCH source INTO value; END'"""
+    )
+    [(scenario.lsn,)] = scenario.writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    scenario.run_on_writer("REVOKE {group} FROM {user}; UPDATE counter SET value = 1")
+    if has_grant:
+        scenario.run_on_writer(GRANT_AS_OF)
+    function_error = errors.ActiveSqlTransaction if has_grant else errors.InsufficientPrivilege
+    for fetch, error in [
+        ("FETCH current", errors.InsufficientPrivilege),
+        ("SELECT fetch_text('current')", function_error),
+    ]:
+        scenario.reader.execute(
+            "BEGIN; DECLARE current CURSOR FOR SELECT query_to_xml('TABLE counter', true, true, '')"
+        )
+        scenario.set_as_of()
+        scenario.reader.execute("SAVEPOINT attempt")
+        with contextlib.suppress(errors.InsufficientPrivilege):
+            scenario.reader.execute("SELECT 1")
+        scenario.reader.execute("ROLLBACK TO attempt")
+        with pytest.raises(error):
+            scenario.reader.execute(fetch)
+        scenario.reader.execute("ROLLBACK")
+
+
+def test_snapshot_imported_in_a_procedure_restores_no_access(cluster, scenario):
+    with cluster.connect_to_reader() as exporter, exporter.transaction():
+        [(name,)] = exporter.execute("SELECT pg_export_snapshot()")
+        scenario.run_on_writer("REVOKE SELECT ON secrets FROM {group}")
+        with pytest.raises(errors.InsufficientPrivilege):
+            scenario.reader.execute(f"""DO $$ BEGIN
+                COMMIT;
+                SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '{name}';
+                PERFORM salary FROM secrets;
+            END $$""")
+
+
 def test_import_needs_the_grant_only_for_an_earlier_position(cluster, scenario):
     def import_snapshot(as_of: str) -> list[tuple[int]]:
         with cluster.connect_to_reader() as exporter, scenario.reader.transaction():

@@ -6,30 +6,31 @@
 //! only relations that have the same definition at both LSNs. `view.rs` guards those already open.
 
 use std::cell::RefCell;
-use std::ffi::{c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::OnceLock;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
 use pgrx::{PgList, PgRelation};
 
 use crate::unguarded::{self, run_guarded};
-use crate::{temp_tables, versions, view};
+use crate::{temp_tables, toast, versions, view};
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
 
 /// Each catalog that defines what a query reads from a relation, and its column for the relation.
-const DEFINITION_CATALOGS: [(u32, pg_sys::AttrNumber); 7] = [
+const DEFINITION_CATALOGS: [(u32, pg_sys::AttrNumber); 6] = [
     (1259, 1), // pg_class.oid
     (1249, 1), // pg_attribute.attrelid
     (2610, 2), // pg_index.indrelid
     (2606, 8), // pg_constraint.conrelid
-    (2611, 2), // pg_inherits.inhparent
     (2618, 3), // pg_rewrite.ev_class
     (3256, 3), // pg_policy.polrelid
 ];
+/// `pg_inherits.inhparent`.
+const INHERITANCE_CATALOG: (u32, pg_sys::AttrNumber) = (2611, 2);
 
 static PREVIOUS_PLANNER_HOOK: OnceLock<pg_sys::planner_hook_type> = OnceLock::new();
 static PREVIOUS_RUN_HOOK: OnceLock<pg_sys::ExecutorRun_hook_type> = OnceLock::new();
@@ -39,62 +40,105 @@ thread_local! {
     static COMPARISON: RefCell<Option<Comparison>> = const { RefCell::new(None) };
 }
 
-struct Comparison {
-    lsns: [Lsn; 2],
-    /// The relations with an invalidation between `lsns` that are not yet known to be unchanged.
-    /// `None` if the messages are lost or a catalog was rewritten, which prevents a comparison.
-    unverified_relations: Option<HashSet<Oid>>,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Property {
+    Definition,
+    Children,
+    RowType,
 }
 
-fn list_invalidated_relations([first, second]: [Lsn; 2]) -> Option<HashSet<Oid>> {
-    let mut relations = HashSet::default();
-    for message in view::list_invalidations(first, second)? {
-        // SAFETY: the union consists of integers.
-        match unsafe { (i32::from(message.id), message.rc.relId) } {
-            (pg_sys::SHAREDINVALCATALOG_ID | pg_sys::SHAREDINVALRELMAP_ID, _)
-            | (pg_sys::SHAREDINVALRELCACHE_ID, Oid::INVALID) => {
-                return None;
-            }
-            (pg_sys::SHAREDINVALRELCACHE_ID, relation) => relations.extend([relation]),
-            _ => {}
+struct Comparison {
+    lsns: [Lsn; 2],
+    /// `None` prevents a comparison.
+    invalidated_relations: Option<HashSet<Oid>>,
+    results: HashMap<(Oid, Property), bool>,
+}
+
+impl Comparison {
+    /// Returns `None` if only the catalogs tell whether `property` is equal.
+    fn find_result(&self, relation: Oid, property: Property) -> Option<bool> {
+        let Some(relations) = &self.invalidated_relations else {
+            return Some(false);
+        };
+        // The removal of an inheritance child invalidates only the child.
+        let can_differ = match property {
+            Property::Children => !relations.is_empty(),
+            Property::Definition | Property::RowType => relations.contains(&relation),
+        };
+        match can_differ {
+            true => self.results.get(&(relation, property)).copied(),
+            false => Some(true),
         }
     }
-    Some(relations)
 }
 
 /// `operation` must not call PostgreSQL.
-fn with_unverified_relations(
-    lsns: [Lsn; 2],
-    operation: impl FnOnce(&mut HashSet<Oid>) -> bool,
-) -> Option<bool> {
+fn with_comparison<T>(lsns: [Lsn; 2], operation: impl FnOnce(&mut Comparison) -> T) -> T {
     COMPARISON.with_borrow_mut(|comparison| {
         comparison.take_if(|comparison| comparison.lsns != lsns);
-        let comparison = comparison.get_or_insert_with(|| Comparison {
+        operation(comparison.get_or_insert_with(|| Comparison {
             lsns,
-            unverified_relations: list_invalidated_relations(lsns),
-        });
-        comparison.unverified_relations.as_mut().map(operation)
+            invalidated_relations: view::list_invalidated_relations(lsns),
+            results: HashMap::default(),
+        }))
     })
 }
 
-/// `VACUUM` and `ANALYZE` invalidate a relation too, but update in place and so keep each `xmin`.
-fn is_definition_equal(relation: Oid, lsns: [Lsn; 2]) -> bool {
-    match with_unverified_relations(lsns, |relations| relations.contains(&relation)) {
-        None => return false,
-        Some(false) => return true,
-        Some(true) => {}
+fn is_property_equal(relation: Oid, property: Property, lsns: [Lsn; 2]) -> bool {
+    if let Some(is_equal) = with_comparison(lsns, |cache| cache.find_result(relation, property)) {
+        return is_equal;
     }
-    // The file of a mapped catalog or of its index changes without an update of `pg_class`.
-    let is_equal = u32::from(relation) >= pg_sys::FirstNormalObjectId
-        && DEFINITION_CATALOGS.iter().all(|&(catalog, column)| {
-            let [first, second] =
-                lsns.map(|lsn| view::list_row_xmins(catalog.into(), column, relation, lsn));
-            first == second
-        });
-    if is_equal {
-        with_unverified_relations(lsns, |relations| relations.remove(&relation));
-    }
+    // `VACUUM` and `ANALYZE` invalidate a relation too, but update in place and so keep each `xmin`.
+    let are_rows_equal = |(catalog, column): (u32, _)| {
+        let [first, second] =
+            lsns.map(|lsn| view::list_row_xmins(catalog.into(), column, relation, lsn));
+        first == second
+    };
+    let is_equal = match property {
+        Property::Definition => DEFINITION_CATALOGS.into_iter().all(are_rows_equal),
+        Property::Children => are_rows_equal(INHERITANCE_CATALOG),
+        Property::RowType => list_columns(relation, lsns[0]) == list_columns(relation, lsns[1]),
+    };
+    with_comparison(lsns, |cache| {
+        cache.results.insert((relation, property), is_equal)
+    });
     is_equal
+}
+
+pub(crate) fn is_definition_equal(relation: Oid, lsns: [Lsn; 2]) -> bool {
+    is_property_equal(relation, Property::Definition, lsns)
+}
+
+/// A dropped column has another name and no type.
+fn list_columns(relation: Oid, lsn: Lsn) -> Vec<impl Ord> {
+    let key_column = pg_sys::Anum_pg_attribute_attrelid as pg_sys::AttrNumber;
+    view::list_catalog_rows(
+        pg_sys::AttributeRelationId,
+        key_column,
+        relation,
+        lsn,
+        |row| {
+            // SAFETY: the row has the structure of its catalog.
+            let column =
+                unsafe { &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_attribute>(row) };
+            let oids = [column.atttypid, column.attcollation].map(Oid::to_u32);
+            (column.attnum, column.attname.data, oids, column.atttypmod)
+        },
+    )
+}
+
+/// Returns the LSN of the snapshot of a portal whose query has started and is not running.
+///
+/// # Safety
+/// `portal` must be null or an existing portal.
+pub(crate) unsafe fn get_portal_lsn(portal: pg_sys::Portal) -> Option<Lsn> {
+    // SAFETY: the caller's guarantee. A query keeps its snapshot registered.
+    unsafe {
+        let portal = portal
+            .as_ref()
+            .filter(|portal| portal.status == pg_sys::PortalStatus::PORTAL_READY)?;
+        Some(Lsn(portal.queryDesc.as_ref()?.snapshot.as_ref()?.lsn))
+    }
 }
 
 /// Returns `None` for a relation that does not exist in the view.
@@ -111,29 +155,66 @@ fn check_relation(relation: &PgRelation, lsns: [Lsn; 2]) {
     // SAFETY: the relation is open, and the function returns a new list of OIDs.
     let indexes = unsafe { PgList::<()>::from_pg(pg_sys::RelationGetIndexList(relation.as_ptr())) };
     let mut parts = std::iter::once(relation.oid()).chain(indexes.iter_oid());
-    if !relation.rd_islocaltemp && !parts.all(|part| is_definition_equal(part, lsns)) {
-        let reason = "or one of its indexes may have changed after the snapshot of an open cursor";
-        // SAFETY: the relation is open.
-        unsafe { view::report_conflict(PgLogLevel::ERROR, relation.as_ptr(), reason) };
+    // SAFETY: an open relation has a `pg_class` row.
+    let has_children = unsafe { (*relation.rd_rel).relhassubclass };
+    if !parts.all(|part| is_definition_equal(part, lsns))
+        || has_children && !is_property_equal(relation.oid(), Property::Children, lsns)
+    {
+        report_change(relation);
     }
 }
 
-/// Calls `check` for each relation of `query`, unless its snapshot has the view's LSN.
-///
+fn report_change(relation: &PgRelation) {
+    let reason = "or one of its indexes may have changed after the snapshot of an open cursor";
+    // SAFETY: the relation is open.
+    unsafe { view::report_conflict(PgLogLevel::ERROR, relation.as_ptr(), reason) };
+}
+
+/// Returns `snapshot_lsn` and the view's LSN if they differ. Raises an error if the view is the
+/// earlier one, because its privileges can have been revoked before the snapshot.
+fn check_snapshot_lsn(snapshot_lsn: Lsn) -> Option<[Lsn; 2]> {
+    let view_lsn = view::get_view_lsn();
+    if snapshot_lsn > view_lsn {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
+            format!(
+                "a statement at the earlier LSN {view_lsn} cannot use a cursor or large object \
+                 that was opened at {snapshot_lsn}"
+            )
+        );
+    }
+    (snapshot_lsn != view_lsn).then_some([snapshot_lsn, view_lsn])
+}
+
 /// # Safety
 /// `query` must be an argument of an executor hook.
-unsafe fn check_relations(query: *mut pg_sys::QueryDesc, check: fn(&PgRelation, [Lsn; 2])) {
-    // SAFETY: the caller's guarantee. The list is not modified or freed.
-    unsafe {
-        let Some(snapshot) = (*query).snapshot.as_ref() else {
-            return;
-        };
-        let lsns = [Lsn(snapshot.lsn), view::get_view_lsn()];
-        if lsns[0] != lsns[1] {
-            let relations = PgList::<()>::from_pg((*(*query).plannedstmt).relationOids);
-            (relations.iter_oid().filter_map(open_relation))
-                .for_each(|relation| check(&relation, lsns));
-        }
+unsafe fn check_query_lsn(query: *mut pg_sys::QueryDesc) -> Option<[Lsn; 2]> {
+    // SAFETY: the caller's guarantee.
+    check_snapshot_lsn(Lsn(unsafe { (*query).snapshot.as_ref() }?.lsn))
+}
+
+/// Calls `check` for each permanent relation of `plan`.
+fn check_relations(plan: &pg_sys::PlannedStmt, check: impl Fn(&PgRelation)) {
+    // SAFETY: the list is not modified or freed.
+    let oids = unsafe { PgList::<()>::from_pg(plan.relationOids) };
+    (oids.iter_oid().filter_map(open_relation))
+        .filter(|relation| !relation.rd_islocaltemp)
+        .for_each(|relation| check(&relation));
+}
+
+/// A large object keeps the snapshot of the statement that opened it, like a cursor.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn check_catalog_scan(
+    catalog: pg_sys::Relation,
+    lsn: pg_sys::XLogRecPtr,
+) {
+    // SAFETY: the relation is open, and the wrapper does not close it.
+    let catalog = unsafe { PgRelation::from_pg(catalog) };
+    if !catalog.is_toast_value()
+        && let Some(lsns) = check_snapshot_lsn(Lsn(lsn))
+    {
+        check_relation(&catalog, lsns);
     }
 }
 
@@ -142,32 +223,63 @@ unsafe fn check_relations(query: *mut pg_sys::QueryDesc, check: fn(&PgRelation, 
 pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
     // SAFETY: the caller's guarantee.
     unsafe {
-        // As on the writer, a revoked privilege is reported as such.
-        let (snapshot, plan) = ((*query).snapshot.as_ref(), &*(*query).plannedstmt);
-        if snapshot.is_some_and(|snapshot| Lsn(snapshot.lsn) != view::get_view_lsn()) {
+        if let Some(lsns) = check_query_lsn(query) {
+            // As on the writer, a revoked privilege is reported as such.
+            let plan = &*(*query).plannedstmt;
             pg_sys::ExecCheckPermissions(plan.rtable, plan.permInfos, true);
+            check_relations(plan, |relation| check_relation(relation, lsns));
         }
-        check_relations(query, check_relation);
     }
 }
 
-/// A TOAST table and its index are opened for each value, so each `FETCH` must check them.
+/// Tells whether a node of `plan` can have the type `type_oid`. Any equal number counts as well.
+fn may_use_type(plan: &pg_sys::PlannedStmt, type_oid: Oid) -> bool {
+    let number = type_oid.to_u32().to_string();
+    // SAFETY: each tree is a node or null, and its text is a new C string.
+    [plan.planTree.cast(), plan.subplans.cast()]
+        .into_iter()
+        .any(|tree: *mut c_void| unsafe {
+            let text = pg_sys::nodeToString(tree);
+            let mut numbers = CStr::from_ptr(text)
+                .to_bytes()
+                .split(|byte| !byte.is_ascii_digit());
+            let is_found = numbers.any(|other| other == number.as_bytes());
+            pg_sys::pfree(text.cast());
+            is_found
+        })
+}
+
+/// A started query still looks up a row type, and opens a TOAST table, for each value.
+fn check_late_lookups(plan: &pg_sys::PlannedStmt, relation: &PgRelation, lsns: [Lsn; 2]) {
+    // SAFETY: an open relation has a `pg_class` row.
+    let pg_sys::FormData_pg_class {
+        reltoastrelid,
+        reltype,
+        ..
+    } = unsafe { *relation.rd_rel };
+    if !is_property_equal(relation.oid(), Property::RowType, lsns) && may_use_type(plan, reltype) {
+        report_change(relation);
+    }
+    if let Some(toast_table) = open_relation(reltoastrelid) {
+        check_relation(&toast_table, lsns);
+    }
+}
+
 unsafe extern "C-unwind" fn run_executor(
     query: *mut pg_sys::QueryDesc,
     direction: pg_sys::ScanDirection::Type,
     row_count: u64,
     is_single_run: bool,
 ) {
-    fn check_toast_table(relation: &PgRelation, lsns: [Lsn; 2]) {
-        // SAFETY: an open relation has a `pg_class` row.
-        let toast_oid = unsafe { (*relation.rd_rel).reltoastrelid };
-        if let Some(toast_table) = open_relation(toast_oid) {
-            check_relation(&toast_table, lsns);
-        }
-    }
     // SAFETY: the arguments are passed on unchanged.
     unsafe {
-        run_guarded(|| check_relations(query, check_toast_table));
+        run_guarded(|| {
+            if let Some(lsns) = check_query_lsn(query) {
+                toast::record_source_lsns(lsns);
+                let plan = &*(*query).plannedstmt;
+                check_relations(plan, |relation| check_late_lookups(plan, relation, lsns));
+            }
+        });
         let hook = PREVIOUS_RUN_HOOK.get().copied().flatten();
         hook.unwrap_or(unguarded::standard_ExecutorRun)(query, direction, row_count, is_single_run);
     }

@@ -57,6 +57,25 @@ fn wait_for_replay(start_time: Instant) -> Lsn {
     get_replay_lsn()
 }
 
+/// Waits until the reader has read the log around `lsn`, which is committed, or raises an error.
+pub(crate) fn wait_for_lsn(lsn: Lsn) {
+    let positions = get_shared().positions;
+    let get_replay_lsn = || positions.replay_lsn.get_lsn();
+    wait_for_progress(
+        Instant::now(),
+        || get_replay_lsn() >= lsn,
+        || {
+            format!(
+                "replay is at {}, but the snapshot is at {lsn}",
+                get_replay_lsn()
+            )
+        },
+    );
+    if lsn < positions.start_lsn.get_lsn() {
+        wait_for_history();
+    }
+}
+
 /// Waits until the history from before the reader's start is available, or raises an error.
 pub(crate) fn wait_for_history() {
     wait_for_progress(

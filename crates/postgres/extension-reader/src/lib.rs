@@ -7,6 +7,7 @@
 mod commit_times;
 mod cursors;
 mod end_lsns;
+mod exported_snapshots;
 mod ffi;
 mod follower;
 mod fork_sizes;
@@ -14,6 +15,7 @@ mod freshness;
 mod history;
 mod index_prefetch;
 mod invalidations;
+mod open_relations;
 mod privileges;
 mod relation_maps;
 mod retention;
@@ -24,6 +26,7 @@ mod sparse_array;
 mod statement;
 mod temp_tables;
 mod time_lookup;
+mod toast;
 mod versions;
 mod view;
 mod writer_endpoint;
@@ -39,9 +42,17 @@ static READER_HOOKS: ReaderHooks = ReaderHooks {
     follow_log: follower::follow_log,
     begin_session: statement::begin_session,
     begin_statement: statement::begin_statement,
+    begin_procedure_transaction: statement::begin_procedure_transaction,
+    resume_portal: statement::resume_portal,
     enter_idle_state: statement::enter_idle_state,
     get_snapshot_lsn: statement::get_snapshot_lsn,
-    import_snapshot: statement::import_snapshot,
+    extend_snapshot_path: exported_snapshots::extend_snapshot_path,
+    import_remote_snapshot: exported_snapshots::import_remote_snapshot,
+    import_snapshot: exported_snapshots::import_snapshot,
+    get_catalog_version: view::get_catalog_version,
+    get_rewind_count: view::get_rewind_count,
+    check_catalog_scan: cursors::check_catalog_scan,
+    push_toast_snapshot: toast::push_toast_snapshot,
     is_running_at: statement::is_running_at,
     set_buffer_version: versions::set_buffer_version,
     locate_relation_map: relation_maps::locate_relation_map,

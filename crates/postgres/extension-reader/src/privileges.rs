@@ -4,7 +4,7 @@
 //! catalogs. The view of a `REPEATABLE READ` transaction stays at its snapshot only until access
 //! narrows. Then it moves to the newest catalogs, which the writer would use too.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString, c_int};
 
 use foldhash::HashSet;
@@ -36,6 +36,8 @@ thread_local! {
     static SNAPSHOT_APPROVAL: Cell<Option<Approval>> = const { Cell::new(None) };
     /// The session user and the role when a statement last entered an earlier view.
     static AS_OF_IDENTITY: Cell<Option<[Oid; 2]>> = const { Cell::new(None) };
+    /// The earlier views since the session last had no snapshot.
+    static SELECTED_LSNS: RefCell<HashSet<Lsn>> = RefCell::default();
     static IS_CHECK_RUNNING: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -99,9 +101,19 @@ pub(crate) fn move_to_earlier_view(lsn: Lsn, fresh_lsn: Lsn) {
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_INVALID_CATALOG_NAME, message);
     }
     AS_OF_APPROVAL.set(Some(approval));
+    SELECTED_LSNS.with_borrow_mut(|lsns| lsns.insert(lsn));
     AS_OF_IDENTITY.set(Some(get_identity()));
     view::move_view(lsn);
     temp_tables::check_oids_are_unique();
+}
+
+/// Tells whether a snapshot of this session at `lsn` was taken in an earlier view.
+pub(crate) fn is_selected_lsn(lsn: Lsn) -> bool {
+    SELECTED_LSNS.with_borrow(|lsns| lsns.contains(&lsn))
+}
+
+pub(crate) fn clear_selected_lsns() {
+    SELECTED_LSNS.with_borrow_mut(HashSet::clear);
 }
 
 fn check_as_of_grant(user: Oid) {

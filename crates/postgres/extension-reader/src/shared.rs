@@ -93,6 +93,8 @@ pub(crate) struct Positions {
 
 pub(crate) struct Shared {
     pub(crate) node: &'static NodeContext,
+    /// Distinguishes this postmaster from other readers and from its predecessors.
+    pub(crate) instance_id: u64,
     pub(crate) positions: &'static Positions,
     pub(crate) written_lsns: WrittenLsnTable<'static>,
     pub(crate) fork_sizes: ForkSizes,
@@ -103,9 +105,8 @@ pub(crate) struct Shared {
     pub(crate) later_commits: CommitTimes,
     /// The number of OIDs that the sessions have assigned to temporary objects.
     pub(crate) private_oid_count: &'static AtomicU32,
-    /// By process number: the LSN of the backend's view, the lowest LSN that it reads at or 0, and
-    /// the highest LSN that `lakeshared.as_of` selected during that hold or 0.
-    backend_lsns: &'static [[AtomicU64; 3]],
+    /// By process number: the LSN of the backend's view, and the lowest LSN that it reads at or 0.
+    backend_lsns: &'static [[AtomicU64; 2]],
 }
 
 static SHARED: OnceLock<Shared> = OnceLock::new();
@@ -123,6 +124,7 @@ impl Shared {
     pub(crate) fn create(node: &'static NodeContext) -> io::Result<()> {
         let shared = Shared {
             node,
+            instance_id: rand::random(),
             positions: share_value(Positions::default())?,
             written_lsns: WrittenLsnTable::new(map_words(WRITTEN_LSN_SLOT_COUNT, None)?),
             fork_sizes: ForkSizes::create(FORK_SIZE_SLOT_COUNT)?,
@@ -131,7 +133,7 @@ impl Shared {
             earlier_commits: CommitTimes::create(&node.data_directory)?,
             later_commits: CommitTimes::create(&node.data_directory)?,
             private_oid_count: share_value(AtomicU32::new(0))?,
-            backend_lsns: map_words(3 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
+            backend_lsns: map_words(2 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
         };
         SHARED.get_or_init(|| shared);
         Ok(())
@@ -143,18 +145,6 @@ impl Shared {
 
     pub(crate) fn get_hold_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
         &self.backend_lsns[process_number as usize][1]
-    }
-
-    pub(crate) fn get_as_of_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
-        &self.backend_lsns[process_number as usize][2]
-    }
-
-    /// Tells whether a backend can have exported a snapshot at `lsn` under `lakeshared.as_of`.
-    pub(crate) fn is_earlier_view(&self, lsn: Lsn) -> bool {
-        list_process_numbers().any(|number| {
-            let (low_slot, high_slot) = (self.get_hold_slot(number), self.get_as_of_slot(number));
-            (low_slot.load(SeqCst)..=high_slot.load(SeqCst)).contains(&lsn.0)
-        })
     }
 
     /// Returns the lowest LSN that a backend holds, or else the replay LSN.

@@ -1,7 +1,7 @@
 //! The choice of a view for each statement.
 
 use std::cell::Cell;
-use std::ffi::c_int;
+use std::ffi::{CStr, c_char, c_int};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -12,7 +12,7 @@ use pgrx::prelude::*;
 
 use crate::shared::get_shared;
 use crate::unguarded::{self, run_guarded};
-use crate::{cursors, freshness, index_prefetch, privileges, settings, view};
+use crate::{cursors, freshness, index_prefetch, privileges, settings, toast, view};
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
 const STORAGE_CONNECT_WAIT: Duration = Duration::from_millis(50);
@@ -32,6 +32,8 @@ enum StatementKind {
     Control,
     /// It needs the newest roles and privileges, whatever `lakeshared.as_of` says.
     Setting,
+    /// Like `Setting`, but it depends on no privilege, so it leaves an earlier view to open cursors.
+    UnprivilegedSetting,
     Query,
 }
 
@@ -40,6 +42,8 @@ enum StatementKind {
 unsafe fn classify_statement(statement: *mut pg_sys::Node, needs_snapshot: bool) -> StatementKind {
     // SAFETY: the caller's guarantee. The tag identifies the node's type.
     let get_set_kind = || unsafe { (*statement.cast::<pg_sys::VariableSetStmt>()).kind };
+    // SAFETY: the same.
+    let is_unprivileged = || unsafe { is_unprivileged_setting(statement.cast()) };
     // SAFETY: the caller's guarantee.
     match unsafe { statement.as_ref() }.map(|node| node.type_) {
         // These take the transaction's snapshot if it has none.
@@ -59,8 +63,26 @@ unsafe fn classify_statement(statement: *mut pg_sys::Node, needs_snapshot: bool)
         {
             StatementKind::Control
         }
+        Some(NodeTag::T_VariableSetStmt) if is_unprivileged() => StatementKind::UnprivilegedSetting,
         Some(NodeTag::T_VariableSetStmt | NodeTag::T_DiscardStmt) => StatementKind::Setting,
         _ => StatementKind::Query,
+    }
+}
+
+/// # Safety
+/// `statement` must be a raw parse tree.
+unsafe fn is_unprivileged_setting(statement: *mut pg_sys::VariableSetStmt) -> bool {
+    // SAFETY: the caller's guarantee. Only `RESET ALL` has no name.
+    unsafe {
+        let name = (*statement).name;
+        let find_setting = || pg_sys::find_option(name, false, true, PgLogLevel::ERROR as c_int);
+        !name.is_null()
+            && find_setting().as_ref().is_none_or(|setting| {
+                // `role` and `session_authorization` have this flag.
+                setting.flags & pg_sys::GUC_NOT_WHILE_SEC_REST as c_int == 0
+                    && setting.context == pg_sys::GucContext::PGC_USERSET
+                    && CStr::from_ptr(setting.name) != settings::AS_OF_NAME
+            })
     }
 }
 
@@ -106,13 +128,46 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             check_as_of_is_unchanged();
             continue_transaction();
         }
-        StatementKind::Setting if has_fixed_snapshot => continue_transaction(),
+        StatementKind::Setting | StatementKind::UnprivilegedSetting if has_fixed_snapshot => {
+            continue_transaction()
+        }
         // It completes a move that an error interrupted.
         StatementKind::Control if view::has_hold() => view::move_view(view::get_view_lsn()),
         StatementKind::Control => use_current_view(get_shared().positions.replay_lsn.get_lsn()),
-        StatementKind::Setting => use_current_view(freshness::wait_for_fresh_lsn()),
+        StatementKind::UnprivilegedSetting if view::has_hold() && IS_VIEW_EARLIER.get() => {
+            view::move_view(view::get_view_lsn());
+        }
+        StatementKind::Setting | StatementKind::UnprivilegedSetting => {
+            use_current_view(freshness::wait_for_fresh_lsn())
+        }
         StatementKind::Query => begin_query(),
     }
+    // SAFETY: the tag identifies the node's type.
+    unsafe {
+        if pgrx::is_a(statement, NodeTag::T_FetchStmt) {
+            resume_portal((*statement.cast::<pg_sys::FetchStmt>()).portalname);
+        }
+    }
+}
+
+/// Leaves an earlier view for a cursor with newer rows, to which its privileges must not apply.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
+    // SAFETY: `name` is a C string.
+    let portal_lsn = unsafe { cursors::get_portal_lsn(pg_sys::GetPortalByName(name)) };
+    if let Some(lsn) = portal_lsn {
+        if lsn > view::get_view_lsn() {
+            privileges::check_identity(get_shared().positions.replay_lsn.get_lsn());
+        }
+        // It also completes a move that an error interrupted.
+        view::move_view(lsn.max(view::get_view_lsn()));
+    }
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn begin_procedure_transaction() {
+    enter_idle_state();
+    begin_query();
 }
 
 fn use_current_view(lsn: Lsn) {
@@ -154,9 +209,7 @@ fn begin_query() {
             )
         );
     }
-    if lsn < get_shared().positions.start_lsn.get_lsn() {
-        freshness::wait_for_history();
-    }
+    freshness::wait_for_lsn(lsn);
     VIEW_AS_OF.set(Some(lsn));
     IS_VIEW_EARLIER.set(true);
     privileges::move_to_earlier_view(lsn, fresh_lsn);
@@ -182,6 +235,8 @@ pub(crate) extern "C-unwind" fn enter_idle_state() {
         (*pg_sys::MyProc).xmin != TransactionId::INVALID
     };
     if !has_snapshot {
+        privileges::clear_selected_lsns();
+        toast::clear_source_lsns();
         view::release_hold();
     }
 }
@@ -191,14 +246,16 @@ pub(crate) extern "C-unwind" fn get_snapshot_lsn() -> XLogRecPtr {
     view::get_view_lsn().0
 }
 
-#[pg_guard]
-pub(crate) extern "C-unwind" fn import_snapshot(lsn: XLogRecPtr) {
-    VIEW_AS_OF.set(None);
-    IS_VIEW_EARLIER.set(get_shared().is_earlier_view(Lsn(lsn)));
-    match IS_VIEW_EARLIER.get() {
-        true => privileges::move_to_earlier_view(Lsn(lsn), freshness::wait_for_fresh_lsn()),
-        false => view::move_view(Lsn(lsn)),
+/// Selects the view of a transaction that has just imported a snapshot at `lsn`.
+pub(crate) fn use_imported_view(lsn: Lsn, is_earlier: bool) {
+    VIEW_AS_OF.set(settings::get_as_of().filter(|&as_of| as_of == lsn));
+    IS_VIEW_EARLIER.set(is_earlier);
+    if !is_earlier {
+        view::hold_earlier_history(lsn);
+        view::move_view(lsn);
     }
+    // In a procedure, queries follow without another top-level statement.
+    continue_transaction();
 }
 
 pub(crate) extern "C" fn is_running_at(xid: TransactionId, lsn: XLogRecPtr) -> bool {

@@ -5,19 +5,23 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
+use foldhash::HashSet;
 use lakeshared_extension_pages::text::read_c_string;
-use lakeshared_extension_pages::to_relation_id;
-use lakeshared_types::{Fork, Lsn, RelationId};
-use pgrx::PgList;
+use lakeshared_types::Lsn;
 use pgrx::pg_sys::{Oid, SharedInvalidationMessage};
 use pgrx::prelude::*;
 
 use crate::invalidations::Message;
+use crate::open_relations::{self, OpenRelation};
 use crate::shared::get_shared;
-use crate::{ffi, freshness, versions};
+use crate::{ffi, freshness};
 
 thread_local! {
     static VIEW_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    static HIGHEST_VIEW_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// `access/reader_hooks.h` defines these two counters.
+    static CATALOG_VERSION: Cell<u64> = const { Cell::new(0) };
+    static REWIND_COUNT: Cell<u64> = const { Cell::new(0) };
     /// The value of this backend's hold slot.
     static HELD_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// Set if an error interrupted a move, after which caches can hold entries of either LSN.
@@ -82,12 +86,6 @@ pub(crate) fn hold_earlier_history(lsn: Lsn) {
             report_expired_lsn(lsn, protected_lsn);
         }
     }
-    get_as_of_slot().fetch_max(lsn.0, SeqCst);
-}
-
-fn get_as_of_slot() -> &'static AtomicU64 {
-    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
-    get_shared().get_as_of_slot(unsafe { pg_sys::MyProcNumber })
 }
 
 fn set_hold(lsn: Option<Lsn>) {
@@ -96,7 +94,6 @@ fn set_hold(lsn: Option<Lsn>) {
 }
 
 pub(crate) fn release_hold() {
-    get_as_of_slot().store(Lsn::INVALID.0, SeqCst);
     set_hold(None);
 }
 
@@ -116,6 +113,7 @@ pub(crate) fn copy_leader_view(leader_number: pg_sys::ProcNumber) {
 
 fn set_view_lsn(lsn: Lsn) {
     VIEW_LSN.set(lsn);
+    HIGHEST_VIEW_LSN.set(HIGHEST_VIEW_LSN.get().max(lsn));
     get_own_slots().0.store(lsn.0, SeqCst);
 }
 
@@ -145,17 +143,50 @@ pub(crate) fn list_invalidations(
     }
 }
 
-/// Returns the sorted `xmin` of each row of `catalog` at `lsn` whose `column` equals `value`.
-/// The history at `lsn` must be held. It uses no index, which can have been rebuilt since.
+/// Returns `None` if the messages are lost or a catalog was rewritten.
+pub(crate) fn list_invalidated_relations([first, second]: [Lsn; 2]) -> Option<HashSet<Oid>> {
+    let mut relations = HashSet::default();
+    for message in list_invalidations(first, second)? {
+        // SAFETY: the union consists of integers.
+        match unsafe { (i32::from(message.id), message.rc.relId) } {
+            (pg_sys::SHAREDINVALCATALOG_ID | pg_sys::SHAREDINVALRELMAP_ID, _)
+            | (pg_sys::SHAREDINVALRELCACHE_ID, Oid::INVALID) => {
+                return None;
+            }
+            (pg_sys::SHAREDINVALRELCACHE_ID, relation) => relations.extend([relation]),
+            _ => {}
+        }
+    }
+    Some(relations)
+}
+
+/// Returns the sorted `xmin` of each row that [`list_catalog_rows`] finds.
 pub(crate) fn list_row_xmins(
     catalog: Oid,
     column: pg_sys::AttrNumber,
     value: Oid,
     lsn: Lsn,
 ) -> Vec<u32> {
-    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
-    let mut xmins = Vec::new();
-    // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
+    // SAFETY: a row of a scan has a header.
+    let get_xmin =
+        |row: pg_sys::HeapTuple| unsafe { (*(*row).t_data).t_choice.t_heap.t_xmin.into() };
+    list_catalog_rows(catalog, column, value, lsn, get_xmin)
+}
+
+/// Pushes an active snapshot at `lsn`, whose history must be held, and returns it.
+pub(crate) fn push_snapshot(lsn: Lsn) -> pg_sys::Snapshot {
+    // SAFETY: only the private copy is modified.
+    unsafe {
+        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(pg_sys::RelationRelationId));
+        let snapshot = pg_sys::GetActiveSnapshot();
+        (*snapshot).lsn = lsn.0;
+        snapshot
+    }
+}
+
+/// Returns the scan key for `column = value`.
+pub(crate) fn build_oid_key(column: pg_sys::AttrNumber, value: Oid) -> pg_sys::ScanKeyData {
+    // SAFETY: the function only initializes `key`.
     unsafe {
         let mut key = pg_sys::ScanKeyData::default();
         let strategy = pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber;
@@ -166,20 +197,36 @@ pub(crate) fn list_row_xmins(
             pg_sys::F_OIDEQ.into(),
             value.into(),
         );
+        key
+    }
+}
+
+/// Returns the sorted results of `convert_row` for the rows of `catalog` at `lsn` whose `column`
+/// equals `value`. The history at `lsn` must be held. It uses no index, which can have been rebuilt.
+pub(crate) fn list_catalog_rows<T: Ord>(
+    catalog: Oid,
+    column: pg_sys::AttrNumber,
+    value: Oid,
+    lsn: Lsn,
+    convert_row: impl Fn(pg_sys::HeapTuple) -> T,
+) -> Vec<T> {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let mut rows = Vec::new();
+    // SAFETY: this is a catalog scan, with a private copy of a snapshot whose history is held.
+    unsafe {
+        let mut key = build_oid_key(column, value);
         let table = pg_sys::table_open(catalog, lock_mode);
-        pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(catalog));
-        let snapshot = pg_sys::GetActiveSnapshot();
-        (*snapshot).lsn = lsn.0;
+        let snapshot = push_snapshot(lsn);
         let scan = pg_sys::systable_beginscan(table, Oid::INVALID, false, snapshot, 1, &mut key);
-        while let Some(row) = pg_sys::systable_getnext(scan).as_ref() {
-            xmins.push((*row.t_data).t_choice.t_heap.t_xmin.into());
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            rows.push(convert_row(row));
         }
         pg_sys::systable_endscan(scan);
         pg_sys::PopActiveSnapshot();
         pg_sys::table_close(table, lock_mode);
     }
-    xmins.sort_unstable();
-    xmins
+    rows.sort_unstable();
+    rows
 }
 
 /// Tells whether the current database exists at `lsn`, whose history must be held. The view cannot
@@ -232,20 +279,23 @@ pub(crate) fn move_view(lsn: Lsn) {
         .as_ref()
         .is_none_or(|messages| !messages.is_empty());
     let open_relations = if has_changes {
-        list_open_relations()
+        open_relations::check_open_relations(VIEW_LSN.get(), lsn)
     } else {
         Vec::new()
     };
-    for relation in &open_relations {
-        if !versions::has_fork_at(relation.storage.with_fork(Fork::Main), lsn) {
-            relation.report_conflict(PgLogLevel::ERROR);
-        }
-    }
+    // Invalidation messages name only what a plan from before their commit can depend on. A later
+    // plan does not depend on a dropped child table, and an earlier one not on a shadowing table.
+    let is_rewind = has_changes && VIEW_LSN.get().min(lsn) < HIGHEST_VIEW_LSN.get();
+    CATALOG_VERSION.set(CATALOG_VERSION.get() + u64::from(has_changes));
+    REWIND_COUNT.set(REWIND_COUNT.get() + u64::from(is_rewind));
     set_view_lsn(lsn);
     ARE_CACHES_STALE.set(true);
     // SAFETY: the caller's guarantee makes this a point at which PostgreSQL accepts messages.
     unsafe {
         pg_sys::InvalidateCatalogSnapshot();
+        if is_rewind {
+            pg_sys::ResetPlanCache();
+        }
         match messages {
             Some(mut messages) => (messages.iter_mut())
                 .for_each(|message| pg_sys::LocalExecuteInvalidationMessage(message)),
@@ -253,32 +303,15 @@ pub(crate) fn move_view(lsn: Lsn) {
         }
     }
     ARE_CACHES_STALE.set(false);
-    // A file can exist at `lsn` before its creator commits. The cursor must not run again then.
-    for relation in &open_relations {
-        if OpenRelation::describe(relation.entry).storage != relation.storage {
-            relation.report_conflict(PgLogLevel::FATAL);
-        }
-    }
+    open_relations.iter().for_each(OpenRelation::check_storage);
 }
 
-/// A relation that a cursor or a portal of an earlier statement uses.
-struct OpenRelation {
-    entry: pg_sys::Relation,
-    storage: RelationId,
+pub(crate) extern "C" fn get_catalog_version() -> u64 {
+    CATALOG_VERSION.get()
 }
 
-impl OpenRelation {
-    fn describe(entry: pg_sys::Relation) -> OpenRelation {
-        // SAFETY: the entry of an open relation keeps its address when it is rebuilt.
-        let storage = to_relation_id(unsafe { (*entry).rd_locator });
-        OpenRelation { entry, storage }
-    }
-
-    fn report_conflict(&self, level: PgLogLevel) {
-        let reason = "was dropped or rewritten while an open cursor uses it";
-        // SAFETY: the relation is open.
-        unsafe { report_conflict(level, self.entry, reason) };
-    }
+pub(crate) extern "C" fn get_rewind_count() -> u64 {
+    REWIND_COUNT.get()
 }
 
 /// Raises a serialization failure whose message is the quoted name of `relation`, then `reason`.
@@ -297,14 +330,4 @@ pub(crate) unsafe fn report_conflict(level: PgLogLevel, relation: pg_sys::Relati
 pub(crate) unsafe fn get_relation_name(relation: pg_sys::Relation) -> String {
     // SAFETY: an open relation has a `pg_class` row, whose name is a C string.
     unsafe { read_c_string((*(*relation).rd_rel).relname.data.as_ptr()) }
-}
-
-/// Omits this session's temporary relations, which do not depend on the view.
-fn list_open_relations() -> Vec<OpenRelation> {
-    // SAFETY: the function returns a list of open relations, or null for none.
-    let entries = unsafe { PgList::<pg_sys::RelationData>::from_pg(ffi::RelationCacheListOpen()) };
-    // SAFETY: each entry is open.
-    let is_shared = |&entry: &pg_sys::Relation| unsafe { !(*entry).rd_islocaltemp };
-    let shared_entries = entries.iter_ptr().filter(is_shared);
-    shared_entries.map(OpenRelation::describe).collect()
 }
