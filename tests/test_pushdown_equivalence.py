@@ -179,8 +179,17 @@ def test_rows_keep_the_order_that_the_query_names(columnar, pages, sql):
         "SELECT sum((SELECT pg_column_size(balance))) FROM (TABLE loans OFFSET 0) l",
         """SELECT DISTINCT ON (dealer_id) dealer_id, upper(unnest(ARRAY[status, 'new'])) AS tag
             FROM loans ORDER BY dealer_id, loan_id DESC, tag""",
+        """SELECT sum(balance) OVER (PARTITION BY dealer_id ORDER BY day RANGE '9 days' PRECEDING)
+            FROM (SELECT *, current_date AS day FROM loans) report ORDER BY 1""",
     ],
-    ids=["daylight_time", "column_size", "size_in_cte", "size_in_subquery", "distinct_on_unnest"],
+    ids=[
+        "daylight_time",
+        "column_size",
+        "size_in_cte",
+        "size_in_subquery",
+        "distinct_on_unnest",
+        "constant_range_key",
+    ],
 )
 def test_an_uncommon_function_gives_the_result_of_pages(columnar, pages, sql):
     assert fetch_last_result(columnar, sql) == fetch_last_result(pages, sql)
@@ -241,3 +250,28 @@ def test_a_chain_of_full_joins_does_not_take_exponential_time(columnar, pages):
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
     scans = list_columnar_scans(columnar, sql)
     assert [scan["Relations"].count("FULL JOIN") for scan in scans] == [20]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) FROM loans JOIN (TABLE dealers FOR UPDATE) d USING (dealer_id)",
+        """SELECT count(*) FROM loans WHERE dealer_id IN
+            (SELECT dealer_id FROM dealers ORDER BY 1 LIMIT 5 FOR UPDATE SKIP LOCKED)""",
+        """SELECT count(*) FROM loans WHERE dealer_id NOT IN
+            (SELECT dealer_id FROM (TABLE dealers FOR SHARE) d WHERE dealer_id < 9)""",
+    ],
+)
+def test_a_locking_subquery_is_not_a_local_input(columnar, pages, sql):
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    assert [scan["Relations"] for scan in list_columnar_scans(columnar, sql)] == ["loans"]
+
+
+def test_a_local_input_can_contain_another_one(columnar, pages):
+    sql = """SELECT count(*) FROM loans WHERE days_late NOT IN (
+        SELECT rank() OVER (ORDER BY count(*))
+        FROM (SELECT days_late FROM loans JOIN (VALUES (1), (2)) v (dealer_id) USING (dealer_id)
+            ORDER BY balance, loan_id LIMIT 20) t
+        GROUP BY days_late)"""
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    assert sum("InitPlan" in scan["Relations"] for scan in list_columnar_scans(columnar, sql)) > 1

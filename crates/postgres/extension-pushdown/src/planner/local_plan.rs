@@ -11,6 +11,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Cost, Oid, Param, Path, Plan, PlannerInfo, RelOptInfo, SubPlan};
 
+use super::path::list_paths;
 use super::{Rel, Root, list_base_relations, list_enclosing_levels};
 use crate::nodes::{Pointer, read_cells, read_integers, read_list};
 use crate::source::Source;
@@ -74,17 +75,42 @@ pub fn get_subquery_root(rel: Rel) -> Option<Root> {
     unsafe { Pointer::from_nullable(rel.read().subroot) }
 }
 
-/// A recursive CTE's work table belongs to one plan, and finishing a plan deletes the alternative
-/// subplans that it does not choose.
+/// Returns whether `root`, or a planned subquery in its `FROM` clause at any depth, satisfies `predicate`.
+pub fn contains_level(root: Root, predicate: fn(Root) -> bool) -> bool {
+    let mut subqueries = list_base_relations(root)
+        .into_iter()
+        .filter_map(get_subquery_root);
+    predicate(root) || subqueries.any(|level| contains_level(level, predicate))
+}
+
+pub fn has_row_marks(root: Root) -> bool {
+    !root.read().rowMarks.is_null()
+}
+
+/// Returns whether `root` can read a minimum or a maximum from an index, in a query level of its own.
+fn has_min_max_path(root: Root) -> bool {
+    let rels = root.read().upper_rels[pg_sys::UpperRelationKind::UPPERREL_GROUP_AGG as usize];
+    // SAFETY: The list holds relations.
+    (unsafe { read_list::<RelOptInfo>(rels) }.into_iter())
+        .flat_map(|rel| list_paths(rel.read().pathlist))
+        .any(|path| path.read().type_ == pg_sys::NodeTag::T_MinMaxAggPath)
+}
+
+/// A recursive CTE's work table belongs to one plan. Finishing a plan deletes the alternative subplans
+/// that it does not choose, and renumbers row marks and the levels that [`copy_level`] cannot reach.
 pub fn can_plan_twice(root: Root) -> bool {
-    fn has_alternatives(root: Root) -> bool {
-        root.read().hasAlternativeSubPlans
-            || list_base_relations(root)
-                .into_iter()
-                .filter_map(get_subquery_root)
-                .any(has_alternatives)
-    }
-    !has_alternatives(root) && !list_enclosing_levels(root).any(|level| level.read().hasRecursion)
+    let is_changed_in_place = |level: Root| {
+        level.read().hasAlternativeSubPlans || has_row_marks(level) || has_min_max_path(level)
+    };
+    !contains_level(root, is_changed_in_place)
+        && !list_enclosing_levels(root).any(|level| level.read().hasRecursion)
+}
+
+/// Lets `owner` get more InitPlans. A finished plan of that level shares the list, and must not get
+/// them: the executor initializes subplans in order, so none can contain a later one.
+pub fn copy_init_plan_list(owner: Root) {
+    // SAFETY: The field is a list.
+    unsafe { (*owner.as_ptr()).init_plans = pg_sys::list_copy(owner.read().init_plans) };
 }
 
 /// Finishing a plan renumbers its level's append relations in place, and does the same for each

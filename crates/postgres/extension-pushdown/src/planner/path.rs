@@ -8,7 +8,7 @@ use pgrx::prelude::*;
 
 use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
 use super::join_order::{estimate_scan_cost, optimize_fragment};
-use super::local_plan::{create_local_plans, estimate_local_cost};
+use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::path_tree::{contains_custom_path, copy_path};
 use super::replan::{is_columnar_forced, is_row_plan_forced};
 use super::state::{read_state, update_state};
@@ -369,6 +369,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = read_state(rel, |state| state.specifications[index as usize].clone());
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
+    copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     create_local_plans(root, &fragment.source);
     for rel in list_enclosing_relations(root, rel) {

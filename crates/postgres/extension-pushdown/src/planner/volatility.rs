@@ -4,16 +4,20 @@ use pgrx::pg_sys::{self, PlannerInfo};
 
 use super::Root;
 use super::describe::is_subplan;
+use super::local_plan::{contains_level, has_row_marks};
 use crate::nodes::{Expr, read_list};
 use crate::translate::Unsupported;
 
 /// Returns whether a CTE or a subquery of an expression that has been planned so far, anywhere in the
-/// statement, calls a volatile function. Subqueries can read each other, so none is singled out.
+/// statement, calls a volatile function or locks rows. Subqueries can read each other, so none is
+/// singled out.
 pub fn has_volatile_subplan(root: Root) -> bool {
     // SAFETY: The list has the planner state of each subplan, whose `parse` is its query.
     unsafe {
-        (read_list::<PlannerInfo>((*root.read().glob).subroots).iter())
-            .any(|level| pg_sys::contain_volatile_functions(level.read().parse.cast()))
+        (read_list::<PlannerInfo>((*root.read().glob).subroots).iter()).any(|&level| {
+            pg_sys::contain_volatile_functions(level.read().parse.cast())
+                || contains_level(level, has_row_marks)
+        })
     }
 }
 

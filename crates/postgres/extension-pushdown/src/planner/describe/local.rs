@@ -160,7 +160,6 @@ fn build_local_source(
         unsafe { pg_sys::bms_overlap(origin.rel.read().relids, level.all_result_relids) };
     let row_count = path.read().rows.max(1.0);
     let is_possible = !is_target
-        && level.rowMarks.is_null()
         && path.read().param_info.is_null()
         && row_count <= f64::from(MAX_LOCAL_INPUT_ROW_COUNT.get())
         && can_plan_twice(origin.root)

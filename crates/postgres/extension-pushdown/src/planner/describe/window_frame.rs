@@ -73,6 +73,10 @@ pub fn describe_frame(
         ));
     };
     if let (Bound::Value(limit), _) | (_, Bound::Value(limit)) = (start, end) {
+        // The translation omits constant sort keys.
+        if clauses[0].key.is_runtime_constant() {
+            return Err(Unsupported::new("a RANGE offset from a constant sort key"));
+        }
         clauses[0].key = coerce_expression(clauses[0].key, limit.get_base_type());
     }
     Ok([start, end])
