@@ -223,6 +223,14 @@ impl Expr {
 
     /// Returns the nodes directly below this one, which can be lists.
     pub fn list_children(self) -> Vec<Expr> {
+        match self.get_tag() {
+            NodeTag::T_Query => Vec::new(),
+            _ => self.list_query_children(),
+        }
+    }
+
+    /// Like [`Expr::list_children`], but also returns the clauses and subqueries of a `Query`.
+    pub fn list_query_children(self) -> Vec<Expr> {
         unsafe extern "C-unwind" fn collect(node: *mut pg_sys::Node, output: *mut c_void) -> bool {
             // SAFETY: `output` is the vector below, and `node` is null or part of the tree.
             unsafe { (*output.cast::<Vec<Expr>>()).extend(Pointer::from_nullable(node).map(Expr)) };
@@ -232,7 +240,12 @@ impl Expr {
         // SAFETY: The walker calls `collect` with `children` before it returns.
         unsafe {
             let output = (&raw mut children).cast();
-            pg_sys::expression_tree_walker_impl(self.as_ptr(), Some(collect), output);
+            match self.get_tag() {
+                NodeTag::T_Query => {
+                    pg_sys::query_tree_walker_impl(self.as_ptr(), Some(collect), output, 0)
+                }
+                _ => pg_sys::expression_tree_walker_impl(self.as_ptr(), Some(collect), output),
+            };
         }
         children
     }

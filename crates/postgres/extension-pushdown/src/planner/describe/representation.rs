@@ -1,10 +1,11 @@
 //! Functions that report how a value is stored. Scan nodes return equal values, but rebuild them.
 
-use std::ffi::c_void;
+use std::collections::HashSet;
 
-use pgrx::prelude::*;
+use pgrx::pg_sys;
 
 use super::find_queried_table;
+use super::subplan::get_subplan_root;
 use crate::nodes::Expr;
 use crate::planner::state::{read_state, update_state};
 use crate::planner::{Rel, Root, list_enclosing_levels};
@@ -21,35 +22,30 @@ pub fn may_inspect_representation(root: Root, rel: Rel) -> bool {
     let table = find_queried_table(rel);
     let cached_result = read_state(table, |state| state.may_inspect_representation);
     cached_result.flatten().unwrap_or_else(|| {
-        // SAFETY: `parse` is the query of a level, and the context is what the walker expects.
-        let is_found = list_enclosing_levels(root)
-            .any(|level| unsafe { contains_call(level.read().parse.cast(), root.as_ptr().cast()) });
+        let is_found = contains_call(root);
         update_state(table, |state| {
             *state.may_inspect_representation.insert(is_found)
         })
     })
 }
 
-/// A tree walker that also enters subqueries. `root` is any query level of the statement.
-#[pg_guard]
-unsafe extern "C-unwind" fn contains_call(node: *mut pg_sys::Node, root: *mut c_void) -> bool {
-    if node.is_null() {
-        return false;
-    }
-    // SAFETY: `node` is part of a query, and its tag identifies its type.
-    unsafe {
-        let expression = Expr::new(node);
-        if expression.get_tag() == pg_sys::NodeTag::T_Query {
-            return pg_sys::query_tree_walker_impl(node.cast(), Some(contains_call), root, 0);
+/// Searches `root`, the levels that contain it, and their subqueries.
+fn contains_call(root: Root) -> bool {
+    // SAFETY: `parse` is the query of a level.
+    let get_query = |level: Root| unsafe { Expr::new(level.read().parse) };
+    let is_listed =
+        |call: pg_sys::FuncExpr| REPRESENTATION_FUNCTIONS.contains(&call.funcid.to_u32());
+    let mut stack: Vec<_> = list_enclosing_levels(root).map(get_query).collect();
+    let mut visited_plan_ids = HashSet::new();
+    while let Some(node) = stack.pop() {
+        if node.downcast().is_some_and(is_listed) {
+            return true;
+        } else if let Some(plan) = node.downcast::<pg_sys::SubPlan>()
+            && visited_plan_ids.insert(plan.plan_id)
+        {
+            stack.push(get_query(get_subplan_root(root, plan.plan_id)));
         }
-        let is_listed =
-            |call: pg_sys::FuncExpr| REPRESENTATION_FUNCTIONS.contains(&call.funcid.to_u32());
-        let has_call = |plan: pg_sys::SubPlan| {
-            let level = super::subplan::get_subplan_root(Root::new(root.cast()), plan.plan_id);
-            contains_call(level.read().parse.cast(), root)
-        };
-        expression.downcast().is_some_and(is_listed)
-            || expression.downcast().is_some_and(has_call)
-            || pg_sys::expression_tree_walker_impl(node, Some(contains_call), root)
+        stack.extend(node.list_query_children());
     }
+    false
 }
