@@ -23,6 +23,9 @@ only the last commit's time, so the search goes backward through them.
 If that record is older than retention, as on an idle cluster, the oldest restorable LSN is used. A target is
 refused as outside retention only if a record at or below that LSN has a later timestamp.
 
+The first version of the fix read the prepare record's later fields 4 bytes early, which gave prepared
+transactions arbitrary subtransactions. `test_restore_to_an_lsn_under_load` and a unit test of `pgstate` showed it.
+
 ## Cost
 
 The archived changes after the checkpoint are downloaded twice.

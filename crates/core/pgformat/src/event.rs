@@ -261,6 +261,7 @@ fn decode_prepare(main_data: &[u8]) -> Result<Event> {
     let xid = reader.read_xid()?;
     reader.read_bytes(4)?;
     let timestamp = reader.read_u64()? as i64;
+    reader.read_bytes(4)?;
     let subtransaction_count = reader.read_u32()?;
     reader.read_bytes(22)?;
     let global_id_length = usize::from(reader.read_u16()?);
