@@ -152,3 +152,29 @@ def test_statistics_survive_a_clean_stop_and_vacuum_finds_its_work_after_a_crash
         WHERE autovacuum_count + autoanalyze_count > 0"""
     wait_until(lambda: ("changed", True) in cluster.query(query), "autovacuum has run")
     assert cluster.query(query) == [("changed", True)]
+
+
+def test_vacuum_finds_dead_rows_that_outnumber_the_live_ones_after_a_crash(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--set=autovacuum_naptime=1s")
+    cluster.query("CREATE TABLE purged AS SELECT generate_series(1, 100040) AS id")
+    old_snapshot = cluster.connect()
+    old_snapshot.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    cluster.query("DELETE FROM purged WHERE id > 40")
+    cluster.query("VACUUM ANALYZE purged")
+    cluster.flush()
+    crash_writers(cluster)
+    old_snapshot.close()
+    query = "SELECT pg_stat_get_autovacuum_count('purged'::regclass) > 0"
+    wait_until(lambda: cluster.query(query) == [(True,)], "autovacuum has run")
+
+
+def test_standby_deletes_a_partial_download_before_it_campaigns(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--standby-writers=1")
+    with cluster.connect() as connection:
+        [name] = {"writer1", "writer2"} - {get_active_writer(cluster, connection)}
+    cluster.kill_nodes(name)
+    path = cluster.get_node(name).data_directory / "saved_files" / "partial"
+    path.parent.mkdir(exist_ok=True)
+    path.touch()
+    cluster.start_node(name)
+    wait_until(lambda: not path.exists(), "the partial download is deleted", 60)

@@ -8,12 +8,19 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 
 use crate::frame::{FrameDecoder, MAX_MESSAGE_BYTES, RETAINED_BUFFER_BYTES, encode_frame};
 use crate::handshake::{
     ClientHandshake, MAX_HANDSHAKE_BYTES, negotiate_server_tls, run_server_handshake,
 };
 use crate::tls::{TlsReader, TlsSession, is_retryable};
+
+/// A failed host closes no connection, so a server would hold its queries and threads for good.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(5))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(4);
 use crate::{NetError, NodeCredentials, Service};
 
 /// Encrypting in pieces keeps the ciphertext in the CPU cache, and bounds the time of the lock.
@@ -67,6 +74,7 @@ impl Connection {
         credentials: &NodeCredentials,
     ) -> Result<Connection, NetError> {
         stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
         let tls = negotiate_server_tls(&stream, &credentials.secret)?;
         let mut connection = Connection::new(Arc::new(stream), tls)?;
         run_server_handshake(&mut connection, service, credentials)?;

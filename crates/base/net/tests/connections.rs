@@ -230,3 +230,17 @@ fn both_ends_refuse_another_log_id() {
         }
     }
 }
+
+#[test]
+fn server_closes_the_connection_of_a_failed_host() {
+    let listener = bind_listener("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let accept = move || Connection::accept(listener.accept().unwrap().0, ECHO, &CREDENTIALS);
+    let server = std::thread::spawn(accept);
+    let client = Connection::connect(&address, ECHO, &CREDENTIALS, TIMEOUT).unwrap();
+    let drop_all_packets = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    (socket2::SockRef::from(&client).attach_filter(&[drop_all_packets])).unwrap();
+    let mut receiver = server.join().unwrap().unwrap().receiver;
+    let result = receiver.poll_message::<()>(Duration::from_secs(60));
+    assert!(result.is_err(), "the connection is still open");
+}

@@ -17,7 +17,8 @@ use pgrx::prelude::*;
 use crate::shared::get_shared;
 
 const SHARE_LOCK: LOCKMODE = pg_sys::AccessShareLock as LOCKMODE;
-/// For a table of unknown density. One page then stays within autovacuum's default thresholds.
+/// `reltuples` omits dead rows, and can be unknown. With this density, one page stays within
+/// autovacuum's default thresholds.
 const DEFAULT_ROWS_PER_PAGE: f64 = 50.0;
 
 #[pg_guard]
@@ -130,7 +131,7 @@ unsafe fn estimate_changed_rows(relation: Relation) -> i64 {
         (&*(*relation).rd_rel, page_count)
     };
     let rows_per_page = match class.relpages > 0 && class.reltuples > 0.0 {
-        true => f64::from(class.reltuples) / f64::from(class.relpages),
+        true => (f64::from(class.reltuples) / f64::from(class.relpages)).max(DEFAULT_ROWS_PER_PAGE),
         false => DEFAULT_ROWS_PER_PAGE,
     };
     (f64::from(page_count.saturating_sub(visible_page_count)) * rows_per_page) as i64

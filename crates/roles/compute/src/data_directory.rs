@@ -42,6 +42,8 @@ pub(crate) fn write_configuration(
         std::fs::rename(&settings_path, &temporary_path)?;
     }
     recreate_directory(path, 0o700)?;
+    // A download that filled the disk would keep the node from campaigning again.
+    recreate_directory(&node.data_directory.join(STAGING_DIRECTORY_NAME), 0o700)?;
     match temporary_path.exists() {
         true => std::fs::rename(&temporary_path, &settings_path)?,
         false => std::fs::write(&settings_path, "")?,
