@@ -9,8 +9,8 @@ use tokio::time::{Instant, timeout};
 use crate::retry::{Attempt, AttemptError};
 
 /// The bounds of the rate that timeouts assume, in bytes per second for all uploads together.
-const MAX_ASSUMED_RATE: u64 = 10_000_000;
-const MIN_ASSUMED_RATE: u64 = 100_000;
+const MAX_ASSUMED_RATE: u64 = 1_000_000;
+const MIN_ASSUMED_RATE: u64 = 50_000;
 /// The duration of a smaller upload is mostly latency.
 const MIN_MEASURED_BYTES: u64 = 1 << 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -72,7 +72,7 @@ impl Uplink {
                 (self.assumed_rate).fetch_max((measured_rate / 2).min(MAX_ASSUMED_RATE), Relaxed);
             }
             Err(AttemptError::TimedOut) => {
-                (self.assumed_rate).fetch_min((rate / 2).max(MIN_ASSUMED_RATE), Relaxed);
+                (self.assumed_rate).fetch_min((rate / 4).max(MIN_ASSUMED_RATE), Relaxed);
             }
             Err(AttemptError::Store(_)) => {}
         }

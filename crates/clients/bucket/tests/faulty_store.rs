@@ -85,7 +85,7 @@ fn failed_requests_never_look_like_absent_objects() {
     }
 }
 
-/// Returns the endpoint of a proxy whose connections together forward 16 kB of requests in 8 ms.
+/// Returns the endpoint of a proxy whose connections together forward 16 kB of requests in 32 ms.
 fn start_slow_proxy(store: &TestStore) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
@@ -103,7 +103,7 @@ fn start_slow_proxy(store: &TestStore) -> String {
                     && (&*server).write_all(&buffer[..byte_count]).is_ok()
                 {
                     let _guard = link.lock().unwrap();
-                    std::thread::sleep(Duration::from_millis(8));
+                    std::thread::sleep(Duration::from_millis(32));
                 }
             });
         }
@@ -120,8 +120,8 @@ fn concurrent_uploads_finish_on_a_slow_link() {
         total_timeout: Duration::ZERO,
         ..RetryPolicy::default()
     });
-    let content = Bytes::from(vec![0; 2 << 20]);
-    let objects = ["a", "b", "c", "d"].map(|name| (name.to_owned(), content.clone()));
+    let content = Bytes::from(vec![0; 1 << 20]);
+    let objects = ["a", "b"].map(|name| (name.to_owned(), content.clone()));
     assert!((0..10).any(|_| bucket.put_objects(&objects, objects.len()).is_ok()));
 }
 
