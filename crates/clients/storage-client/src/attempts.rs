@@ -11,6 +11,8 @@ use crate::{ClientError, MIN_BULK_PAGE_COUNT, Request, RequestFrame, Response, S
 const BULK_HEDGE_FACTOR: u32 = 10;
 const DOWNLOAD_HEDGE_FACTOR: u32 = 150;
 const NOT_READY_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// How long a refusal about one node's condition waits for a follower that has no connection.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 enum Attempt {
@@ -201,7 +203,7 @@ impl PendingRequest {
         if self.attempts.is_empty() {
             let message = format!("no storage node of this client follows shard {shard}");
             return Some(Err(StorageError::InvalidRequest(message).into()));
-        } else if let Some(error) = self.find_final_refusal() {
+        } else if let Some(error) = self.find_final_refusal(timeout) {
             return Some(Err(error.clone().into()));
         } else if self.wait_start_time?.elapsed() < timeout {
             return None;
@@ -222,19 +224,21 @@ impl PendingRequest {
         }))
     }
 
-    /// Returns a follower's refusal, unless another follower can still answer. One that is not ready
-    /// counts if the refusal is about the node's condition instead of about the request.
-    fn find_final_refusal(&self) -> Option<&StorageError> {
+    /// Returns a follower's refusal, unless another follower can still answer. One that is not ready,
+    /// or may be restarting, counts if the refusal is about the node instead of the request.
+    fn find_final_refusal(&self, timeout: Duration) -> Option<&StorageError> {
         let attempts = || self.attempts.iter().map(|entry| &entry.1);
         let error = attempts().rev().find_map(|attempt| match attempt {
             Attempt::Refused(error) => Some(error),
             _ => None,
         })?;
         let is_local = matches!(error, StorageError::Backlogged(_) | StorageError::Failed(_));
+        let wait_duration = self.wait_start_time.map(|time| time.elapsed());
         let can_answer = |attempt: &Attempt| match attempt {
             Attempt::Sent { .. } | Attempt::NotCached => true,
             Attempt::NotReady { .. } => is_local,
-            Attempt::Unsent | Attempt::Refused(_) => false,
+            Attempt::Unsent => is_local && wait_duration < Some(RESTART_TIMEOUT.min(timeout)),
+            Attempt::Refused(_) => false,
         };
         (!attempts().any(can_answer)).then_some(error)
     }

@@ -382,3 +382,14 @@ fn page_is_downloaded_once_and_only_if_no_follower_has_it() {
         assert_eq!(DOWNLOAD_COUNT.load(Ordering::SeqCst), expected_count);
     }
 }
+
+#[test]
+fn refusal_waits_for_a_follower_that_restarts() {
+    let request_count = AtomicUsize::new(0);
+    let restarting_node = start_node(move || match request_count.fetch_add(1, Ordering::SeqCst) {
+        0..3 => Behavior::Disconnect,
+        _ => Behavior::Answer,
+    });
+    let failing_node = start_node(|| Behavior::Fail(StorageError::Failed("corrupt".to_owned())));
+    read_page(&mut create_client(&[failing_node, restarting_node])).unwrap();
+}
