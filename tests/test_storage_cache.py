@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.ledger import QUERIES, load_ledger, read_text_rows, run_write_mix
+from harness.writer import pause_processes
 
 MIB = 1 << 20
 LOAN_COUNT = 300_000
@@ -71,6 +72,30 @@ def test_caches_smaller_than_the_data_serve_failovers_and_restarts(start_cluster
     wait_until_warm(cluster)
     assert read_ledger_digest(cluster) == expected_digest
     assert sum_cache_counter(cluster, "downloaded_bytes") < 2 * MIB
+
+
+def test_snapshot_reads_a_replaced_image_without_the_object_store(start_cluster):
+    cluster = start_cluster("--readers=1", "--set=shared_buffers=4MB", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE loans AS SELECT generate_series(1, 300000) AS id, 1 AS balance")
+    cluster.flush(image_all_stripes=True)
+    wait_until_warm(cluster)
+    sql = "SELECT sum(balance) FROM loans"
+    with cluster.connect_to_reader(columnar="off") as reader:
+        reader.execute("SET max_parallel_workers_per_gather = 0; SET statement_timeout = '60s'")
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert reader.execute(sql).fetchall() == [(300000,)]
+        cluster.query("UPDATE loans SET balance = 2 WHERE id = 1")
+        cluster.flush(image_all_stripes=True)
+        with pause_processes([cluster.get_node("store").pid]):
+            assert reader.execute(sql).fetchall() == [(300000,)]
+
+
+def test_owner_without_cache_space_images_a_rewritten_table(start_cluster):
+    cluster = start_cluster("--config=storage.disk_cache_mib=1")
+    cluster.query("CREATE TABLE payments AS SELECT md5(generate_series(1, 300000)::text)")
+    cluster.query("VACUUM FULL payments")
+    cluster.flush(image_all_stripes=True)
+    assert sum_cache_counter(cluster, "downloaded_bytes") < 500 * MIB
 
 
 def test_rolled_back_and_exchanged_cache_files_are_never_served(start_cluster):

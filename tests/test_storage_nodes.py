@@ -2,12 +2,13 @@
 
 import os
 import random
+import subprocess
 import time
 
 import psycopg
 import pytest
 
-from harness.cluster import parse_lsn, wait_until
+from harness.cluster import get_program, parse_lsn, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 from harness.writer import pause_processes
 
@@ -246,3 +247,29 @@ def test_many_shards_share_threads_and_stay_exact_across_restarts(start_cluster)
     wait_until(lambda: count_threads("log") < 96, "log nodes have fewer threads than shards", 30)
     wait_until(lambda: count_threads("storage") < 2 * 96, "each storage node has too", 30)
     check_ledger_in_object_store(cluster)
+
+
+@pytest.mark.xfail(reason="a pin at the last LSN keeps the files dropped at that LSN", strict=False)
+def test_idle_cluster_deletes_a_replaced_file(start_cluster):
+    cluster = start_cluster("--readers=1", "--retention=1s", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE entries AS SELECT generate_series(1, 1000) AS id")
+    # The background writer logs its last record up to 15 s after the last activity.
+    time.sleep(17)
+    cluster.flush(image_all_stripes=True)
+    directory = cluster.bucket_directory
+    wait_until(lambda: not any(directory.glob("shards/*/log/*")), "the log files are deleted", 10)
+
+
+@pytest.mark.xfail(reason="only a repeated command resumes a placement change", strict=False)
+def test_interrupted_removal_of_a_node_finishes(start_cluster):
+    cluster = start_cluster()
+    command = [
+        get_program("lakeshared"),
+        "remove-nodes",
+        "storage2",
+        f"--config={cluster.config_path}",
+    ]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert any("The new followers serve" in line for line in process.stderr)
+        process.kill()
+    wait_until(lambda: "stopped following" in cluster.read_log("storage2"), "storage2 leaves", 15)

@@ -178,3 +178,11 @@ def test_follower_without_the_object_store_delays_no_write_and_no_reader(start_c
                 return reader.execute(sql).fetchall()
 
         assert wait_until(query_reader, "the reader answers", 60) == cluster.query(sql)
+
+
+def test_node_starts_while_each_store_request_takes_seconds(start_cluster):
+    cluster = start_cluster()
+    cluster.kill_nodes("log3")
+    proxy = record_store_requests(cluster, lambda _: time.sleep(2.2) or True)
+    with proxy as (config_path, _), cluster.run_node_process("log3", config_path):
+        wait_until(lambda: "log" in cluster.get_node_reports()["log3"], "log3 answers")

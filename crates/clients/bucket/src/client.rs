@@ -29,7 +29,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 16;
 /// only queue in the network, ahead of the small requests.
 const MAX_DOWNLOAD_MIB: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ObjectInfo {
     pub name: String,
     pub byte_count: u64,

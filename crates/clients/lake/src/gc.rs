@@ -5,74 +5,76 @@
 //! the pinned history or the pin is refused.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use lakeshared_bucket::Bucket;
 use lakeshared_types::Lsn;
+use parking_lot::Mutex;
 
 use crate::files::{get_shard_directory, parse_generation};
 use crate::pins::read_min_pinned_lsn;
-use crate::{GcState, LakeError, Manifest, ShardOwner};
+use crate::{GcState, HoldCache, LakeError, Manifest, ShardOwner};
 
 /// At most about this many LSN samples span one retention period.
 const SAMPLES_PER_RETENTION: u32 = 32;
 
-impl ShardOwner {
-    /// Advances `gc.horizon` to what was covered `retention` ago, advances `gc.history_floor` as
-    /// far as pins allow, and deletes files that were dropped `retention` ago and that no pin
-    /// or hold needs. Returns the number of deleted files.
-    ///
-    /// The horizon does not pass `max_horizon`, an LSN that every shard has covered. So the object
-    /// store always has an LSN at which all shards can be restored.
-    ///
-    /// Ages count from the first call that saw a state, so call this several times per `retention`.
-    /// It sends no request when there is nothing to do.
-    pub fn collect_garbage(
-        &mut self,
+/// Deletes files on the evidence of one published manifest, on any thread. It can do so at any
+/// later time, even if its owner is fenced: no later manifest names a file that this one dropped.
+pub struct Collector {
+    bucket: Bucket,
+    manifest: Arc<Manifest>,
+    holds: Arc<Mutex<HoldCache>>,
+}
+
+/// What [`ShardOwner::finish_collection`] publishes.
+pub struct Collection {
+    pub deleted_names: Vec<String>,
+    history_floor: Lsn,
+}
+
+impl Collector {
+    /// Deletes the files that were dropped `retention` ago and that no pin or hold needs. It sends no
+    /// request when there is nothing to do.
+    pub fn delete_expired_files(
+        &self,
         retention: Duration,
         now: SystemTime,
-        max_horizon: Lsn,
-    ) -> Result<usize, LakeError> {
-        self.update_gc_state(|gc, covered_lsn| {
-            record_times(gc, covered_lsn, retention, now);
-            advance_horizon(gc, retention, now, max_horizon);
-        })?;
-
-        let manifest = self.get_manifest().clone();
+    ) -> Result<Collection, LakeError> {
+        let (bucket, manifest) = (&self.bucket, &self.manifest);
         let mut expired_files: Vec<_> = manifest.gc.dropped_files.iter().collect();
         expired_files.retain(|(_, file)| {
             file.drop_time
                 .is_some_and(|time| has_elapsed(retention, time, now))
         });
         if expired_files.is_empty() && manifest.gc.history_floor == manifest.gc.horizon {
-            return Ok(0);
+            return Ok(Collection {
+                deleted_names: Vec::new(),
+                history_floor: manifest.gc.history_floor,
+            });
         }
 
-        // A fenced owner may do this too: no later manifest names a file that this one dropped.
-        let bucket = &self.published.bucket;
         let pinned_lsn = read_min_pinned_lsn(bucket, now)?;
         expired_files.retain(|(_, file)| file.last_covered_lsn < pinned_lsn);
         if !expired_files.is_empty() {
-            self.holds.refresh_holds(bucket, manifest.shard)?;
-            let held_names = self.holds.list_file_names();
+            let mut holds = self.holds.lock();
+            holds.refresh_holds(bucket, manifest.shard)?;
+            holds.delete_released_holds(bucket, now)?;
+            let held_names = holds.list_file_names();
             expired_files.retain(|(name, _)| !held_names.contains(name));
         }
-        let deleted_names: Vec<&String> = expired_files.iter().map(|(name, _)| *name).collect();
+        let deleted_names = Vec::from_iter(expired_files.iter().map(|&(name, _)| name.clone()));
         bucket.delete_objects(&deleted_names)?;
-
-        let history_floor = manifest.gc.horizon.min(pinned_lsn);
-        self.update_gc_state(|gc, _| {
-            gc.history_floor = gc.history_floor.max(history_floor);
-            for name in &deleted_names {
-                gc.dropped_files.remove(*name);
-            }
-        })?;
-        Ok(deleted_names.len())
+        Ok(Collection {
+            deleted_names,
+            history_floor: manifest.gc.horizon.min(pinned_lsn),
+        })
     }
 
     /// Deletes files that earlier generations uploaded and never published. Returns their number.
     /// A fenced owner's upload can land late, so call this from time to time.
     pub fn sweep_orphans(&self) -> Result<usize, LakeError> {
-        let (bucket, manifest) = (&self.published.bucket, self.get_manifest());
+        let (bucket, manifest) = (&self.bucket, &self.manifest);
         let live_names = manifest.list_files().map(|file| &file.name);
         let known_names: HashSet<_> = live_names.chain(manifest.gc.dropped_files.keys()).collect();
         let objects = bucket.list_objects(&get_shard_directory(manifest.shard))?;
@@ -84,6 +86,44 @@ impl ShardOwner {
             .collect();
         bucket.delete_objects(&orphan_names)?;
         Ok(orphan_names.len())
+    }
+}
+
+impl ShardOwner {
+    /// Advances `gc.horizon` to what was covered `retention` ago.
+    ///
+    /// The horizon does not pass `max_horizon`, an LSN that every shard has covered. So the object
+    /// store always has an LSN at which all shards can be restored.
+    ///
+    /// Ages count from the first call that saw a state, so call this several times per `retention`.
+    pub fn publish_horizon(
+        &mut self,
+        retention: Duration,
+        now: SystemTime,
+        max_horizon: Lsn,
+    ) -> Result<(), LakeError> {
+        self.update_gc_state(|gc, covered_lsn| {
+            record_times(gc, covered_lsn, retention, now);
+            advance_horizon(gc, retention, now, max_horizon);
+        })
+    }
+
+    pub fn create_collector(&self) -> Collector {
+        Collector {
+            bucket: self.published.bucket.clone(),
+            manifest: self.get_manifest().clone(),
+            holds: self.holds.clone(),
+        }
+    }
+
+    /// Advances `gc.history_floor` as far as the pins allowed, and forgets the deleted files.
+    pub fn finish_collection(&mut self, collection: &Collection) -> Result<(), LakeError> {
+        self.update_gc_state(|gc, _| {
+            gc.history_floor = gc.history_floor.max(collection.history_floor);
+            for name in &collection.deleted_names {
+                gc.dropped_files.remove(name);
+            }
+        })
     }
 
     /// Publishes the effect of `change`, which also receives the covered LSN, if it has any.

@@ -3,16 +3,21 @@
 //! A holder writes its hold while a pin protects the files, and the collector reads the holds after
 //! the pins. So the collector sees the pin or the hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::time::{Duration, SystemTime};
 
-use lakeshared_bucket::{Bucket, BucketError, Record};
+use lakeshared_bucket::{Bucket, BucketError, ObjectInfo, Record};
 use lakeshared_types::{ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 
+use crate::gc::has_elapsed;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{HistoryPin, LakeError};
 
-#[derive(Serialize, Deserialize)]
+/// S3 refuses a request 15 minutes after it was signed.
+const RELEASED_HOLD_LIFETIME: Duration = Duration::from_hours(1);
+
+#[derive(Default, Serialize, Deserialize)]
 pub struct Hold {
     file_names: BTreeSet<String>,
 }
@@ -30,8 +35,8 @@ fn get_hold_name(shard: ShardId, id: &str) -> String {
 }
 
 impl HistoryPin {
-    /// Keeps files of manifests that were read under this pin until [`release_holds`]. A hold never
-    /// changes, so `id` must be new.
+    /// Keeps files of manifests that were read under this pin until [`release_holds`]. `id`
+    /// must be new.
     pub fn create_holds(
         &self,
         id: &str,
@@ -47,29 +52,55 @@ impl HistoryPin {
     }
 }
 
+/// Empties the holds. After a deletion, a delayed attempt to create one would succeed.
 pub fn release_holds(bucket: &Bucket, shard_map: ShardMap, id: &str) -> Result<(), LakeError> {
     let shards = shard_map.list_shards();
     let names: Vec<String> = shards.map(|shard| get_hold_name(shard, id)).collect();
-    Ok(bucket.delete_objects(&names)?)
+    map_concurrently(&names, READ_THREAD_COUNT, |name| {
+        loop {
+            let result = match bucket.read_record::<Hold>(name)? {
+                Some(record) => bucket.swap_record(name, &record.version, &Hold::default()),
+                None => bucket.create_record(name, &Hold::default()),
+            };
+            if !matches!(result, Err(BucketError::Conflict { .. })) {
+                return result;
+            }
+        }
+    })?;
+    Ok(())
 }
 
-/// The holds of one shard. Each is downloaded once.
+/// The holds of one shard. Each is downloaded again only if its size or time has changed.
 #[derive(Default)]
 pub struct HoldCache {
-    holds: BTreeMap<String, Hold>,
+    holds: HashMap<ObjectInfo, Hold>,
 }
 
 impl HoldCache {
     pub fn refresh_holds(&mut self, bucket: &Bucket, shard: ShardId) -> Result<(), BucketError> {
         let objects = bucket.list_objects(&get_hold_directory(shard))?;
-        let mut names: BTreeSet<String> = objects.into_iter().map(|object| object.name).collect();
-        self.holds.retain(|name, _| names.remove(name));
-        for name in names {
-            if let Some(record) = bucket.read_record(&name)? {
-                self.holds.insert(name, record.value);
+        let mut objects: HashSet<ObjectInfo> = objects.into_iter().collect();
+        self.holds.retain(|object, _| objects.remove(object));
+        for object in objects {
+            if let Some(record) = bucket.read_record(&object.name)? {
+                self.holds.insert(object, record.value);
             }
         }
         Ok(())
+    }
+
+    pub(crate) fn delete_released_holds(
+        &self,
+        bucket: &Bucket,
+        now: SystemTime,
+    ) -> Result<(), BucketError> {
+        let expired_holds = self.holds.iter().filter(|(object, hold)| {
+            hold.file_names.is_empty()
+                && has_elapsed(RELEASED_HOLD_LIFETIME, object.modification_time, now)
+        });
+        bucket.delete_objects(&Vec::from_iter(
+            expired_holds.map(|(object, _)| &object.name),
+        ))
     }
 
     pub fn list_file_names(&self) -> BTreeSet<&String> {

@@ -26,6 +26,7 @@ pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
 };
+pub use gc::{Collection, Collector};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use history_pin::HistoryPin;
 pub use holds::{HoldCache, release_holds};

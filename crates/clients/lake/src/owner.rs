@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_types::ShardId;
+use parking_lot::Mutex;
 
 use crate::files::get_manifest_name;
 use crate::manifest::DroppedFile;
@@ -20,7 +21,7 @@ pub fn create_manifest(bucket: &Bucket, manifest: &Manifest) -> Result<(), LakeE
 pub struct ShardOwner {
     /// Always at a manifest of this owner's generation.
     pub(crate) published: ManifestWatcher,
-    pub(crate) holds: HoldCache,
+    pub(crate) holds: Arc<Mutex<HoldCache>>,
 }
 
 impl ShardOwner {
@@ -48,7 +49,7 @@ impl ShardOwner {
         Ok(
             swap_manifest(watcher, manifest)?.map(|published| ShardOwner {
                 published,
-                holds: HoldCache::default(),
+                holds: Arc::default(),
             }),
         )
     }
@@ -69,7 +70,7 @@ impl ShardOwner {
     }
 
     /// Replaces the manifest. The `owner`, `generation` and `gc` of `manifest` are ignored. Files
-    /// that it no longer names are queued for [`ShardOwner::collect_garbage`], and must not be
+    /// that it no longer names are queued for a [`crate::Collector`], and must not be
     /// named again after a successful call.
     ///
     /// After [`LakeError::Bucket`] the manifest may have been published. The caller can try again

@@ -153,6 +153,8 @@ pub struct ShardStatus {
     pub unpublished_bytes: u64,
     /// Changes have been waiting for the object store for several seconds, without progress.
     pub is_publication_stalled: bool,
+    /// The node has applied no WAL for several seconds, although another follower is ahead.
+    pub is_ingest_stalled: bool,
     /// It is the same for all shards of the node.
     pub is_disk_full: bool,
     /// Since it loaded the shard, the node has cached as much of it as it has space for.

@@ -274,6 +274,7 @@ fn get_status(shard: &Shard) -> ShardStatus {
         parquet_image_count: images.count() as u64 - page_image_count,
         unpublished_bytes,
         is_publication_stalled: shard.is_publication_stalled(Instant::now()),
+        is_ingest_stalled: shard.is_ingest_stalled(Instant::now()),
         is_warm: shard.is_warm(),
         cache: CacheStatus {
             byte_count: shard.context.caches.files.get_byte_count(),

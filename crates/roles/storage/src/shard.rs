@@ -76,6 +76,8 @@ pub(crate) struct Shard {
     peer_lsn: AtomicU64,
     /// The applied LSN has reached `peer_lsn` at least once.
     has_caught_up: AtomicBool,
+    /// The applied LSN, and since when it has not advanced although another follower is ahead.
+    ingest_stall: Mutex<Option<(Lsn, Instant)>>,
     is_warm: AtomicBool,
     is_closed: AtomicBool,
 }
@@ -103,6 +105,7 @@ impl Shard {
             heats: Mutex::default(),
             peer_lsn: AtomicU64::new(0),
             has_caught_up: AtomicBool::new(false),
+            ingest_stall: Mutex::default(),
             is_warm: AtomicBool::new(false),
             is_closed: AtomicBool::new(false),
         })
@@ -188,10 +191,19 @@ impl Shard {
 
     /// `peer_lsn` is `None` if no other follower reports.
     pub(crate) fn set_peer_lsn(&self, peer_lsn: Option<Lsn>) {
-        if peer_lsn.is_some_and(|lsn| lsn <= self.get_applied_lsn()) {
+        let applied_lsn = self.get_applied_lsn();
+        if peer_lsn.is_some_and(|lsn| lsn <= applied_lsn) {
             self.has_caught_up.store(true, Ordering::Relaxed);
         }
         (self.peer_lsn).store(peer_lsn.unwrap_or_default().0, Ordering::Relaxed);
+        let mut stall = self.ingest_stall.lock();
+        let current_stall = stall.filter(|&(lsn, _)| lsn == applied_lsn);
+        *stall = (peer_lsn > Some(applied_lsn))
+            .then(|| current_stall.unwrap_or((applied_lsn, Instant::now())));
+    }
+
+    pub(crate) fn is_ingest_stalled(&self, now: Instant) -> bool {
+        (self.ingest_stall.lock()).is_some_and(|(_, start_time)| now - start_time >= STALL_DURATION)
     }
 
     /// Returns whether another follower should serve a read that needs the log through `min_lsn`:

@@ -102,6 +102,11 @@ fn assess_health(state: &NodeState) -> (Health, Option<String>) {
                 status.shard
             ))
         }
+        NodeState::Shards(shards)
+            if let Some(status) = shards.iter().find(|shard| shard.is_ingest_stalled) =>
+        {
+            Some(format!("shard {} does not follow the log", status.shard))
+        }
         _ if is_disk_full(state) => Some("the data disk is full".to_owned()),
         NodeState::Server(server) => server.problem.clone(),
         NodeState::Log(log) if log.corrupt_segment_count > 0 => Some(format!(

@@ -16,9 +16,22 @@ fn get_time(seconds: u64) -> SystemTime {
 
 /// Returns the number of deleted files, the horizon and the history floor.
 fn collect_garbage(owner: &mut ShardOwner, seconds: u64) -> (usize, u64, u64) {
-    let deleted_count = owner
-        .collect_garbage(RETENTION, get_time(seconds), Lsn::MAX)
+    collect_garbage_below(owner, seconds, Lsn::MAX)
+}
+
+fn collect_garbage_below(
+    owner: &mut ShardOwner,
+    seconds: u64,
+    max_horizon: Lsn,
+) -> (usize, u64, u64) {
+    let now = get_time(seconds);
+    owner.publish_horizon(RETENTION, now, max_horizon).unwrap();
+    let collection = owner
+        .create_collector()
+        .delete_expired_files(RETENTION, now)
         .unwrap();
+    owner.finish_collection(&collection).unwrap();
+    let deleted_count = collection.deleted_names.len();
     let gc = &owner.get_manifest().gc;
     (deleted_count, gc.horizon.0, gc.history_floor.0)
 }
@@ -76,7 +89,7 @@ fn horizon_waits_for_the_slowest_shard() {
     let mut owner = fixture.acquire_shard("first");
     publish_new_file(&mut owner, 300);
     for (seconds, max_horizon, expected_lsn) in [(0, 150, 100), (10, 150, 150), (11, 400, 300)] {
-        (owner.collect_garbage(RETENTION, get_time(seconds), Lsn(max_horizon))).unwrap();
+        collect_garbage_below(&mut owner, seconds, Lsn(max_horizon));
         assert_eq!(owner.get_manifest().gc.history_floor, Lsn(expected_lsn));
     }
 }
@@ -99,8 +112,18 @@ fn hold_keeps_its_files_and_no_history() {
     assert_eq!(collect_garbage(&mut owner, 11), (1, 400, 400));
     assert!(fixture.contains_object(&files[0]));
     release_holds(&fixture.bucket, shard_map, "snapshot").unwrap();
+    // A delayed attempt of the first creation arrives.
+    let pin = HistoryPin::acquire(&fixture.bucket, shard_map, "test").unwrap();
+    let file_names = [(SHARD, [files[0].name.clone()].into())].into();
+    assert!(pin.create_holds("snapshot", file_names).is_err());
+    drop(pin);
     assert_eq!(collect_garbage(&mut owner, 12), (1, 400, 400));
     assert!(!fixture.contains_object(&files[0]));
+
+    publish_new_file(&mut owner, 500);
+    collect_garbage(&mut owner, 13);
+    collect_garbage(&mut owner, get_time(0).elapsed().unwrap().as_secs() + 7200);
+    assert_eq!(fixture.bucket.list_objects("holds").unwrap(), []);
 }
 
 #[test]

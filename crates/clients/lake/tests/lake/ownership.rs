@@ -105,8 +105,8 @@ fn only_unpublished_files_of_fenced_generations_are_swept() {
     let owner = fixture.acquire_shard("second");
     let orphan = upload_chunk(&former_owner.create_uploader(), vec![1]);
     let new_file = upload_chunk(&owner.create_uploader(), vec![1]);
-    assert_eq!(former_owner.sweep_orphans().unwrap(), 0);
-    assert_eq!(owner.sweep_orphans().unwrap(), 1);
+    assert_eq!(former_owner.create_collector().sweep_orphans().unwrap(), 0);
+    assert_eq!(owner.create_collector().sweep_orphans().unwrap(), 1);
     let files = [dropped_file, live_file, orphan, new_file];
     assert_eq!(
         files.map(|file| fixture.contains_object(&file)),

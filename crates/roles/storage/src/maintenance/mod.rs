@@ -9,6 +9,7 @@ mod jobs;
 mod owner;
 mod policy;
 mod scheduler;
+mod stall;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -25,18 +26,20 @@ pub(crate) use flush::build_tables;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;
 pub(crate) use scheduler::{MaintenanceTask, PeerManifests, run_maintenance, watch_peers};
+use stall::StallTimer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The manifest is read this often even if no other node reports a newer one.
 const MAX_READ_INTERVAL: Duration = Duration::from_secs(60);
 /// An owner that answers requests is replaced after `flush_interval` and this many takeover delays.
 const STALL_DELAY_FACTOR: u32 = 10;
-const MAX_DELAY_DOUBLING_COUNT: u64 = 5;
 
 /// What a maintainer needs from its node, besides the object store.
 pub(crate) trait Environment {
     fn get_time(&self) -> SystemTime;
     fn submit_job(&self, job: Job);
+    /// Runs `job`, which mostly waits for the object store, without delaying other jobs.
+    fn submit_collection(&self, job: Job);
     fn is_node_reachable(&self, node_name: &str) -> bool;
     /// Returns false if a manifest after `sequence_number` may exist: another node reports one, or
     /// `owner` does not report at all.
@@ -79,18 +82,6 @@ impl Timer {
     }
 }
 
-/// What a follower has seen of the owner's progress.
-struct Progress {
-    covered_lsn: Lsn,
-    generation: Generation,
-    /// The generation in which `covered_lsn` was first seen.
-    first_generation: Generation,
-    /// When the covered LSN or the generation last changed.
-    change_time: SystemTime,
-    /// Since when work has been waiting, without such a change.
-    wait_start_time: Option<SystemTime>,
-}
-
 pub(crate) struct Maintainer {
     shard: Arc<Shard>,
     watcher: ManifestWatcher,
@@ -99,7 +90,12 @@ pub(crate) struct Maintainer {
     owner: Option<Owner>,
     /// The shard's preferred follower takes the shard once after it starts, to spread the work.
     should_claim: bool,
-    progress: Option<Progress>,
+    /// A later generation with this node's name belongs to another process.
+    max_own_generation: Generation,
+    flush_stall: StallTimer,
+    image_stall: StallTimer,
+    /// The covered LSN and the generation, and when they were first seen.
+    last_change: Option<((Lsn, Generation), SystemTime)>,
 }
 
 impl Maintainer {
@@ -109,13 +105,16 @@ impl Maintainer {
         is_preferred: bool,
     ) -> Maintainer {
         Maintainer {
+            max_own_generation: watcher.get_manifest().generation,
             shard,
             watcher,
             poll_timer: Timer::new(POLL_INTERVAL),
             read_timer: Timer::new(MAX_READ_INTERVAL),
             owner: None,
             should_claim: is_preferred,
-            progress: None,
+            flush_stall: StallTimer::default(),
+            image_stall: StallTimer::default(),
+            last_change: None,
         }
     }
 
@@ -172,7 +171,7 @@ impl Maintainer {
             return Ok(());
         };
         let result = owner.run_step(&self.shard, environment);
-        if result.is_err() {
+        if result.is_err() || owner.needs_new_generation(environment.get_time()) {
             // Unless another node took the shard, the next poll starts a new generation, which
             // fences this one's delayed requests and lets its unpublished files be swept.
             self.owner = None;
@@ -185,6 +184,7 @@ impl Maintainer {
         let (owner_name, sequence_number) = self.get_known_version();
         if is_read_due
             || self.should_claim
+            || (self.owner.is_none() && owner_name == self.shard.context.node_name)
             || !environment.is_manifest_confirmed(owner_name, sequence_number)
         {
             self.watcher.poll_manifest()?;
@@ -204,9 +204,11 @@ impl Maintainer {
             adopt_manifest(&self.shard, &manifest)?;
         }
         let should_take_over = self.should_claim
-            || manifest.owner == *node_name
+            || (manifest.owner == *node_name && manifest.generation <= self.max_own_generation)
             || self.has_owner_failed(&manifest, environment);
         if should_take_over {
+            // The write can land even if it fails.
+            self.max_own_generation = manifest.generation.next();
             let Some(ownership) = ShardOwner::take_over(&self.watcher, node_name)? else {
                 self.read_timer.last_time = None;
                 return Ok(());
@@ -214,6 +216,8 @@ impl Maintainer {
             let generation = ownership.get_manifest().generation;
             tracing::info!(%shard, %generation, previous_owner = manifest.owner, "took the shard");
             self.should_claim = false;
+            self.flush_stall.record_takeover();
+            self.image_stall.record_takeover();
             self.owner = Some(Owner::new(&self.shard, ownership)?);
         }
         Ok(())
@@ -224,53 +228,42 @@ impl Maintainer {
     fn has_owner_failed(&mut self, manifest: &Manifest, environment: &dyn Environment) -> bool {
         let now = environment.get_time();
         let has_frozen_layers = !self.shard.view.read().frozen_layers.is_empty();
-        let has_work = has_frozen_layers || self.has_image_work();
-        let progress = update_progress(&mut self.progress, manifest, now);
-        progress.wait_start_time = has_work.then(|| progress.wait_start_time.unwrap_or(now));
-        let measure_since = |time| now.duration_since(time).unwrap_or_default();
-        let wait_duration = progress.wait_start_time.map(measure_since);
+        let has_image_work = self.has_image_work();
+        let (owner, covered_lsn) = (&manifest.owner, manifest.covered_lsn);
+        let has_work = has_frozen_layers || has_image_work;
+        let flush_wait = (self.flush_stall).measure_wait(covered_lsn.0, owner, has_work, now);
+        let newest_images = manifest.images.values().filter_map(|images| images.last());
+        let image_marker = newest_images.fold(0, |sum, image| image.lsn.0.wrapping_add(sum));
+        let image_wait = (self.image_stall).measure_wait(image_marker, owner, has_image_work, now);
+        let version = (covered_lsn, manifest.generation);
+        self.last_change.take_if(|change| change.0 != version);
+        let change_time = self.last_change.get_or_insert((version, now)).1;
 
-        // The delay doubles with each takeover that covered nothing, so that slow uploads finish.
-        let context = &self.shard.context;
-        let takeover_count = manifest.generation.0 - progress.first_generation.0;
-        let doubling_count = takeover_count
-            .saturating_sub(1)
-            .min(MAX_DELAY_DOUBLING_COUNT);
-        let delay = context.settings.takeover_delay * (1 << doubling_count);
-        let stall_delay = context.settings.flush_interval + delay * STALL_DELAY_FACTOR;
+        let (context, settings) = (&self.shard.context, &self.shard.context.settings);
+        let delay = self.flush_stall.scale_delay(settings.takeover_delay);
+        let get_stall_delay = |timer: &StallTimer| {
+            let delay = timer.scale_delay(settings.takeover_delay) * STALL_DELAY_FACTOR;
+            Some(settings.flush_interval + delay)
+        };
         let gc = &manifest.gc;
-        let has_garbage =
-            gc.history_floor < manifest.covered_lsn || gc.get_dropped_file_count() > 0;
-        let is_work_overdue = wait_duration >= Some(delay)
-            || (has_garbage && measure_since(progress.change_time) >= context.retention + delay);
-        (has_frozen_layers && wait_duration >= Some(stall_delay))
-            || (is_work_overdue && !environment.is_node_reachable(&manifest.owner))
+        let has_garbage = gc.history_floor < covered_lsn || gc.get_dropped_file_count() > 0;
+        let idle_duration = now.duration_since(change_time).unwrap_or_default();
+        let is_work_overdue = flush_wait >= Some(delay)
+            || (has_garbage && idle_duration >= context.retention + delay);
+        (has_frozen_layers && flush_wait >= get_stall_delay(&self.flush_stall))
+            || image_wait >= get_stall_delay(&self.image_stall)
+            || (is_work_overdue && !self.is_owner_reachable(owner, environment))
+    }
+
+    /// Another process with this node's name sends no reports to this one.
+    fn is_owner_reachable(&self, owner: &str, environment: &dyn Environment) -> bool {
+        owner != self.shard.context.node_name && environment.is_node_reachable(owner)
     }
 
     fn has_image_work(&self) -> bool {
         let requested_lsn = self.shard.flush_targets.lock().imaged_lsn;
         !is_imaged_through(&self.shard.get_version().catalog, requested_lsn)
     }
-}
-
-fn update_progress<'a>(
-    progress: &'a mut Option<Progress>,
-    manifest: &Manifest,
-    now: SystemTime,
-) -> &'a mut Progress {
-    let previous = progress
-        .take()
-        .filter(|old| old.covered_lsn == manifest.covered_lsn);
-    progress.insert(match previous {
-        Some(previous) if previous.generation == manifest.generation => previous,
-        _ => Progress {
-            covered_lsn: manifest.covered_lsn,
-            generation: manifest.generation,
-            first_generation: previous.map_or(manifest.generation, |old| old.first_generation),
-            change_time: now,
-            wait_start_time: None,
-        },
-    })
 }
 
 /// Caches the new files of `manifest`, and then switches reads to it. So a stripe that is on the

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender};
-use lakeshared_lake::{LakeError, Manifest, ShardOwner};
+use lakeshared_lake::{Collection, LakeError, Manifest, ShardOwner};
 use lakeshared_pgstate::SystemState;
-use lakeshared_types::{Lsn, StripeId};
+use lakeshared_types::{Lsn, ShardId, StripeId};
 
 use super::flush::flush_layers;
 use super::history::remove_expired_history;
@@ -54,6 +54,10 @@ pub(super) struct Owner {
     settled_manifest: Option<Arc<Manifest>>,
     /// Every shard has covered this LSN.
     min_covered_lsn: Lsn,
+    /// Receives the result of the running collection.
+    collection: Option<Receiver<Result<Collection, LakeError>>>,
+    /// When a job of this generation first failed.
+    job_failure_time: Option<SystemTime>,
     gc_timer: Timer,
     sweep_timer: Timer,
 }
@@ -73,6 +77,8 @@ impl Owner {
             installed_manifest: None,
             settled_manifest: None,
             min_covered_lsn: Lsn::INVALID,
+            collection: None,
+            job_failure_time: None,
             gc_timer: Timer::new(gc_interval.clamp(MIN_GC_INTERVAL, MAX_GC_INTERVAL)),
             sweep_timer: Timer::new(SWEEP_INTERVAL),
         })
@@ -89,6 +95,7 @@ impl Owner {
     pub(super) fn has_work(&self, shard: &Shard, now: SystemTime) -> bool {
         self.gc_timer.is_due(now)
             || !self.results.1.is_empty()
+            || self.collection.iter().any(|receiver| !receiver.is_empty())
             || shard.flush_targets.lock().imaged_lsn != self.requested_image_lsn
             || !shard.view.read().frozen_layers.is_empty()
     }
@@ -121,10 +128,20 @@ impl Owner {
                 && self.merge_retry_time < now;
             self.settled_manifest = is_idle.then_some(old_manifest);
         }
-        if is_gc_due {
-            self.collect_garbage(shard, environment.get_time())?;
+        if let Some(receiver) = self.collection.take_if(|receiver| !receiver.is_empty()) {
+            let finish = |collection| self.ownership.finish_collection(&collection);
+            report_gc_failure(shard.id, receiver.recv()?.and_then(finish));
         }
-        Ok(())
+        if is_gc_due {
+            report_gc_failure(shard.id, self.start_collection(shard, environment));
+        }
+        self.install_manifest(shard)
+    }
+
+    /// Only a later generation sweeps the files that a failed job has uploaded.
+    pub(super) fn needs_new_generation(&self, now: SystemTime) -> bool {
+        self.job_count == 0
+            && (self.job_failure_time).is_some_and(|time| time + SWEEP_INTERVAL <= now)
     }
 
     fn is_current(&self, manifest: &Option<Arc<Manifest>>) -> bool {
@@ -171,19 +188,31 @@ impl Owner {
         Ok(())
     }
 
-    /// A failure, such as a corrupt pin, delays only garbage collection. Any publication that it
-    /// leaves in doubt changes nothing but the manifest's GC state.
-    fn collect_garbage(&mut self, shard: &Shard, now: SystemTime) -> anyhow::Result<()> {
-        let mut result = self.refresh_min_covered_lsn(shard, now).and_then(|()| {
-            (self.ownership).collect_garbage(shard.context.retention, now, self.min_covered_lsn)
-        });
-        if result.is_ok() && self.sweep_timer.check_due(now) {
-            result = self.ownership.sweep_orphans();
+    /// The listings and deletions run on another thread, so their failures delay no publication.
+    fn start_collection(
+        &mut self,
+        shard: &Shard,
+        environment: &dyn Environment,
+    ) -> Result<(), LakeError> {
+        let (retention, now) = (shard.context.retention, environment.get_time());
+        self.refresh_min_covered_lsn(shard, now)?;
+        (self.ownership).publish_horizon(retention, now, self.min_covered_lsn)?;
+        if self.collection.is_some() {
+            return Ok(());
         }
-        if let Err(error) = result {
-            tracing::warn!(shard = %shard.id, %error, "garbage collection failed");
-        }
-        self.install_manifest(shard)
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        let (collector, shard) = (self.ownership.create_collector(), shard.id);
+        let is_sweep_due = self.sweep_timer.check_due(now);
+        self.collection = Some(receiver);
+        environment.submit_collection(Box::new(move || {
+            let result = collector.delete_expired_files(retention, now);
+            if is_sweep_due {
+                report_gc_failure(shard, collector.sweep_orphans().map(drop));
+            }
+            // If the generation has ended, the next owner repeats the deletions.
+            let _ = sender.send(result);
+        }));
+        Ok(())
     }
 
     /// Reads the other manifests only when the horizon has to, about once in each retention period.
@@ -234,6 +263,7 @@ impl Owner {
             }
             Ok(JobOutput::MergedFile(entry, summary)) => catalog.add_log_file(entry, summary),
             Err(error) => {
+                self.job_failure_time.get_or_insert(now);
                 let shard = catalog.manifest.shard;
                 tracing::error!(%shard, "a background job failed: {error:#}");
             }
@@ -288,5 +318,13 @@ impl Owner {
                 let _ = results.send((task, result));
             }));
         }
+    }
+}
+
+/// A failure, such as a corrupt pin, delays only garbage collection. Any publication that it leaves
+/// in doubt changes nothing but the manifest's GC state.
+fn report_gc_failure(shard: ShardId, result: Result<(), LakeError>) {
+    if let Err(error) = result {
+        tracing::warn!(%shard, %error, "garbage collection failed");
     }
 }

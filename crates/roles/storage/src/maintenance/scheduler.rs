@@ -7,6 +7,7 @@ use crossbeam_channel::{Receiver, Sender};
 use lakeshared_config::Role;
 use lakeshared_storage_client::ProgressMonitor;
 use lakeshared_types::ShardId;
+use tokio::runtime::Handle;
 
 use super::{Environment, Maintainer};
 use crate::node::Node;
@@ -17,6 +18,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A step mostly waits for the object store.
 const MAX_THREAD_COUNT: usize = 12;
+const MAX_COLLECTOR_THREAD_COUNT: usize = 4;
 
 /// Each node that reports a shard, with the sequence number of its newest manifest.
 pub(crate) type PeerManifests = foldhash::HashMap<ShardId, Vec<(String, u64)>>;
@@ -36,7 +38,7 @@ impl MaintenanceTask {
         })
     }
 
-    fn run_step(&mut self, node: &Node) {
+    fn run_step(&mut self, node: &Node, collectors: &Handle) {
         let shard = self.maintainer.shard.id;
         // The preferred node claims the shard at start, and when the owner may have left.
         let placement = node.config.get_placement();
@@ -47,7 +49,11 @@ impl MaintenanceTask {
             self.maintainer
                 .set_preferred(self.follower_names[0] == node.context.node_name);
         }
-        if let Err(error) = self.maintainer.run_step(&NodeEnvironment { node, shard }) {
+        if let Err(error) = self.maintainer.run_step(&NodeEnvironment {
+            node,
+            shard,
+            collectors,
+        }) {
             tracing::warn!(%shard, "maintenance failed: {error:#}");
             self.retry_time = Instant::now() + RETRY_DELAY;
         }
@@ -60,10 +66,14 @@ pub(crate) fn run_maintenance(
     sender: &Sender<Box<MaintenanceTask>>,
     receiver: &Receiver<Box<MaintenanceTask>>,
 ) -> anyhow::Result<()> {
-    let pool = tokio::runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_THREAD_COUNT)
-        .thread_name("publish")
-        .build()?;
+    let start_pool = |name, thread_count| {
+        tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(thread_count)
+            .thread_name(name)
+            .build()
+    };
+    let pool = start_pool("publish", MAX_THREAD_COUNT)?;
+    let collectors = start_pool("collect", MAX_COLLECTOR_THREAD_COUNT)?;
     let mut idle_tasks = Vec::new();
     loop {
         std::thread::sleep(STEP_INTERVAL);
@@ -74,8 +84,9 @@ pub(crate) fn run_maintenance(
             task.retry_time <= now && task.maintainer.is_step_due(time)
         }) {
             let (node, sender) = (node.clone(), sender.clone());
+            let collectors = collectors.handle().clone();
             pool.spawn_blocking(move || {
-                task.run_step(&node);
+                task.run_step(&node, &collectors);
                 sender.send(task).expect("the scheduler runs forever");
             });
         }
@@ -116,6 +127,7 @@ pub(crate) fn watch_peers(node: &Node) -> ! {
 struct NodeEnvironment<'a> {
     node: &'a Node,
     shard: ShardId,
+    collectors: &'a Handle,
 }
 
 impl Environment for NodeEnvironment<'_> {
@@ -125,6 +137,10 @@ impl Environment for NodeEnvironment<'_> {
 
     fn submit_job(&self, job: Job) {
         self.node.workers.submit_job(job);
+    }
+
+    fn submit_collection(&self, job: Job) {
+        self.collectors.spawn_blocking(job);
     }
 
     fn is_node_reachable(&self, node_name: &str) -> bool {

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use lakeshared_log_client::ShardBatch;
 
+use super::store::Delivery;
 use super::*;
 use crate::context::Context;
 use crate::shard::Shard;
@@ -54,4 +55,118 @@ fn owner_has_a_flush_interval_to_cover_the_layer_of_a_follower() {
         assert!(!shard.is_publication_stalled(Instant::now() + Duration::from_mins(30)));
         assert!(shard.is_publication_stalled(Instant::now() + Duration::from_mins(61)));
     });
+}
+
+#[test]
+fn ingest_is_stalled_only_behind_a_peer_and_without_progress() {
+    run_follower(|shard, ingest_wal| {
+        let is_stalled_after =
+            |seconds| shard.is_ingest_stalled(Instant::now() + Duration::from_secs(seconds));
+        shard.set_peer_lsn(Some(shard.get_applied_lsn() + 1));
+        assert_eq!([0, 60].map(is_stalled_after), [false, true]);
+        ingest_wal();
+        shard.set_peer_lsn(Some(shard.get_applied_lsn()));
+        assert!(!is_stalled_after(60));
+    });
+}
+
+#[test]
+fn two_processes_with_one_name_do_not_alternate_as_owners() {
+    let simulation = Simulation::create(Scenario::default());
+    let mut nodes = [(); 2].map(|()| simulation.start_node(0).unwrap());
+    for index in 0..40 {
+        *simulation.time.lock() += Duration::from_millis(500);
+        (nodes[index % 2].run_maintenance(*simulation.time.lock(), true)).unwrap();
+    }
+    assert_eq!(
+        read_manifest(&simulation.bucket, SHARD)
+            .unwrap()
+            .generation
+            .0,
+        2
+    );
+}
+
+/// Starts a node that has one frozen layer, and a request to image it.
+fn start_busy_node(simulation: &Simulation, index: usize) -> SimulatedNode {
+    let (mut node, mut workload) = (
+        simulation.start_node(index).unwrap(),
+        simulation.workload.lock(),
+    );
+    while workload.boundaries.len() < 100 {
+        workload.append_random_operation();
+    }
+    node.ingest_wal(&workload, workload.get_end_lsn());
+    node.shard.freeze_open_layer();
+    node.shard.flush_targets.lock().imaged_lsn = workload.get_end_lsn();
+    node
+}
+
+fn advance_time(simulation: &Simulation) -> SystemTime {
+    *simulation.time.lock() += Duration::from_secs(1);
+    *simulation.time.lock()
+}
+
+/// Fails the write that follows `skipped_count` others.
+fn schedule_outage(simulation: &Simulation, skipped_count: usize, delivery: Delivery) {
+    let mut plan = simulation.store.plan.lock();
+    plan.scripted_fault = Some((plan.write_count + skipped_count, Fault::Outage(delivery)));
+}
+
+#[test]
+fn reachable_owner_that_publishes_no_layer_or_no_image_is_replaced() {
+    for can_flush in [false, true] {
+        let simulation = Simulation::create(Scenario::default());
+        let [mut owner, mut follower] = [0, 1].map(|index| start_busy_node(&simulation, index));
+        let is_replaced = (0..SETTLING_ROUND_COUNT).any(|_| {
+            let time = advance_time(&simulation);
+            if !can_flush {
+                // The first write starts a new generation.
+                schedule_outage(&simulation, 1, Delivery::Lost);
+            }
+            assert_eq!(owner.run_maintenance(time, true).is_ok(), can_flush);
+            follower.run_maintenance(time, true).unwrap();
+            read_manifest(&simulation.bucket, SHARD).unwrap().owner == "storage-1"
+        });
+        assert!(is_replaced, "can_flush is {can_flush}");
+    }
+}
+
+#[test]
+fn files_of_a_failed_job_are_deleted() {
+    let simulation = Simulation::create(Scenario::default());
+    let mut node = start_busy_node(&simulation, 0);
+    for round_index in 0..2 * SETTLING_ROUND_COUNT {
+        node.run_maintenance(advance_time(&simulation), true)
+            .unwrap();
+        if round_index == 0 {
+            schedule_outage(&simulation, 0, Delivery::Immediate);
+        }
+        node.jobs.drain(..).for_each(|job| job());
+        node.run_collections();
+    }
+    simulation.check_manifest().unwrap();
+    simulation
+        .check_only_images_remain(node.shard.get_applied_lsn())
+        .unwrap();
+}
+
+#[test]
+fn unfinished_collection_delays_no_publication() {
+    let simulation = Simulation::create(Scenario::default());
+    let (mut node, mut workload) = (
+        simulation.start_node(0).unwrap(),
+        simulation.workload.lock(),
+    );
+    for _ in 0..20 {
+        (0..20).for_each(|_| workload.append_random_operation());
+        node.ingest_wal(&workload, workload.get_end_lsn());
+        node.shard.freeze_open_layer();
+        node.run_maintenance(advance_time(&simulation), true)
+            .unwrap();
+        let manifest = read_manifest(&simulation.bucket, SHARD).unwrap();
+        assert_eq!(manifest.covered_lsn, workload.get_end_lsn());
+    }
+    let trace = &simulation.store.plan.lock().trace;
+    assert!(!trace.iter().any(|request| request.starts_with("delete")));
 }

@@ -207,7 +207,10 @@ impl Simulation {
             72..85 if !node.jobs.is_empty() => {
                 node.jobs.remove(self.choose_index(node.jobs.len()))()
             }
-            _ => self.check_random_read(node)?,
+            _ => {
+                node.run_collections();
+                self.check_random_read(node)?
+            }
         }
         Ok(())
     }
@@ -321,6 +324,7 @@ impl Simulation {
             *self.time.lock() += Duration::from_secs(1);
             node.run_maintenance(*self.time.lock(), false)?;
             node.jobs.drain(..).for_each(|job| job());
+            node.run_collections();
             self.check_manifest()?;
             if self.check_only_images_remain(end_lsn).is_ok() {
                 break;

@@ -24,6 +24,7 @@ pub(super) struct SimulatedNode {
     pub(super) shard: Arc<Shard>,
     /// Submitted jobs that have not run yet.
     pub(super) jobs: Vec<Job>,
+    collections: Vec<Job>,
     pub(super) directory: TempDir,
     /// Whether the other nodes report that no newer manifest exists.
     pub(super) is_manifest_confirmed: bool,
@@ -36,6 +37,7 @@ struct SimulatedEnvironment {
     is_peer_reachable: bool,
     is_manifest_confirmed: bool,
     jobs: RefCell<Vec<Job>>,
+    collections: RefCell<Vec<Job>>,
 }
 
 impl Environment for SimulatedEnvironment {
@@ -45,6 +47,10 @@ impl Environment for SimulatedEnvironment {
 
     fn submit_job(&self, job: Job) {
         self.jobs.borrow_mut().push(job);
+    }
+
+    fn submit_collection(&self, job: Job) {
+        self.collections.borrow_mut().push(job);
     }
 
     fn is_node_reachable(&self, _: &str) -> bool {
@@ -80,6 +86,7 @@ impl SimulatedNode {
             maintainer: Maintainer::new(shard.clone(), watcher, index == 0),
             shard,
             jobs: Vec::new(),
+            collections: Vec::new(),
             directory,
             is_manifest_confirmed: false,
             has_crashed,
@@ -107,9 +114,16 @@ impl SimulatedNode {
             is_peer_reachable,
             is_manifest_confirmed: self.is_manifest_confirmed,
             jobs: RefCell::default(),
+            collections: RefCell::default(),
         };
         let result = self.maintainer.run_step(&environment);
         self.jobs.extend(environment.jobs.into_inner());
+        self.collections
+            .extend(environment.collections.into_inner());
         result
+    }
+
+    pub(super) fn run_collections(&mut self) {
+        self.collections.drain(..).for_each(|job| job());
     }
 }

@@ -1,5 +1,6 @@
 //! What a node does with the cluster's record: check it at start, then follow its placement.
 
+use std::cell::Cell;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -46,11 +47,15 @@ pub fn join_cluster(config: &ClusterConfig) -> anyhow::Result<()> {
 }
 
 fn start_placement_polling(config: &ClusterConfig) -> anyhow::Result<Bucket> {
-    let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
+    let bucket = Bucket::connect(&config.object_store)?;
+    // Later tries have the default policy, whose timeouts grow long enough for a slow store.
+    let policy = Cell::new(RetryPolicy {
         total_timeout: ATTEMPT_TIMEOUT,
         ..RetryPolicy::default()
     });
-    let record = retry_while_unavailable(|| ClusterRecord::read(&bucket, config))?;
+    let record = retry_while_unavailable(|| {
+        ClusterRecord::read(&bucket.with_retry_policy(policy.take()), config)
+    })?;
     config.set_placement(record.value.placement);
     let (thread_bucket, config) = (bucket.clone(), config.clone());
     spawn_without_signals("placement", move || {
