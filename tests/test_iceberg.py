@@ -9,7 +9,7 @@ import pytest
 from pyarrow.parquet import ParquetFile
 from pyiceberg.table import StaticTable
 
-from harness.cluster import run_program, wait_until
+from harness.cluster import parse_lsn, run_program, wait_until
 from harness.iceberg import find_table, open_table
 from harness.store_proxy import record_store_requests
 from harness.transfers import create_accounts, run_load
@@ -151,6 +151,52 @@ def test_value_outside_the_iceberg_type_is_an_error(cluster, name, value):
     publish_and_compare(cluster, table, f"--text-column={name}", columns=f"{name}::text")
 
 
+def test_added_default_outside_the_iceberg_type_is_an_error(cluster):
+    cluster.query(
+        """CREATE TABLE rates AS SELECT 1 AS id;
+        ALTER TABLE rates ADD valid_until date NOT NULL DEFAULT 'infinity'"""
+    )
+    cluster.flush(image_all_stripes=True)
+    with pytest.raises(RuntimeError, match='column "valid_until" holds'):
+        cluster.run_admin_command("iceberg", "publish", "rates")
+
+
+def test_field_ids_keep_their_columns_when_a_table_is_recreated(cluster):
+    cluster.query(
+        """CREATE TABLE loans AS SELECT id, 0 AS code, 1000 + id AS balance, id AS days_late
+        FROM generate_series(1, 100) id"""
+    )
+    publish_and_compare(cluster, "loans")
+    cluster.query(
+        """CREATE TABLE copied AS SELECT id, balance, days_late, 5 AS fee FROM loans;
+        DROP TABLE loans; ALTER TABLE copied RENAME TO loans"""
+    )
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "loans") == (0, 100)
+    cluster.query("ALTER TABLE loans RENAME days_late TO delay")
+    publish_and_compare(cluster, "loans")
+    table = open_table(cluster, "loans")
+    assert [field.field_id for field in table.schema().fields] == [1, 3, 4, 5]
+    for snapshot in table.snapshots():
+        rows = table.scan(snapshot_id=snapshot.snapshot_id, row_filter="delay > 90").to_arrow()
+        assert rows.num_rows == 10
+    cluster.run_admin_command("iceberg", "expire", "public.loans", "--keep=0")
+    assert publish_and_compare(cluster, "loans") == (100, 0)
+
+
+def test_snapshot_of_an_earlier_lsn_does_not_become_current(cluster):
+    cluster.query("CREATE TABLE ordered AS SELECT 1 AS id")
+    [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+    cluster.query("INSERT INTO ordered VALUES (2)")
+    cluster.run_admin_command("iceberg", "publish", "ordered")
+    cluster.run_admin_command("iceberg", "publish", "ordered", f"--lsn={lsn}")
+    table = open_table(cluster, "ordered")
+    assert table.scan().to_arrow().num_rows == 2
+    assert table.scan(snapshot_id=table.snapshots()[0].snapshot_id).to_arrow().num_rows == 1
+    cluster.run_admin_command("iceberg", "expire", "public.ordered", "--keep=1")
+    assert open_table(cluster, "ordered").scan().to_arrow().num_rows == 2
+
+
 def test_excluded_column_is_in_no_file_of_the_snapshot(cluster):
     cluster.query(
         """CREATE TABLE parties (id int); CREATE TABLE people (ssn text) INHERITS (parties);
@@ -266,7 +312,9 @@ def test_tables_share_one_lsn_under_concurrent_writes(cluster):
             for result in [executor.submit(cluster.run_admin_command, *arguments) for _ in "abc"]:
                 result.result()
     table = open_table(cluster, "account")
-    assert [snapshot.sequence_number for snapshot in table.snapshots()] == [1, 2, 3, 4]
+    assert sorted(snapshot.sequence_number for snapshot in table.snapshots()) == [1, 2, 3, 4]
+    lsns = [parse_lsn(snapshot.summary["lakeshared.lsn"]) for snapshot in table.snapshots()]
+    assert (lsns, table.current_snapshot()) == (sorted(lsns), table.snapshots()[-1])
     for snapshot in table.snapshots():
         rows = table.scan(snapshot_id=snapshot.snapshot_id).to_arrow()
         assert (rows.num_rows, sum(rows["balance"].to_pylist())) == (40_000, 0)

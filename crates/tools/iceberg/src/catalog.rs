@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::TableName;
 use crate::column::Column;
+use crate::field_ids::FieldSource;
 use crate::location::CATALOG_DIRECTORY;
 use crate::metadata::build_metadata;
+use crate::source::SourceTable;
 
 /// An expiry cancels a publication that started this long ago.
 const MAX_PUBLICATION_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -26,7 +28,7 @@ const VERSION_HINT_NAME: &str = "version-hint.text";
 pub struct Snapshot {
     pub id: i64,
     pub lsn: Lsn,
-    /// When it was published.
+    /// When it was published, but not after a snapshot with a higher LSN.
     pub time: SystemTime,
     /// The rows that come from the cluster's Parquet images.
     pub image_row_count: u64,
@@ -41,7 +43,7 @@ pub struct Snapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableRecord {
     pub name: TableName,
-    /// Oldest first.
+    /// In LSN order. The last one is current.
     pub snapshots: Vec<Snapshot>,
     pub(crate) uuid: String,
     pub(crate) last_sequence_number: i64,
@@ -54,10 +56,16 @@ pub struct TableRecord {
     metadata_version: u64,
     /// The name of the current metadata file, without its directory and extension.
     metadata_stem: Option<String>,
+    pub(crate) field_sources: Vec<FieldSource>,
 }
 
 impl Record for TableRecord {
-    const FORMAT_VERSION: u32 = 1;
+    const FORMAT_VERSION: u32 = 2;
+
+    /// Version 1 ends before `field_sources`, and postcard encodes an empty list as 0.
+    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [encoding, &[0]].concat())
+    }
 }
 
 impl TableRecord {
@@ -73,7 +81,21 @@ impl TableRecord {
             expired_ids: Vec::new(),
             metadata_version: 0,
             metadata_stem: None,
+            field_sources: Vec::new(),
         }
+    }
+
+    /// Keeps the times in LSN order too, because clients and the expiry order snapshots by time.
+    fn insert_snapshot(&mut self, mut snapshot: Snapshot) {
+        let index = (self.snapshots).partition_point(|other| other.lsn <= snapshot.lsn);
+        if let Some(next) = self.snapshots.get(index) {
+            snapshot.time = next.time - Duration::from_millis(1);
+        }
+        if let Some(parent) = self.snapshots[..index].last() {
+            snapshot.time = snapshot.time.max(parent.time);
+            snapshot.parent_id = Some(parent.id);
+        }
+        self.snapshots.insert(index, snapshot);
     }
 
     /// Returns whether the snapshot was staged.
@@ -157,26 +179,31 @@ impl Warehouse {
         Ok(expired_count)
     }
 
-    /// Returns a new snapshot ID, and the ID of the schema with `columns`.
-    pub(crate) fn stage_snapshot(
-        &self,
-        name: &TableName,
-        columns: &[Column],
-    ) -> anyhow::Result<(i64, usize)> {
+    /// Gives the columns of `source` their field IDs. Returns a new snapshot ID and the schema's ID.
+    pub(crate) fn stage_snapshot(&self, source: &mut SourceTable) -> anyhow::Result<(i64, usize)> {
         let (snapshot_id, mut schema_id) = (rand::random_range(1..i64::MAX), 0);
-        self.update_table(name, |table| {
-            let known_id = table.schemas.iter().position(|schema| schema == columns);
+        let table = self.update_table(&source.name, |table| {
+            if table.snapshots.is_empty() && table.staged_snapshots.is_empty() {
+                // No file uses the earlier IDs, so a new Iceberg table begins.
+                table.uuid = TableRecord::new(&source.name).uuid;
+                table.schemas.clear();
+                table.field_sources.clear();
+            }
+            let columns = table.assign_field_ids(source.oid, &source.columns);
+            let known_id = table.schemas.iter().position(|schema| *schema == columns);
             schema_id = known_id.unwrap_or_else(|| {
-                table.schemas.push(columns.to_vec());
+                table.schemas.push(columns);
                 table.schemas.len() - 1
             });
             (table.staged_snapshots).push((snapshot_id, SystemTime::now()));
             Ok(())
         })?;
+        source.set_field_ids(&table.schemas[schema_id]);
         Ok((snapshot_id, schema_id))
     }
 
-    /// Makes a staged snapshot current. `build_snapshot` runs again after each conflict.
+    /// Adds a staged snapshot, which becomes current unless another one has a higher LSN.
+    /// `build_snapshot` runs again after each conflict.
     pub(crate) fn commit_snapshot(
         &self,
         name: &TableName,
@@ -189,7 +216,7 @@ impl Warehouse {
                 table.remove_staged_snapshot(snapshot.id),
                 "an expiry canceled the publication, which took over {MAX_PUBLICATION_DURATION:?}"
             );
-            table.snapshots.push(snapshot);
+            table.insert_snapshot(snapshot);
             Ok(())
         })?;
         self.write_version_hint(name)?;

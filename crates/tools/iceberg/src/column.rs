@@ -39,7 +39,7 @@ pub(crate) enum ColumnType {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Column {
-    /// The `attnum`, which is also the field ID in Parquet images.
+    /// The field ID. Parquet images have the `attnum`, so they are reused only if it is equal.
     pub(crate) id: i32,
     pub(crate) name: String,
     pub(crate) column_type: ColumnType,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{FileRef, LakeError, ShardReader, StripeEvent};
 use lakeshared_parquet_image::ImageReader;
+use lakeshared_pgformat::tuple::TupleHeader;
 use lakeshared_pgformat::{BlockChange, RowChange};
 use lakeshared_types::{BlockNumber, Datum, Lsn, StripeId, TableDescriptor};
 use parquet::arrow::ProjectionMask;
@@ -18,7 +19,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use crate::column::{Column, ColumnType};
 use crate::data_file::has_prescribed_type;
 
-const HIDDEN_COLUMN_NAMES: [&str; 7] = [
+const HIDDEN_COLUMN_NAMES: [&str; 8] = [
     "_ls_visible",
     "_ls_block",
     "_ls_offset",
@@ -26,6 +27,7 @@ const HIDDEN_COLUMN_NAMES: [&str; 7] = [
     "_ls_pending_deleter",
     "_ls_overflow",
     "_ls_tuple",
+    "_ls_flags",
 ];
 
 /// A block and a line pointer number.
@@ -92,8 +94,13 @@ pub(crate) fn plan_stripe(
     let events = history.events.iter();
     let events = events.take_while(|(event_lsn, _)| *event_lsn <= lsn);
     let kept_block_count = reused_image.add_changes(stripe, events.map(|(_, event)| event))?;
-    for batch in read_hidden_columns(builder)? {
-        (reused_image.add_rows(&batch?, kept_block_count))
+    let has_missing_value = |index: &usize| {
+        metadata.descriptor.columns[*index].missing_value != Datum::Null
+            && columns.iter().any(|column| column.id as usize == index + 1)
+    };
+    let added_indexes: Vec<usize> = (0..fields.len()).filter(has_missing_value).collect();
+    for batch in read_hidden_columns(builder, &added_indexes)? {
+        (reused_image.add_rows(&batch?, &added_indexes, kept_block_count))
             .with_context(|| format!("{} lacks a hidden column", reused_image.file.name))?;
     }
     if reused_image.deleted_positions.len() as u64 == reused_image.row_count {
@@ -122,12 +129,17 @@ fn is_column_current(column: &Column, image: &TableDescriptor, current: &TableDe
     }
 }
 
+/// Each batch starts with the columns of the ascending `attribute_indexes`.
 fn read_hidden_columns(
     builder: ParquetRecordBatchReaderBuilder<Bytes>,
+    attribute_indexes: &[usize],
 ) -> anyhow::Result<parquet::arrow::arrow_reader::ParquetRecordBatchReader> {
     let fields = builder.schema().fields().iter().enumerate();
     let indexes = fields.filter(|(_, field)| HIDDEN_COLUMN_NAMES.contains(&field.name().as_str()));
-    let mask = ProjectionMask::leaves(builder.parquet_schema(), indexes.map(|(index, _)| index));
+    let indexes = indexes
+        .map(|(index, _)| index)
+        .chain(attribute_indexes.iter().copied());
+    let mask = ProjectionMask::leaves(builder.parquet_schema(), indexes);
     Ok(builder.with_projection(mask).build()?)
 }
 
@@ -162,17 +174,44 @@ impl ReusedImage {
         Ok(kept_block_count)
     }
 
-    fn add_rows(&mut self, batch: &RecordBatch, kept_block_count: BlockNumber) -> Option<()> {
-        let [visible, block, offset, inserter, deleter, overflow, tuple] =
-            HIDDEN_COLUMN_NAMES.map(|name| batch.column_by_name(name));
+    /// `batch` starts with the columns of `added_indexes`, the attributes that have a missing value.
+    fn add_rows(
+        &mut self,
+        batch: &RecordBatch,
+        added_indexes: &[usize],
+        kept_block_count: BlockNumber,
+    ) -> Option<()> {
+        let [
+            visible,
+            block,
+            offset,
+            inserter,
+            deleter,
+            overflow,
+            tuple,
+            flags,
+        ] = HIDDEN_COLUMN_NAMES.map(|name| batch.column_by_name(name));
         let (visible, overflow, tuple) = (visible?.as_boolean_opt()?, overflow?, tuple?);
-        let [block, offset, inserter, deleter] = [block, offset, inserter, deleter]
+        let [block, offset, inserter, deleter, flags] = [block, offset, inserter, deleter, flags]
             .map(|column| Some(column?.as_primitive_opt::<UInt32Type>()?.values()));
         let (block, offset, inserter, deleter) = (block?, offset?, inserter?, deleter?);
+        let flags = flags?;
         for row in 0..batch.num_rows() {
             let address = (block[row], offset[row] as u16);
             let is_visible = visible.value(row) && address.0 < kept_block_count;
-            let is_inexact = deleter[row] != 0 || overflow.is_valid(row) || tuple.is_valid(row);
+            let header = TupleHeader {
+                infomask2: (flags[row] >> 16) as u16,
+                ..TupleHeader::default()
+            };
+            // Images of release 0.1.0 do not mark a missing value that Parquet cannot represent.
+            let lacks_missing_value =
+                (added_indexes.iter().zip(batch.columns())).any(|(&index, values)| {
+                    header.get_attribute_count() <= index && values.is_null(row)
+                });
+            let is_inexact = lacks_missing_value
+                || deleter[row] != 0
+                || overflow.is_valid(row)
+                || tuple.is_valid(row);
             if inserter[row] != 0 || (is_visible && is_inexact) {
                 self.tail_addresses.insert(address);
             }

@@ -7,6 +7,7 @@
 mod catalog;
 mod column;
 mod data_file;
+mod field_ids;
 mod image;
 mod location;
 mod manifest;

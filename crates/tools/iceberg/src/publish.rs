@@ -96,15 +96,15 @@ impl<'a> Publication<'a> {
         })
     }
 
-    /// Commits a snapshot of each table in turn. `report_table` receives the table's new record, and
-    /// the reasons for which whole stripes were copied.
+    /// Commits a snapshot of each table in turn. `report_table` receives the table's new record, the
+    /// snapshot's ID, and the reasons for which whole stripes were copied.
     pub fn publish_tables(
         mut self,
-        mut report_table: impl FnMut(&TableRecord, &BTreeSet<String>),
+        mut report_table: impl FnMut(&TableRecord, i64, &BTreeSet<String>),
     ) -> anyhow::Result<()> {
         let warehouse = self.source.warehouse;
-        for table in &self.tables {
-            let (snapshot_id, schema_id) = warehouse.stage_snapshot(&table.name, &table.columns)?;
+        for table in &mut self.tables {
+            let (snapshot_id, schema_id) = warehouse.stage_snapshot(table)?;
             let files = SnapshotFiles {
                 warehouse,
                 snapshot_id,
@@ -118,7 +118,7 @@ impl<'a> Publication<'a> {
             }
             let (record, reasons) =
                 result.with_context(|| format!("cannot publish {}", table.name))?;
-            report_table(&record, &reasons);
+            report_table(&record, snapshot_id, &reasons);
         }
         Ok(())
     }
@@ -179,15 +179,14 @@ impl ImageSource<'_> {
             .collect::<anyhow::Result<Vec<_>>>()?;
         (self.pin).create_holds(&build_hold_id(files.snapshot_id), contents.held_names)?;
         let record = self.warehouse.commit_snapshot(&table.name, |record| {
-            let (parent, now) = (record.snapshots.last(), SystemTime::now());
             let sequence_number = record.last_sequence_number;
             Ok(Snapshot {
                 id: files.snapshot_id,
                 lsn: self.lsn,
-                time: parent.map_or(now, |parent| parent.time.max(now)),
+                time: SystemTime::now(),
                 image_row_count,
                 tail_row_count,
-                parent_id: parent.map(|parent| parent.id),
+                parent_id: None,
                 sequence_number,
                 schema_id,
                 manifest_list_url: files.upload_manifest_list(&manifests, sequence_number)?,

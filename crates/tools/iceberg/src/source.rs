@@ -36,6 +36,7 @@ pub struct ColumnOptions {
 }
 
 pub(crate) struct SourceTable {
+    pub(crate) oid: Oid,
     pub(crate) name: TableName,
     pub(crate) columns: Vec<Column>,
     /// The SQL expressions that yield the values of `columns`.
@@ -93,6 +94,7 @@ impl SourceTable {
         };
         Ok(SourceTable {
             leaves: leaves.collect::<anyhow::Result<_>>()?,
+            oid,
             name,
             select_list: columns
                 .iter()
@@ -102,6 +104,17 @@ impl SourceTable {
             columns: columns.into_iter().map(|source| source.column).collect(),
             excluded_names,
         })
+    }
+
+    /// `schema` has the same columns.
+    pub(crate) fn set_field_ids(&mut self, schema: &[Column]) {
+        if self.columns != schema {
+            self.columns = schema.to_vec();
+            let reason = "the columns have other numbers than in earlier snapshots";
+            for leaf in &mut self.leaves {
+                leaf.copy_reason = Some(reason.to_owned());
+            }
+        }
     }
 }
 

@@ -97,8 +97,12 @@ fn publish_tables(arguments: &PublishArguments) -> anyhow::Result<()> {
         arguments.lsn,
         work_directory.path(),
     )?;
-    publication.publish_tables(|table, copy_reasons| {
-        print_table(&warehouse, table, table.snapshots.last());
+    publication.publish_tables(|table, snapshot_id, copy_reasons| {
+        let snapshot = table.snapshots.iter().find(|item| item.id == snapshot_id);
+        print_table(&warehouse, table, snapshot);
+        if snapshot != table.snapshots.last() {
+            println!("  it is not current, because another snapshot has a higher LSN");
+        }
         for reason in copy_reasons {
             println!("  rows were copied instead of reused, because {reason}");
         }
