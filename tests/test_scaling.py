@@ -1,14 +1,16 @@
 """Storage and scan nodes join and leave while clients run."""
 
+import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import get_program, wait_until
 from harness.hosts import run_deployment
 from harness.transfers import create_accounts, read_transfer_count, run_load
+from harness.writer import pause_processes
 
 SHARD_COUNT = 6
 
@@ -53,6 +55,39 @@ def test_node_that_is_not_ready_gets_no_shard(deployment):
         load.wait_for_progress()
         deployment.run_command("remove-nodes", "storage9")
     assert "storage9" not in deployment.get_node_reports()
+
+
+def test_last_running_follower_is_not_removed(deployment):
+    deployment.stop_node("storage2")
+    try:
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
+            deployment.run_command("remove-nodes", "storage1", "--load-timeout=1s")
+    finally:
+        deployment.start_node("storage2")
+    deployment.run_command("rebalance")
+
+
+def test_drain_waits_for_a_scan_node_that_does_not_answer(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    command = [get_program("lakeshared"), "remove-nodes", "scan1", "--drain-timeout=1s"]
+    with pause_processes([cluster.get_node("scan1").pid]):
+        result = subprocess.run(
+            [*command, "--config", cluster.config_path], capture_output=True, text=True, check=True
+        )
+    assert "Scans still run after --drain-timeout" in result.stderr
+
+
+def test_log_member_at_a_new_address_is_refused_until_it_has_the_log(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    old_address = cluster.get_node("log3").address
+    cluster.kill_nodes("log3", empty_disks=True)
+    new_address = f"127.0.0.1:{int(old_address.rpartition(':')[2]) + 50}"
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(old_address, new_address)
+    )
+    cluster.start_node("log3")
+    with pytest.raises(RuntimeError, match="log3 has moved"):
+        cluster.run_admin_command("set-log-members", "log1", "log2", "log3")
 
 
 def test_cancelled_change_stops_waiting(deployment):

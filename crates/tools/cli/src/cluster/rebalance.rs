@@ -3,11 +3,14 @@
 //! Each step is one conditional PUT of the cluster's record, and the cluster is fully usable after
 //! each. So an interrupted command can be repeated, and of two concurrent ones only one proceeds.
 
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use lakeshared_bucket::{Bucket, RecordUpdate, Versioned};
-use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, SHARDED_ROLES};
+use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, Role, SHARDED_ROLES};
 use lakeshared_monitor::{NodeReport, NodeState, fetch_cluster_report};
 use lakeshared_plan::ScanTableState;
 use lakeshared_types::{Lsn, ShardId};
@@ -18,6 +21,8 @@ use super::watch::POLL_INTERVAL;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Every node that can reach the object store has seen a new placement after this long.
 const PROPAGATION_TIME: Duration = POLL_INTERVAL.saturating_mul(4);
+/// A scan node that does not answer is assumed to run earlier scans for this long.
+const UNRESPONSIVE_NODE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A follower is current if it is at most this far behind the log of the previous check.
 const MAX_LAG_BYTES: u64 = 1 << 20;
 
@@ -210,7 +215,15 @@ impl Change<'_> {
                 let result = shards.iter().try_for_each(check);
                 result.with_context(|| format!("{} is not ready", report.name))
             };
-            match reports.iter().try_for_each(check_node) {
+            let result = reports.iter().try_for_each(check_node);
+            match result.and_then(|()| {
+                check_next_followers(
+                    self.config,
+                    placement,
+                    &reports,
+                    committed_lsn.unwrap_or_default(),
+                )
+            }) {
                 Err(_) if start_time.elapsed() < timeout => {}
                 result => return result.context("no shard has moved; repeat the command to go on"),
             }
@@ -225,16 +238,23 @@ impl Change<'_> {
         eprintln!("The new followers serve; waiting for earlier scans to end");
         std::thread::sleep(PROPAGATION_TIME);
         let start_time = Instant::now();
+        let mut answer_times = HashMap::new();
         loop {
             let elapsed_time = start_time.elapsed();
-            let has_earlier_scan = |report: &NodeReport| match &report.state {
-                NodeState::Scan(node) => node.queries.iter().any(|query| query.age >= elapsed_time),
-                _ => false,
-            };
-            if !fetch_cluster_report(self.config)
-                .iter()
-                .any(has_earlier_scan)
-            {
+            let mut has_earlier_scan = false;
+            for report in fetch_cluster_report(self.config) {
+                let answer_time = answer_times
+                    .entry(report.name.clone())
+                    .or_insert(start_time);
+                if let NodeState::Scan(node) = &report.state {
+                    *answer_time = Instant::now();
+                    has_earlier_scan |= node.queries.iter().any(|query| query.age >= elapsed_time);
+                } else if report.role == Role::Scan {
+                    has_earlier_scan |= answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT
+                        && !self.is_node_stopped(&report.name);
+                }
+            }
+            if !has_earlier_scan {
                 break;
             }
             if elapsed_time >= timeout {
@@ -245,6 +265,46 @@ impl Change<'_> {
         }
         self.apply_step(Placement::finish_change)
     }
+
+    /// Returns whether the node's host refuses connections, which a paused node's does not.
+    fn is_node_stopped(&self, name: &str) -> bool {
+        let nodes = self.config.list_current_nodes();
+        let node = nodes.iter().find(|node| node.name == name);
+        let address = node.and_then(|node| node.address.to_socket_addrs().ok()?.next());
+        let error =
+            address.and_then(|address| TcpStream::connect_timeout(&address, CHECK_INTERVAL).err());
+        error.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    }
+}
+
+/// Fails if the switch would leave a shard that loses a follower without one that is ready.
+fn check_next_followers(
+    config: &ClusterConfig,
+    placement: &Placement,
+    reports: &[NodeReport],
+    committed_lsn: Lsn,
+) -> anyhow::Result<()> {
+    let mut next_placement = placement.clone();
+    next_placement.switch_followers();
+    for role in SHARDED_ROLES {
+        for shard in config.shard_map.list_shards() {
+            let followers = next_placement.list_shard_followers(role, shard);
+            let previous_followers = placement.list_shard_followers(role, shard);
+            let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();
+            let is_ready = |report: &NodeReport| {
+                names.contains(&&*report.name) && check_shard(report, shard, committed_lsn).is_ok()
+            };
+            ensure!(
+                previous_followers
+                    .iter()
+                    .all(|node| followers.contains(node))
+                    || reports.iter().any(is_ready),
+                "shard {shard} would have no ready follower among {}",
+                names.join(", ")
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails with the reason if the node of `report` is not ready to serve `shard`.
