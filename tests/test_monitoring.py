@@ -2,8 +2,11 @@
 
 import json
 import re
+import socket
 import subprocess
+from contextlib import ExitStack
 from http.client import HTTPConnection
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -157,6 +160,22 @@ def test_views_show_nodes_shards_tables_and_scans(cluster, server):
             "FROM lakeshared.tables WHERE table_name = 'items'::regclass",
             [(True, ROW_COUNT, True)],
         )
+
+
+@pytest.mark.parametrize("port_name", ["metrics_address", "address"])
+def test_unauthenticated_connections_take_few_file_descriptors(cluster, port_name):
+    node = cluster.get_node("scan1")
+    host, _, port = getattr(node, port_name).rpartition(":")
+
+    def count_descriptors():
+        return len(list(Path(f"/proc/{node.pid}/fd").iterdir()))
+
+    initial_count = count_descriptors()
+    with ExitStack() as stack:
+        for _ in range(700):
+            stack.enter_context(socket.create_connection((host, int(port))))
+        assert count_descriptors() - initial_count < 480
+        fetch_metrics(node)
 
 
 def test_views_need_pg_monitor(cluster):

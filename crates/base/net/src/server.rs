@@ -1,13 +1,44 @@
 //! The accept loop.
 
+use std::collections::VecDeque;
 use std::io;
-use std::net::TcpListener;
-use std::sync::Arc;
-use std::time::Duration;
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use crate::{Connection, NetError, NodeCredentials, Service};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Each unauthenticated connection takes a thread and file descriptors, which the node needs.
+const MAX_HANDSHAKE_COUNT: usize = 128;
+/// At the limit, a new connection replaces the oldest handshake once that has taken this long.
+const CONTENDED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The start times and sockets of the handshakes in progress, oldest first.
+#[derive(Default)]
+struct Handshakes(VecDeque<(Instant, Weak<TcpStream>)>);
+
+impl Handshakes {
+    /// Waits until the count is below the limit. The handshake counts until the result is dropped.
+    fn admit_stream(&mut self, stream: &TcpStream) -> io::Result<Arc<TcpStream>> {
+        loop {
+            self.0.retain(|(_, socket)| socket.strong_count() > 0);
+            if self.0.len() < MAX_HANDSHAKE_COUNT {
+                let socket = Arc::new(stream.try_clone()?);
+                self.0.push_back((Instant::now(), Arc::downgrade(&socket)));
+                return Ok(socket);
+            }
+            let (start_time, socket) = &self.0[0];
+            if start_time.elapsed() >= CONTENDED_HANDSHAKE_TIMEOUT
+                && let Some(socket) = socket.upgrade()
+            {
+                let _ = socket.shutdown(Shutdown::Both);
+            }
+            std::thread::sleep(HANDSHAKE_POLL_INTERVAL);
+        }
+    }
+}
 
 pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
     TcpListener::bind(address).map_err(|error| {
@@ -23,14 +54,17 @@ pub fn serve_connections(
     handle_connection: impl Fn(Connection) -> Result<(), NetError> + Send + Sync + 'static,
 ) -> ! {
     let shared = Arc::new((credentials.clone(), handle_connection));
+    let mut handshakes = Handshakes::default();
     loop {
         let shared = shared.clone();
         let spawn_result = listener.accept().and_then(|(stream, peer)| {
+            let handshake = handshakes.admit_stream(&stream)?;
             std::thread::Builder::new()
                 .name(format!("{}-client", service.name))
                 .spawn(move || {
                     let (credentials, handle_connection) = &*shared;
                     let connection = Connection::accept(stream, service, credentials);
+                    drop(handshake);
                     // A client with an event loop can become idle during its handshake.
                     if matches!(connection, Err(NetError::Timeout)) {
                         return;

@@ -1,20 +1,29 @@
 //! The HTTP server on a node's `metrics_address`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
 use lakeshared_config::{NodeConfig, NodeContext};
 use lakeshared_log_client::spawn_without_signals;
 use parking_lot::Mutex;
+use tokio::task::JoinHandle;
 
 use crate::NodeReport;
 use crate::metrics::format_metrics;
 use crate::state::{LIVENESS_PATH, fetch_node_state};
+
+/// The port has no authentication, and the node needs its file descriptors.
+const MAX_CONNECTION_COUNT: usize = 128;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Monitor {
     context: NodeContext,
@@ -66,11 +75,38 @@ pub fn start_server(context: &NodeContext) -> anyhow::Result<()> {
             latest_report: Mutex::default(),
         }));
     spawn_without_signals("monitor", move || {
-        if let Err(error) = runtime.block_on(async { axum::serve(listener, router).await }) {
-            tracing::error!(%error, "the metrics server stopped");
-        }
+        runtime.block_on(serve_connections(listener, router))
     })?;
     Ok(())
+}
+
+/// Closes the oldest connection at the limit, so that idle clients cannot lock out a health check.
+async fn serve_connections(listener: tokio::net::TcpListener, router: Router) {
+    let mut tasks = VecDeque::<JoinHandle<()>>::new();
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                tracing::warn!(%error, "the metrics server cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() >= MAX_CONNECTION_COUNT
+            && let Some(oldest) = tasks.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        let service = TowerToHyperService::new(router.clone());
+        tasks.push_back(tokio::spawn(async move {
+            let server = Builder::new(TokioExecutor::new());
+            if let Err(error) = server.serve_connection(TokioIo::new(stream), service).await {
+                tracing::debug!(%error, "a metrics connection failed");
+            }
+        }));
+    }
 }
 
 async fn serve_metrics(State(monitor): State<Arc<Monitor>>) -> Response {
