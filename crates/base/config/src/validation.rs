@@ -29,6 +29,17 @@ impl ClusterConfig {
         if !(16..=32768).contains(&self.shard_map.blocks_per_stripe) {
             return Err("shard_map.blocks_per_stripe must be between 16 and 32768".to_owned());
         }
+        let (log, storage) = (&self.log, &self.storage);
+        for (key, is_zero) in [
+            ("log.lease", log.lease.is_zero()),
+            ("log.segment_bytes", log.segment_bytes == 0),
+            ("storage.flush_size_mib", storage.flush_size_mib == 0),
+            ("storage.request_timeout", storage.request_timeout.is_zero()),
+        ] {
+            if is_zero {
+                return Err(format!("{key} must be above 0"));
+            }
+        }
         validate_nodes(&self.nodes)?;
         self.object_store.validate()?;
         self.test_store.validate()
@@ -110,6 +121,16 @@ mod tests {
             ("db:3", "db", "must be HOST:PORT"),
             ("db:3", "db:0", "must be HOST:PORT"),
             ("db:3", "db:2", "writer1 and log1 both use db:2"),
+            (
+                "retention",
+                "log.lease = \"0s\"\nretention",
+                "log.lease must be above 0",
+            ),
+            (
+                "retention",
+                "storage.flush_size_mib = 0\nretention",
+                "flush_size_mib must be above 0",
+            ),
             ("[::1]", "::1", "must be HOST:PORT"),
             ("\"log\"", "\"reader\"", "must have the role log"),
             ("https://", "https://id:hidden@", "object_store.endpoint"),
