@@ -26,6 +26,9 @@ refused as outside retention only if a record at or below that LSN has a later t
 The first version of the fix read the prepare record's later fields 4 bytes early, which gave prepared
 transactions arbitrary subtransactions. `test_restore_to_an_lsn_under_load` and a unit test of `pgstate` showed it.
 
+A tester of restore also found that the target was ignored if the slowest shard had not seen the later
+commits. All times now come from shard 0, which sees every commit.
+
 ## Cost
 
 The archived changes after the checkpoint are downloaded twice.

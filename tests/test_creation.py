@@ -92,5 +92,5 @@ def test_delayed_requests_of_both_attempts_change_nothing(deployment):
 def test_verify_reports_a_missing_log_record(deployment):
     deployment.run_command("create")
     (deployment.directory / "store/objects/lakeshared/log/registry").unlink()
-    with pytest.raises(RuntimeError, match=r"found 1 problems|log/registry"):
+    with pytest.raises(RuntimeError, match="log/registry"):
         deployment.run_command("verify", "--objects-only")

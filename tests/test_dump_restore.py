@@ -1,6 +1,8 @@
 """pg_dump, pg_dumpall and pg_restore, between a cluster and stock PostgreSQL."""
 
+import os
 import subprocess
+import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -124,3 +126,20 @@ def test_parallel_dump_is_one_snapshot(cluster, dsn, stock_dsn, tmp_path, dump_o
             stop_event.set()
         transfers.result()
     assert fetch_rows(stock_dsn, TOTAL_BALANCE) == [(0,)]
+
+
+def test_dump_has_the_location_of_a_tablespace_on_a_reader_and_after_a_restart(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--readers=1")
+    with tempfile.TemporaryDirectory() as location:
+        with cluster.connect() as connection:
+            os.chown(location, Path(f"/proc/{connection.info.backend_pid}").stat().st_uid, -1)
+            connection.execute(f"CREATE TABLESPACE archive LOCATION '{location}'")
+
+        def dump_tablespaces(dsn):
+            return run_program("pg_dumpall", "--tablespaces-only", "-d", dsn)
+
+        assert f"LOCATION '{location}'" in dump_tablespaces(cluster.reader_dsn)
+        cluster.flush()
+        cluster.restart_from_empty_disks()
+        for dsn in [cluster.dsn, cluster.reader_dsn]:
+            assert f"LOCATION '{location}'" in dump_tablespaces(dsn)

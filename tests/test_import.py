@@ -128,6 +128,25 @@ def test_import_keeps_access_rules_and_md5_roles_and_detaches_subscriptions(star
                 connect(**arguments)
 
 
+def test_import_follows_a_configuration_directory_and_keeps_many_origins(start_cluster):
+    with create_data_directory() as directory:
+        (directory.path / "postgresql.auto.conf").write_text("max_replication_slots = 20")
+        directory.run_sql(
+            "postgres",
+            """SELECT pg_replication_origin_create(id::text),
+                pg_replication_origin_advance(id::text, '0/1') FROM generate_series(1, 11) id""",
+        )
+        config_directory = directory.path.parent
+        (config_directory / "postgresql.conf").write_text(f"data_directory = '{directory.path}'")
+        (config_directory / "pg_hba.conf").write_text("host all contractor all reject")
+        (directory.path / "postmaster.opts").write_text(f'postgres "-D" "{config_directory}"')
+        options = ["--store-latency-ms=0..2", "--set=max_replication_slots=20"]
+        cluster = start_cluster(*options, f"--import={directory.path}")
+    assert cluster.query("SELECT count(*) FROM pg_replication_origin_status") == [(11,)]
+    with pytest.raises(psycopg.OperationalError, match="rejects connection"):
+        psycopg.connect(cluster.dsn, user="contractor")
+
+
 def test_md5_role_logs_in_under_the_default_rules(cluster):
     cluster.query("SET password_encryption = md5; CREATE ROLE legacy LOGIN PASSWORD 'secret'")
     with psycopg.connect(cluster.dsn, user="legacy", password="secret") as connection:
@@ -188,7 +207,13 @@ def test_verify_finds_columns_that_differ_from_pages(deployment):
         result = subprocess.run(command, capture_output=True, text=True, check=True)
         assert "Copying" in result.stderr and "Uploading" in result.stderr
 
+    # Nodes connect only to nodes with the same log ID.
+    objects = deployment.directory / "store/objects/lakeshared"
+    shutil.copy(objects / "first/log/registry", objects / "second/log/registry")
     deployment.start_all_nodes()
+    with deployment.connect() as connection:
+        sql = "SELECT pg_tablespace_location(oid) FROM pg_tablespace WHERE spcname = 'other'"
+        assert connection.execute(sql).fetchall() == [(str(tablespace_path),)]
     assert "of 1 tables.\nNo problem found" in deployment.run_command("verify")
     deployment.stop_node("scan1")
     shutil.rmtree(deployment.directory / "scan1")

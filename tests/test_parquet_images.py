@@ -5,6 +5,7 @@ import uuid
 import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
+import pytest
 
 from harness.ledger import read_text_rows
 
@@ -90,3 +91,55 @@ def test_values_without_a_parquet_form_are_null_outside_and_exact_inside(cluster
 
     cluster.restart_from_empty_disks()
     assert read_both_paths(cluster, "special_values") == [expected_rows] * 2
+
+
+def test_flush_images_added_columns_and_marks_defaults_without_a_parquet_form(cluster):
+    cluster.query("CREATE TABLE rates AS SELECT 1 AS id")
+    cluster.flush(image_all_stripes=True)
+    cluster.query(
+        """ALTER TABLE rates ADD fee int DEFAULT 5, ADD day date DEFAULT '-infinity',
+            ADD amount numeric(10, 2) DEFAULT 'NaN'"""
+    )
+    image = read_newest_image(cluster, "rates")
+    assert list_visible_rows(image, ["fee", "day", "amount"]) == [(5, None, None)]
+    assert image["_ls_overflow"].null_count == 0
+    expected_rows, _ = read_both_paths(cluster, "rates")
+    cluster.restart_from_empty_disks()
+    assert read_both_paths(cluster, "rates") == [expected_rows] * 2
+
+
+def test_images_have_only_committed_columns(cluster):
+    def read_columns():
+        image = read_newest_image(cluster, "loans")
+        names = [name for name in image.column_names if not name.startswith("_ls_")]
+        return names, list_visible_rows(image, names)
+
+    cluster.query("CREATE TABLE loans AS SELECT 1 AS id, 7 AS balance, 700 AS cents")
+    migration = """BEGIN;
+        ALTER TABLE loans DROP balance, ADD fee numeric(5, 2) DEFAULT 3, ADD note text;
+        ALTER TABLE loans RENAME cents TO balance;
+        INSERT INTO loans VALUES (2, 800, 4, 'new')"""
+    original_columns = (["id", "balance", "cents"], [(1, 7, 700)])
+    with cluster.connect() as connection:
+        connection.execute(f"{migration}; ROLLBACK")
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        assert read_columns() == original_columns
+        connection.execute(migration)
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        assert read_columns() == original_columns
+        # The scan nodes then load the image that has the pending row.
+        cluster.kill_nodes("scan1", "scan2", empty_disks=True)
+        cluster.start()
+        connection.execute("COMMIT")
+    page_rows, columnar_rows = read_both_paths(cluster, "loans")
+    assert columnar_rows == page_rows
+    expected_rows = [(1, 700, 3, None), (2, 800, 4, "new")]
+    assert read_columns() == (["id", "balance", "fee", "note"], expected_rows)
+
+
+@pytest.mark.xfail(reason="PREPARE TRANSACTION logs the descriptor as committed", strict=False)
+def test_rollback_of_a_prepared_rename_restores_the_name(cluster):
+    cluster.query("CREATE TABLE renamed AS SELECT 1 AS id")
+    cluster.query("BEGIN; ALTER TABLE renamed RENAME id TO other; PREPARE TRANSACTION 'rename'")
+    cluster.query("ROLLBACK PREPARED 'rename'")
+    assert read_newest_image(cluster, "renamed").column_names[0] == "id"

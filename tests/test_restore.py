@@ -187,3 +187,35 @@ def test_restore_after_every_node_is_lost(start_cluster):
         assert published_count <= transfer_count <= load.transfer_count
         assert read_transfer_count(connection, "require") == transfer_count
     check_databases(restored)
+
+
+def test_restore_to_a_time_sees_commits_that_the_slowest_shard_has_no_part_in(start_cluster):
+    options = ["--storage-nodes=4", "--config=storage.flush_interval=500ms", "--set=autovacuum=off"]
+    source = start_cluster(FAST_STORE, *options)
+    commit_sql = "SELECT pg_current_xact_id()::text, pg_logical_emit_message(true, '', '')"
+    [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+    [(later_xid, _)] = source.query(commit_sql)
+    source.flush()
+
+    def list_first_shard_statuses():
+        reports = source.get_node_reports().values()
+        shards = [shard for report in reports for shard in report.get("shards", [])]
+        statuses = [shard for shard in shards if shard["shard"] == 0]
+        return statuses if len(statuses) == 2 else []
+
+    statuses = wait_until(list_first_shard_statuses, "both followers of shard 0 answer")
+    names = {node.name for node in source.list_nodes("storage")}
+    source.kill_nodes(*names - {status["node"] for status in statuses})
+    [(_, last_lsn)] = source.query(commit_sql)
+    wait_until(
+        lambda: any(
+            item["covered_lsn"] > parse_lsn(last_lsn) for item in list_first_shard_statuses()
+        ),
+        "shard 0 has published more than the others",
+    )
+    source.kill_nodes("writer1")
+    restored = start_cluster(
+        FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}"
+    )
+    restored.query("BEGIN; SELECT pg_current_xact_id(); ROLLBACK")
+    assert restored.query("SELECT pg_xact_status(%s)", [later_xid]) != [("committed",)]

@@ -98,3 +98,13 @@ def test_verify_compares_a_table_whose_name_is_not_utf8(cluster):
     with psycopg.connect(cluster.dsn, dbname="legacy") as connection:
         connection.execute("DO $$BEGIN EXECUTE format('CREATE TABLE %I (a int)', chr(233)); END$$")
     assert "No problem found" in cluster.run_admin_command("verify")
+
+
+@pytest.mark.xfail(reason="the tools log in with writer.superuser_password", strict=False)
+def test_commands_work_after_the_superuser_changes_its_password(cluster, writer):
+    [(verifier,)] = writer.execute("SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres'")
+    writer.execute("ALTER ROLE postgres PASSWORD 'changed'")
+    try:
+        assert cluster.flush() > 0
+    finally:
+        writer.execute(f"ALTER ROLE postgres PASSWORD '{verifier}'")

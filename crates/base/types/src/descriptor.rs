@@ -81,3 +81,30 @@ pub struct TableDescriptor {
     /// Every attribute in `attnum` order, including dropped ones.
     pub columns: Vec<ColumnDescriptor>,
 }
+
+impl TableDescriptor {
+    /// Returns a descriptor with these names and types that decodes the tuples of `uncommitted`. The
+    /// columns that only `uncommitted` has appear as dropped.
+    #[must_use]
+    pub fn extend_layouts(&self, uncommitted: &TableDescriptor) -> TableDescriptor {
+        let select_column =
+            |(index, column): (usize, &ColumnDescriptor)| match self.columns.get(index) {
+                Some(committed) if committed.layout == column.layout => committed.clone(),
+                _ => ColumnDescriptor {
+                    type_oid: 0,
+                    type_modifier: -1,
+                    missing_value: Datum::Null,
+                    ..column.clone()
+                },
+            };
+        TableDescriptor {
+            columns: uncommitted
+                .columns
+                .iter()
+                .enumerate()
+                .map(select_column)
+                .collect(),
+            ..self.clone()
+        }
+    }
+}

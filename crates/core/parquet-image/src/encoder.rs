@@ -11,6 +11,7 @@ use lakeshared_types::{
     BlockNumber, ColumnDescriptor, ColumnLayout, Datum, Lsn, PAGE_SIZE, Page, TableDescriptor, Xid,
 };
 
+use crate::codec::Codec;
 use crate::decoder::visit_pages;
 use crate::error::{Result, report_invalid};
 use crate::file::{FORMAT_VERSION, FileReader, FileWriter};
@@ -26,6 +27,7 @@ use crate::{ImageError, ImageMetadata, TransactionResolver};
 /// one of a scan node's segments of 65,536 rows.
 const ROW_GROUP_ROW_COUNT: usize = 63_488;
 const ROW_GROUP_BYTE_COUNT: usize = 32 << 20;
+const EMPTY_VARLENA: &[u8] = &[0x03];
 /// A Parquet page holds the rows of about this many heap pages. A read of one heap page decompresses
 /// that much, and fewer make the file larger. See journal/storage-cache.md.
 const HEAP_PAGES_PER_PARQUET_PAGE: usize = 16;
@@ -252,6 +254,12 @@ impl<'a> Encoder<'a> {
             match &self.missing_values[index] {
                 Some(value) if matches_descriptor => {
                     codec.append_value(value, &mut columns[index]);
+                    if columns[index].is_null.last() == Some(&true) {
+                        // The entry only marks the row, because the descriptor has the value.
+                        let is_long = matches!(codec, Codec::Text | Codec::Payload);
+                        let marker = if is_long { EMPTY_VARLENA } else { value };
+                        append_overflow(&mut self.overflow, index, marker);
+                    }
                 }
                 _ => columns[index].push_null(),
             }

@@ -27,6 +27,8 @@ pub const INFO_FILE: u8 = 0x30;
 pub const INFO_SLOT: u8 = 0x40;
 /// Like [`INFO_DESCRIPTOR`], for a table that has no page and whose creation has not committed.
 pub const INFO_INITIAL_DESCRIPTOR: u8 = 0x50;
+/// Like [`INFO_DESCRIPTOR`], from a transaction that has altered the table and can still abort.
+pub const INFO_UNCOMMITTED_DESCRIPTOR: u8 = 0x60;
 
 /// The ID of the record-header item that holds [`CommandIds`].
 pub const COMMAND_IDS_BLOCK_ID: u8 = 251;

@@ -1,6 +1,8 @@
 //! Redo of WAL records on the system state.
 
-use lakeshared_pgformat::custom::{FileChange, INFO_FILE, INFO_SLOT, SlotChange};
+use lakeshared_pgformat::custom::{
+    FileChange, INFO_FILE, INFO_SLOT, INFO_UNCOMMITTED_DESCRIPTOR, SlotChange,
+};
 use lakeshared_pgformat::wal::record_types::{heap2, xlog};
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_pgformat::{ByteReader, Event, TransactionEnd};
@@ -112,7 +114,14 @@ impl SystemState {
                 self.untrack_database(database, lsn);
                 self.drop_database_relations(database, lsn, effects);
             }
-            Event::Descriptor(descriptor) => self.set_descriptor(descriptor, lsn, effects),
+            Event::Descriptor(mut descriptor) => {
+                if record.info == INFO_UNCOMMITTED_DESCRIPTOR
+                    && let Some(committed) = self.get_descriptor(descriptor.relation)
+                {
+                    descriptor = committed.extend_layouts(&descriptor);
+                }
+                self.set_descriptor(descriptor, lsn, effects);
+            }
         }
         Ok(())
     }
@@ -174,10 +183,15 @@ impl SystemState {
             (ReplicationOrigin, ORIGIN_SET) => self.set_origin(data, lsn)?,
             (ReplicationOrigin, ORIGIN_DROP) => self.drop_origin(data, lsn)?,
             (Tablespace, TABLESPACE_CREATE) => {
-                (self.directories.modify(lsn).tablespaces).insert(read_u32(data, 0)?);
+                let tablespace = read_u32(data, 0)?;
+                let location = data[4..]
+                    .split(|&byte| byte == 0)
+                    .next()
+                    .unwrap_or_default();
+                self.create_tablespace(tablespace, location, lsn);
             }
             (Tablespace, TABLESPACE_DROP) => {
-                (self.directories.modify(lsn).tablespaces).remove(&read_u32(data, 0)?);
+                self.drop_tablespace(read_u32(data, 0)?, lsn);
             }
             (Lakeshared, INFO_FILE) => self.change_file(FileChange::decode(data)?, lsn),
             (Lakeshared, INFO_SLOT) => self.change_slot(SlotChange::decode(data)?, lsn),

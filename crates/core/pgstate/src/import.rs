@@ -17,6 +17,7 @@ use crate::layout::{
 use crate::origins::ORIGIN_FILE_PATH;
 use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES};
 use crate::state::Header;
+use crate::tablespaces::{TABLESPACE_LOCATION_DIRECTORY, get_location_path};
 use crate::versioned::Versioned;
 use crate::{Counters, ForkState, StateError, SystemState};
 
@@ -62,6 +63,11 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
                 let segments = files.entry(relation.with_fork(fork)).or_default();
                 segments.insert(segment, file_path);
             }
+        }
+    }
+    if path.join(TABLESPACE_LOCATION_DIRECTORY).exists() {
+        for (oid, file_path) in list_numbered_entries(&path.join(TABLESPACE_LOCATION_DIRECTORY))? {
+            state.put_file(&get_location_path(oid), &read_file(&file_path)?)?;
         }
     }
     let forks = state.add_forks(&files)?;

@@ -23,6 +23,7 @@ mod slru;
 mod start_files;
 mod state;
 mod stored_files;
+mod tablespaces;
 #[cfg(test)]
 mod tests;
 mod transactions;
@@ -40,5 +41,6 @@ pub use error::StateError;
 pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};
 pub use relations::{ForkState, RelationState};
 pub use state::{Effect, SystemState};
+pub use tablespaces::TABLESPACE_LOCATION_DIRECTORY;
 pub use transactions::TransactionStatus;
 pub use unlogged_lsn::{read_unlogged_lsn, write_unlogged_lsn};

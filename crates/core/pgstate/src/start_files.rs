@@ -89,8 +89,10 @@ impl SystemState {
         self.write_shutdown_checkpoint(root, unix_time)
     }
 
-    /// Creates the subdirectories of the data directory `root` that do not exist yet.
+    /// Creates the subdirectories of the data directory `root` that do not exist yet, and the
+    /// files with the tablespaces' locations.
     pub fn create_directories(&self, root: &Path) -> io::Result<()> {
+        self.write_tablespace_locations(root)?;
         (self.list_directories().iter())
             .try_for_each(|path| std::fs::create_dir_all(root.join(path)))
     }

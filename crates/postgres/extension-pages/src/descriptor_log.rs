@@ -10,7 +10,9 @@ use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;
 
 use foldhash::{HashMap, HashSet};
-use lakeshared_pgformat::custom::encode_descriptor;
+use lakeshared_pgformat::custom::{
+    INFO_DESCRIPTOR, INFO_INITIAL_DESCRIPTOR, INFO_UNCOMMITTED_DESCRIPTOR, encode_descriptor,
+};
 use lakeshared_storage_client::{Request, Response};
 use lakeshared_types::{RelationId, ShardId, TableDescriptor};
 use pgrx::pg_guard;
@@ -68,9 +70,22 @@ unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: Rel
     // SAFETY: the caller passes an open, locked relation.
     let fingerprint = unsafe {
         let descriptor = build_descriptor(relation, relation_id);
-        ensure_logged(&descriptor, || is_new_and_empty(relation, relation_id))
+        ensure_logged(&descriptor, is_being_altered(relation), || {
+            is_new_and_empty(relation, relation_id)
+        })
     };
     FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.insert(oid, fingerprint));
+}
+
+/// Returns whether this transaction can have changed the columns, and has not begun to commit.
+unsafe fn is_being_altered(relation: pg_sys::Relation) -> bool {
+    // SAFETY: the caller passes an open relation.
+    unsafe {
+        // An abort drops a new table with its descriptor.
+        (*relation).rd_createSubid == 0
+            && ALTERED_RELATIONS.with_borrow(|relations| relations.contains(&(*relation).rd_id))
+            && pg_sys::CheckRelationLockedByMe(relation, pg_sys::AccessExclusiveLock as c_int, true)
+    }
 }
 
 /// Returns whether this transaction created the storage `relation_id`, and has added no page.
@@ -89,16 +104,25 @@ fn is_logged(relation: RelationId, fingerprint: u64) -> bool {
     cache.get_value(relation, Property::DescriptorFingerprint) == Some(fingerprint)
 }
 
-/// Returns the fingerprint, which covers the relation ID and is never 0.
-fn ensure_logged(descriptor: &TableDescriptor, is_initial: impl FnOnce() -> bool) -> u64 {
+/// Returns the fingerprint, which covers the relation ID and `is_uncommitted`, and is never 0.
+fn ensure_logged(
+    descriptor: &TableDescriptor,
+    is_uncommitted: bool,
+    is_initial: impl FnOnce() -> bool,
+) -> u64 {
     let data = encode_descriptor(descriptor);
     let hash = blake3::hash(&data);
     let hash_prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-    let fingerprint = u64::from_le_bytes(*hash_prefix) | 1;
+    let fingerprint = u64::from_le_bytes(*hash_prefix) << 2 | u64::from(is_uncommitted) << 1 | 1;
     let relation = descriptor.relation;
     if !is_logged(relation, fingerprint) {
         // The record comes first, so that it precedes the tuples of any backend that sees the entry.
-        wal::log_descriptor(&data, is_initial());
+        let info = match is_uncommitted {
+            _ if is_initial() => INFO_INITIAL_DESCRIPTOR,
+            true => INFO_UNCOMMITTED_DESCRIPTOR,
+            false => INFO_DESCRIPTOR,
+        };
+        wal::log_main_data(info, &data);
         let cache = &get_shared_state().relations;
         cache.set_value(relation, Property::DescriptorFingerprint, fingerprint);
     }
@@ -124,7 +148,7 @@ pub fn copy_descriptor(oid: Oid, source: RelationId, destination: RelationId) {
     let descriptor = storage::call_shard(ShardId(0), lsn, subject, build_request, extract);
     if let Some(mut descriptor) = descriptor {
         descriptor.relation = destination;
-        ensure_logged(&descriptor, || false);
+        ensure_logged(&descriptor, false, || false);
     }
 }
 
@@ -177,6 +201,7 @@ fn log_altered_descriptors(relations: HashSet<Oid>) {
             }
             let relation = pg_sys::try_relation_open(oid, pg_sys::NoLock as c_int);
             if !relation.is_null() {
+                FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.remove(&oid));
                 log_descriptor_if_changed(relation, to_relation_id((*relation).rd_locator));
                 pg_sys::relation_close(relation, pg_sys::NoLock as c_int);
             }

@@ -98,9 +98,21 @@ impl ImportedAccessRules {
 /// Asks PostgreSQL for the path in `setting`, with the file options of the server's last start.
 fn locate_file(source: &Path, setting: &str) -> anyhow::Result<PathBuf> {
     let mut command = Command::new(std::env::current_exe()?.with_file_name("postgres"));
-    command.args(["-C", setting, "-D"]).arg(source);
     let last_command = std::fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
-    for argument in last_command.split('"').skip(1).step_by(2) {
+    let arguments: Vec<&str> = last_command.split('"').skip(1).step_by(2).collect();
+    let last_directory = (arguments.iter().enumerate().rev()).find_map(|(index, argument)| {
+        match argument.strip_prefix("-D")? {
+            "" => arguments.get(index + 1).map(Path::new),
+            path => Some(Path::new(path)),
+        }
+    });
+    // `-D` can name a directory with only configuration files. Otherwise `source` is it, or its copy.
+    let config_directory = last_directory
+        .filter(|path| path.join("postgresql.conf").exists() && !path.join("PG_VERSION").exists());
+    command
+        .args(["-C", setting, "-D"])
+        .arg(config_directory.unwrap_or(source));
+    for argument in &arguments {
         let assignment = argument.trim_start_matches("--").trim_start_matches("-c");
         if let Some((name, _)) = assignment.split_once('=')
             && FILE_SETTINGS.contains(&&*name.replace('-', "_"))

@@ -23,11 +23,13 @@ const INITDB_OPTIONS: [&str; 8] = [
 ];
 
 /// Single-user mode can modify `template0`, and ignores event triggers and databases' settings.
-const SINGLE_USER_OPTIONS: [&str; 7] = [
+const SINGLE_USER_OPTIONS: [&str; 8] = [
     "--single",
     "-F",
     "-j",
     "--search_path=pg_catalog",
+    // Each replication origin of a source needs a slot, and their IDs have 16 bits.
+    "--max_replication_slots=65535",
     "--exit_on_error=on",
     "--log_min_error_statement=panic",
     "--",

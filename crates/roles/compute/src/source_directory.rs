@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use lakeshared_pgstate::read_data_directory;
+use lakeshared_pgstate::{TABLESPACE_LOCATION_DIRECTORY, read_data_directory};
 use walkdir::WalkDir;
 
 use lakeshared_installation::recreate_directory;
@@ -70,6 +70,18 @@ pub(crate) fn copy_source(
         std::fs::read(&control_path)? == control_file,
         "the source's server was started during the copy"
     );
+    let location_directory = destination.join(TABLESPACE_LOCATION_DIRECTORY);
+    recreate_directory(&location_directory, 0o700)?;
+    for entry in std::fs::read_dir(source.join("pg_tblspc"))? {
+        let entry = entry?;
+        if entry.file_type()?.is_symlink() {
+            let location = entry.path().read_link()?.into_os_string();
+            std::fs::write(
+                location_directory.join(entry.file_name()),
+                location.as_encoded_bytes(),
+            )?;
+        }
+    }
     for name in SETTINGS_FILES {
         std::fs::write(destination.join(name), "")?;
     }

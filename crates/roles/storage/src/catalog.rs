@@ -1,14 +1,15 @@
 //! A manifest together with the storage node's own part of it. Nothing here does I/O.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use foldhash::HashMap;
 use lakeshared_lake::{ImageEntry, LogFileEntry, Manifest};
-use lakeshared_types::{Lsn, StripeId, Xid};
+use lakeshared_types::{Lsn, RelationId, StripeId, Xid};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 
 /// What one log file holds for one stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +56,11 @@ pub(crate) struct StorageState {
     log_summaries: Vec<LogSummary>,
     /// The transactions in progress at the covered LSN whose outcomes the shard must log.
     pub(crate) open_xids: Vec<Xid>,
-    /// The highest commit timestamp up to the covered LSN, or else the time of the cluster's
-    /// creation, in microseconds since 2000-01-01 UTC.
+    /// The highest commit timestamp that the shard saw up to the covered LSN, or else the time of
+    /// the cluster's creation, in microseconds since 2000-01-01 UTC.
     pub(crate) last_commit_time: i64,
+    /// For each altered table, the first covered LSN that had its present columns.
+    pub(crate) alteration_lsns: BTreeMap<RelationId, Lsn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,13 +79,15 @@ impl Catalog {
 
     pub(crate) fn decode(manifest: &Manifest) -> anyhow::Result<Catalog> {
         let shard = manifest.shard;
-        let encoded_state = manifest.storage_state.strip_prefix(&[FORMAT_VERSION]);
-        let encoded_state = encoded_state.with_context(|| {
-            format!(
+        let encoded_state = match manifest.storage_state.split_first() {
+            Some((&FORMAT_VERSION, encoding)) => Cow::Borrowed(encoding),
+            // Version 1 ends before `alteration_lsns`, and postcard encodes an empty map as 0.
+            Some((1, encoding)) => Cow::Owned([encoding, &[0]].concat()),
+            _ => anyhow::bail!(
                 "the manifest of shard {shard} has no storage state of version {FORMAT_VERSION}"
-            )
-        })?;
-        let storage_state: StorageState = postcard::from_bytes(encoded_state)
+            ),
+        };
+        let storage_state: StorageState = postcard::from_bytes(&encoded_state)
             .with_context(|| format!("the manifest of shard {shard} has invalid storage state"))?;
         ensure!(
             storage_state.log_summaries.len() == manifest.log_files.len(),

@@ -53,7 +53,17 @@ pub(super) fn flush_layers(
     let commit_times = layers.iter().map(|frozen| frozen.layer.last_commit_time);
     let last_commit_time = &mut catalog.storage_state.last_commit_time;
     *last_commit_time = commit_times.fold(*last_commit_time, i64::max);
-    catalog.manifest.tables = build_tables(catalog, layers, &last.state);
+    let tables = build_tables(catalog, layers, &last.state);
+    let alteration_lsns = &mut catalog.storage_state.alteration_lsns;
+    alteration_lsns.retain(|relation, _| tables.contains_key(relation));
+    for (relation, table) in &tables {
+        let previous = catalog.manifest.tables.get(relation);
+        if previous.is_some_and(|previous| previous.descriptor.columns != table.descriptor.columns)
+        {
+            alteration_lsns.insert(*relation, last.state.get_lsn());
+        }
+    }
+    catalog.manifest.tables = tables;
     for (entry, summary, content) in log_files {
         context.caches.files.insert_file(&entry.file, &content);
         catalog.add_log_file(entry, summary);

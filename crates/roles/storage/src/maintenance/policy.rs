@@ -87,12 +87,25 @@ pub(super) fn list_unscannable_stripes(catalog: &Catalog) -> BTreeSet<StripeId> 
     stripes
 }
 
+/// Returns the stripes whose newest image is below `lsn`, and precedes a change of its table's columns.
+fn list_altered_stripes(catalog: &Catalog, lsn: Lsn) -> impl Iterator<Item = StripeId> {
+    let alteration_lsns = catalog.storage_state.alteration_lsns.iter();
+    alteration_lsns.flat_map(move |(relation, &alteration_lsn)| {
+        let fork = relation.with_fork(Fork::Main);
+        let [first, last] = [0, u32::MAX].map(|index| StripeId { fork, index });
+        (catalog.manifest.images.range(first..=last)).filter_map(move |(&stripe, images)| {
+            let image = images.last().filter(|image| image.block_count > 0)?;
+            (image.lsn < lsn.min(alteration_lsn)).then_some(stripe)
+        })
+    })
+}
+
 /// Returns whether images hold every change at or below `lsn`, and every user table is scannable.
 pub(crate) fn is_imaged_through(catalog: &Catalog, lsn: Lsn) -> bool {
     lsn <= catalog.manifest.covered_lsn
         // Followers ask at each poll, and usually no client has requested an LSN.
         && (lsn == Lsn::INVALID
-            || (compute_backlogs(catalog).values()).all(|backlog| lsn <= backlog.start_lsn))
+            || (compute_backlogs(catalog).values()).all(|backlog| lsn <= backlog.start_lsn) && list_altered_stripes(catalog, lsn).next().is_none())
         && list_unscannable_stripes(catalog).is_empty()
 }
 
@@ -145,6 +158,7 @@ impl Policy<'_> {
         (unscannable_stripes
             .into_iter()
             .chain(due_stripes)
+            .chain(list_altered_stripes(self.catalog, requested_lsn).filter(|_| is_request_covered))
             .chain(self.list_unindexed_stripes()))
         .filter(|&stripe| listed_stripes.insert(stripe))
         .collect()

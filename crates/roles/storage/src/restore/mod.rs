@@ -96,7 +96,10 @@ impl<'a> SourceCluster<'a> {
     /// Returns whether `image` is a Parquet file that needs nothing from the source's log files.
     fn is_image_current(&self, version: &Version, stripe: StripeId, image: &ImageEntry) -> bool {
         let fork = self.state.get_fork(stripe.fork);
+        let alteration_lsn =
+            (version.catalog.storage_state.alteration_lsns).get(&stripe.fork.relation);
         matches!(&image.kind, ImageKind::Parquet { pending_xids } if pending_xids.is_empty())
+            && alteration_lsn.is_none_or(|&lsn| lsn <= image.lsn)
             && fork.is_some_and(|fork| fork.creation_lsn <= image.lsn)
             && (version.find_log_files(stripe, image.lsn, self.state.get_lsn())).is_empty()
     }

@@ -1,5 +1,6 @@
 //! The choice of a restore's LSN, and the system state at it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -60,7 +61,6 @@ pub(crate) fn find_position(
         )
     };
     ensure!(oldest_lsn <= newest_lsn, retention_error());
-    let last_commit_time = Catalog::decode(slowest)?.storage_state.last_commit_time;
     let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
     let target_lsn = match target {
         RestoreTarget::Newest => newest_lsn,
@@ -87,8 +87,35 @@ pub(crate) fn find_position(
     }
     Ok(Position {
         state: download_state(context, slowest)?,
-        last_commit_time,
+        last_commit_time: find_last_commit_time(context, manifest, newest_lsn)?,
     })
+}
+
+/// Returns the checkpoints of `manifest`, and its covered LSN in the same form.
+fn list_commit_times(manifest: &Manifest) -> anyhow::Result<BTreeSet<Checkpoint>> {
+    let mut checkpoints = list_checkpoints(manifest);
+    checkpoints.insert(Checkpoint {
+        lsn: manifest.covered_lsn,
+        last_commit_time: Catalog::decode(manifest)?.storage_state.last_commit_time,
+    });
+    Ok(checkpoints)
+}
+
+/// `manifest` is that of [`HISTORY_SHARD`], because no other shard sees every commit.
+fn find_last_commit_time(context: &Context, manifest: &Manifest, lsn: Lsn) -> anyhow::Result<i64> {
+    let checkpoint = (list_commit_times(manifest)?.into_iter()).rfind(|item| item.lsn <= lsn);
+    let checkpoint = checkpoint.with_context(|| format!("LSN {lsn} is outside retention"))?;
+    let mut timestamp = checkpoint.last_commit_time;
+    visit_changes(context, manifest, checkpoint.lsn, |change| {
+        if lsn < change.end_lsn {
+            return Ok(ControlFlow::Break(()));
+        }
+        if let Some(time) = change.find_record_time()?.filter(|time| time.is_commit) {
+            timestamp = timestamp.max(time.timestamp);
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    Ok(timestamp)
 }
 
 /// Returns the LSN of [`RestoreTarget::Time`], but at least `oldest_lsn`. Returns `None` if a record at
@@ -99,11 +126,7 @@ fn find_lsn_at_time(
     timestamp: i64,
     oldest_lsn: Lsn,
 ) -> anyhow::Result<Option<Lsn>> {
-    let mut checkpoints = list_checkpoints(manifest);
-    checkpoints.insert(Checkpoint {
-        lsn: manifest.covered_lsn,
-        last_commit_time: Catalog::decode(manifest)?.storage_state.last_commit_time,
-    });
+    let mut checkpoints = list_commit_times(manifest)?;
     checkpoints.retain(|checkpoint| checkpoint.last_commit_time <= timestamp);
     // A checkpoint can follow the record without a commit between them, so the search goes backward.
     let mut end_lsn = manifest.covered_lsn;

@@ -6,7 +6,6 @@ use anyhow::ensure;
 use indicatif::HumanBytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_log_client::LogRecord;
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
 use postgres::error::SqlState;
@@ -57,14 +56,9 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let size = HumanBytes(report.byte_count);
     println!("Checked {} objects, {size}.", report.object_count);
     let mut problems = report.problems;
-    for result in [
-        LogRecord::read(&bucket).map(drop),
-        read_access_rules(&bucket).map(drop),
-    ] {
-        match result {
-            Ok(()) | Err(BucketError::Unavailable { .. }) => result?,
-            Err(error) => problems.push(error.to_string()),
-        }
+    match read_access_rules(&bucket) {
+        result @ (Ok(_) | Err(BucketError::Unavailable { .. })) => drop(result?),
+        Err(error) => problems.push(error.to_string()),
     }
     // A query of a damaged object would only wait for it, or fail with the same message.
     if problems.is_empty() && !arguments.objects_only {
