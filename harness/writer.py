@@ -68,3 +68,30 @@ def query_when_available(cluster: Cluster, sql: str) -> list[Row]:
             return None
 
     return wait_until(try_query, f"a writer runs {sql!r}")[0]
+
+
+def wait_for_wait_event(observer: Connection, backend_pid: int, *names: str) -> None:
+    sql = "SELECT 1 FROM pg_stat_activity WHERE pid = %s AND wait_event = ANY(%s)"
+    wait_until(
+        lambda: observer.execute(sql, [backend_pid, list(names)]).fetchone(),
+        f"backend {backend_pid} waits for one of {names}",
+    )
+
+
+@contextmanager
+def pause_log_majority(cluster: Cluster) -> Iterator[None]:
+    """Pauses all log nodes but one. Afterwards, waits until the writer commits again."""
+    with pause_processes(node.pid for node in cluster.list_nodes("log")[1:] if node.pid):
+        yield
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+
+
+def wait_for_lease_expiry(cluster: Cluster) -> None:
+    def is_connection_refused() -> bool:
+        try:
+            cluster.connect().close()
+        except psycopg.OperationalError as error:
+            return "lease has expired" in str(error)
+        return False
+
+    wait_until(is_connection_refused, "the writer refuses connections")

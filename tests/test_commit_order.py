@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 
 from harness.cluster import parse_lsn, run_program, wait_until
+from harness.writer import query_when_available
 
 WRITER_COUNT = 12
 READER_COUNT = 4
@@ -94,7 +95,8 @@ def test_every_snapshot_is_the_wal_prefix_at_its_lsn(cluster):
     assert find_non_prefix_snapshots(snapshots, commit_starts) == []
 
 
-def test_commit_waits_for_an_earlier_one_that_has_not_updated_the_clog(start_cluster):
+@pytest.mark.parametrize("times_out", [False, True])
+def test_commit_waits_for_an_earlier_one_that_has_not_updated_the_clog(start_cluster, times_out):
     cluster = start_cluster("--set=transaction_buffers=16", "--set=autovacuum=off")
     cluster.query("CREATE TABLE events (id int)")
     earlier, later, observer = (cluster.connect(columnar="off") for _ in range(3))
@@ -121,7 +123,11 @@ def test_commit_waits_for_an_earlier_one_that_has_not_updated_the_clog(start_clu
         commits.append(pool.submit(later.execute, "COMMIT"))
         assert not wait(commits, timeout=1).done
         assert observer.execute("SELECT count(*) FROM events").fetchone() == (0,)
-    assert [commit.exception() for commit in commits] == [None, None]
+        if times_out:
+            assert commits.pop().exception(40).sqlstate == "08007"
+    assert [commit.exception() for commit in commits] == [None] * len(commits)
+    if times_out:
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
     assert observer.execute("SELECT count(*) FROM events").fetchone() == (2,)
     for connection in [earlier, later, observer]:
         connection.close()

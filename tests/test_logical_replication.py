@@ -24,7 +24,10 @@ def stock_dsn():
 @pytest.fixture
 def dsns(request, cluster, stock_dsn):
     """The connection strings of a new database on the cluster and on the stock server."""
-    name = request.node.name[:50]
+    return create_databases(cluster, stock_dsn, request.node.name[:50])
+
+
+def create_databases(cluster, stock_dsn, name):
     dsns = [f"{dsn} dbname={name}" for dsn in (cluster.dsn, stock_dsn)]
     for server_dsn, dsn in zip((cluster.dsn, stock_dsn), dsns, strict=True):
         run_sql(server_dsn, f"CREATE DATABASE {name}")
@@ -237,3 +240,33 @@ def test_origin_progress_survives_restart(cluster):
         "aborted_prepared": "7/1",
         "advanced": "8/0",
     }
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_failed_deferred_trigger_skips_no_transaction(cluster, stock_dsn, restarts):
+    name = f"deferred_{int(restarts)}"
+    subscriber, publisher = create_databases(cluster, stock_dsn, name)
+    run_sql(
+        subscriber,
+        """CREATE TABLE postings (id int CONSTRAINT allowed CHECK (id <> 2));
+           CREATE FUNCTION post_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+               INSERT INTO public.postings VALUES (0), (NEW.id);
+               RETURN NULL;
+           EXCEPTION WHEN check_violation THEN RAISE 'event % is rejected', NEW.id;
+           END $$;
+           CREATE CONSTRAINT TRIGGER post_event AFTER INSERT ON events
+               DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION post_event();
+           ALTER TABLE events ENABLE ALWAYS TRIGGER post_event""",
+    )
+    subscribe(publisher, subscriber, name)
+    run_sql(subscriber, f"ALTER SUBSCRIPTION {name} SET (disable_on_error)")
+    for event_id in [1, 2, 3]:
+        insert_events(publisher, event_id, event_id)
+    is_disabled = f"SELECT 1 FROM pg_subscription WHERE subname = '{name}' AND NOT subenabled"
+    wait_until(lambda: run_sql(subscriber, is_disabled), "the trigger has failed")
+    if restarts:
+        cluster.restart_from_empty_disks()
+    run_sql(subscriber, "ALTER TABLE postings DROP CONSTRAINT allowed")
+    run_sql(subscriber, f"ALTER SUBSCRIPTION {name} ENABLE")
+    assert_replicated(publisher, subscriber, 3)
+    run_sql(subscriber, f"DROP SUBSCRIPTION {name}")

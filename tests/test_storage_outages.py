@@ -186,3 +186,23 @@ def test_node_starts_while_each_store_request_takes_seconds(start_cluster):
     proxy = record_store_requests(cluster, lambda _: time.sleep(2.2) or True)
     with proxy as (config_path, _), cluster.run_node_process("log3", config_path):
         wait_until(lambda: "log" in cluster.get_node_reports()["log3"], "log3 answers")
+
+
+def test_page_read_under_a_buffer_lock_can_be_canceled(start_cluster):
+    cluster = start_cluster("--config=storage.request_timeout=30s", "--set=autovacuum=off")
+    cluster.query(
+        """CREATE TABLE loans (id int PRIMARY KEY, note text);
+           INSERT INTO loans SELECT generate_series(1, 100), repeat('x', 1000)"""
+    )
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    with cluster.connect() as connection:
+        with pytest.raises(errors.UniqueViolation):
+            connection.execute("INSERT INTO loans VALUES (100)")
+        cluster.kill_nodes("storage1", "storage2")
+        # The uniqueness check reads the first heap page while it locks the index leaf.
+        with pytest.raises(errors.QueryCanceled, match="under a buffer lock"):
+            connection.execute("SET LOCAL statement_timeout = '3s'; INSERT INTO loans VALUES (1)")
+        cluster.start()
+        with pytest.raises(errors.UniqueViolation):
+            connection.execute("INSERT INTO loans VALUES (1)")

@@ -167,6 +167,7 @@ def test_client_needs_the_password(cluster):
         ("work_mem=much", 'invalid value for parameter "work_mem"'),
         ("shared_preload_libraries=missing", 'could not access file "missing"'),
         ("wal_level=minimal", "wal_level must be"),
+        ("summarize_wal=on", "summarize_wal must be"),
     ],
 )
 def test_wrong_setting_stops_the_node_with_a_message(start_cluster, setting, expected_message):
@@ -252,3 +253,23 @@ def test_damaged_local_wal_is_not_committed(start_cluster):
             connection.execute("INSERT INTO payments VALUES (2)")
     assert query_when_available(cluster, "SELECT id FROM payments") == [(1,)]
     assert all(node.pid for node in cluster.list_nodes())
+
+
+def test_prepared_transactions_cannot_fill_the_lock_table(start_cluster):
+    cluster = start_cluster()
+    lock_count, batch_size = 0, 65536
+    for index in range(40):
+        try:
+            cluster.query(
+                f"""BEGIN;
+                    SELECT pg_advisory_xact_lock({index}, generate_series(1, {batch_size}));
+                    PREPARE TRANSACTION '{index}'"""
+            )
+            lock_count += batch_size
+        except psycopg.errors.OutOfMemory:
+            batch_size = max(batch_size // 2, 1)
+    restart_writer(cluster)
+    assert lock_count > 20000
+    assert cluster.query("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'") == [
+        (lock_count,)
+    ]

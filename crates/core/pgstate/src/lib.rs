@@ -42,5 +42,5 @@ pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};
 pub use relations::{ForkState, RelationState};
 pub use state::{Effect, SystemState};
 pub use tablespaces::TABLESPACE_LOCATION_DIRECTORY;
-pub use transactions::TransactionStatus;
+pub use transactions::{TransactionStatus, get_last_reserved_xid};
 pub use unlogged_lsn::{read_unlogged_lsn, write_unlogged_lsn};

@@ -33,7 +33,26 @@ pub(crate) struct PreparedTransaction {
     pub(crate) state_data: Vec<u8>,
 }
 
+/// Returns the last XID that a writer may use while `logged_xid` is the newest one in the log.
+///
+/// The range ends with its CLOG page, because PostgreSQL creates a page when it assigns its first XID.
+pub fn get_last_reserved_xid(logged_xid: FullXid) -> FullXid {
+    /// A lower value would let a writer reuse the XIDs of an earlier release.
+    const RESERVED_XID_COUNT: u64 = 2048;
+    FullXid((logged_xid.0 + RESERVED_XID_COUNT).min(logged_xid.0 | u64::from(XIDS_PER_PAGE - 1)))
+}
+
 impl SystemState {
+    /// Makes a new writer start after every XID that its predecessor can have used.
+    pub fn skip_reserved_xids(&mut self) {
+        let counters = &mut self.header.counters;
+        let logged_xid = FullXid(counters.next_xid.0 - 1);
+        // Otherwise the newest XID is the last one before wraparound, which ends a page.
+        if logged_xid.to_xid().is_normal() {
+            counters.advance_past_xid(get_last_reserved_xid(logged_xid).to_xid());
+        }
+    }
+
     /// Returns the status of a transaction or subtransaction at exactly [`SystemState::get_lsn`].
     pub fn get_transaction_status(&self, xid: Xid) -> TransactionStatus {
         let counters = &self.header.counters;

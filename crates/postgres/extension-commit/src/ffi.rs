@@ -1,6 +1,6 @@
 //! Declarations from `access/commit_hooks.h`, and others that pgrx does not generate.
 
-use std::ffi::{c_char, c_int};
+use std::ffi::{c_char, c_int, c_long};
 
 use lakeshared_extension_ffi::assert_layout;
 use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
@@ -16,13 +16,18 @@ pub(crate) struct CommitHooks {
     pub(crate) begin_commit: extern "C" fn(),
     pub(crate) finish_commit: extern "C" fn(*mut PGPROC, TransactionId, XLogRecPtr),
     pub(crate) get_snapshot_lsn: extern "C" fn() -> XLogRecPtr,
-    pub(crate) check_snapshot: extern "C-unwind" fn(),
+    pub(crate) check_freshness: extern "C-unwind" fn(),
     pub(crate) import_snapshot: extern "C" fn(XLogRecPtr),
     pub(crate) wal_inserted: extern "C" fn(XLogRecPtr),
     pub(crate) process_interrupts: extern "C-unwind" fn(),
     pub(crate) shut_down: unsafe extern "C-unwind" fn(),
     pub(crate) store_settings: unsafe extern "C-unwind" fn(*const c_char),
     pub(crate) begin_autovacuum: unsafe extern "C-unwind" fn(),
+    pub(crate) check_commit: extern "C-unwind" fn(),
+    pub(crate) check_wait: extern "C" fn(u32, bool),
+    pub(crate) check_write: extern "C-unwind" fn(usize),
+    pub(crate) reserve_xid: extern "C" fn(u64),
+    pub(crate) check_prepared_locks: extern "C-unwind" fn(c_long, c_long),
 }
 
 assert_layout!(
@@ -32,13 +37,18 @@ assert_layout!(
         begin_commit,
         finish_commit,
         get_snapshot_lsn,
-        check_snapshot,
+        check_freshness,
         import_snapshot,
         wal_inserted,
         process_interrupts,
         shut_down,
         store_settings,
         begin_autovacuum,
+        check_commit,
+        check_wait,
+        check_write,
+        reserve_xid,
+        check_prepared_locks,
     }
 );
 
@@ -61,6 +71,7 @@ assert_layout!(ClientMethods = PQcommMethods {
 // None of these functions raises an error.
 unsafe extern "C" {
     pub(crate) static mut commit_hooks: *const CommitHooks;
+    pub(crate) static mut CommitReportPending: bool;
     pub(crate) static mut lwlock_spin_count: c_int;
     pub(crate) static PqCommMethods: *const ClientMethods;
 
@@ -89,6 +100,17 @@ pub(crate) fn with_proc_array_lock<T>(action: impl FnOnce() -> T) -> T {
         pg_sys::LWLockRelease(lock);
         result
     }
+}
+
+/// Returns false in a critical section, under a lightweight lock, and during a commit or an abort.
+pub(crate) fn can_process_interrupts() -> bool {
+    // SAFETY: both counters belong to this thread.
+    unsafe { pg_sys::InterruptHoldoffCount == 0 && pg_sys::CritSectionCount == 0 }
+}
+
+pub(crate) fn has_xid() -> bool {
+    // SAFETY: the function only reads a variable of this process.
+    unsafe { pg_sys::GetTopTransactionIdIfAny() != TransactionId::INVALID }
 }
 
 pub(crate) fn exit_if_postmaster_died() {

@@ -7,6 +7,7 @@ use lakeshared_log_client::read_boot_clock;
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
+use crate::outcome::refuse_statement;
 use crate::shared::get_shared;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -17,6 +18,11 @@ const START_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn get_lease_expiry() -> Duration {
     Duration::from_nanos(get_shared().positions.lease_expiry.load(SeqCst))
+}
+
+/// Returns whether writes are refused because the log accepts no WAL, although it renews the lease.
+pub fn is_log_stalled() -> bool {
+    get_shared().positions.is_log_stalled.load(SeqCst)
 }
 
 /// Decides when one wait for the log majority has lasted too long.
@@ -30,7 +36,7 @@ impl MajorityWait {
         let (now, lease_expiry) = (read_boot_clock(), get_lease_expiry());
         if now < lease_expiry {
             self.start_time = None;
-            return false;
+            return is_log_stalled();
         }
         let start_time = *self.start_time.get_or_insert(now);
         if lease_expiry.is_zero() {
@@ -42,7 +48,7 @@ impl MajorityWait {
 }
 
 /// Raises an error unless the lease is live at some moment during the call. No other writer has
-/// then committed anything, so a snapshot taken before the call is current.
+/// then committed anything, so a later snapshot has every commit acknowledged before the call.
 pub(crate) extern "C-unwind" fn check_lease() {
     if !is_lease_live() {
         // SAFETY: the guard turns the error into a PostgreSQL error; this frame has no destructor.
@@ -61,19 +67,30 @@ fn is_lease_live() -> bool {
     read_boot_clock() < get_lease_expiry()
 }
 
-#[cold]
+/// Raises an error unless the log can be expected to accept new WAL.
+pub(crate) fn wait_for_writable_log() {
+    wait_for_lease();
+    if is_log_stalled() {
+        raise_majority_error();
+    }
+}
+
 pub(crate) fn wait_for_lease() {
     let mut majority_wait = MajorityWait::default();
     while !is_lease_live() {
         if majority_wait.has_timed_out() {
-            // With this code, libpq tries the next host of a connection string.
-            ereport!(
-                ERROR,
-                PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW,
-                "the writer's lease has expired because no majority of log nodes is reachable"
-            );
+            raise_majority_error();
         }
         crate::ffi::exit_if_postmaster_died();
+        check_for_interrupts!();
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+#[cold]
+pub(crate) fn raise_majority_error() -> ! {
+    refuse_statement(match is_log_stalled() {
+        true => "no majority of log nodes accepts new WAL, or an earlier commit is stalled",
+        false => "the writer's lease has expired because no majority of log nodes is reachable",
+    })
 }

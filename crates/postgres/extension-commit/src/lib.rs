@@ -1,5 +1,6 @@
 //! WAL streaming and commit visibility in LSN order. `docs/internals/writer.md` describes the protocol.
 
+mod blocked_backend;
 mod bulk_rate;
 mod busy_backend;
 mod change_estimates;
@@ -7,6 +8,8 @@ mod ffi;
 mod huge_pages;
 mod lease;
 mod limits;
+mod outcome;
+mod prepared_locks;
 mod prewarm;
 mod publisher;
 mod shared;
@@ -19,16 +22,19 @@ mod throttle;
 mod wait;
 mod wal_reader;
 mod wal_writeback;
+mod xid_reservation;
 
+use std::ffi::c_void;
 use std::sync::OnceLock;
 
 use anyhow::Context;
 use lakeshared_config::{NodeContext, WriterSettings};
 use pgrx::bgworkers::{BackgroundWorkerBuilder, BgWorkerStartTime};
+use pgrx::pg_sys::XactEvent;
 use pgrx::prelude::*;
 
 use crate::ffi::CommitHooks;
-pub use crate::lease::read_leased_visible_lsn;
+pub use crate::lease::{is_log_stalled, read_leased_visible_lsn};
 pub use crate::limits::is_write_limit_reached;
 use crate::shared::Shared;
 
@@ -41,13 +47,18 @@ static COMMIT_HOOKS: CommitHooks = CommitHooks {
     begin_commit: wait::begin_commit,
     finish_commit: wait::finish_commit,
     get_snapshot_lsn: snapshot::get_snapshot_lsn,
-    check_snapshot: lease::check_lease,
+    check_freshness: lease::check_lease,
     import_snapshot: snapshot::import_snapshot,
     wal_inserted: throttle::observe_insertion,
-    process_interrupts: throttle::process_interrupts,
+    process_interrupts,
     shut_down: shutdown::write_last_checkpoint,
     store_settings: system_settings::store_settings,
     begin_autovacuum: change_estimates::estimate_lost_counters,
+    check_commit: outcome::check_commit,
+    check_wait: blocked_backend::check_wait,
+    check_write: throttle::check_write,
+    reserve_xid: xid_reservation::reserve_xid,
+    check_prepared_locks: prepared_locks::check_prepared_locks,
 };
 
 struct Installation {
@@ -73,10 +84,7 @@ pub fn install_hooks(node: &'static NodeContext) {
         });
         pg_sys::shmem_request_hook = Some(request_shared_memory);
         pg_sys::shmem_startup_hook = Some(initialize_shared_memory);
-        pg_sys::RegisterXactCallback(
-            Some(throttle::handle_transaction_event),
-            std::ptr::null_mut(),
-        );
+        pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     }
     bulk_rate::define_setting();
     busy_backend::define_settings();
@@ -99,6 +107,30 @@ pub fn get_term_start_lsn() -> lakeshared_types::Lsn {
 
 fn get_installation() -> &'static Installation {
     INSTALLATION.get().expect("install_hooks has run")
+}
+
+#[pg_guard]
+extern "C-unwind" fn process_interrupts() {
+    blocked_backend::raise_pending_error();
+    throttle::delay_transaction();
+}
+
+/// Runs after the transaction's last record, so it must neither wait nor raise an error.
+#[pg_guard]
+extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _argument: *mut c_void) {
+    match event {
+        XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_PREPARE => {
+            if ffi::has_xid() {
+                xid_reservation::extend_reservation();
+                outcome::protect_commit_report();
+            }
+        }
+        XactEvent::XACT_EVENT_ABORT => {}
+        _ => return,
+    }
+    outcome::end_transaction();
+    blocked_backend::end_transaction();
+    throttle::end_transaction();
 }
 
 #[pg_guard]

@@ -30,7 +30,7 @@ impl<T> std::ops::Deref for Padded<T> {
     }
 }
 
-/// Only the streamer's process writes these, except for the last three.
+/// Only the streamer's process writes these, except for the last four.
 pub(crate) struct Positions {
     /// A log majority holds the WAL through this record boundary, and exactly the commits at or
     /// below it are visible. It passes a commit only while `ProcArrayLock` is held exclusively.
@@ -39,6 +39,8 @@ pub(crate) struct Positions {
     pub(crate) streamed_lsn: Padded<AtomicU64>,
     /// Nanoseconds on the boot-time clock.
     pub(crate) lease_expiry: Padded<AtomicU64>,
+    /// Set while a majority renews the lease but has long accepted no WAL.
+    pub(crate) is_log_stalled: Padded<AtomicBool>,
     /// Bulk transactions wait once their WAL passes this LSN.
     pub(crate) bulk_limit_lsn: Padded<AtomicU64>,
     /// All transactions wait once their WAL passes this LSN.
@@ -47,6 +49,8 @@ pub(crate) struct Positions {
     pub(crate) are_commits_frequent: Padded<AtomicBool>,
     /// Earlier XIDs belong to earlier writers.
     pub(crate) first_xid: Padded<AtomicU32>,
+    /// No later writer assigns this full XID or a lower one.
+    pub(crate) last_reserved_xid: Padded<AtomicU64>,
     /// The buffers below this index are in huge pages, or a process is moving them there.
     pub(crate) collapsed_buffer_count: Padded<AtomicUsize>,
     pub(crate) prewarm: Padded<PrewarmState>,

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::WriterSettings;
-use lakeshared_log_client::{BusyPoll, Proposer, ProposerError, ProposerState, get_cpu_count};
+use lakeshared_log_client::{
+    BusyPoll, Proposer, ProposerError, ProposerState, get_cpu_count, read_boot_clock,
+};
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
@@ -25,6 +27,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 const BATCH_INTERVAL: Duration = Duration::from_micros(100);
 /// Bounds `batch_ends` while the log does not answer.
 const MAX_BATCHES_IN_FLIGHT: usize = 256;
+/// The log is stalled once it has accepted no WAL for this long in addition to `log.lease`.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The server cannot continue without this worker, and a term cannot be resumed twice. So every
 /// exit before the end of a shutdown is reported as a crash, after which the launcher campaigns again.
@@ -64,6 +68,8 @@ struct Streamer {
     has_backlog: bool,
     oldest_snapshot_lsn: u64,
     tick_time: Instant,
+    /// The visible LSN at the last tick, and the last tick at which the log was not stalling.
+    last_progress: (Lsn, Instant),
     has_reported_extension: bool,
     shutdown_wait: MajorityWait,
 }
@@ -86,6 +92,7 @@ impl Streamer {
             has_backlog: true,
             oldest_snapshot_lsn: shared.get_visible_lsn(),
             tick_time: Instant::now(),
+            last_progress: (Lsn::INVALID, Instant::now()),
             has_reported_extension: false,
             shutdown_wait: MajorityWait::default(),
         })
@@ -140,12 +147,28 @@ impl Streamer {
         self.tick_time = Instant::now();
         exit_if_postmaster_died();
         self.write_limits.update(self.proposer.get_free_bytes());
+        self.detect_stall();
         self.commit_counter.publish_frequency(self.shared);
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
         self.announce();
         // SAFETY: the streamer has a `PGPROC` and holds no lock.
         unsafe { pg_sys::WalSndWakeup(true, true) };
+    }
+
+    /// A log node that cannot catch up renews the lease without accepting WAL. A committer that
+    /// cannot update the CLOG has the same effect.
+    fn detect_stall(&mut self) {
+        let visible_lsn = Lsn(self.shared.get_visible_lsn());
+        if visible_lsn != self.last_progress.0
+            || visible_lsn >= self.proposer.get_end_lsn()
+            || self.proposer_state != ProposerState::Leading
+        {
+            self.last_progress = (visible_lsn, self.tick_time);
+        }
+        let timeout = self.shared.config.log.lease + STALL_TIMEOUT;
+        let is_stalled = self.tick_time > self.last_progress.1 + timeout;
+        (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
     }
 
     /// Tells the launcher that the previous writer's saved files are no longer valid.
@@ -204,11 +227,11 @@ impl Streamer {
         {
             self.shared.reset_wake_event();
         }
-        let lease_expiry = self.proposer.get_lease_expiry().as_nanos() as u64;
-        self.shared
-            .positions
-            .lease_expiry
-            .store(lease_expiry, SeqCst);
+        // Timeouts count from the expiry, so a renewal that arrives too late must not move it.
+        let lease_expiry = self.proposer.get_lease_expiry();
+        if lease_expiry > read_boot_clock() {
+            (self.shared.positions.lease_expiry).store(lease_expiry.as_nanos() as u64, SeqCst);
+        }
         let state = self.proposer.get_state();
         if std::mem::replace(&mut self.proposer_state, state) != state {
             match state {

@@ -7,7 +7,7 @@ use lakeshared_config::WriterSettings;
 use lakeshared_extension_pages::stored_files::{flush_through, store_file};
 use pgrx::prelude::*;
 
-use crate::lease::wait_for_lease;
+use crate::lease::wait_for_writable_log;
 
 /// Returns once a log majority holds the contents of `path` as `postgresql.auto.conf`.
 #[pg_guard]
@@ -19,7 +19,7 @@ pub(crate) unsafe extern "C-unwind" fn store_settings(path: *const c_char) {
     String::from_utf8_lossy(&contents)
         .lines()
         .for_each(check_line);
-    wait_for_lease();
+    wait_for_writable_log();
     flush_through(store_file(WriterSettings::SYSTEM_SETTINGS_FILE, &contents));
 }
 

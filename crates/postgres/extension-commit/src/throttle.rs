@@ -1,17 +1,19 @@
 //! Delays transactions that write WAL faster than the log or storage absorbs it.
 
-use std::ffi::c_void;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use pgrx::pg_sys::{TransactionId, XLogRecPtr, XactEvent};
+use lakeshared_extension_pages::storage::is_waiting_for_response;
+use lakeshared_extension_pages::wal::get_insert_lsn;
+use pgrx::pg_sys::XLogRecPtr;
 use pgrx::prelude::*;
 
-use crate::ffi::exit_if_postmaster_died;
-use crate::lease::wait_for_lease;
+use crate::bulk_rate;
+use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid};
+use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
+use crate::outcome::is_committing;
 use crate::shared::get_shared;
-use crate::{bulk_rate, busy_backend};
 
 /// A transaction that has written more WAL than this is a bulk transaction.
 const BULK_WAL_BYTES: u64 = 1 << 20;
@@ -55,39 +57,61 @@ pub(crate) extern "C" fn observe_insertion(lsn: XLogRecPtr) {
     }
 }
 
+/// Waits before a write that would exceed the limit. Otherwise a client could fill the log with
+/// statements that each insert one record and then fail.
 #[pg_guard]
-pub(crate) extern "C-unwind" fn process_interrupts() {
+pub(crate) extern "C-unwind" fn check_write(message_size: usize) {
+    if !can_process_interrupts() || is_committing() {
+        return;
+    }
+    wait_for_writable_log();
+    let positions = get_shared().positions;
+    let get_end_lsn = || match message_size {
+        // This avoids the contended lock of the insert position.
+        0 => positions.streamed_lsn.load(Relaxed),
+        // A message can pass the limit by as much as a short transaction can.
+        _ => get_insert_lsn().0 + (message_size as u64).saturating_sub(BULK_WAL_BYTES),
+    };
+    let mut limit_wait = LimitWait::default();
+    while get_end_lsn() > positions.write_limit_lsn.load(Relaxed) {
+        limit_wait.sleep_or_refuse(get_end_lsn());
+        check_for_interrupts!();
+    }
+}
+
+/// Waits until the transaction's newest record is within its limit, or an interrupt is pending.
+pub(crate) fn delay_transaction() {
     // A query that only prunes pages is not delayed.
-    if has_xid() || is_bulk_transaction() {
-        wait_for_bulk_rate();
-        wait_for_limit();
+    if !(has_xid() || is_bulk_transaction()) || !can_delay_process() {
+        return;
+    }
+    // SAFETY: the variable belongs to this thread.
+    let lsn = unsafe { pg_sys::XactLastRecEnd };
+    if is_waiting_for_response() {
+        // Other backends can need the buffer that is being read, so the delay comes afterwards.
+        return observe_insertion(lsn);
+    }
+    wait_for_bulk_rate();
+    let mut limit_wait = LimitWait::default();
+    while lsn > get_limit_lsn() && !is_interrupted() {
+        limit_wait.sleep_or_refuse(lsn);
     }
 }
 
-#[pg_guard]
-pub(crate) extern "C-unwind" fn handle_transaction_event(
-    event: XactEvent::Type,
-    _argument: *mut c_void,
-) {
-    match event {
-        // An error here is a certain abort. After the commit record, the outcome would be unknown.
-        XactEvent::XACT_EVENT_PRE_COMMIT | XactEvent::XACT_EVENT_PRE_PREPARE if has_xid() => {
-            busy_backend::count_commit();
-            wait_for_lease();
-            check_for_interrupts!();
-        }
-        XactEvent::XACT_EVENT_COMMIT
-        | XactEvent::XACT_EVENT_ABORT
-        | XactEvent::XACT_EVENT_PREPARE => {
-            EARLIER_WAL_BYTES.store(get_total_wal_bytes(), Relaxed);
-        }
-        _ => {}
+/// Excludes processes without a transaction, such as the checkpointer, and a vacuum that blocks
+/// readers in order to truncate its table.
+fn can_delay_process() -> bool {
+    // SAFETY: a process with a transaction has a `PGPROC`, and only it changes these flags.
+    unsafe {
+        pg_sys::IsTransactionState()
+            && !is_committing()
+            && (u32::from((*pg_sys::MyProc).statusFlags) & pg_sys::PROC_IN_VACUUM == 0
+                || pg_sys::MyXactFlags as u32 & pg_sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK == 0)
     }
 }
 
-fn has_xid() -> bool {
-    // SAFETY: the function only reads a variable of this process.
-    unsafe { pg_sys::GetTopTransactionIdIfAny() != TransactionId::INVALID }
+pub(crate) fn end_transaction() {
+    EARLIER_WAL_BYTES.store(get_total_wal_bytes(), Relaxed);
 }
 
 fn is_interrupted() -> bool {
@@ -119,27 +143,47 @@ fn sleep_in_wait_event(duration: Duration) {
     }
 }
 
-/// Waits until the transaction's newest record is within its limit, or an interrupt is pending.
-fn wait_for_limit() {
-    // SAFETY: the variable belongs to this thread.
-    let lsn = unsafe { pg_sys::XactLastRecEnd };
-    let shared = get_shared();
-    let mut refusal_time = None;
-    while lsn > get_limit_lsn() && !is_interrupted() {
-        wait_for_lease();
+/// Decides when one wait at a limit has lasted too long.
+#[derive(Default)]
+struct LimitWait {
+    majority_wait: MajorityWait,
+    /// Set while the limit for all writes is exceeded.
+    refusal_time: Option<Instant>,
+    /// The highest limit so far, and when it was first seen.
+    last_progress: Option<(XLogRecPtr, Instant)>,
+}
+
+impl LimitWait {
+    /// Sleeps once on behalf of WAL that ends at `lsn`, or raises an error.
+    fn sleep_or_refuse(&mut self, lsn: XLogRecPtr) {
         exit_if_postmaster_died();
-        let timeout = shared.config.writer.backpressure_timeout;
-        if lsn <= shared.positions.write_limit_lsn.load(Relaxed) {
-            refusal_time = None;
-        } else if Instant::now() >= *refusal_time.get_or_insert(Instant::now() + timeout) {
+        if self.majority_wait.has_timed_out() {
+            raise_majority_error();
+        }
+        if self.has_timed_out(lsn) {
             ereport!(
                 ERROR,
                 PgSqlErrorCode::ERRCODE_INSUFFICIENT_RESOURCES,
                 "writes are refused because storage is too far behind or the log's disks are full",
-                "One of writer.max_ingest_lag_mib, writer.max_publication_lag_mib, \
-                 storage.unpublished_memory_mib and writer.min_log_reserve_mib has been reached."
+                "A limit has been reached: writer.*_ingest_lag_mib, writer.*_publication_lag_mib, \
+                 writer.*_log_reserve_mib or storage.unpublished_memory_mib."
             );
         }
         sleep_in_wait_event(POLL_INTERVAL);
+    }
+
+    fn has_timed_out(&mut self, lsn: XLogRecPtr) -> bool {
+        let (shared, now, limit_lsn) = (get_shared(), Instant::now(), get_limit_lsn());
+        let timeout = shared.config.writer.backpressure_timeout;
+        if lsn > shared.positions.write_limit_lsn.load(Relaxed) {
+            return now >= *self.refusal_time.get_or_insert(now + timeout);
+        }
+        self.refusal_time = None;
+        self.last_progress
+            .take_if(|(highest_lsn, _)| limit_lsn > *highest_lsn);
+        let (_, progress_time) = *self.last_progress.get_or_insert((limit_lsn, now));
+        // Healthy storage can leave the limit unchanged until its next flush.
+        let storage = &shared.config.storage;
+        now >= progress_time + timeout.max(storage.flush_interval + storage.request_timeout)
     }
 }

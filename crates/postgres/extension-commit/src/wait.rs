@@ -66,7 +66,7 @@ fn wait_until_visible(lsn: XLogRecPtr, commit: Option<Commit>) {
 
 /// Tells the client that its outcome is unknown, and closes the connection. The backend exits at
 /// its first interrupt check after the wait.
-fn disconnect_client() {
+pub(crate) fn disconnect_client() {
     // SAFETY: these variables belong to this thread. The socket is non-blocking, and the message is
     // queued only into an empty send buffer, so no call waits for the client or raises an error.
     unsafe {

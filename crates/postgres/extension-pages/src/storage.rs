@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::fmt::Display;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lakeshared_config::ClusterConfig;
 use lakeshared_storage_client::{
@@ -15,6 +15,8 @@ use pgrx::{GucSetting, PgSqlErrorCode, ereport, pg_sys};
 use crate::source::PageSource;
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A wait under a buffer lock can be canceled once it has lasted this long.
+const MIN_LOCKED_WAIT: Duration = Duration::from_secs(1);
 
 /// The longest chain of requests of this process in which each followed the previous response.
 pub static ROUND_TRIP_COUNT: GucSetting<i32> = GucSetting::<i32>::new(0);
@@ -27,6 +29,7 @@ thread_local! {
     static RESERVED_DESCRIPTOR_COUNT: Cell<usize> = const { Cell::new(0) };
     /// The request of the current [`call_shard`]. An error can leave it behind.
     static CALL_TICKET: Cell<Option<Ticket>> = const { Cell::new(None) };
+    static IS_WAITING: Cell<bool> = const { Cell::new(false) };
 }
 
 fn create_client() -> StorageClient {
@@ -80,6 +83,7 @@ pub fn get_next_round_trip() -> i32 {
 pub fn wait_for_response(ticket: Ticket, round_trip: i32) -> Result<Response, ClientError> {
     // SAFETY: PostgreSQL only reads an internal setting, and only on this thread.
     unsafe { *ROUND_TRIP_COUNT.as_ptr() = round_trip.max(ROUND_TRIP_COUNT.get()) };
+    let mut first_check_time = None;
     loop {
         set_wait_event(pg_sys::WaitEventIO::WAIT_EVENT_DATA_FILE_READ);
         let result = use_client(|client| client.poll_response(ticket, INTERRUPT_CHECK_INTERVAL));
@@ -87,7 +91,45 @@ pub fn wait_for_response(ticket: Ticket, round_trip: i32) -> Result<Response, Cl
         if let Some(result) = result {
             return result;
         }
+        let was_waiting = IS_WAITING.replace(true);
+        let _restore_flag = WaitFlagGuard { was_waiting };
         pg_sys::check_for_interrupts!();
+        if first_check_time.get_or_insert_with(Instant::now).elapsed() >= MIN_LOCKED_WAIT {
+            raise_held_cancellation();
+        }
+    }
+}
+
+/// A buffer lock holds interrupts off, but callers must tolerate an error from any page read. A
+/// pending termination takes effect once the error has released the locks.
+fn raise_held_cancellation() {
+    // SAFETY: these variables belong to this thread and its signal handlers.
+    unsafe {
+        if (pg_sys::QueryCancelPending != 0 || pg_sys::ProcDiePending != 0)
+            && pg_sys::InterruptHoldoffCount != 0
+            && pg_sys::CritSectionCount == 0
+            && pg_sys::IsTransactionState()
+            && get_page_source().is_writer()
+        {
+            pg_sys::QueryCancelPending = 0;
+            let message = "canceling statement that waits for storage under a buffer lock";
+            ereport!(ERROR, PgSqlErrorCode::ERRCODE_QUERY_CANCELED, message);
+        }
+    }
+}
+
+/// Returns whether [`wait_for_response`] is processing an interrupt.
+pub fn is_waiting_for_response() -> bool {
+    IS_WAITING.get()
+}
+
+struct WaitFlagGuard {
+    was_waiting: bool,
+}
+
+impl Drop for WaitFlagGuard {
+    fn drop(&mut self) {
+        IS_WAITING.set(self.was_waiting);
     }
 }
 

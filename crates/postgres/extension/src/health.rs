@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char};
 use std::sync::OnceLock;
 
 use lakeshared_config::{NodeContext, Role, is_disk_full};
-use lakeshared_extension_commit::is_write_limit_reached;
+use lakeshared_extension_commit::{is_log_stalled, is_write_limit_reached};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 static NODE: OnceLock<&'static NodeContext> = OnceLock::new();
@@ -36,6 +36,8 @@ extern "C-unwind" fn show_problem() -> *const c_char {
         c"the data disk is full".as_ptr()
     } else if node.role == Role::Writer && is_write_limit_reached() {
         c"writes wait because storage is too far behind or the log's disks are full".as_ptr()
+    } else if node.role == Role::Writer && is_log_stalled() {
+        c"no majority of log nodes accepts new WAL, or a commit is stalled".as_ptr()
     } else {
         c"".as_ptr()
     }

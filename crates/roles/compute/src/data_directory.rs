@@ -168,6 +168,7 @@ impl StartState {
         );
         let abort_records =
             system_state.abort_pending_creations(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
+        system_state.skip_reserved_xids();
         let position = ReadPosition {
             min_lsn: lsn,
             max_lsn: lsn,

@@ -12,7 +12,7 @@ use crate::access_rules::{ImportedAccessRules, format_hba_file};
 
 /// Settings that the system depends on. They go on the command line, so that `ALTER SYSTEM` cannot
 /// change them.
-const FIXED_SETTINGS: [(&str, &str); 7] = [
+const FIXED_SETTINGS: [(&str, &str); 8] = [
     // A crashed writer must win a new term, and cannot run redo.
     ("restart_after_crash", "off"),
     // Scan nodes need whole tuples in heap records.
@@ -24,6 +24,8 @@ const FIXED_SETTINGS: [(&str, &str); 7] = [
     ("synchronous_standby_names", ""),
     ("archive_mode", "off"),
     ("logging_collector", "off"),
+    // Local WAL starts within a segment, where the summarizer would fail and retain all later WAL.
+    ("summarize_wal", "off"),
 ];
 
 /// The node's configuration determines these, or they are directives instead of settings.

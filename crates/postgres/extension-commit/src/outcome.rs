@@ -1,0 +1,76 @@
+//! Keeps errors consistent with a transaction's outcome: any error but 08007 means a rollback.
+
+use std::cell::Cell;
+
+use pgrx::pg_sys::TimestampTz;
+use pgrx::prelude::*;
+
+use crate::busy_backend;
+use crate::ffi::{CommitReportPending, has_xid};
+use crate::lease::wait_for_writable_log;
+use crate::wait::disconnect_client;
+
+thread_local! {
+    static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
+    /// The start time of the last statement that was canceled too late to prevent a commit.
+    static CANCELED_STATEMENT_TIME: Cell<Option<TimestampTz>> = const { Cell::new(None) };
+}
+
+/// Returns whether the transaction may have effects that an abort would not undo.
+pub(crate) fn is_committing() -> bool {
+    IS_COMMITTING.get()
+}
+
+#[pg_guard]
+pub(crate) extern "C-unwind" fn check_commit() {
+    if !is_committing() && has_xid() {
+        busy_backend::count_commit();
+        restore_cancellation();
+        check_for_interrupts!();
+        wait_for_writable_log();
+    }
+    IS_COMMITTING.set(true);
+}
+
+/// Raises 57P03, on which libpq tries the next host. If it is too late to promise a rollback, the
+/// client gets 08007 instead.
+pub(crate) fn refuse_statement(message: &'static str) -> ! {
+    if is_committing() {
+        disconnect_client();
+    }
+    ereport!(ERROR, PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, message);
+}
+
+/// Keeps interrupts that arrived during a commit from making it look like a failure.
+pub(crate) fn protect_commit_report() {
+    // SAFETY: these variables belong to this thread and its signal handlers.
+    unsafe {
+        if pg_sys::MyProcPort.is_null() {
+            return;
+        }
+        // A procedure or a utility command that commits while it runs stays cancellable.
+        CommitReportPending = pg_sys::ActivePortal.is_null();
+        if pg_sys::QueryCancelPending != 0 {
+            pg_sys::QueryCancelPending = 0;
+            CANCELED_STATEMENT_TIME.set(Some(pg_sys::GetCurrentStatementStartTimestamp()));
+        }
+    }
+}
+
+/// A procedure that commits in a loop spends most of its time where cancellation is too late. So
+/// such a request applies to the statement's next transaction.
+fn restore_cancellation() {
+    // SAFETY: the flags belong to this thread and its signal handlers.
+    unsafe {
+        if let Some(start_time) = CANCELED_STATEMENT_TIME.take()
+            && start_time == pg_sys::GetCurrentStatementStartTimestamp()
+        {
+            pg_sys::QueryCancelPending = 1;
+            pg_sys::InterruptPending = 1;
+        }
+    }
+}
+
+pub(crate) fn end_transaction() {
+    IS_COMMITTING.set(false);
+}

@@ -1,0 +1,17 @@
+# A refused `COMMIT` had already taken effect
+
+**Found by.** An independent tester (a model) of the clients. The `DROP DATABASE` variant was a lead from reading the
+code.
+
+**Symptom.** A `COMMIT` failed with 57P03 after `postgres_fdw` had committed remotely. `DROP DATABASE` failed with 57P03
+and left the database invalid.
+
+**Cause.** The lease check and backpressure ran in the last pre-commit callback.
+
+**Fix.** The hook `check_commit` runs before all callbacks, and before `DROP DATABASE` invalidates the database. After
+it there is no backpressure, and a missing majority gives 08007.
+
+**Cost.** Some transactions that did roll back now report an unknown outcome.
+
+**Test.** `test_refused_commit_rolls_back_its_foreign_writes` and
+`test_drop_database_is_not_refused_after_it_has_invalidated_the_database` in `tests/test_commit_outcome.py`.

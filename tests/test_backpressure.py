@@ -1,0 +1,102 @@
+"""Which statements backpressure delays, and when their waits end."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from psycopg import errors
+
+from harness.cluster import parse_lsn
+from harness.writer import pause_processes, wait_for_wait_event
+
+WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT pg_logical_emit_message(false, 'test', repeat('x', 1 << 19))",
+        WRITE_WAL,
+        "INSERT INTO notes VALUES (repeat('x', 1900))",
+    ],
+)
+def test_statements_write_nothing_beyond_the_limit(full_cluster, statement):
+    get_lsn = "SELECT pg_current_wal_insert_lsn()::text"
+    [(start_lsn,)] = full_cluster.query(get_lsn)
+    with full_cluster.connect() as connection:
+        with pytest.raises(errors.InsufficientResources):
+            connection.execute(statement)
+        for _ in range(20):
+            with pytest.raises((errors.QueryCanceled, errors.InsufficientResources)):
+                connection.execute(f"SET LOCAL statement_timeout = 20; {statement}")
+    [(end_lsn,)] = full_cluster.query(get_lsn)
+    assert parse_lsn(end_lsn) - parse_lsn(start_lsn) < 20000
+
+
+@pytest.fixture(scope="module")
+def full_cluster(start_module_cluster):
+    """A cluster that has reached the limit for all writes."""
+    cluster = start_module_cluster(
+        "--config=writer.max_publication_lag_mib=8",
+        "--config=writer.backpressure_timeout=1s",
+        "--set=autovacuum=off",
+        "--set=bgwriter_lru_maxpages=0",
+    )
+    cluster.query("CREATE TABLE notes (note text)")
+    cluster.flush()
+    cluster.set_store_faults(block_uploads=True)
+    with cluster.connect() as connection, pytest.raises(errors.InsufficientResources):
+        for _ in range(1000):
+            connection.execute(
+                "INSERT INTO notes SELECT repeat('x', 1900) FROM generate_series(1, 100)"
+            )
+    yield cluster
+    cluster.set_store_faults()
+
+
+def test_delayed_transaction_does_not_hold_a_buffer(start_cluster):
+    cluster = start_cluster("--config=writer.bulk_publication_lag_mib=8", "--set=autovacuum=off")
+    cluster.query(
+        """CREATE TABLE loans (id int PRIMARY KEY);
+           INSERT INTO loans SELECT generate_series(2, 20000, 2)"""
+    )
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    cluster.flush()
+    cluster.set_store_faults(block_uploads=True)
+    with (
+        cluster.connect(columnar="off") as application,
+        closing(cluster.connect()) as loader,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        loader_pid = loader.info.backend_pid
+        loader.execute(
+            f"BEGIN; {WRITE_WAL} FROM generate_series(1, 3); INSERT INTO loans VALUES (1)"
+        )
+        wait_for_wait_event(application, loader_pid, "ClientRead")
+        application.execute("SET statement_timeout = '20s'; SELECT pg_sleep(0.0)")
+        for _ in range(20):
+            application.execute(WRITE_WAL)
+        try:
+            with pause_processes(node.pid for node in cluster.list_nodes("storage")):
+                insertion = pool.submit(loader.execute, "INSERT INTO loans VALUES (10001)")
+                wait_for_wait_event(application, loader_pid, "DataFileRead", "WalThrottle")
+                # The read of the index leaf processes interrupts every 20 ms.
+                application.execute("SELECT pg_sleep(0.1)")
+            wait_for_wait_event(application, loader_pid, "WalThrottle", "ClientRead")
+            rows = application.execute("SELECT id FROM loans WHERE id = 10000").fetchall()
+            assert rows == [(10000,)]
+        finally:
+            cluster.set_store_faults()
+        insertion.result()
+
+
+def test_bulk_transaction_fails_if_its_limit_stops_advancing(start_cluster):
+    cluster = start_cluster(
+        "--config=writer.bulk_publication_lag_mib=4", "--config=storage.request_timeout=10s"
+    )
+    cluster.query(WRITE_WAL)
+    cluster.set_store_faults(block_uploads=True)
+    with pytest.raises(errors.InsufficientResources, match="storage is too far behind"):
+        cluster.query(f"SET statement_timeout = '60s'; {WRITE_WAL} FROM generate_series(1, 40)")
+    cluster.set_store_faults()

@@ -1,0 +1,191 @@
+"""An error other than 08007 means a rollback, and a client can resolve 08007."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+
+import psycopg
+import pytest
+from psycopg import errors, sql
+from psycopg.conninfo import conninfo_to_dict
+
+from harness.stock import run_stock_server
+from harness.writer import (
+    get_active_writer,
+    pause_log_majority,
+    pause_processes,
+    query_when_available,
+    wait_for_lease_expiry,
+    wait_for_wait_event,
+)
+
+INSERT_PAYMENT = "INSERT INTO payments VALUES (1)"
+SUM_PAYMENTS = "SELECT sum(amount) FROM payments"
+XIDS_PER_CLOG_PAGE = 32768
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    # Logging a duration processes interrupts after the commit.
+    return start_module_cluster(
+        "--config=log.lease=8s", "--set=log_min_duration_statement=0", "--set=autovacuum=off"
+    )
+
+
+@pytest.fixture
+def session(cluster):
+    cluster.query("DROP TABLE IF EXISTS payments; CREATE TABLE payments AS SELECT 0 AS amount")
+    with closing(cluster.connect()) as connection:
+        connection.execute("INSERT INTO payments VALUES (0)")
+        yield connection
+
+
+def interrupt_commit(cluster, session, statement, function="pg_cancel_backend", **options):
+    """Returns the error, if any, of a statement that is interrupted while it waits for the log."""
+    pid = session.info.backend_pid
+    with cluster.connect() as observer, ThreadPoolExecutor(1) as pool, pause_log_majority(cluster):
+        request = pool.submit(session.execute, statement, **options)
+        wait_for_wait_event(observer, pid, "SyncRep")
+        observer.execute(f"SELECT {function}({pid})")
+    return request.exception()
+
+
+@pytest.mark.parametrize("uses_extended_protocol", [False, True])
+@pytest.mark.parametrize(
+    ("setup", "statement", "cleanup"),
+    [
+        ("", INSERT_PAYMENT, ""),
+        ("", f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; END $$", ""),
+        (f"BEGIN; {INSERT_PAYMENT}", "COMMIT", ""),
+        (f"BEGIN; {INSERT_PAYMENT}", "COMMIT AND CHAIN", "COMMIT"),
+        (f"BEGIN; {INSERT_PAYMENT}", "PREPARE TRANSACTION 'p'", "COMMIT PREPARED 'p'"),
+        (f"BEGIN; {INSERT_PAYMENT}; PREPARE TRANSACTION 'p'", "COMMIT PREPARED 'p'", ""),
+    ],
+)
+def test_commit_that_is_canceled_too_late_succeeds(
+    cluster, session, setup, statement, cleanup, uses_extended_protocol
+):
+    session.execute(setup)
+    error = interrupt_commit(cluster, session, statement, prepare=uses_extended_protocol)
+    session.execute(cleanup)
+    assert error is None
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, session):
+    loop = f"DO $$ BEGIN FOR i IN 1..10 LOOP {INSERT_PAYMENT}; COMMIT; END LOOP; END $$"
+    assert interrupt_commit(cluster, session, loop).sqlstate == "57014"
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+def test_terminated_commit_has_an_unknown_outcome(cluster, session):
+    error = interrupt_commit(cluster, session, INSERT_PAYMENT, "pg_terminate_backend")
+    assert error.sqlstate == "08007"
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+def test_writer_without_a_lease_does_not_deny_a_prepared_transaction(cluster, session):
+    with pause_log_majority(cluster):
+        wait_for_lease_expiry(cluster)
+        for command in ["COMMIT", "ROLLBACK"]:
+            with pytest.raises(errors.CannotConnectNow):
+                session.execute(f"{command} PREPARED 'on the next writer'")
+
+
+def test_refused_commit_rolls_back_its_foreign_writes(cluster, session):
+    with run_stock_server() as dsn, psycopg.connect(dsn, autocommit=True) as remote:
+        remote.execute("CREATE TABLE postings (amount int)")
+        options = {name: sql.quote(value) for name, value in conninfo_to_dict(dsn).items()}
+        session.execute(
+            f"""CREATE EXTENSION postgres_fdw;
+                CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw
+                    OPTIONS (host {options["host"]}, port {options["port"]});
+                CREATE USER MAPPING FOR postgres SERVER remote;
+                CREATE FOREIGN TABLE postings (amount int) SERVER remote"""
+        )
+        session.execute(f"BEGIN; {INSERT_PAYMENT}; INSERT INTO postings VALUES (1)")
+        with pause_log_majority(cluster):
+            wait_for_lease_expiry(cluster)
+            with pytest.raises(errors.CannotConnectNow):
+                session.execute("COMMIT")
+        assert remote.execute("TABLE postings").fetchall() == []
+    assert cluster.query(SUM_PAYMENTS) == [(0,)]
+
+
+def test_drop_database_is_not_refused_after_it_has_invalidated_the_database(cluster, session):
+    session.execute("CREATE DATABASE tenant")
+    pid = session.info.backend_pid
+    [(checkpointer_pid,)] = cluster.query(
+        "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
+    )
+    with cluster.connect() as observer, ThreadPoolExecutor(1) as pool, ExitStack() as stack:
+        wait_for_wait_event(observer, checkpointer_pid, "CheckpointerMain")
+        with pause_processes([checkpointer_pid]):
+            request = pool.submit(session.execute, "DROP DATABASE tenant")
+            wait_for_wait_event(observer, pid, "CheckpointStart")
+            # The command waits for every backend after the checkpoint.
+            idle_session = stack.enter_context(cluster.connect())
+            stack.enter_context(pause_processes([idle_session.info.backend_pid]))
+        wait_for_wait_event(observer, pid, "ProcSignalBarrier")
+        with pause_log_majority(cluster):
+            wait_for_lease_expiry(cluster)
+            stack.close()
+            assert request.exception(40).sqlstate == "08007"
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_table_is_dropped_while_storage_is_down(start_cluster, is_prepared):
+    cluster = start_cluster("--config=storage.request_timeout=20s", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE reports (id int)")
+    # The next writer has not cached the table's fork sizes.
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; DROP TABLE reports")
+        if is_prepared:
+            connection.execute("PREPARE TRANSACTION 'p'")
+        cluster.kill_nodes("storage1", "storage2")
+        connection.execute("COMMIT PREPARED 'p'" if is_prepared else "COMMIT")
+        cluster.start()
+        assert connection.execute("SELECT to_regclass('reports')").fetchall() == [(None,)]
+
+
+def consume_xids(connection, count):
+    connection.execute(
+        f"""DO $$ BEGIN FOR i IN 1..{count} LOOP
+                PERFORM pg_current_xact_id(); ROLLBACK;
+            END LOOP; END $$"""
+    )
+
+
+@pytest.mark.parametrize("is_at_clog_page_end", [False, True])
+def test_transaction_status_resolves_a_lost_commit(start_cluster, is_at_clog_page_end):
+    cluster = start_cluster(
+        "--config=log.lease=8s", "--standby-writers=1", "--readers=1", "--set=autovacuum=off"
+    )
+    insert_payment = f"{INSERT_PAYMENT} RETURNING pg_current_xact_id()::text"
+    with closing(cluster.connect()) as client, closing(cluster.connect()) as other_client:
+        client.execute("CREATE TABLE payments (amount int)")
+        [saved_xid] = client.execute(insert_payment).fetchone()
+        if is_at_clog_page_end:
+            consume_xids(client, XIDS_PER_CLOG_PAGE - int(saved_xid) - 20)
+        client.execute(insert_payment)
+        writer_name = get_active_writer(cluster, client)
+        cluster.kill_nodes("log1", "log2", "log3")
+        client.execute("BEGIN")
+        [lost_xid] = client.execute(insert_payment).fetchone()
+        # An XID that the log does not reserve is never assigned.
+        with pytest.raises(errors.TransactionResolutionUnknown), ThreadPoolExecutor(1) as pool:
+            commit = pool.submit(client.execute, "COMMIT")
+            consume_xids(other_client, 3000)
+        assert commit.exception().sqlstate == "08007"
+    cluster.kill_nodes(writer_name)
+    for name in ["log1", "log2", "log3"]:
+        cluster.start_node(name)
+    get_statuses = f"SELECT pg_xact_status('{saved_xid}'), pg_xact_status('{lost_xid}')"
+    assert query_when_available(cluster, get_statuses) == [("committed", "aborted")]
+    for _ in range(10):
+        cluster.query(INSERT_PAYMENT)
+    with cluster.connect() as writer, cluster.connect_to_reader() as reader:
+        for connection in [writer, reader]:
+            assert connection.execute(get_statuses).fetchall() == [("committed", "aborted")]
+            assert connection.execute(SUM_PAYMENTS).fetchall() == [(12,)]

@@ -1,0 +1,212 @@
+"""Sessions on a writer that loses its log majority and regains it."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from psycopg import errors
+
+from harness.cluster import run_program, wait_until
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
+from harness.writer import (
+    pause_log_majority,
+    query_when_available,
+    wait_for_lease_expiry,
+    wait_for_wait_event,
+)
+
+BEGIN_SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
+REPLY_TIMEOUT = 40
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    # The lease leaves time to start statements after the log nodes are paused.
+    return start_module_cluster(
+        "--config=log.lease=8s", "--set=autovacuum=off", "--set=shared_buffers=16MB"
+    )
+
+
+@pytest.fixture
+def open_session(cluster):
+    with ExitStack() as stack:
+
+        def connect_to_writer():
+            connection = cluster.connect(columnar="off")
+            stack.callback(connection.close)
+            return connection
+
+        yield connect_to_writer
+
+
+@contextmanager
+def expire_lease(cluster):
+    with pause_log_majority(cluster):
+        wait_for_lease_expiry(cluster)
+        yield
+
+
+def test_refused_serializable_snapshot_leaves_conflict_tracking_intact(cluster, open_session):
+    observer, older, first, second, refused = (open_session() for _ in range(5))
+    observer.execute("CREATE TABLE accounts AS SELECT generate_series(1, 2) AS id, 50 AS balance")
+    # The end of this transaction makes PostgreSQL recompute the oldest serializable xmin.
+    older.execute(f"{BEGIN_SERIALIZABLE}; SELECT 1")
+    observer.execute("SELECT pg_current_xact_id()")
+    first.execute(f"{BEGIN_SERIALIZABLE}; SELECT sum(balance) FROM accounts")
+    with expire_lease(cluster), pytest.raises(errors.CannotConnectNow):
+        refused.execute(f"{BEGIN_SERIALIZABLE}; SELECT 1")
+    refused.execute("ROLLBACK")
+    older.execute("COMMIT")
+    second.execute(f"{BEGIN_SERIALIZABLE}; SELECT sum(balance) FROM accounts")
+    second.execute("UPDATE accounts SET balance = -50 WHERE id = 2; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        first.execute("UPDATE accounts SET balance = -50 WHERE id = 1; COMMIT")
+
+
+def test_only_a_snapshot_from_before_the_outage_can_be_read(cluster, open_session):
+    cluster.query("CREATE TABLE rates (rate int DEFAULT 7); INSERT INTO rates DEFAULT VALUES")
+    cluster.flush()
+    earlier, later = open_session(), open_session()
+    earlier.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    later.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT retry")
+    with expire_lease(cluster):
+        assert earlier.execute("TABLE rates").fetchall() == [(7,)]
+        earlier.execute("SET debug_parallel_query = on")
+        assert earlier.execute("TABLE rates").fetchall() == [(7,)]
+        for statement in ["TABLE rates", "TABLE rates", "LOCK missing_table", "NOTIFY rates"]:
+            with pytest.raises(errors.CannotConnectNow):
+                later.execute(statement)
+            later.execute("ROLLBACK TO retry")
+
+
+def test_notification_is_delivered_without_failing_the_preceding_commit(cluster, open_session):
+    listener, payloads = open_session(), []
+    listener.add_notify_handler(lambda notification: payloads.append(notification.payload))
+    listener.execute("LISTEN payments")
+    listener.execute("BEGIN")
+    cluster.query("NOTIFY payments, 'posted'")
+    with expire_lease(cluster):
+        listener.execute("COMMIT")
+        assert payloads == ["posted"]
+
+
+@pytest.mark.parametrize("fault", ["outage", "lock_timeout"])
+@pytest.mark.parametrize("overflows_queue", [False, True])
+def test_plan_invalidation_survives_a_fault(cluster, open_session, fault, overflows_queue):
+    administrator, session = open_session(), open_session()
+    administrator.execute(
+        """DROP TABLE IF EXISTS payments;
+           CREATE TABLE payments (year int, amount int) PARTITION BY LIST (year);
+           CREATE TABLE payments_1 PARTITION OF payments FOR VALUES IN (1);
+           CREATE TABLE payments_2 AS SELECT 2 AS year, 50 AS amount;
+           ALTER TABLE ONLY payments ALTER amount SET DEFAULT 0;
+           INSERT INTO payments VALUES (1, 100)"""
+    )
+    session.execute("SET lock_timeout = '1s'; PREPARE total AS SELECT sum(amount) FROM payments")
+    assert session.execute("EXECUTE total").fetchall() == [(100,)]
+    # COPY keeps the table open, and rebuilds its relcache entry when it locks a partition.
+    with (
+        ExitStack() as stack,
+        pytest.raises((errors.CannotConnectNow, errors.LockNotAvailable)),
+        session.cursor().copy("COPY payments FROM STDIN") as copy,
+    ):
+        administrator.execute("ALTER TABLE payments ATTACH PARTITION payments_2 FOR VALUES IN (2)")
+        if overflows_queue:
+            columns = ", ".join(f"column_{index} int" for index in range(1500))
+            administrator.execute(f"CREATE TABLE wide ({columns}); DROP TABLE wide")
+        if fault == "outage":
+            stack.enter_context(expire_lease(cluster))
+        else:
+            stack.enter_context(administrator.transaction())
+            administrator.execute("LOCK pg_attrdef")
+        copy.write_row([1, 0])
+    assert session.execute("EXECUTE total").fetchall() == [(150,)]
+
+
+def test_sessions_behind_an_unacknowledged_commit_get_an_error(cluster, open_session):
+    observer, committer, updater, notifier = (open_session() for _ in range(4))
+    observer.execute("CREATE TABLE loans AS SELECT 0 AS balance")
+    committer.execute("BEGIN; UPDATE loans SET balance = 1; NOTIFY loans")
+    notifier.execute("BEGIN; INSERT INTO loans VALUES (2); NOTIFY loans")
+    committer_pid = committer.info.backend_pid
+    with ThreadPoolExecutor(3) as pool, pause_log_majority(cluster):
+        requests = [pool.submit(committer.execute, "COMMIT")]
+        wait_for_wait_event(observer, committer_pid, "SyncRep")
+        requests.append(pool.submit(updater.execute, "UPDATE loans SET balance = 3"))
+        requests.append(pool.submit(notifier.execute, "COMMIT"))
+        sqlstates = [request.exception(REPLY_TIMEOUT).sqlstate for request in requests]
+    assert sqlstates == ["08007", "57P03", "08007"]
+    assert observer.execute("TABLE loans").fetchall() == [(1,)]
+
+
+def test_flush_under_a_lightweight_lock_blocks_no_client(cluster, open_session):
+    observer, first, second = (open_session() for _ in range(3))
+    # This caches the pages that the later statements need before they take RelationMappingLock.
+    first.execute("CREATE DATABASE tenant_0")
+    cluster.flush()
+    first_pid = first.info.backend_pid
+    with ThreadPoolExecutor(3) as pool, pause_log_majority(cluster):
+        requests = [pool.submit(first.execute, "CREATE DATABASE tenant_1")]
+        wait_for_wait_event(observer, first_pid, "SyncRep")
+        requests.append(pool.submit(second.execute, "CREATE DATABASE tenant_2"))
+        assert [request.exception(REPLY_TIMEOUT).sqlstate for request in requests] == ["08007"] * 2
+        assert "lease has expired" in str(pool.submit(cluster.connect).exception(REPLY_TIMEOUT))
+
+
+def test_parallel_workers_that_wait_for_a_flush_end_the_query(cluster, open_session):
+    session = open_session()
+    session.execute("CREATE TABLE notes AS SELECT repeat('x', 500) FROM generate_series(1, 50000)")
+    # The next scan prunes the old row versions, and evicts the pages that it has pruned.
+    session.execute("ANALYZE notes; UPDATE notes SET repeat = repeat")
+    session.execute("SET parallel_leader_participation = off; SET debug_parallel_query = on")
+    cluster.flush()
+    with ThreadPoolExecutor(1) as pool, pause_log_majority(cluster):
+        request = pool.submit(session.execute, "SELECT count(*) FROM notes")
+        assert request.exception(REPLY_TIMEOUT).sqlstate == "08007"
+
+
+def test_wal_sender_fails_without_a_lease(cluster):
+    cluster.query("SELECT pg_create_logical_replication_slot('consumer', 'test_decoding')")
+    options = [f"--dbname={cluster.dsn}", "--slot=consumer", "--start", "--file=-", "--no-loop"]
+    is_waiting = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'WalSenderWaitForWal'"
+    with ThreadPoolExecutor(1) as pool:
+        consumer = pool.submit(run_program, "pg_recvlogical", *options, timeout=90)
+        wait_until(lambda: cluster.query(is_waiting), "the WAL sender waits for WAL")
+        with pause_log_majority(cluster):
+            assert "lease has expired" in str(consumer.exception())
+
+
+def test_lease_renewals_that_arrive_too_late_refuse_statements(start_cluster):
+    cluster, faults = start_cluster(), LinkFaults()
+    cluster.kill_nodes("writer1")
+    with (
+        ThreadPoolExecutor(1) as pool,
+        run_node_behind_proxies(cluster, "writer1", ["log2", "log3"], faults),
+    ):
+        query_when_available(cluster, "SELECT 1")
+        # The writer's lease lasts 1.8 s, and it reconnects after 2 s without a reply.
+        faults.reply_delay_seconds = 1.9
+        pool.submit(wait_for_lease_expiry, cluster).result(REPLY_TIMEOUT)
+        faults.reply_delay_seconds = 0
+        assert query_when_available(cluster, "SELECT 1") == [(1,)]
+
+
+def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
+    cluster = start_cluster(f"--config=log.tail_bytes={8 << 20}", "--set=autovacuum=off")
+    faults = LinkFaults(is_blocked=True)
+    cluster.kill_nodes("log3")
+    cluster.query("CREATE TABLE notes AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)")
+    with (
+        ThreadPoolExecutor(1) as pool,
+        run_node_behind_proxies(cluster, "log3", ["log1", "log2"], faults),
+    ):
+        wait_until(lambda: cluster.get_node_reports()["log3"].get("log"), "log3 answers")
+        cluster.kill_nodes("log2")
+        query_when_available(cluster, "SELECT 1")
+        requests = [pool.submit(cluster.query, "SELECT pg_current_xact_id()") for _ in range(2)]
+        first_error, second_error = (request.exception(REPLY_TIMEOUT) for request in requests)
+        assert first_error.sqlstate in ["08007", "57P03"]
+        assert second_error.sqlstate == "57P03"
+        assert "accepts new WAL" in cluster.get_node_reports()["writer1"]["problem"]
+        faults.is_blocked = False
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
