@@ -3,6 +3,7 @@
 import itertools
 import os
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from decimal import Decimal
@@ -678,12 +679,17 @@ def test_known_errors_of_other_engines_do_not_occur(columnar, pages, setup_sql, 
         assert_same_rows(columnar, pages, f"{sql} FROM t")
 
 
-def count_sockets(connection):
-    descriptors = Path(f"/proc/{connection.info.backend_pid}/fd").iterdir()
-    return sum(os.readlink(path).startswith("socket:") for path in descriptors)
+def list_scan_connection_ports(cluster, connection):
+    """Returns the remote port of each socket between the backend and a scan node."""
+    directory = Path(f"/proc/{connection.info.backend_pid}")
+    rows = [line.split() for line in (directory / "net" / "tcp").read_text().splitlines()[1:]]
+    remote_ports = {f"socket:[{row[9]}]": int(row[2].partition(":")[2], 16) for row in rows}
+    ports = [remote_ports.get(os.readlink(path)) for path in (directory / "fd").iterdir()]
+    scan_ports = {int(node.address.rpartition(":")[2]) for node in cluster.list_nodes("scan")}
+    return [port for port in ports if port in scan_ports]
 
 
-def test_errors_and_early_ends_leak_no_connections(columnar, pages):
+def test_errors_and_early_ends_leak_no_connections(cluster, columnar, pages):
     pages.execute("INSERT INTO items SELECT n, 1, 1, '' FROM generate_series(1001, 200000) n")
 
     def run_queries():
@@ -692,11 +698,12 @@ def test_errors_and_early_ends_leak_no_connections(columnar, pages):
             columnar.execute("SELECT 1 / (id - id) FROM items")
         assert fetch_rows(columnar, "SELECT count(*) FROM items") == [(200000,)]
 
-    run_queries()
-    socket_count = count_sockets(columnar)
+    # The session keeps one idle connection to any number of the nodes, depending on their speed.
+    connection_counts = []
     for _ in range(20):
         run_queries()
-    assert count_sockets(columnar) == socket_count
+        connection_counts += Counter(list_scan_connection_ports(cluster, columnar)).values()
+    assert set(connection_counts) == {1}
 
 
 def pause_scan_nodes(cluster):
