@@ -275,3 +275,17 @@ def test_a_local_input_can_contain_another_one(columnar, pages):
         GROUP BY days_late)"""
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
     assert sum("InitPlan" in scan["Relations"] for scan in list_columnar_scans(columnar, sql)) > 1
+
+
+def test_a_subquery_can_read_a_maximum_from_an_index(columnar):
+    sql = """SELECT count(*) FROM loans
+        WHERE loan_id NOT IN (SELECT max(loan_id) FROM loans UNION ALL SELECT 0)"""
+    assert columnar.execute(sql).fetchall() == [(19999,)]
+
+
+@pytest.mark.xfail(reason="a local input is computed before any row needs it", strict=False)
+def test_an_input_that_no_row_is_joined_to_raises_no_error(columnar, pages):
+    sql = """SELECT count(divisor) FROM loans
+        LEFT JOIN generate_series(0, 9) divisor ON divisor = dealer_id AND 100 / divisor > 1
+        WHERE days_late + 0 < 0"""
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
