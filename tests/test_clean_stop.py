@@ -2,12 +2,14 @@
 
 import os
 import signal
+import subprocess
 import time
+from contextlib import closing
 
 import psycopg
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import get_program, wait_until
 from harness.data_directory import create_data_directory
 from harness.writer import get_active_writer, query_when_available
 
@@ -178,3 +180,30 @@ def test_standby_deletes_a_partial_download_before_it_campaigns(start_cluster):
     path.touch()
     cluster.start_node(name)
     wait_until(lambda: not path.exists(), "the partial download is deleted", 60)
+
+
+def test_clients_that_do_not_read_cannot_block_a_clean_stop(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=60s")
+    cluster.query("CREATE UNLOGGED TABLE staging AS SELECT 1 AS id")
+    cluster.query("SELECT pg_create_logical_replication_slot('consumer', 'test_decoding')")
+    command = [get_program("pg_recvlogical"), f"--dbname={cluster.dsn}", "--slot=consumer"]
+    count_blocked = """SELECT count(*) FROM pg_stat_activity
+                       WHERE wait_event IN ('WalSenderWriteData', 'ClientWrite')"""
+    # The consumer stops reading once the pipe is full.
+    with (
+        subprocess.Popen([*command, "--start", "--file=-"], stdout=subprocess.PIPE) as consumer,
+        closing(cluster.connect()) as client,
+    ):
+        try:
+            cluster.query(
+                "CREATE TABLE notes AS SELECT repeat('x', 100000) FROM generate_series(1, 600)"
+            )
+            client.pgconn.send_query(
+                b"SET log_min_messages = fatal; SELECT repeat('x', 60000000)::int"
+            )
+            wait_until(lambda: cluster.query(count_blocked) == [(2,)], "both sockets are full")
+            cluster.run_local_command("stop", "writer1")
+        finally:
+            consumer.kill()
+    cluster.start()
+    assert cluster.query("TABLE staging") == [(1,)]
