@@ -273,6 +273,15 @@ def test_schema_changes_and_rewrites(cluster):
     assert read_iceberg_rows(table, snapshot_id=table.snapshots()[0].snapshot_id) == first_rows
 
 
+def test_default_that_is_too_large_for_images_is_published(cluster):
+    cluster.query("""
+        CREATE TABLE large_default AS SELECT generate_series(1, 10) AS id;
+        ALTER TABLE large_default ADD body text DEFAULT repeat('x', 20000);
+        INSERT INTO large_default VALUES (11, 'own')""")
+    cluster.flush(image_all_stripes=True)
+    assert publish_and_compare(cluster, "large_default") == (1, 10)
+
+
 def test_partitioned_table(cluster):
     cluster.query(
         """CREATE TABLE parts (id int, note text) PARTITION BY RANGE (id);

@@ -81,6 +81,24 @@ def test_large_value_and_large_record(cluster):
     check_every_representation(cluster, {"SELECT id, md5(value) FROM large_values": [(2, digest)]})
 
 
+def test_large_column_defaults_stay_out_of_manifests_and_images(cluster):
+    cluster.query("""
+        CREATE TABLE defaults AS SELECT generate_series(1, 10) AS id;
+        ALTER TABLE defaults ADD large text DEFAULT repeat('x', 300000),
+            ADD small text DEFAULT repeat('y', 100);
+        INSERT INTO defaults VALUES (11, 'own', 'own')""")
+    rows = [(index, "x" * 300_000, "y" * 100) for index in range(1, 11)] + [(11, "own", "own")]
+    check_every_representation(
+        cluster,
+        {
+            "SELECT * FROM defaults": rows,
+            "SELECT count(*) FROM defaults WHERE large LIKE 'x%'": [(10,)],
+        },
+    )
+    manifests = cluster.bucket_directory.glob("shards/*/manifest")
+    assert not any(b"x" * 10_000 in path.read_bytes() for path in manifests)
+
+
 def test_tables_with_no_column_and_with_1600_columns(cluster):
     names = [f"c{index}" for index in range(1599)]
     cluster.query(

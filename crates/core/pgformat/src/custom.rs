@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::ffi::CStr;
 
-use lakeshared_types::{BlockNumber, ForkId, Lsn, TableDescriptor};
+use lakeshared_types::{BlockNumber, Datum, ForkId, Lsn, PAGE_SIZE, TableDescriptor};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::ByteReader;
 use crate::error::{Result, ensure, format_error};
 use crate::reader::append_relation;
+use crate::varlena::EMPTY_EXTERNAL_POINTER;
 use crate::wal::{CommandIds, parse_fork};
 
 pub const RESOURCE_MANAGER_ID: u8 = 170;
@@ -60,7 +61,27 @@ pub fn encode_descriptor(descriptor: &TableDescriptor) -> Vec<u8> {
 }
 
 pub fn decode_descriptor(main_data: &[u8]) -> Result<TableDescriptor> {
-    decode_body("table descriptor", main_data)
+    decode_body("table descriptor", main_data).map(limit_missing_values)
+}
+
+/// Replaces the missing values beyond the size of one page by a TOAST pointer to no value.
+///
+/// Every manifest has every descriptor, and an image repeats the missing values in each row. A scan
+/// takes them from its query's descriptor, which has no limit.
+pub fn limit_missing_values(mut descriptor: TableDescriptor) -> TableDescriptor {
+    let mut free_bytes = PAGE_SIZE;
+    for column in &mut descriptor.columns {
+        if let Datum::Bytes(value) = &mut column.missing_value
+            && column.layout.length == -1
+            && value.len() > EMPTY_EXTERNAL_POINTER.len()
+        {
+            match free_bytes.checked_sub(value.len()) {
+                Some(remaining_bytes) => free_bytes = remaining_bytes,
+                None => *value = EMPTY_EXTERNAL_POINTER.to_vec(),
+            }
+        }
+    }
+    descriptor
 }
 
 /// A change to the files that each writer's data directory starts with.

@@ -13,6 +13,12 @@ pub const MAX_SHORT_PAYLOAD_LENGTH: usize = 126;
 const EXTERNAL_MARKER: u8 = 0x01;
 const ON_DISK_TAG: u8 = 18;
 pub const EXTERNAL_POINTER_SIZE: usize = 18;
+/// A valid TOAST pointer that refers to no value.
+pub(crate) const EMPTY_EXTERNAL_POINTER: [u8; EXTERNAL_POINTER_SIZE] = {
+    let mut pointer = [0; EXTERNAL_POINTER_SIZE];
+    (pointer[0], pointer[1]) = (EXTERNAL_MARKER, ON_DISK_TAG);
+    pointer
+};
 pub(crate) const SIZE_MASK: u32 = (1 << 30) - 1;
 /// Neither pglz nor LZ4 expands its input by more than this factor.
 const MAX_COMPRESSION_RATIO: usize = 256;

@@ -4,8 +4,9 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use lakeshared_pgformat::custom::validate_file_path;
+use lakeshared_pgformat::custom::{limit_missing_values, validate_file_path};
 use lakeshared_types::{Lsn, RelationId};
 use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
@@ -281,7 +282,7 @@ fn build_segment_name(directory: &str, number: u32) -> String {
 }
 
 fn decode_bucket(name: &str, data: &[u8], index: usize) -> Result<RelationBucket, StateError> {
-    let (version, entries): (Lsn, BTreeMap<RelationId, RelationState>) = unseal(name, data)?;
+    let (version, mut entries): (Lsn, BTreeMap<RelationId, RelationState>) = unseal(name, data)?;
     if entries
         .keys()
         .any(|&relation| get_bucket_index(relation) != index)
@@ -289,6 +290,11 @@ fn decode_bucket(name: &str, data: &[u8], index: usize) -> Result<RelationBucket
         return Err(StateError::Corrupt(format!(
             "chunk {name} holds another bucket"
         )));
+    }
+    // Release 0.1.0 stored missing values of any size.
+    for state in entries.values_mut() {
+        let descriptor = state.descriptor.take().map(Arc::unwrap_or_clone);
+        state.descriptor = descriptor.map(limit_missing_values).map(Arc::new);
     }
     Ok(Versioned::new(version, entries.into_iter().collect()))
 }

@@ -12,6 +12,7 @@ use std::sync::OnceLock;
 use foldhash::{HashMap, HashSet};
 use lakeshared_pgformat::custom::{
     INFO_DESCRIPTOR, INFO_INITIAL_DESCRIPTOR, INFO_UNCOMMITTED_DESCRIPTOR, encode_descriptor,
+    limit_missing_values,
 };
 use lakeshared_storage_client::{Request, Response};
 use lakeshared_types::{RelationId, ShardId, TableDescriptor};
@@ -69,7 +70,7 @@ unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: Rel
     }
     // SAFETY: the caller passes an open, locked relation.
     let fingerprint = unsafe {
-        let descriptor = build_descriptor(relation, relation_id);
+        let descriptor = limit_missing_values(build_descriptor(relation, relation_id));
         ensure_logged(&descriptor, is_being_altered(relation), || {
             is_new_and_empty(relation, relation_id)
         })
