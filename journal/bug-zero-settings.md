@@ -16,6 +16,8 @@ Validation did not check them.
 
 They are refused, with `log.segment_bytes` and `storage.request_timeout`.
 
+Cache sizes of 0 stay allowed: a load, `flush --image` and scans of pages and columns worked with them.
+
 ## Cost
 
 None.

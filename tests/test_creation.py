@@ -94,3 +94,15 @@ def test_verify_reports_a_missing_log_record(deployment):
     (deployment.directory / "store/objects/lakeshared/log/registry").unlink()
     with pytest.raises(RuntimeError, match="log/registry"):
         deployment.run_command("verify", "--objects-only")
+
+
+def test_lost_access_rules_and_damaged_saved_files_are_reported(deployment):
+    deployment.run_command("create")
+    objects = deployment.directory / "store/objects/lakeshared"
+    (objects / "access/rules").unlink()
+    [saved_part] = objects.glob("writer/*/0")
+    saved_part.write_bytes(saved_part.read_bytes()[:-1])
+    with pytest.raises(RuntimeError, match="found 2 problems"):
+        deployment.run_command("verify", "--objects-only")
+    with pytest.raises(RuntimeError, match="access/rules is missing"):
+        deployment.start_all_nodes()

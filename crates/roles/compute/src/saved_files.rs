@@ -15,10 +15,10 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
 use lakeshared_config::WriterSettings;
-use lakeshared_lake::map_concurrently;
+use lakeshared_lake::{map_concurrently, read_manifest};
 use lakeshared_log_client::LogRecord;
 use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
-use lakeshared_types::{Fork, Lsn};
+use lakeshared_types::{Fork, Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -105,7 +105,11 @@ fn format_directory_name(lsn: Lsn) -> String {
 }
 
 fn format_part_name(log_id: u64, lsn: Lsn, index: usize) -> String {
-    format!("{}-{log_id:016x}/{index}", format_directory_name(lsn))
+    format_directory_name(lsn) + &format_name_suffix(log_id, index)
+}
+
+fn format_name_suffix(log_id: u64, index: usize) -> String {
+    format!("-{log_id:016x}/{index}")
 }
 
 /// Returns the files below `root/directory`, relative to `root`.
@@ -234,6 +238,34 @@ pub(crate) fn delete_saved_files(bucket: &Bucket, lsn: Lsn) -> Result<(), Bucket
         .map(|object| object.name)
         .filter(|name| *name < end_name);
     bucket.delete_objects(&names.collect::<Vec<_>>())
+}
+
+/// Fails if a part is missing or damaged, unless the published log has grown past its LSN.
+pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
+    let log_id = LogRecord::read(bucket)?.log_id;
+    let start_name = format_directory_name(read_manifest(bucket, ShardId(0))?.covered_lsn);
+    let read_part =
+        |name: &str| Part::decode_object(&bucket.get_object(name)?).context(name.to_owned());
+    for object in bucket.list_objects(SAVED_FILES_DIRECTORY)? {
+        if object.name < start_name || !object.name.ends_with(&format_name_suffix(log_id, 0)) {
+            continue;
+        }
+        let result = read_part(&object.name).and_then(|first| {
+            (1..first.part_count).try_for_each(|index| {
+                read_part(&format_part_name(log_id, first.lsn, index)).map(drop)
+            })
+        });
+        // A writer that starts meanwhile deletes the parts.
+        if result.is_err()
+            && !matches!(
+                bucket.get_object(&object.name),
+                Err(BucketError::NotFound { .. })
+            )
+        {
+            return result;
+        }
+    }
+    Ok(())
 }
 
 /// Saved files in a staging directory.

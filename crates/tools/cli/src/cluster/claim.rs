@@ -28,6 +28,7 @@ impl Claim {
             cluster_id: config.cluster_id.clone(),
             shard_map: config.shard_map,
             is_complete: false,
+            has_access_record: true,
             placement: Placement::build_initial(config),
         };
         let previous = ClusterRecord::find(bucket)?;

@@ -18,10 +18,17 @@ pub struct ClusterRecord {
     /// Set as the last step of creation. No node starts before.
     pub is_complete: bool,
     pub placement: Placement,
+    /// Whether the creation wrote the record of the access rules, so that its absence is a loss.
+    pub has_access_record: bool,
 }
 
 impl Record for ClusterRecord {
-    const FORMAT_VERSION: u32 = 1;
+    const FORMAT_VERSION: u32 = 2;
+
+    /// Version 1 ends before `has_access_record`, and postcard encodes false as 0.
+    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| [encoding, &[0]].concat())
+    }
 }
 
 /// Names the bucket in an error of `operation`.

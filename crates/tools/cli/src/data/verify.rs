@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use indicatif::HumanBytes;
 use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_compute::verify_saved_files;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
@@ -56,9 +57,18 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
     let size = HumanBytes(report.byte_count);
     println!("Checked {} objects, {size}.", report.object_count);
     let mut problems = report.problems;
-    match read_access_rules(&bucket) {
-        result @ (Ok(_) | Err(BucketError::Unavailable { .. })) => drop(result?),
-        Err(error) => problems.push(error.to_string()),
+    for result in [
+        read_access_rules(&bucket, &config).map(drop),
+        verify_saved_files(&bucket),
+    ] {
+        match result {
+            Err(error)
+                if !matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. })) =>
+            {
+                problems.push(format!("{error:#}"));
+            }
+            result => result?,
+        }
     }
     // A query of a damaged object would only wait for it, or fail with the same message.
     if problems.is_empty() && !arguments.objects_only {
