@@ -236,7 +236,7 @@ def test_store_that_ignores_conditions_is_refused_at_start(deployment, tmp_path)
 
 def test_nodes_refuse_a_cluster_with_the_same_secret_and_another_prefix(deployment, tmp_path):
     prefix = deployment.read_config()["object_store"]["prefix"]
-    path = write_changed_config(deployment, tmp_path, f'prefix = "{prefix}"', 'prefix = "second"')
+    path = write_changed_config(deployment, tmp_path, f'prefix = "{prefix}"', 'prefix = "fourth"')
     run_program("lakeshared", "create", "--config", path)
     output = run_program("lakeshared", "status", "--json", "--config", path)
     problems = {report["name"]: report.get("problem") for report in json.loads(output)}
