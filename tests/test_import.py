@@ -231,3 +231,15 @@ def test_verify_finds_columns_that_differ_from_pages(deployment):
         1,
         True,
     )
+
+
+@pytest.mark.xfail(reason="postmaster.opts does not record PGDATA", strict=False)
+def test_import_follows_a_configuration_directory_that_only_pgdata_named(start_cluster):
+    with create_data_directory() as directory:
+        config_directory = directory.path.parent
+        (config_directory / "postgresql.conf").write_text(f"data_directory = '{directory.path}'")
+        (config_directory / "pg_hba.conf").write_text("host all contractor all reject")
+        (directory.path / "postmaster.opts").write_text("postgres")
+        cluster = start_cluster("--store-latency-ms=0..2", f"--import={directory.path}")
+    with pytest.raises(psycopg.OperationalError, match="rejects connection"):
+        psycopg.connect(cluster.dsn, user="contractor")

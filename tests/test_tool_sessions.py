@@ -108,3 +108,15 @@ def test_commands_work_after_the_superuser_changes_its_password(cluster, writer)
         assert cluster.flush() > 0
     finally:
         writer.execute(f"ALTER ROLE postgres PASSWORD '{verifier}'")
+
+
+@pytest.mark.xfail(reason="the client library takes only UTF-8 database names", strict=False)
+def test_verify_compares_a_database_whose_name_is_not_utf8(cluster):
+    options = "ENCODING SQL_ASCII TEMPLATE template0 LOCALE_PROVIDER libc"
+    cluster.query(f"CREATE DATABASE unencoded {options}")
+    with cluster.connect("unencoded") as connection:
+        connection.execute(b'CREATE DATABASE "caf\xe9"')
+        try:
+            assert "No problem found" in cluster.run_admin_command("verify")
+        finally:
+            connection.execute(b'DROP DATABASE "caf\xe9"')
