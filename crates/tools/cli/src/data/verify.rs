@@ -23,7 +23,11 @@ const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
-const SELECT_DATABASES: &str = "SELECT convert_to(datname, 'SQL_ASCII') FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+/// A name has the encoding of the database in which it was created, so it must not be validated.
+const SELECT_DATABASES: &str = "
+    SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN convert_to(datname, 'SQL_ASCII')
+        ELSE namesend(datname) END
+    FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 /// A name in a SQL_ASCII database need not be UTF-8, so only the server puts it into a query.
 const SELECT_TABLES: &str = "
     SELECT oid, convert_to(oid::regclass::text,
