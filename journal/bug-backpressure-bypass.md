@@ -3,6 +3,7 @@
 **Found by.** An independent tester (a model) of resource limits.
 
 **Symptom.** Repeated nontransactional logical messages filled the log disks, which stopped all reads and writes.
+A tester of the history later filled them with retried `INSERT`s, after which the slot that retained the WAL could not be dropped.
 
 **Cause.** Only transactions with an XID or 1 MiB of WAL were delayed. All were delayed only after a record, so
 statements with a short timeout could also write without limit.

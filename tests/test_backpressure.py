@@ -1,13 +1,15 @@
 """Which statements backpressure delays, and when their waits end."""
 
+import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
 from psycopg import errors
 
-from harness.cluster import parse_lsn
-from harness.writer import pause_processes, wait_for_wait_event
+from harness.cluster import get_program, parse_lsn
+from harness.writer import pause_processes, query_when_available, wait_for_wait_event
 
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
 
@@ -100,3 +102,22 @@ def test_bulk_transaction_fails_if_its_limit_stops_advancing(start_cluster):
     with pytest.raises(errors.InsufficientResources, match="storage is too far behind"):
         cluster.query(f"SET statement_timeout = '60s'; {WRITE_WAL} FROM generate_series(1, 40)")
     cluster.set_store_faults()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_slot_that_fills_the_writer_disk_refuses_writes_until_it_is_dropped(start_cluster):
+    cluster = start_cluster("--set=max_wal_size=32MB", "--config=writer.backpressure_timeout=1s")
+    cluster.kill_nodes("writer1")
+    script = """mount -t tmpfs -o size=200m,mode=755 tmpfs "$1/nodes/writer1" &&
+                "$0" local start writer1 --data-dir "$1" """
+    arguments = [get_program("lakeshared"), cluster.directory]
+    subprocess.run(["unshare", "--mount", "sh", "-c", script, *arguments], check=True)
+    query_when_available(cluster, "SELECT 1")
+    with cluster.connect() as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('idle', 'test_decoding')")
+        with pytest.raises(errors.InsufficientResources, match="writes are refused"):
+            for _ in range(600):
+                connection.execute(WRITE_WAL)
+        connection.execute("SELECT pg_drop_replication_slot('idle')")
+        query_when_available(cluster, WRITE_WAL)
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]

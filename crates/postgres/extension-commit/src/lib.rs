@@ -8,6 +8,7 @@ mod ffi;
 mod huge_pages;
 mod lease;
 mod limits;
+mod local_disk;
 mod outcome;
 mod prepared_locks;
 mod prewarm;

@@ -9,6 +9,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::ProgressMonitor;
 
+use crate::local_disk::LocalDisk;
 use crate::shared::{Shared, get_shared};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -24,6 +25,7 @@ struct ShardProgress {
 pub(crate) struct WriteLimits {
     shared: &'static Shared,
     shards: Arc<[ShardProgress]>,
+    local_disk: LocalDisk,
 }
 
 impl WriteLimits {
@@ -44,11 +46,17 @@ impl WriteLimits {
         spawn_without_signals("storage-monitor", move || {
             monitor_storage(shared.config, &thread_shards)
         })?;
-        Ok(WriteLimits { shared, shards })
+        Ok(WriteLimits {
+            shared,
+            shards,
+            local_disk: LocalDisk::default(),
+        })
     }
 
-    pub(crate) fn update(&self, log_free_bytes: u64) {
-        let log_full_lsn = self.shared.get_visible_lsn().saturating_add(log_free_bytes);
+    pub(crate) fn update(&mut self, log_free_bytes: u64) {
+        let local_free_bytes = self.local_disk.measure_free_bytes(self.shared);
+        let free_bytes = log_free_bytes.min(local_free_bytes.unwrap_or(u64::MAX));
+        let log_full_lsn = self.shared.get_visible_lsn().saturating_add(free_bytes);
         let compute_limit = |limits_mib: [u32; 3]| {
             let [ingest_lag, publication_lag, log_reserve] =
                 limits_mib.map(|mib| u64::from(mib) << 20);

@@ -166,7 +166,8 @@ impl LimitWait {
                 PgSqlErrorCode::ERRCODE_INSUFFICIENT_RESOURCES,
                 "writes are refused because storage is too far behind or the log's disks are full",
                 "A limit has been reached: writer.*_ingest_lag_mib, writer.*_publication_lag_mib, \
-                 writer.*_log_reserve_mib or storage.unpublished_memory_mib."
+                 writer.*_log_reserve_mib or storage.unpublished_memory_mib. The reserve also applies \
+                 to WAL that replication slots retain on the writer's disk."
             );
         }
         sleep_in_wait_event(POLL_INTERVAL);
