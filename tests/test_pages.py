@@ -488,3 +488,30 @@ def test_ledger_with_tiny_caches(tiny_cluster):
             assert connection.execute(totals_sql).fetchall() == totals
             assert fetch_value(connection, QUERIES["reconciliation"]) == 0
     run_program("pg_amcheck", "--heapallindexed", "--parent-check", tiny_cluster.dsn)
+
+
+@pytest.mark.parametrize("method", ["gist", "spgist"])
+def test_index_only_scan_returns_no_row_that_vacuum_removes_meanwhile(start_cluster, method):
+    cluster = start_cluster("--set=autovacuum=off")
+    cluster.query(
+        f"""CREATE TABLE branches AS SELECT id, point(id, id) AS location, repeat('x', 900) AS note
+            FROM generate_series(1, 100) id;
+        CREATE INDEX ON branches USING {method} (location)"""
+    )
+    cluster.query("VACUUM branches")
+    cluster.query("DELETE FROM branches WHERE id <> 50")
+    sql = "SELECT location FROM branches WHERE location <@ box '(0,0,999,999)'"
+
+    def vacuum_and_check():
+        cluster.query("VACUUM (TRUNCATE off) branches")
+        return cluster.query(
+            "SELECT 1 FROM pg_class WHERE relname = 'branches' AND relallvisible > 9"
+        )
+
+    with cluster.connect(columnar="off") as connection, connection.transaction():
+        connection.execute("SET enable_seqscan = off; SET enable_bitmapscan = off")
+        assert "Index Only Scan" in connection.execute(f"EXPLAIN {sql}").fetchone()[0]
+        connection.execute(f"DECLARE locations CURSOR FOR {sql}")
+        assert connection.execute("FETCH 1 FROM locations").fetchall() == [("(50,50)",)]
+        wait_until(vacuum_and_check, "the emptied pages are all-visible")
+        assert connection.execute("FETCH ALL FROM locations").fetchall() == []
