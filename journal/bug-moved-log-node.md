@@ -13,3 +13,6 @@ the registry's address was rejected, because hosts can know one node by differen
 **Cost.** None.
 
 **Test.** `change_fails_if_the_writer_does_not_know_the_new_address_of_a_member` in `log`.
+
+**Sibling.** An independent tester (a model) of this fix moved two of three nodes. No node then had a writer, and the
+command succeeded. It now also fails for an unverified member without a writer.

@@ -12,3 +12,6 @@ not do, because each backend calls `setsid`.
 **Cost.** None. The lease can now be released after every crash.
 
 **Test.** `test_backends_of_a_killed_postmaster_are_ended_before_the_restart` in `tests/test_writer_restart.py`.
+
+**Regression.** An independent tester (a model) of this fix found that it also killed a `tee` from the start script.
+Children that predate the postmaster are now kept: `test_restart_keeps_the_log_collector_of_a_start_script`.

@@ -24,3 +24,8 @@ to 100 ms of latency; not measured. The registry has format version 2, and versi
 `deposed_writer_cannot_win_with_a_node_that_lost_the_commits_of_its_successor` in `consensus`;
 `writer_commits_with_a_node_that_restarted_into_the_term_of_a_failed_candidate` in `log`;
 `tests/test_format_fixtures.py` for version 1.
+
+**Regression.** An independent tester (a model) of this fix found that several standbys voided each other's takeovers:
+up to 59 terms and 10 s for one failover at 100 ms of store latency. A vote now grants the lease, and the winner extends
+it until its takeover is recorded. So a candidate that fails after its votes delays the next one by a lease.
+`candidates_do_not_keep_voiding_each_other_on_a_slow_store` shows it.

@@ -14,6 +14,7 @@ import pytest
 from harness.cluster import (
     DIST_DIRECTORY,
     Cluster,
+    get_program,
     is_process_running,
     reserve_port_range,
     wait_until,
@@ -195,6 +196,22 @@ def test_backends_of_a_killed_postmaster_are_ended_before_the_restart(start_clus
         assert not is_process_running(backend_pid)
     connection.close()
     assert query_when_available(cluster, "SELECT 1") == [(1,)]
+
+
+def test_restart_keeps_the_log_collector_of_a_start_script(start_cluster, tmp_path):
+    cluster = start_cluster()
+    cluster.kill_nodes("writer1")
+    directory, log_path = cluster.get_node("writer1").data_directory, tmp_path / "writer.log"
+    command = ["bash", "-c", 'exec "$@" &> >(cat > "$0")', log_path, get_program("lakeshared")]
+    command += ["node", "writer1", "--config", cluster.config_path, "--data-dir", directory]
+    with subprocess.Popen(command) as process:
+        try:
+            query_when_available(cluster, "SELECT 1")
+            postmaster_pid = (directory / "pgdata/postmaster.pid").read_text().split()[0]
+            os.kill(int(postmaster_pid), signal.SIGKILL)
+            wait_until(lambda: "starting over" in log_path.read_text(), "the restart is logged", 60)
+        finally:
+            process.terminate()
 
 
 def test_release_tree_and_data_below_a_private_directory(tmp_path):

@@ -22,7 +22,7 @@ pub enum MembershipError {
     #[error("log node {name} must be running before it is added: {cause}")]
     Unreachable { name: String, cause: NetError },
     #[error(
-        "log node {name} is a member, but the writer does not reach it; if its address has changed, \
+        "log node {name} is a member, but no writer reaches it; if its address has changed, \
          restart the other nodes with the new configuration, or give it a new name"
     )]
     Ignored { name: String },
@@ -69,7 +69,9 @@ pub fn change_members(
         let statuses = announce_membership(config, &record);
         if target_ids.is_none() {
             let has_writer = statuses.iter().any(|(_, status)| status.has_writer);
-            let is_ignored = |(_, status): &(String, NodeStatus)| has_writer && !status.has_writer;
+            let is_ignored = |(_, status): &(String, NodeStatus)| {
+                !status.has_writer && (has_writer || !status.is_verified)
+            };
             let Some((name, _)) = statuses.into_iter().find(is_ignored) else {
                 return Ok(());
             };

@@ -198,8 +198,10 @@ impl<S: LogStorage> Acceptor<S> {
                 writer
             }
             Request::Vote(ballot) => {
-                if self.can_vote(ballot.writer, now) {
+                if self.can_vote(ballot.writer, now) && ballot > self.ballot {
                     self.raise_ballot(ballot);
+                    // Another candidate's term would void the takeover that this one must record.
+                    self.grant_lease(now);
                 }
                 ballot.writer
             }

@@ -60,7 +60,7 @@ pub enum Request {
     Append(Append),
     /// Ends the lease of a writer whose processes have all stopped.
     Release(WriterId),
-    /// Extends the lease of a writer that has stopped appending, which only delays elections.
+    /// Extends the lease of a writer that does not append, which only delays elections.
     Hold(WriterId),
 }
 

@@ -1,5 +1,6 @@
 //! The state machine of a writer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +83,9 @@ pub struct Proposer {
     /// The term in which this writer took the log over, until it sees a later takeover. A campaigning
     /// proposer also forgets it when it registers another term, which acceptors can adopt at any time.
     takeover_term: Option<Term>,
+    /// When each node is next asked to extend the lease from its vote. A winner asks while it records
+    /// its takeover and, if that fails, during one more registration.
+    hold_times: Option<BTreeMap<NodeId, Duration>>,
     replication: Option<Replication>,
     /// Holds at least the entries above `commit_lsn`.
     buffer: EntryBuffer,
@@ -105,6 +109,7 @@ impl Proposer {
             )),
             takeover_term: None,
             membership,
+            hold_times: None,
             replication: None,
             buffer: EntryBuffer::new(Lsn::INVALID),
             commit_lsn: Lsn::INVALID,
@@ -242,6 +247,7 @@ impl Proposer {
             self.election
             && now >= deadline
         {
+            self.hold_times = None;
             self.start_round(None, now);
         }
     }
@@ -257,6 +263,12 @@ impl Proposer {
         {
             let probe = Request::Probe(self.writer);
             return Some(round.ballot.map_or(probe, Request::Vote));
+        }
+        if let Some(hold_times) = &mut self.hold_times
+            && now > hold_times.get(&node).copied().unwrap_or_default()
+        {
+            hold_times.insert(node, now + self.settings.heartbeat_interval);
+            return Some(Request::Hold(self.writer));
         }
         let source = Source {
             buffer: &self.buffer,
@@ -310,6 +322,8 @@ impl Proposer {
     /// `registry` is the value that this change is known to have stored, or `None` if the change
     /// failed or its outcome is unknown.
     pub fn finish_registration(&mut self, registry: Option<Registry>, now: Duration) {
+        self.hold_times
+            .take_if(|_| self.election == Election::Registering);
         match (&self.election, registry) {
             (Election::Registering, Some(registry)) => {
                 self.membership = registry.membership;
@@ -320,6 +334,7 @@ impl Proposer {
             (Election::RecordingTakeover(round), Some(registry))
                 if round.ballot == Some(registry.ballot) =>
             {
+                self.hold_times = None;
                 self.takeover_term = Some(registry.ballot.term);
                 self.begin_term(registry.ballot, &round.clone(), now);
             }
@@ -381,6 +396,7 @@ impl Proposer {
         match round.ballot {
             None => self.election = Election::RegistrationDue,
             Some(_) if self.stage == Stage::Campaigning => {
+                self.hold_times = Some(BTreeMap::new());
                 self.election = Election::TakeoverDue(round);
             }
             Some(ballot) => self.begin_term(ballot, &round, now),

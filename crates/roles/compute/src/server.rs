@@ -8,9 +8,11 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::waitpid;
 use nix::unistd::Pid;
 
-/// It must be used on the main thread, and be the only child of this process.
+/// It must be used on the main thread, which must start no other child meanwhile.
 pub(crate) struct Server {
     postmaster: Child,
+    /// Such as a log collector that a start script has left before its `exec`.
+    inherited_children: Vec<Pid>,
 }
 
 impl Server {
@@ -18,6 +20,7 @@ impl Server {
         // Each backend has its own session, so only a new parent can find all of them.
         set_child_subreaper(true)?;
         Ok(Server {
+            inherited_children: list_children()?,
             postmaster: command.spawn()?,
         })
     }
@@ -45,7 +48,8 @@ impl Server {
         self.send_signal(Signal::SIGQUIT)?;
         self.postmaster.wait()?;
         loop {
-            let orphans = list_children()?;
+            let mut orphans = list_children()?;
+            orphans.retain(|child| !self.inherited_children.contains(child));
             if orphans.is_empty() {
                 return Ok(());
             }

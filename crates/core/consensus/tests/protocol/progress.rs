@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use lakeshared_consensus::NodeId;
+use lakeshared_types::Term;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::simulation::{SETTINGS, TICK};
 use crate::storage::MemoryStorage;
@@ -30,6 +33,15 @@ impl Schedule {
     /// Runs one tick in which `process` reaches the registry and `nodes`.
     fn run_tick(&mut self, process: usize, nodes: &[usize]) {
         self.now += TICK;
+        self.exchange_messages(process, nodes);
+        let proposer = &mut self.world.processes[process].proposer;
+        if let Some(change) = proposer.take_registration() {
+            self.world.registry.apply_change(change);
+            proposer.finish_registration(Some(self.world.registry.clone()), self.now);
+        }
+    }
+
+    fn exchange_messages(&mut self, process: usize, nodes: &[usize]) {
         let (world, now) = (&mut self.world, self.now);
         let proposer = &mut world.processes[process].proposer;
         proposer.check_timeout(now);
@@ -41,11 +53,6 @@ impl Schedule {
             if let Some(reply) = reply.or_else(|| world.acknowledge(node)) {
                 world.deliver_reply(process, node, reply, now);
             }
-        }
-        let proposer = &mut world.processes[process].proposer;
-        if let Some(change) = proposer.take_registration() {
-            world.registry.apply_change(change);
-            proposer.finish_registration(Some(world.registry.clone()), now);
         }
         assert_eq!(world.violation, None);
     }
@@ -131,4 +138,46 @@ fn late_acknowledgements_do_not_establish_an_abandoned_term() {
     schedule.run_ticks(0, &[0, 1, 2]);
     let resumed = schedule.world.hand_over(0).unwrap();
     assert!(schedule.can_commit(resumed, &[0, 1, 2]));
+}
+
+#[test]
+fn candidates_do_not_keep_voiding_each_other_on_a_slow_store() {
+    const CANDIDATE_COUNT: usize = 4;
+    for seed in 0..40 {
+        let (mut schedule, mut random) = (Schedule::new(), StdRng::seed_from_u64(seed));
+        (1..CANDIDATE_COUNT).for_each(|_| _ = schedule.world.start_writer());
+        // Each has a change, the ticks until its next request ends, and the result of its GET.
+        let mut updates = [const { None }; CANDIDATE_COUNT];
+        let mut draw_latency = || random.random_range(seed + 1..seed + 4);
+        while schedule.world.registry.takeover_term == Term(0) {
+            schedule.now += TICK;
+            for (process, update) in updates.iter_mut().enumerate() {
+                schedule.exchange_messages(process, &[0, 1, 2]);
+                let registry = &mut schedule.world.registry;
+                let proposer = &mut schedule.world.processes[process].proposer;
+                *update = match update.take() {
+                    None => {
+                        (proposer.take_registration()).map(|change| (change, draw_latency(), None))
+                    }
+                    Some((change, 0, None)) => {
+                        Some((change, draw_latency(), Some(registry.clone())))
+                    }
+                    Some((change, 0, Some(expected))) => {
+                        let result = (*registry == expected).then(|| {
+                            registry.apply_change(change);
+                            registry.clone()
+                        });
+                        proposer.finish_registration(result, schedule.now);
+                        None
+                    }
+                    Some((change, tick_count, value)) => Some((change, tick_count - 1, value)),
+                };
+            }
+            let term = schedule.world.registry.ballot.term;
+            assert!(
+                term <= Term(4),
+                "seed {seed} has no takeover by term {term}"
+            );
+        }
+    }
 }

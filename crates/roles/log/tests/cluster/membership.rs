@@ -59,20 +59,25 @@ fn all_nodes_are_replaced_while_commits_continue() {
 
 #[test]
 fn change_fails_if_the_writer_does_not_know_the_new_address_of_a_member() {
-    let mut cluster = Cluster::start();
-    let mut writer = Writer::elect(&cluster.config, 1);
-    cluster.kill_node(2);
-    cluster.add_node(Role::Log);
-    let address = cluster.config.nodes.pop().unwrap().address;
-    cluster.config.nodes.last_mut().unwrap().address = address;
-    cluster.start_node(2);
-    writer.commit(10_000);
-    let config = cluster.config.clone();
-    let change =
-        std::thread::spawn(move || change_members(&config, &["log0", "log1", "log2"], TIMEOUT));
-    writer.run_until("the change ends", |_| change.is_finished());
-    let result = change.join().unwrap();
-    assert!(matches!(result, Err(MembershipError::Ignored { name }) if name == "log2"));
+    for moved_nodes in [2..3, 1..3] {
+        let mut cluster = Cluster::start();
+        let mut writer = Writer::elect(&cluster.config, 1);
+        writer.commit(10_000);
+        for node in moved_nodes {
+            cluster.kill_node(node);
+            cluster.add_node(Role::Log);
+            let address = cluster.config.nodes.pop().unwrap().address;
+            let index = cluster.config.nodes.len() - 3 + node;
+            cluster.config.nodes[index].address = address;
+            cluster.start_node(node);
+        }
+        let config = cluster.config.clone();
+        let change =
+            std::thread::spawn(move || change_members(&config, &["log0", "log1", "log2"], TIMEOUT));
+        writer.run_until("the change ends", |_| change.is_finished());
+        let result = change.join().unwrap();
+        assert!(matches!(result, Err(MembershipError::Ignored { .. })));
+    }
 }
 
 #[test]
