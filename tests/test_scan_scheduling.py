@@ -52,7 +52,10 @@ def cluster(start_module_cluster: Callable[..., Cluster]) -> Cluster:
 def check_that_queries_free_their_memory(cluster: Cluster) -> Iterator[None]:
     yield
     cluster.query("ALTER ROLE agent RESET ALL; ALTER ROLE analyst RESET ALL")
+    wait_for_idle_nodes(cluster)
 
+
+def wait_for_idle_nodes(cluster: Cluster) -> None:
     def are_nodes_idle() -> bool:
         statuses = [report.get("scan") for report in cluster.get_node_reports().values()]
         return not any(
@@ -91,6 +94,27 @@ def test_runaway_joins_block_no_query_of_their_role(cluster: Cluster) -> None:
     ):
         for _ in range(20):
             assert connection.execute(SHORT_SQL).fetchall() == [(ROW_COUNT,)]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "note LIKE '%' || repeat('x_', 500) || 'y%'",
+        "length(btrim(note, repeat('y', 30000) || 'x')) = 0",
+    ],
+)
+def test_cancellation_stops_an_expensive_expression(cluster: Cluster, condition: str) -> None:
+    cluster.query("""CREATE TABLE IF NOT EXISTS notes AS
+                     SELECT id || repeat('x', 100000) AS note FROM generate_series(1, 4000) id""")
+    with cluster.connect(columnar="require") as connection, ThreadPoolExecutor() as executor:
+        result = executor.submit(
+            connection.execute, f"SELECT count(*) FROM notes WHERE {condition}"
+        )
+        sql = "SELECT 1 FROM lakeshared.scans WHERE state = 'running' AND age > '1 s'"
+        wait_until(lambda: cluster.query(sql), "the scan is running")
+        connection.cancel()
+        assert isinstance(result.exception(), errors.QueryCanceled)
+    wait_for_idle_nodes(cluster)
 
 
 def test_cpu_time_follows_the_shares_of_roles_and_of_the_writer(cluster: Cluster) -> None:

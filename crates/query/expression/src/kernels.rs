@@ -7,6 +7,8 @@ use std::ops::Range;
 
 use lakeshared_columnar::Bitmap;
 
+use crate::services::CancellationCounter;
+
 const STREAM_PREFETCH_BYTES: usize = 2048;
 
 /// The limit of [`convert_to_float`] and [`convert_from_float`]. A sum of two such integers is an
@@ -405,12 +407,14 @@ pub fn subtract_rows(rows: &Bitmap, excluded: &Bitmap) -> Bitmap {
 }
 
 /// Returns the rows in `rows` that satisfy `predicate`, calling it only for those rows.
-pub fn try_filter_rows<E>(
+pub fn try_filter_rows(
     rows: &Bitmap,
-    mut predicate: impl FnMut(usize) -> Result<bool, E>,
-) -> Result<Bitmap, E> {
+    mut predicate: impl FnMut(usize) -> crate::Result<bool>,
+) -> crate::Result<Bitmap> {
     let mut matches = Bitmap::new(rows.len(), false);
+    let mut counter = CancellationCounter::default();
     for row in rows.iter_ones() {
+        counter.count_row()?;
         matches.set(row, predicate(row)?);
     }
     Ok(matches)

@@ -1,10 +1,27 @@
-//! The I/O that expressions need from the node that runs them.
+//! The I/O and the cancellation that expressions need from the node that runs them.
 
 use std::sync::OnceLock;
 
 use lakeshared_plan::{DatabaseLocale, FunctionRequest, FunctionResponse, Program, ScanError};
 
 use crate::Result;
+
+/// Makes a loop over rows cancellable, because one row's value can take milliseconds.
+#[derive(Default)]
+pub(crate) struct CancellationCounter(usize);
+
+impl CancellationCounter {
+    const ROWS_PER_CHECK: usize = 16;
+
+    #[inline]
+    pub(crate) fn count_row(&mut self) -> Result<()> {
+        self.0 += 1;
+        match self.0 % Self::ROWS_PER_CHECK {
+            0 => lakeshared_scheduler::check_current_query(),
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Its methods block.
 pub trait FunctionService: Send + Sync {

@@ -12,6 +12,7 @@ use crate::kernels::{
     collect_indexes, fill_masked, gather_scattered, gather_values, intersect_optional,
     intersect_validity, map_and_prefetch, map_values,
 };
+use crate::services::CancellationCounter;
 use crate::value::{get_power_of_ten, get_sort_key, get_storage_class, is_float};
 
 /// Some rows of a column or vector.
@@ -278,7 +279,9 @@ impl Vector {
     ) -> Result<Vector> {
         let rows = self.get_valid_rows(active);
         let mut values = vec![0; self.values.len()];
+        let mut counter = CancellationCounter::default();
         for row in rows.iter_ones() {
+            counter.count_row()?;
             values[row] = function(row, self.values[row])?;
         }
         // A result in place of the zeros keeps the bounds tight.
@@ -354,8 +357,10 @@ pub fn build_column(
     mut push_row: impl FnMut(usize, &mut ColumnBuilder) -> Result<()>,
 ) -> Result<Column> {
     let mut builder = ColumnBuilder::new_temporary(get_storage_class(data_type));
+    let mut counter = CancellationCounter::default();
     for row in 0..rows.len() {
         if rows.get(row) {
+            counter.count_row()?;
             push_row(row, &mut builder)?
         } else {
             builder.push_null()

@@ -9,6 +9,7 @@ use memchr::memmem::Finder;
 use super::operand::Operand;
 use crate::Result;
 use crate::kernels::{build_mask, build_zipped_mask, try_filter_rows};
+use crate::services::CancellationCounter;
 use crate::value::get_payload;
 
 /// Searching this many datums in one pass costs about as much as matching one row separately.
@@ -66,7 +67,7 @@ impl LikePattern {
         if !is_dense || (self.segments.len() <= 2 && is_long) || max as usize >= datums.len() {
             return Ok(None);
         }
-        let results = self.match_datums(literal, datums, min as usize..=max as usize);
+        let results = self.match_datums(literal, datums, min as usize..=max as usize)?;
         let select = |expected| {
             let mut mask = build_mask(indexes, |index| results[(index - min) as usize] == expected);
             mask.intersect(rows);
@@ -95,7 +96,7 @@ impl LikePattern {
         literal: &[u8],
         datums: &DatumList,
         indexes: RangeInclusive<usize>,
-    ) -> Vec<Option<bool>> {
+    ) -> Result<Vec<Option<bool>>> {
         let (bytes, end_offsets) = datums.get_buffers();
         let first_offset = indexes
             .start()
@@ -105,7 +106,7 @@ impl LikePattern {
             find_candidate_offsets(literal, &bytes[first_offset..end_offsets[*indexes.end()]]);
         let mut candidates = candidates.iter_ones().map(|offset| first_offset + offset);
         let (mut start, mut candidate) = (first_offset, candidates.next());
-        let match_datum = |&end: &usize| {
+        let mut match_datum = |end: usize| {
             let datum = &bytes[std::mem::replace(&mut start, end)..end];
             let has_candidate = candidate.is_some_and(|offset| offset < end);
             if has_candidate {
@@ -114,7 +115,13 @@ impl LikePattern {
             let text = get_plain_payload(datum)?;
             Some(has_candidate && self.is_match(text))
         };
-        end_offsets[indexes].iter().map(match_datum).collect()
+        let (end_offsets, mut counter) = (&end_offsets[indexes], CancellationCounter::default());
+        let mut results = Vec::with_capacity(end_offsets.len());
+        for &end in end_offsets {
+            counter.count_row()?;
+            results.push(match_datum(end));
+        }
+        Ok(results)
     }
 
     pub fn is_match(&self, text: &[u8]) -> bool {

@@ -15,6 +15,7 @@ use super::predicate::{Truth, is_satisfied};
 use crate::Result;
 use crate::kernels::{intersect_validity, subtract_rows, try_filter_rows};
 use crate::numeric::Numeric;
+use crate::services::CancellationCounter;
 use crate::value::{compare_values, get_payload, get_power_of_ten, get_sort_key, is_float};
 
 /// Testing one row separately costs about as much as testing this many in a vectorized pass.
@@ -110,8 +111,11 @@ impl ValueTest {
             }
             // An entry that raises an error may belong to no active row, so only the row-by-row
             // path reports errors.
-            let test_integer =
-                |integer| self.test_value(data_type, interpretation.get_value(integer));
+            let mut counter = CancellationCounter::default();
+            let test_integer = |integer| {
+                counter.count_row()?;
+                self.test_value(data_type, interpretation.get_value(integer))
+            };
             if bounds.get_span() < row_count as u64 / 2
                 && let Ok(table) = (bounds.min..=bounds.max)
                     .map(test_integer)
