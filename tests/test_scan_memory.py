@@ -3,6 +3,7 @@
 import hashlib
 import shutil
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -178,3 +179,43 @@ def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):
             row_count = get_scan_status(cluster)["counters"]["scanned_row_count"] - row_count
             assert 0 < row_count < ROW_COUNT * 3 // 4, sql
         restart_from_images(cluster)
+
+
+def read_peak_memory_mib(cluster, name):
+    status = Path(f"/proc/{cluster.get_node(name).pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) >> 10
+
+
+def test_partitions_share_a_long_list(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
+    partitions = [
+        f"CREATE TABLE payments_{day} PARTITION OF payments FOR VALUES IN ({day});"
+        for day in range(100)
+    ]
+    cluster.query(f"""
+        CREATE TABLE payments (id int, day int) PARTITION BY LIST (day); {"".join(partitions)}
+        INSERT INTO payments SELECT id, id % 100 FROM generate_series(1, 30000) id
+    """)
+    with cluster.connect(columnar="require") as connection:
+        sql = "SELECT count(*) FROM payments WHERE id = ANY (%s::int[])"
+        assert connection.execute(sql, [list(range(0, 300_000, 3))]).fetchall() == [(10_000,)]
+    assert read_peak_memory_mib(cluster, "scan1") < 400
+
+
+def test_null_columns_of_a_wide_table_take_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--storage-nodes=1",
+        "--config=shard_map.shard_count=1",
+        "--config=scan.table_memory_mib=128",
+        "--config=scan.total_query_memory_mib=128",
+    )
+    columns = ", ".join(f"feature_{index} bigint" for index in range(1599))
+    cluster.query(f"CREATE TABLE features (id int, {columns})")
+    cluster.query("INSERT INTO features (id) SELECT generate_series(1, 64000)")
+    cluster.flush(image_all_stripes=True)
+    with cluster.connect(columnar="require") as connection:
+        sql = "SELECT count(id), count(feature_7) FROM features"
+        assert connection.execute(sql).fetchall() == [(64_000, 0)]
+    assert read_peak_memory_mib(cluster, "scan1") < 1536
+    assert read_peak_memory_mib(cluster, "storage1") < 1536

@@ -14,7 +14,7 @@ use lakeshared_types::{
 use crate::codec::Codec;
 use crate::decoder::visit_pages;
 use crate::error::{Result, report_invalid};
-use crate::file::{FORMAT_VERSION, FileReader, FileWriter};
+use crate::file::{FORMAT_VERSION, FileReader, FileWriter, WideImageLock};
 use crate::layout::{TupleSlot, encode_ctid, encode_page_layout, predict_position};
 use crate::overflow::append_overflow;
 use crate::page_index::HeapPage;
@@ -28,9 +28,13 @@ use crate::{ImageError, ImageMetadata, TransactionResolver};
 const ROW_GROUP_ROW_COUNT: usize = 63_488;
 const ROW_GROUP_BYTE_COUNT: usize = 32 << 20;
 const EMPTY_VARLENA: &[u8] = &[0x03];
+/// Bounds rows times columns. A value takes about 9 bytes until it is encoded, even if it is NULL.
+const ROW_GROUP_VALUE_COUNT: usize = 1 << 23;
 /// A Parquet page holds the rows of about this many heap pages. A read of one heap page decompresses
 /// that much, and fewer make the file larger. See journal/storage-cache.md.
 const HEAP_PAGES_PER_PARQUET_PAGE: usize = 16;
+
+static ENCODING_LOCK: WideImageLock = WideImageLock::new();
 
 /// Consecutive heap pages exactly at `lsn`. Pages can be all zero, and there can be none.
 pub struct ImageSource<'a> {
@@ -53,6 +57,7 @@ pub fn encode_image(
     source: &ImageSource<'_>,
     resolver: &dyn TransactionResolver,
 ) -> std::result::Result<EncodedImage, ImageError> {
+    let _guard = ENCODING_LOCK.lock_if_wide(source.descriptor);
     // The first pass assumes that tuples are formed as PostgreSQL forms them. The second stores
     // the whole tuples of each page where that was false.
     let mut raw_blocks = HashSet::new();
@@ -147,6 +152,7 @@ impl<'a> Encoder<'a> {
             ));
             let byte_count: usize = self.columns.iter().map(PlainColumn::get_byte_count).sum();
             if self.columns[0].is_null.len() >= ROW_GROUP_ROW_COUNT
+                || self.columns[0].is_null.len() * self.columns.len() >= ROW_GROUP_VALUE_COUNT
                 || byte_count >= ROW_GROUP_BYTE_COUNT
                 || index + 1 == source.pages.len()
             {

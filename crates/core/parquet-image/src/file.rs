@@ -4,21 +4,23 @@
 //! other bytes of the file. The [page index](crate::page_index) precedes them.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use arrow_array::RecordBatch;
 use arrow_schema::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use lakeshared_types::{BlockNumber, Lsn, TableDescriptor};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::arrow::arrow_writer::{
+    ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
+};
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
 use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, ParquetMetaDataReader};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::schema::types::ColumnPath;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::{ColumnPath, Type, TypePtr};
 use serde::{Deserialize, Serialize};
 
 use crate::chunks::{Chunk, ChunkSource, Content};
@@ -53,8 +55,28 @@ pub struct ImageMetadata {
     pub malformed_block: Option<BlockNumber>,
 }
 
+/// Admits one image of a wide table at a time, because its row groups and its metadata can take many
+/// times the size of its pages.
+pub struct WideImageLock(Mutex<()>);
+
+impl WideImageLock {
+    const MAX_NARROW_COLUMN_COUNT: usize = 200;
+
+    pub const fn new() -> WideImageLock {
+        WideImageLock(Mutex::new(()))
+    }
+
+    pub fn lock_if_wide(&self, descriptor: &TableDescriptor) -> Option<MutexGuard<'_, ()>> {
+        let is_wide = descriptor.columns.len() > Self::MAX_NARROW_COLUMN_COUNT;
+        is_wide.then(|| self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
 pub struct FileWriter {
-    writer: ArrowWriter<Vec<u8>>,
+    writer: SerializedFileWriter<Vec<u8>>,
+    /// One for each column. A factory creates the writers of all its columns at once, and each of
+    /// those allocates over 1 MiB.
+    factories: Vec<ArrowRowGroupWriterFactory>,
     arrow_schema: SchemaRef,
 }
 
@@ -74,19 +96,41 @@ impl FileWriter {
             .with_properties(build_properties(columns, attribute_count, page_row_count))
             .with_parquet_schema(build_schema(columns, true)?)
             .with_skip_arrow_metadata(true);
+        let (writer, _) =
+            ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)?
+                .into_serialized_writer()?;
+        let create_factory = |(index, column): (usize, &TypePtr)| {
+            let schema = Type::group_type_builder("column").with_fields(vec![column.clone()]);
+            let (schema, properties) = (Arc::new(schema.build()?), writer.properties().clone());
+            let column_file = SerializedFileWriter::new(std::io::sink(), schema, properties)?;
+            let arrow_schema = Arc::new(arrow_schema.project(&[index])?);
+            Ok(ArrowRowGroupWriterFactory::new(&column_file, arrow_schema))
+        };
+        let parquet_columns = writer.schema_descr().root_schema().get_fields().iter();
         Ok(FileWriter {
-            writer: ArrowWriter::try_new_with_options(Vec::new(), arrow_schema.clone(), options)?,
+            factories: parquet_columns
+                .enumerate()
+                .map(create_factory)
+                .collect::<Result<_>>()?,
+            writer,
             arrow_schema,
         })
     }
 
     pub fn write_row_group(&mut self, columns: Vec<PlainColumn>) -> Result<()> {
-        let arrays = (columns.into_iter().zip(self.arrow_schema.fields()))
-            .map(|(column, field)| resize_integers(column.into_array()?, field.data_type()));
-        let batch =
-            RecordBatch::try_new(self.arrow_schema.clone(), arrays.collect::<Result<_>>()?)?;
-        self.writer.write(&batch)?;
-        Ok(self.writer.flush()?)
+        let row_group_index = self.writer.flushed_row_groups().len();
+        let mut row_group = self.writer.next_row_group()?;
+        for (index, column) in columns.into_iter().enumerate() {
+            let field = self.arrow_schema.field(index);
+            let array = resize_integers(column.into_array()?, field.data_type())?;
+            let writers = self.factories[index].create_column_writers(row_group_index)?;
+            for (mut writer, leaf) in writers.into_iter().zip(compute_leaves(field, &array)?) {
+                writer.write(&leaf)?;
+                writer.close()?.append_to_row_group(&mut row_group)?;
+            }
+        }
+        row_group.close()?;
+        Ok(())
     }
 
     /// Also returns the position of the page index.

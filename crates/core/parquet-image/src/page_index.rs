@@ -27,6 +27,8 @@ use crate::schema::{FileColumn, Hidden, list_file_columns};
 /// The index holds a copy of each distinct page of up to this size, which saves a read for every
 /// column that is nearly constant.
 const MAX_INLINE_BYTES: usize = 64;
+/// A read decodes about this many values at once. Each takes 9 bytes or more, even if it is NULL.
+const MAX_DECODED_VALUE_COUNT: usize = 1 << 20;
 /// The columns that only scans read.
 const SCAN_COLUMNS: [Hidden; 4] = [
     Hidden::Visible,
@@ -245,10 +247,10 @@ impl PageIndex {
         let heap_pages = self.stored.heap_pages.get(indexes.clone());
         let heap_pages =
             heap_pages.ok_or_else(|| report_invalid(format!("it lacks pages {indexes:?}")))?;
-        let (Some(first), Some(last)) = (heap_pages.first(), heap_pages.last()) else {
+        if heap_pages.is_empty() {
             return Ok(());
-        };
-        let rows = first.end_row - u32::from(first.row_count)..last.end_row;
+        }
+        let rows = get_row_range(heap_pages);
         let attribute_count = self.stored.descriptor.columns.len();
         let scan_columns = SCAN_COLUMNS.map(|column| attribute_count + column as usize);
         let mut selection = Vec::with_capacity(2 * self.columns.len());
@@ -267,20 +269,29 @@ impl PageIndex {
                 }),
         );
         let contents = read_parts(&parts)?;
-        let page_rows = DECODER.with_borrow_mut(|decoder| {
-            self.decode_columns(decoder, &selection, &rows, &contents)
-        })?;
-        for ((index, heap_page), page) in indexes.zip(heap_pages).zip(pages) {
-            let block = self.stored.first_block.wrapping_add(index as u32);
-            let end_row = (heap_page.end_row - rows.start) as usize;
-            page.fill(0);
-            page_rows.rebuild_page(
-                block,
-                end_row - usize::from(heap_page.row_count)..end_row,
-                page,
-            )?;
-            if compute_crc32c(page) != heap_page.checksum {
-                return Err(report_invalid(format!("block {block} fails its checksum")).into());
+        let value_count = rows.len() * self.columns.len();
+        let page_count_per_step = (pages.len() * MAX_DECODED_VALUE_COUNT).div_ceil(value_count);
+        let mut block = self.stored.first_block.wrapping_add(first_index as u32);
+        for (heap_pages, pages) in heap_pages
+            .chunks(page_count_per_step)
+            .zip(pages.chunks_mut(page_count_per_step))
+        {
+            let rows = get_row_range(heap_pages);
+            let page_rows = DECODER.with_borrow_mut(|decoder| {
+                self.decode_columns(decoder, &selection, &rows, &contents)
+            })?;
+            for (heap_page, page) in heap_pages.iter().zip(pages) {
+                let end_row = (heap_page.end_row - rows.start) as usize;
+                page.fill(0);
+                page_rows.rebuild_page(
+                    block,
+                    end_row - usize::from(heap_page.row_count)..end_row,
+                    page,
+                )?;
+                if compute_crc32c(page) != heap_page.checksum {
+                    return Err(report_invalid(format!("block {block} fails its checksum")).into());
+                }
+                block = block.wrapping_add(1);
             }
         }
         Ok(())
@@ -304,6 +315,11 @@ impl PageIndex {
                     Location::Inline(index) => self.stored.inline_pages.get(index as usize),
                 };
                 let content = content.ok_or_else(|| report_invalid("a page is missing"))?;
+                let is_outside =
+                    page.end_row <= rows.start || page.end_row - page.get_row_count() >= rows.end;
+                if is_outside && page.kind != PageKind::Dictionary {
+                    continue;
+                }
                 let mut rows = rows.start as usize..rows.end as usize;
                 take_prefix(&mut rows, (page.end_row - page.get_row_count()) as usize);
                 let rows = take_prefix(&mut rows, page.get_row_count() as usize);
@@ -321,6 +337,12 @@ impl ColumnPage {
             _ => self.value_count.into(),
         }
     }
+}
+
+/// `heap_pages` must not be empty.
+fn get_row_range(heap_pages: &[HeapPage]) -> Range<u32> {
+    let (first, last) = (&heap_pages[0], &heap_pages[heap_pages.len() - 1]);
+    first.end_row - u32::from(first.row_count)..last.end_row
 }
 
 /// Returns the pages that hold `rows`, which must exist, with the dictionaries that they use.

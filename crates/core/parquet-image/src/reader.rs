@@ -13,7 +13,7 @@ use crate::codec::Codec;
 use crate::decoder::visit_pages;
 use crate::encoder::get_missing_attribute;
 use crate::error::report_invalid;
-use crate::file::FileReader;
+use crate::file::{FileReader, WideImageLock};
 use crate::overflow::parse_overflow;
 use crate::schema::Hidden;
 use crate::{ChunkSource, ColumnData, ImageError, ImageMetadata};
@@ -65,6 +65,8 @@ impl ImageReader {
 
     /// Returns the encoded pages, byte for byte.
     pub fn decode_pages(&self) -> Result<Vec<Page>, ImageError> {
+        static DECODING_LOCK: WideImageLock = WideImageLock::new();
+        let _guard = DECODING_LOCK.lock_if_wide(&self.get_metadata().descriptor);
         let capacity = self.get_metadata().block_count.min(MAX_PREALLOCATED_PAGES);
         let mut pages = Vec::with_capacity(capacity as usize);
         visit_pages(&self.file, |_, page| {

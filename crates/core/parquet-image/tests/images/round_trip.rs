@@ -64,6 +64,22 @@ fn large_table_spans_row_groups() {
 }
 
 #[test]
+fn wide_table_has_small_row_groups_and_is_read_in_steps() {
+    let descriptor = build_descriptor(vec![build_column(25, -1, -1); 1600]);
+    let build_row = |number: usize| {
+        let mut values = vec![None; 1600];
+        values[number % 7] = Some(pack_varlena(number.to_string().as_bytes()));
+        values
+    };
+    let build_page = |block: usize| {
+        let rows = Vec::from_iter((block * 30..).take(30).map(build_row));
+        build_committed_page(&descriptor.columns, &rows)
+    };
+    let (_, reader) = encode_and_open(&descriptor, &Vec::from_iter((0..200).map(build_page)));
+    assert_eq!(reader.get_row_group_count(), 2);
+}
+
+#[test]
 fn columns_are_read_with_another_descriptor() {
     let amount = pack_varlena(&encode_scaled(12_345, 2));
     let (narrow, wide) = (build_numeric_column(10, 2), build_numeric_column(30, 2));

@@ -18,6 +18,10 @@ use crate::source::{
     Condition, Input, JoinSource, LocalSource, Source, SubquerySource, TableSource,
 };
 
+/// Each partition gets a copy of the predicates, which lets it skip segments, up to this total size.
+/// Beyond it the partitions share one filter, because no memory budget covers a plan.
+const MAX_COPIED_PREDICATE_BYTES: usize = 1 << 20;
+
 /// Checks that a hash join can use `clause`, and returns its operands.
 pub fn check_join_key(clause: Expr) -> Result<[Expr; 2], Unsupported> {
     let (Some(operation), Some(operands)) =
@@ -97,9 +101,16 @@ impl Translator {
             true => Vec::new(),
             false => self.prune_partitions(table, clauses),
         };
-        let inputs = (leaf_oids.iter())
-            .map(|&leaf_oid| describe_table_scan(table, leaf_oid, &attribute_numbers))
-            .map(|scan| build_filter(Plan::Scan(scan), predicates.clone()));
+        let scans = (leaf_oids.iter())
+            .map(|&leaf_oid| Plan::Scan(describe_table_scan(table, leaf_oid, &attribute_numbers)));
+        let encode_predicates =
+            || postcard::to_stdvec(&predicates).expect("a plan is serializable");
+        if leaf_oids.len() > 1
+            && encode_predicates().len() * leaf_oids.len() > MAX_COPIED_PREDICATE_BYTES
+        {
+            return Ok(build_filter(build_append(scans.collect()), predicates));
+        }
+        let inputs = scans.map(|scan| build_filter(scan, predicates.clone()));
         Ok(build_append(inputs.collect()))
     }
 

@@ -34,6 +34,9 @@ use self::segment::{OpenRows, Segment, SegmentId};
 pub use self::segment::{Origin, SealedRows};
 use crate::store::{ColumnGroup, ColumnStore};
 
+/// Bounds rows times columns. A value takes up to 12 bytes until it is encoded, even if it is NULL.
+const MAX_OPEN_VALUE_COUNT: usize = 1 << 22;
+
 /// After either error, the table must be loaded again from a newer image.
 #[derive(Debug, thiserror::Error)]
 pub enum IngestError {
@@ -279,7 +282,8 @@ impl Table {
         let segment = (self.segments.entry(id))
             .or_insert_with(|| Segment::from_open_rows(id, OpenRows::new(self.descriptor.clone())));
         let row = segment.append_tuple(block, tuple);
-        if row + 1 == MAX_SEGMENT_ROW_COUNT {
+        let value_count = (row + 1) * self.descriptor.columns.len();
+        if row + 1 == MAX_SEGMENT_ROW_COUNT || value_count >= MAX_OPEN_VALUE_COUNT {
             self.seal_open_segment();
         }
         RowId::new(id, row)
