@@ -4,13 +4,16 @@ LAKESHARED_HOLD_SECONDS=1200 makes the long query last 20 minutes.
 """
 
 import os
+import socket
+import subprocess
 import time
+from contextlib import ExitStack, contextmanager
 
 import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import list_process_tree, parse_lsn, wait_until
+from harness.cluster import get_program, list_process_tree, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 from harness.writer import get_active_writer, pause_processes, query_when_available
 
@@ -42,20 +45,6 @@ def list_events(connection):
         results.append([name for (name,) in connection.execute(LIST_EVENTS)])
     assert results[0] == results[1]
     return results[0]
-
-
-def wait_until_storage_has_snapshot(cluster, connection):
-    [(lsn,)] = connection.execute("SELECT lakeshared.snapshot_lsn()::text")
-
-    def is_applied():
-        reports = [
-            item for item in cluster.get_node_reports().values() if item["role"] == "storage"
-        ]
-        return min(
-            shard["applied_lsn"] for item in reports for shard in item["shards"]
-        ) >= parse_lsn(lsn)
-
-    wait_until(is_applied, f"storage has applied the log through {lsn}")
 
 
 def list_node_pids(cluster, *names):
@@ -140,11 +129,48 @@ def test_session_survives_failures_of_storage_and_log_nodes(cluster, reader):
         )
 
 
+@pytest.fixture
+def disable_autovacuum(cluster):
+    """A commit of its own just before a log outage would give a new statement `58030`."""
+    cluster.query("ALTER SYSTEM SET autovacuum = off")
+    cluster.query("SELECT pg_reload_conf()")
+    sql = """SELECT current_setting('autovacuum'), count(*) FROM pg_stat_activity
+             WHERE backend_type = 'autovacuum launcher' OR backend_type = 'autovacuum worker'"""
+    wait_until(lambda: cluster.query(sql) == [("off", 0)], "autovacuum has stopped")
+    yield
+    cluster.query("ALTER SYSTEM RESET autovacuum")
+    cluster.query("SELECT pg_reload_conf()")
+
+
+@pytest.mark.parametrize(
+    ("begin", "read"),
+    [
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1", "TABLE events"),
+        (
+            "BEGIN; DECLARE held CURSOR FOR SELECT query_to_xml('TABLE events', true, true, '')",
+            "FETCH held",
+        ),
+    ],
+)
+def test_snapshot_is_readable_if_the_log_stops_right_after_it(cluster, reader, begin, read):
+    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
+    reader.execute("SET lakeshared.columnar = off; SET lakeshared.freshness_timeout = '20min'")
+    with cluster.connect() as writer:
+        for index in range(20):
+            writer.execute(f"INSERT INTO events VALUES ('event {index}')")
+        reader.execute(begin)
+        with pause_processes(log_pids):
+            assert "event 19" in str(reader.execute(read).fetchall())
+    query_when_available(cluster, "SELECT 1")
+
+
+@pytest.mark.usefixtures("disable_autovacuum")
 @pytest.mark.parametrize("role", ["writer", "log"])
 def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
     cluster.query("INSERT INTO events VALUES ('old')")
     reader.execute("SET lakeshared.freshness_timeout = '3s'")
     held = cluster.connect_to_reader(columnar="off")
+    held.execute("SET lakeshared.freshness_timeout = '20min'")
     held.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 
     def is_refused():
@@ -154,8 +180,6 @@ def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
             return "could not establish freshness" in str(error)
         return False
 
-    # Storage follows the log asynchronously, and cannot catch up while every log node is paused.
-    wait_until_storage_has_snapshot(cluster, held)
     names = [node.name for node in cluster.list_nodes(role)]
     with pause_processes(list_node_pids(cluster, *names)):
         wait_until(is_refused, "the writer's lease has expired")
@@ -270,3 +294,66 @@ def test_long_queries_outlast_retention_and_hold_nothing_back_on_the_writer(star
         lambda: not initial_images & set(cluster.list_parquet_files("loans")),
         "the images of the snapshot are deleted",
     )
+
+
+@contextmanager
+def run_reader_process(cluster, config_text, *options):
+    """Runs a process named reader1 that `lakeshared local` does not manage."""
+    config_path = cluster.directory / "copy.toml"
+    config_path.write_text(config_text)
+    command = [get_program("lakeshared"), "node", "reader1", f"--config={config_path}", *options]
+    command.append(f"--data-dir={cluster.directory / 'nodes' / 'copy'}")
+    with (
+        (cluster.directory / "logs" / "copy.log").open("wb") as log_file,
+        subprocess.Popen(command, stdout=log_file, stderr=log_file) as process,
+    ):
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+def replace_images(cluster):
+    cluster.query("UPDATE counter SET value = value + 1")
+    cluster.flush(image_all_stripes=True)
+    return set(cluster.list_parquet_files("counter"))
+
+
+def test_idle_reader_without_the_log_retains_nothing(start_cluster):
+    cluster = start_cluster("--readers=1", "--scan-nodes=1", "--retention=3s")
+    cluster.query("CREATE TABLE counter AS SELECT 0 AS value FROM generate_series(1, 1000)")
+    cluster.kill_nodes("reader1")
+    with ExitStack() as stack:
+        config_text = cluster.config_path.read_text()
+        for node in cluster.list_nodes("log"):
+            unresponsive_server = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            port = unresponsive_server.getsockname()[1]
+            config_text = config_text.replace(f'"{node.address}"', f'"127.0.0.1:{port}"')
+        stack.enter_context(run_reader_process(cluster, config_text))
+        wait_until(lambda: "following the log" in cluster.read_log("copy"), "the reader runs")
+        early_images = replace_images(cluster)
+        wait_until(lambda: not early_images & replace_images(cluster), "old images are deleted")
+        writer = stack.enter_context(cluster.connect(columnar="require"))
+        assert writer.execute("SELECT count(*) FROM counter").fetchall() == [(1000,)]
+        sql = "SELECT sum(dead_row_count) <= 1000 FROM lakeshared.tables"
+        cluster.wait_for_deletion(lambda: cluster.query(sql) == [(True,)], "dead rows are dropped")
+
+
+def test_second_reader_with_the_same_name_leaves_a_snapshot_pinned(start_cluster):
+    cluster = start_cluster("--readers=1", "--scan-nodes=1", "--retention=8s")
+    cluster.query("CREATE TABLE counter AS SELECT 0 AS value")
+    pin_path = cluster.bucket_directory / "pins" / "reader1"
+    with cluster.connect_to_reader(columnar="off") as held:
+        held.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        wait_until(pin_path.exists, "the first reader has a pin")
+        with run_reader_process(cluster, cluster.config_path.read_text(), "--listen=127.0.2.2"):
+            pin_versions = set()
+
+            def has_retention_passed_repeatedly():
+                replace_images(cluster)
+                pin_versions.add(pin_path.read_bytes())
+                return len(pin_versions) >= 20
+
+            wait_until(has_retention_passed_repeatedly, "the pin has been renewed 20 times")
+            assert "following the log" in cluster.read_log("copy")
+            assert held.execute("TABLE counter").fetchall() == [(0,)]

@@ -15,8 +15,10 @@ const PIN_DIRECTORY: &str = "pins";
 pub const PIN_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// A process with the same name notices within one renewal that its pin was replaced.
+const TAKEOVER_WRITE_COUNT: u32 = 3;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pin {
     lsn: Lsn,
     expiry_time: SystemTime,
@@ -39,6 +41,10 @@ pub struct PinHolder {
     version: Option<RecordVersion>,
     /// A pin that passed validation, and that every later write has kept or extended.
     valid_pin: Option<Pin>,
+    /// The last confirmed write and the later attempts, any of which can be the stored pin.
+    recent_pins: Vec<Pin>,
+    /// The LSN of the pin that this holder has replaced, and how many more writes must cover it.
+    takeover: Option<(Lsn, u32)>,
 }
 
 impl PinHolder {
@@ -56,6 +62,8 @@ impl PinHolder {
             lifetime,
             version: None,
             valid_pin: None,
+            recent_pins: Vec::new(),
+            takeover: None,
         }
     }
 
@@ -75,7 +83,7 @@ impl PinHolder {
             previous.lsn = previous.lsn.max(lsn);
         }
         self.write_pin(pin)?;
-        if !is_protected {
+        if !is_protected || self.valid_pin.is_none() {
             self.check_horizons(lsn)?;
         }
         self.valid_pin = Some(pin);
@@ -102,8 +110,12 @@ impl PinHolder {
     }
 
     /// Writes conditionally, so that a delayed earlier write cannot replace this one.
-    fn write_pin(&mut self, pin: Pin) -> Result<(), BucketError> {
+    fn write_pin(&mut self, mut pin: Pin) -> Result<(), BucketError> {
         loop {
+            if let Some((lsn, 1..)) = self.takeover {
+                pin.lsn = pin.lsn.min(lsn);
+            }
+            self.recent_pins.push(pin);
             let result = match &self.version {
                 Some(version) => self.bucket.swap_record(&self.name, version, &pin),
                 None => self.bucket.create_record(&self.name, &pin),
@@ -111,15 +123,40 @@ impl PinHolder {
             match result {
                 Ok(version) => {
                     self.version = Some(version);
+                    self.recent_pins = vec![pin];
+                    if let Some((_, write_count)) = &mut self.takeover {
+                        *write_count = write_count.saturating_sub(1);
+                    }
                     return Ok(());
                 }
                 Err(BucketError::Conflict { .. } | BucketError::NotFound { .. }) => {
-                    let record = self.bucket.read_record::<Pin>(&self.name)?;
-                    self.version = record.map(|record| record.version);
+                    self.resolve_conflict(pin)?;
                 }
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// A new process takes over the name, as after a restart. If the previous one still runs, it
+    /// continues under a unique name.
+    fn resolve_conflict(&mut self, new_pin: Pin) -> Result<(), BucketError> {
+        let record = self.bucket.read_record::<Pin>(&self.name)?;
+        let stored_pin = record.as_ref().map(|record| record.value);
+        let had_record = self.version.is_some();
+        self.version = record.map(|record| record.version);
+        match stored_pin.filter(|pin| !self.recent_pins.contains(pin)) {
+            Some(pin) if had_record => {
+                tracing::warn!(pin = self.name, "another process has this node's name");
+                self.name += &format!(".{:016x}", rand::random::<u64>());
+                self.version = None;
+                self.valid_pin.take_if(|valid_pin| valid_pin.lsn < pin.lsn);
+            }
+            Some(pin) if pin.expiry_time + self.lifetime > new_pin.expiry_time => {
+                self.takeover = Some((pin.lsn, TAKEOVER_WRITE_COUNT));
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn check_horizons(&self, lsn: Lsn) -> Result<(), LakeError> {

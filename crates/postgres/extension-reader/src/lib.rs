@@ -24,6 +24,7 @@ mod shared;
 mod smgr;
 mod sparse_array;
 mod statement;
+mod storage_wait;
 mod temp_tables;
 mod time_lookup;
 mod toast;

@@ -9,11 +9,45 @@ use lakeshared_config::{NodeConfig, Role};
 use lakeshared_lake::{LakeError, PIN_LIFETIME, PinHolder, compute_renewal_interval};
 use lakeshared_net::{Connection, NetError};
 use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
+use lakeshared_types::Lsn;
 
 use crate::shared::Shared;
 
 const HOLD_INTERVAL: Duration = Duration::from_millis(200);
 const SCAN_NODE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Scan nodes keep the replay LSN for this long after it has last advanced.
+const HOLD_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Stops retaining a replay LSN that does not advance. Either the log ends there, and retention
+/// covers it, or the reader is cut off from the log, and no new query gets that LSN.
+struct StallDetector {
+    timeout: Duration,
+    replay_lsn: Lsn,
+    advance_time: Instant,
+}
+
+impl StallDetector {
+    fn new(timeout: Duration) -> StallDetector {
+        StallDetector {
+            timeout,
+            replay_lsn: Lsn::INVALID,
+            advance_time: Instant::now(),
+        }
+    }
+
+    /// Returns `Lsn::MAX`, which retains nothing, if replay has stalled and no backend has a hold.
+    fn find_retained_lsn(&mut self, shared: &Shared) -> Lsn {
+        let replay_lsn = shared.positions.replay_lsn.get_lsn();
+        if replay_lsn != self.replay_lsn {
+            (self.replay_lsn, self.advance_time) = (replay_lsn, Instant::now());
+        }
+        match shared.find_oldest_hold() {
+            Some(held_lsn) => held_lsn.min(replay_lsn),
+            None if self.advance_time.elapsed() < self.timeout => replay_lsn,
+            None => Lsn::MAX,
+        }
+    }
+}
 
 /// Renews the pin at intervals, and at once for a backend that holds an LSN below `protected_lsn`.
 /// Returns only after a failure.
@@ -29,6 +63,7 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
     };
     let (requests, protected_lsn) = (&positions.pin_requests, &positions.protected_lsn);
     let mut replay_samples = VecDeque::from([(Instant::now(), positions.start_lsn.get_lsn())]);
+    let mut detector = StallDetector::new(config.retention);
     loop {
         let deadline = Instant::now() + compute_renewal_interval(config.retention);
         while let Some(timeout) = deadline.checked_duration_since(Instant::now())
@@ -38,9 +73,14 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
         // Retention protects a recent LSN until the next renewal.
         replay_samples.retain(|(time, _)| time.elapsed() < config.retention / 2);
         replay_samples.push_back((Instant::now(), positions.replay_lsn.get_lsn()));
-        let oldest_lsn = shared.find_oldest_lsn();
-        protected_lsn.set_lsn((protected_lsn.get_lsn()).max(oldest_lsn.min(replay_samples[0].1)));
-        let lsn = oldest_lsn.min(shared.find_oldest_lsn());
+        let oldest_lsn = detector.find_retained_lsn(shared);
+        let recent_lsn = if oldest_lsn == Lsn::MAX {
+            Lsn::MAX
+        } else {
+            replay_samples[0].1
+        };
+        protected_lsn.set_lsn((protected_lsn.get_lsn()).max(oldest_lsn.min(recent_lsn)));
+        let lsn = oldest_lsn.min(detector.find_retained_lsn(shared));
         let pinned_lsn = match holder.renew_pin(lsn, SystemTime::now()) {
             Ok(()) => lsn,
             Err(LakeError::OutsideRetention { oldest_lsn, .. }) => oldest_lsn,
@@ -90,10 +130,11 @@ fn send_holds(shared: &Shared, scan_node: &NodeConfig) -> Result<(), NetError> {
         Connection::connect(address, SCAN_SERVICE, credentials, SCAN_NODE_TIMEOUT)?;
     connection.sender.set_write_timeout(SCAN_NODE_TIMEOUT)?;
     let config = &shared.node.config;
+    let mut detector = StallDetector::new(HOLD_STALL_TIMEOUT);
     while config.get_placement().list_all_nodes().contains(&scan_node) {
         connection.sender.send(&ScanRequest::HoldSnapshots {
             holder: shared.node.name.clone(),
-            oldest_lsn: shared.find_oldest_lsn(),
+            oldest_lsn: detector.find_retained_lsn(shared),
         })?;
         std::thread::sleep(HOLD_INTERVAL);
     }

@@ -150,9 +150,13 @@ impl Shared {
     /// Returns the lowest LSN that a backend holds, or else the replay LSN.
     pub(crate) fn find_oldest_lsn(&self) -> Lsn {
         let replay_lsn = self.positions.replay_lsn.get_lsn();
+        replay_lsn.min(self.find_oldest_hold().unwrap_or(Lsn::MAX))
+    }
+
+    pub(crate) fn find_oldest_hold(&self) -> Option<Lsn> {
         (list_process_numbers().map(|number| Lsn(self.get_hold_slot(number).load(SeqCst))))
             .filter(|&lsn| lsn != Lsn::INVALID)
-            .fold(replay_lsn, Lsn::min)
+            .min()
     }
 }
 

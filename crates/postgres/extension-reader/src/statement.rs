@@ -11,6 +11,7 @@ use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
 use crate::shared::get_shared;
+use crate::storage_wait::wait_for_storage;
 use crate::unguarded::{self, run_guarded};
 use crate::{cursors, freshness, index_prefetch, privileges, settings, toast, view};
 
@@ -113,13 +114,14 @@ pub(crate) extern "C-unwind" fn begin_session() {
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::Node) {
     // SAFETY: PostgreSQL passes a raw parse tree or null. The rest reads the backend's own state.
-    let (kind, has_fixed_snapshot) = unsafe {
+    let (kind, is_repeatable, has_fixed_snapshot) = unsafe {
         if pg_sys::IsAbortedTransactionBlockState() {
             return;
         }
         let is_repeatable = pg_sys::XactIsoLevel >= pg_sys::XACT_REPEATABLE_READ as c_int;
         (
             classify_statement(statement, is_repeatable && !pg_sys::FirstSnapshotSet),
+            is_repeatable,
             is_repeatable && pg_sys::FirstSnapshotSet,
         )
     };
@@ -140,12 +142,18 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
         StatementKind::Setting | StatementKind::UnprivilegedSetting => {
             use_current_view(freshness::wait_for_fresh_lsn())
         }
+        StatementKind::Query if is_repeatable => {
+            begin_query();
+            wait_for_storage(view::get_view_lsn());
+        }
         StatementKind::Query => begin_query(),
     }
     // SAFETY: the tag identifies the node's type.
     unsafe {
         if pgrx::is_a(statement, NodeTag::T_FetchStmt) {
             resume_portal((*statement.cast::<pg_sys::FetchStmt>()).portalname);
+        } else if pgrx::is_a(statement, NodeTag::T_DeclareCursorStmt) {
+            wait_for_storage(view::get_view_lsn());
         }
     }
 }
@@ -161,6 +169,10 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         }
         // It also completes a move that an error interrupted.
         view::move_view(lsn.max(view::get_view_lsn()));
+        // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
+        if unsafe { *name } != 0 {
+            wait_for_storage(lsn);
+        }
     }
 }
 

@@ -84,6 +84,21 @@ fn pin_keeps_history_and_files_until_it_moves_or_ends() {
 }
 
 #[test]
+fn holders_with_one_name_keep_both_pins() {
+    let fixture = Fixture::new();
+    let mut owner = fixture.acquire_shard("first");
+    let (mut first, mut second) = (create_pin_holder(&fixture), create_pin_holder(&fixture));
+    publish_new_file(&mut owner, 500);
+    for seconds in (0..100).step_by(10) {
+        first.renew_pin(Lsn(200), get_time(seconds)).unwrap();
+        second.renew_pin(Lsn(400), get_time(seconds + 1)).unwrap();
+        assert!(collect_garbage(&mut owner, seconds).2 <= 200);
+    }
+    first.release_pin().unwrap();
+    assert_eq!(collect_garbage(&mut owner, 100).2, 400);
+}
+
+#[test]
 fn horizon_waits_for_the_slowest_shard() {
     let fixture = Fixture::new();
     let mut owner = fixture.acquire_shard("first");

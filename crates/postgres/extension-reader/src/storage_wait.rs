@@ -1,0 +1,64 @@
+//! The wait until storage has the WAL of a snapshot that outlasts its statement.
+//!
+//! Storage follows the log in larger batches than a reader. Without this wait, a log outage right
+//! after a snapshot would leave its transaction or cursor without pages.
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+
+use lakeshared_extension_pages::storage::{get_shard_map, use_client};
+use lakeshared_storage_client::{ReadPosition, Request, Ticket};
+use lakeshared_types::{Lsn, RelationId};
+use pgrx::prelude::*;
+
+use crate::settings;
+
+/// The wait ends without an error after `lakeshared.freshness_timeout` divided by this, because
+/// the snapshot may never need a page of the shard that lags.
+const TIMEOUT_DIVISOR: u32 = 10;
+const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+
+thread_local! {
+    static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// The unanswered requests. A cancellation leaves them to the next call.
+    static TICKETS: RefCell<Vec<Ticket>> = const { RefCell::new(Vec::new()) };
+}
+
+pub(crate) fn wait_for_storage(lsn: Lsn) {
+    if lsn <= AWAITED_LSN.get() {
+        return;
+    }
+    cancel_requests();
+    // A shard answers this from memory, once it has applied `lsn`.
+    let request = Request::Descriptor {
+        relation: RelationId {
+            tablespace: 0,
+            database: 0,
+            relfilenumber: 0,
+        },
+        position: ReadPosition::at_or_after(lsn),
+    };
+    TICKETS.set(use_client(|client| {
+        let shards = get_shard_map().list_shards();
+        shards
+            .map(|shard| client.enqueue_request(shard, request.clone()))
+            .collect()
+    }));
+    let deadline = Instant::now() + settings::get_freshness_timeout() / TIMEOUT_DIVISOR;
+    while let Some(ticket) = TICKETS.with_borrow(|tickets| tickets.last().copied())
+        && Instant::now() < deadline
+    {
+        if use_client(|client| client.poll_response(ticket, INTERRUPT_CHECK_INTERVAL)).is_some() {
+            TICKETS.with_borrow_mut(Vec::pop);
+        }
+        check_for_interrupts!();
+    }
+    cancel_requests();
+    AWAITED_LSN.set(lsn);
+}
+
+fn cancel_requests() {
+    for ticket in TICKETS.take() {
+        use_client(|client| client.cancel_request(ticket));
+    }
+}
