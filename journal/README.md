@@ -98,3 +98,99 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Checking the guarantees from client histories](history-checker.md)
 - [Faults of similar systems, and the tests for them](known-faults.md)
 - [Figures of release 0.1.0](release-figures.md)
+
+## Bugs
+
+- [A candidate took its own second term for its streamer](bug-abandoned-term.md)
+- [Images took the columns of an aborted `ALTER TABLE`](bug-aborted-alter-in-images.md)
+- [Parquet and Iceberg readers missed an added column's default](bug-added-column-in-images.md)
+- [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
+- [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
+- [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
+- [Any role could fill the log disks](bug-backpressure-bypass.md)
+- [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
+- [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
+- [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
+- [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
+- [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
+- [A copied sequence returned committed values again](bug-copied-sequence.md)
+- [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
+- [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
+- [Open: three kinds of cleanup wait for something else](bug-deferred-cleanup.md)
+- [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
+- [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
+- [An election could end the log below a manifest](bug-election-below-manifest.md)
+- [A columnar plan can raise an error that pages do not, or omit one (open)](bug-errors-depend-on-plan.md)
+- [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)
+- [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)
+- [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
+- [An owner that could not upload kept its shards](bug-failing-owner.md)
+- [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
+- [Running nodes served a discarded history](bug-forked-history.md)
+- [The planner hooks could read a freed path](bug-freed-path.md)
+- [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
+- [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
+- [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
+- [Idle connections without the secret stopped log nodes](bug-idle-connections.md)
+- [Import ignored parts of the source's configuration](bug-import-source-settings.md)
+- [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
+- [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
+- [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
+- [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
+- [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
+- [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
+- [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
+- [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
+- [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
+- [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)
+- [Membership commands reported success without a working node](bug-membership-commands.md)
+- [A failed membership change could not be reverted](bug-membership-revert.md)
+- [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
+- [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
+- [A local input inside another one crashed the writer](bug-nested-local-input.md)
+- [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
+- [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
+- [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
+- [A partial download disabled a standby](bug-partial-download.md)
+- [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
+- [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
+- [Prepared transactions refused every login](bug-prepared-locks.md)
+- [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
+- [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
+- [False corruption and conflict errors on readers](bug-reader-false-errors.md)
+- [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
+- [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
+- [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
+- [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
+- [`restore --to-time` applied later records](bug-restore-to-time.md)
+- [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
+- [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
+- [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
+- [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
+- [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
+- [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
+- [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
+- [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
+- [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
+- [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
+- [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
+- [Subscribers stayed on a log node that heard only the deposed writer](bug-subscribers-of-deposed-writer.md)
+- [A subscription skipped a transaction](bug-subscription-skips-transaction.md)
+- [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
+- [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
+- [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
+- [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
+- [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
+- [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
+- [Some objects were never deleted](bug-unfreed-objects.md)
+- [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
+- [A term that nobody won stopped a running writer](bug-unwon-term.md)
+- [A backlog was never published over a slow link](bug-upload-livelock.md)
+- [Users' settings, names and passwords broke commands](bug-user-settings-break-tools.md)
+- [After a crash, autovacuum ignored a table of mostly dead rows](bug-vacuum-after-purge.md)
+- [A view's `ORDER BY` was dropped](bug-view-order.md)
+- [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)
+- [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
+- [A read of a warm stripe waited for the object store](bug-warm-stripe.md)
+- [Settings of 0 were accepted](bug-zero-settings.md)

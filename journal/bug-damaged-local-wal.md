@@ -15,3 +15,6 @@ verified.
 **Cost.** One decoding pass over WAL that overflowed `wal_buffers`; not measured. Other commits run no new code.
 
 **Test.** `test_damaged_local_wal_is_not_committed` in `tests/test_writer_restart.py`.
+
+**Sibling.** An independent tester (a model) of this fix flipped a flag in a page header. Subscribers ignore that field,
+but it stopped a logical slot for good. Each header from a file must now equal the expected one.

@@ -17,8 +17,7 @@ and a running writer keeps the address that it knows.
 ## Fix
 
 Each shard that loses a follower needs a ready one before the switch. A silent scan node counts as scanning
-for a minute, unless its host refuses connections. A moved log member is refused until a writer has brought it
-up to date.
+for a minute, unless its host refuses connections. A moved log member has [its own entry](bug-moved-log-node.md).
 
 ## Cost
 

@@ -15,3 +15,6 @@ need fetches the missing range from a peer.
 
 **Test.** `scrub_reads_sealed_segments_whose_entries_are_in_memory` and
 `oldest_segment_is_fetched_again_if_its_first_frame_is_damaged` in the `log` crate.
+
+**Sibling.** An independent tester (a model) of this fix damaged an oldest segment whose start every peer had trimmed.
+The node now replaces it by the part that the peers have, if that includes all needed WAL.

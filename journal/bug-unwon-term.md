@@ -29,3 +29,6 @@ to 100 ms of latency; not measured. The registry has format version 2, and versi
 up to 59 terms and 10 s for one failover at 100 ms of store latency. A vote now grants the lease, and the winner extends
 it until its takeover is recorded. So a candidate that fails after its votes delays the next one by a lease.
 `candidates_do_not_keep_voiding_each_other_on_a_slow_store` shows it.
+
+**Sibling.** The same tester killed a candidate just after its takeover. The running writer overtook that term, but had
+lost its proof for good. It now records a takeover of its own in that election.

@@ -86,7 +86,7 @@ def test_log_member_at_a_new_address_is_refused_until_it_has_the_log(start_clust
         cluster.config_path.read_text().replace(old_address, new_address)
     )
     cluster.start_node("log3")
-    with pytest.raises(RuntimeError, match="log3 has moved"):
+    with pytest.raises(RuntimeError, match="log3 is a member, but no writer reaches it"):
         cluster.run_admin_command("set-log-members", "log1", "log2", "log3")
 
 

@@ -251,7 +251,8 @@ def test_idle_connection_does_not_delay_an_immediate_shutdown(start_cluster):
     connection.close()
 
 
-def test_damaged_local_wal_is_not_committed(start_cluster):
+@pytest.mark.parametrize("page_offset", [1000, 3], ids=["record", "page_flags"])
+def test_damaged_local_wal_is_not_committed(start_cluster, page_offset):
     cluster = start_cluster("--set=wal_buffers=256kB", "--config=log.lease=10s")
     cluster.query("CREATE TABLE payments AS SELECT 1 AS id")
     streamer_pid = find_streamer_pid(cluster, "writer1")
@@ -264,8 +265,8 @@ def test_damaged_local_wal_is_not_committed(start_cluster):
             file_name, offset = connection.execute(sql).fetchone()
             path = cluster.get_node("writer1").data_directory / "pgdata" / "pg_wal" / file_name
             with path.open("r+b") as segment:
-                segment.seek(offset)
-                segment.write(b"damage" * 20)
+                segment.seek(offset - offset % 8192 + page_offset)
+                segment.write(b"\x01")
         with pytest.raises(psycopg.OperationalError):
             connection.execute("INSERT INTO payments VALUES (2)")
     assert query_when_available(cluster, "SELECT id FROM payments") == [(1,)]

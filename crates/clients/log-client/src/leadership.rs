@@ -97,7 +97,8 @@ impl Leadership {
 
     /// Returns whether another writer has taken the log over.
     pub fn has_successor(&self, bucket: &Bucket) -> Result<bool, BucketError> {
-        Ok(LogRecord::read(bucket)?.registry.takeover_term > self.handover.get_term())
+        let (registry, ballot) = (LogRecord::read(bucket)?.registry, self.handover.term.ballot);
+        Ok(registry.takeover_term > ballot.term && registry.ballot.writer != ballot.writer)
     }
 
     /// Lets another writer win at once, instead of after the lease. No process that trusts the

@@ -62,7 +62,8 @@ enum Election {
     Collecting(Round),
     RegistrationDue,
     Registering,
-    /// A new writer has the votes, and must record that in the registry before its term begins.
+    /// A writer that the registry does not name as the last to take over has the votes. It must
+    /// record that before its term begins.
     TakeoverDue(Round),
     RecordingTakeover(Round),
     /// A first term was won. It is abandoned at this time unless it commits, because the only
@@ -395,7 +396,7 @@ impl Proposer {
         let round = round.clone();
         match round.ballot {
             None => self.election = Election::RegistrationDue,
-            Some(_) if self.stage == Stage::Campaigning => {
+            Some(_) if self.takeover_term.is_none() => {
                 self.hold_times = Some(BTreeMap::new());
                 self.election = Election::TakeoverDue(round);
             }

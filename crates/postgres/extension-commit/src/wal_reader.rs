@@ -4,8 +4,8 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
 use lakeshared_pgformat::wal::{
-    WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, WalDecoder, find_last_record_end, find_record_end,
-    get_segment_file_name,
+    WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, WalDecoder, encode_page_header, find_last_record_end,
+    find_record_end, get_page_header_size, get_segment_file_name,
 };
 use lakeshared_types::Lsn;
 use pgrx::pg_sys;
@@ -14,6 +14,10 @@ use crate::ffi::XLogWaitForInsertions;
 
 const MAX_ENTRY_BYTES: u64 = 512 << 10;
 const TIMELINE: u32 = 1;
+/// Of `xlp_info` and `xlp_rem_len`.
+const FLAGS_OFFSET: usize = 2;
+const REMAINING_LENGTH_OFFSET: usize = 16;
+const XLP_BKP_REMOVABLE: u8 = 4;
 
 /// Returns the end of the newest record, once all records up to it are complete.
 pub(crate) fn wait_for_inserted_lsn() -> Lsn {
@@ -104,5 +108,26 @@ fn read_evicted_page(lsn: Lsn, destination: &mut [u8]) -> anyhow::Result<usize> 
             file.read_exact_at(&mut destination[..byte_count], lsn.0 % WAL_SEGMENT_SIZE)
         })
         .with_context(|| format!("cannot read the WAL at {lsn} from {path}"))?;
+    // A read that ends within a header is cut at an earlier record boundary.
+    if lsn.0.is_multiple_of(WAL_PAGE_SIZE)
+        && let Some(header) = destination.get(..get_page_header_size(lsn) as usize)
+    {
+        // SAFETY: the function only reads shared memory.
+        let system_identifier = unsafe { pg_sys::GetSystemIdentifier() };
+        ensure!(
+            is_valid_page_header(lsn, system_identifier, header.to_vec()),
+            "the page header at {lsn} in {path} is damaged"
+        );
+    }
     Ok(byte_count)
+}
+
+/// No checksum covers a page header, and WAL senders check more of its fields than subscribers.
+fn is_valid_page_header(lsn: Lsn, system_identifier: u64, mut header: Vec<u8>) -> bool {
+    let length = header[REMAINING_LENGTH_OFFSET..].first_chunk();
+    let length = *length.expect("a page header has this field");
+    header[FLAGS_OFFSET] &= !XLP_BKP_REMOVABLE;
+    // The pages after a segment switch have no header.
+    header.iter().all(|&byte| byte == 0)
+        || header == encode_page_header(lsn, system_identifier, u32::from_le_bytes(length))
 }

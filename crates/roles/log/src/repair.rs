@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use lakeshared_consensus::TermHistory;
 use lakeshared_types::Lsn;
 
-use crate::disk::{LogReader, ReadError, SEGMENT_MAGIC, encode_entry};
+use crate::disk::{LogReader, ReadError, SEGMENT_MAGIC, encode_entry, remove_file_if_present};
 use crate::node::Node;
 use crate::peers::PeerReader;
 
@@ -86,19 +86,23 @@ fn repair_segment(node: &Node, start_lsn: Lsn) -> anyhow::Result<()> {
         .replace_segment(&segment, &path)?)
 }
 
-/// A lost oldest segment looks like a trimmed one, except that its WAL is still needed.
+/// A lost oldest segment looks like a trimmed one, except that its WAL is still needed. A
+/// corrupt one is replaced too, because the peers can have trimmed its start.
 fn repair_log_start(node: &Node) -> anyhow::Result<()> {
     let needed_lsn = node.needed_lsn.lock().take();
     let state = node.view.state.lock();
-    let (end_lsn, history) = (state.start_lsn, state.history.clone());
+    let (own_start_lsn, history) = (state.start_lsn, state.history.clone());
+    let is_corrupt = state.corrupt_segments.contains(&own_start_lsn);
+    let second_segment = state.segments.get(1).filter(|_| is_corrupt);
+    let end_lsn = second_segment.map_or(own_start_lsn, |segment| segment.start_lsn);
     let truncation_count = state.truncation_count;
     drop(state);
-    if needed_lsn.is_none_or(|lsn| lsn >= end_lsn) {
+    let Some(needed_lsn) = needed_lsn.filter(|&lsn| lsn < end_lsn) else {
         return Ok(());
-    }
+    };
     let excerpt = PeerReader::new(node).fetch_excerpt(Lsn::INVALID, &history);
     let start_lsn = excerpt.map_or(end_lsn, |excerpt| excerpt.start_lsn);
-    if start_lsn >= end_lsn {
+    if start_lsn >= end_lsn || start_lsn > needed_lsn.max(own_start_lsn) {
         return Ok(());
     }
     let path = node.directory.join(TEMPORARY_FILE_NAME);
@@ -106,11 +110,15 @@ fn repair_log_start(node: &Node) -> anyhow::Result<()> {
 
     let mut acceptor = node.acceptor.lock();
     let state = node.view.state.lock();
-    let is_unchanged = (state.truncation_count, state.start_lsn) == (truncation_count, end_lsn);
+    let is_unchanged =
+        (state.truncation_count, state.start_lsn) == (truncation_count, own_start_lsn);
     drop(state);
     ensure!(is_unchanged, "the log was truncated or trimmed meanwhile");
+    for segment in acceptor.get_storage_mut().trim(end_lsn + 1) {
+        remove_file_if_present(&segment.path)?;
+    }
     (acceptor.get_storage_mut()).prepend_segment(start_lsn, &path)?;
-    tracing::info!(%start_lsn, %end_lsn, "fetched the missing start of the log");
+    tracing::info!(%start_lsn, %end_lsn, "repaired a segment at the start of the log");
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lakeshared_consensus::NodeId;
+use lakeshared_consensus::{NodeId, Registration, WriterId};
 use lakeshared_types::Term;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -180,4 +180,21 @@ fn candidates_do_not_keep_voiding_each_other_on_a_slow_store() {
             );
         }
     }
+}
+
+#[test]
+fn writer_that_overtook_a_failed_takeover_can_win_with_a_restarted_node_again() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1]));
+    let candidate = schedule.world.start_writer();
+    while (schedule.world.processes[candidate].proposer.get_ballot()).is_none() {
+        schedule.run_tick(candidate, &[0, 1]);
+    }
+    assert!(schedule.can_commit(0, &[0, 1]));
+    schedule.world.registry.register_term(Registration {
+        writer: WriterId(9),
+        committed_generation: None,
+    });
+    schedule.world.restart_node(1, None, schedule.now);
+    assert!(schedule.can_commit(0, &[0, 1]));
 }

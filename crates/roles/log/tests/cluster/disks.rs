@@ -160,3 +160,34 @@ fn oldest_segment_is_fetched_again_if_its_first_frame_is_damaged() {
     });
     assert_complete_copy(&mut cluster, &mut writer, 0);
 }
+
+#[test]
+fn oldest_segment_is_repaired_although_the_peers_have_trimmed_its_start() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    let covered_lsn = writer.commit(10_000);
+    cluster.publish_manifest(covered_lsn);
+    // After a restart, a node starts a new segment.
+    for node in [1, 2] {
+        wait_for_catch_up(&cluster, &mut writer, node, covered_lsn);
+        cluster.kill_node(node);
+        cluster.start_node(node);
+    }
+    let end_lsn = writer.commit(1_000_000);
+    for node in [1, 2, 0] {
+        wait_for_catch_up(&cluster, &mut writer, node, end_lsn);
+        cluster.kill_node(node);
+        let path = &list_used_segments(&cluster.get_directory(node))[0];
+        match node {
+            0 => flip_bit(path, 100_000),
+            _ => std::fs::remove_file(path).unwrap(),
+        }
+        cluster.start_node(node);
+    }
+    writer.run_until("the log starts where its peers start", |_| {
+        cluster.fetch_status(0).unwrap().start_lsn == covered_lsn
+    });
+    wait_for_catch_up(&cluster, &mut writer, 0, end_lsn);
+    (1..3).for_each(|node| cluster.kill_node(node));
+    writer.assert_content(&cluster.config, covered_lsn..end_lsn, 1);
+}

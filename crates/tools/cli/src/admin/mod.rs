@@ -6,10 +6,8 @@ use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use lakeshared_bucket::Bucket;
+use anyhow::Context;
 use lakeshared_config::ClusterConfig;
-use lakeshared_log_client::{LogRecord, fetch_node_status};
 use lakeshared_net::CertificateAuthority;
 use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn, connect_to_writer};
 use lakeshared_storage_client::StorageClient;
@@ -147,31 +145,11 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         } => {
             let names: Vec<&str> = names.iter().map(String::as_str).collect();
             let config = config.load()?;
-            check_moved_log_members(&config, &names)?;
             Ok(lakeshared_log_client::change_members(
                 &config, &names, timeout,
             )?)
         }
     }
-}
-
-/// A running writer keeps the address that it knows for a name, so no change of members moves one.
-fn check_moved_log_members(config: &ClusterConfig, names: &[&str]) -> anyhow::Result<()> {
-    for member in LogRecord::read(&Bucket::connect(&config.object_store)?)?.list_members() {
-        if let Ok(node) = config.get_node(&member.name)
-            && node.address != member.address
-            && names.contains(&&*node.name)
-        {
-            ensure!(
-                fetch_node_status(config, &member).is_ok_and(|status| status.is_verified),
-                "{} has moved from {} to {}, where it has received no WAL; give it a new name, or restart the writers with the new address",
-                node.name,
-                member.address,
-                node.address
-            );
-        }
-    }
-    Ok(())
 }
 
 fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
