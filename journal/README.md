@@ -118,9 +118,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [Open: three kinds of cleanup wait for something else](bug-deferred-cleanup.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
+- [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
 - [A columnar plan can raise an error that pages do not, or omit one (open)](bug-errors-depend-on-plan.md)
+- [A cancelled scan kept running](bug-expression-cancellation.md)
 - [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)
 - [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
@@ -169,9 +171,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
+- [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
+- [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
 - [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
@@ -183,6 +187,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
+- [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
