@@ -169,6 +169,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
+- [The test of CPU shares failed under load](bug-share-test.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)

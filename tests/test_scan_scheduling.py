@@ -127,10 +127,22 @@ def test_cpu_time_follows_the_shares_of_roles_and_of_the_writer(cluster: Cluster
 
     cluster.query("ALTER ROLE analyst SET lakeshared.scan_share = 300")
     sessions = [(cluster.reader_dsn, "agent")] * 2 + [(cluster.reader_dsn, "analyst")]
-    with run_runaway_joins(cluster, [*sessions, (cluster.dsn, "agent")]):
-        start_seconds = read_cpu_seconds()
-        while sum(end_seconds := read_cpu_seconds()) < sum(start_seconds) + 6:
-            time.sleep(0.5)
+    sessions.append((cluster.dsn, "agent"))
+
+    def is_evenly_distributed() -> bool:
+        """A query avoids a node that was briefly silent, and shares apply on each node."""
+        statuses = [cluster.get_node_reports()[name]["scan"] for name in ["scan1", "scan2"]]
+        id_lists = [[str(entry["query"]) for entry in status["fragments"]] for status in statuses]
+        return all(len(ids) == len(set(ids)) == len(sessions) for ids in id_lists)
+
+    def measure_cpu_seconds() -> tuple[list[float], list[float]] | None:
+        with run_runaway_joins(cluster, sessions):
+            start_seconds = read_cpu_seconds()
+            while sum(end_seconds := read_cpu_seconds()) < sum(start_seconds) + 6:
+                time.sleep(0.5)
+            return (start_seconds, end_seconds) if is_evenly_distributed() else None
+
+    start_seconds, end_seconds = wait_until(measure_cpu_seconds, "each join runs on both nodes")
     used_seconds = [end - start for start, end in zip(start_seconds, end_seconds, strict=True)]
     fractions = [seconds / sum(used_seconds) for seconds in used_seconds]
     assert fractions == pytest.approx([1 / 8, 3 / 8, 1 / 2], abs=0.07), (start_seconds, end_seconds)
