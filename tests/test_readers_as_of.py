@@ -156,6 +156,31 @@ def test_cursor_at_an_earlier_position_survives_a_setting(writer, reader):
     assert "<id>7</id>" in reader.execute("FETCH ids").fetchone()[0]
 
 
+def test_held_cursor_formats_rows_with_the_types_of_its_position(writer, reader):
+    lsn = commit_change(
+        writer, "CREATE TYPE state AS ENUM ('open'); SELECT 'open'::state, 5 AS fee INTO states"
+    )
+    writer.execute("ALTER TYPE state RENAME VALUE 'open' TO 'late'; ALTER TABLE states DROP fee")
+    for as_of, expected in [(lsn, "(open,5)"), ("", "(late)")]:
+        reader.execute(f"CLOSE ALL; SET lakeshared.as_of = '{as_of}'")
+        reader.execute("DECLARE held CURSOR WITH HOLD FOR SELECT states FROM states")
+        assert reader.execute("FETCH held").fetchall() == [(expected,)]
+
+
+def test_login_trigger_reads_the_present(cluster, writer):
+    writer.execute("CREATE DATABASE guarded")
+    with cluster.connect("guarded") as connection:
+        lsn = commit_change(connection, "CREATE TABLE logins AS SELECT 'old' AS state")
+        connection.execute("""
+            UPDATE logins SET state = 'new';
+            CREATE FUNCTION check_login() RETURNS event_trigger LANGUAGE plpgsql
+                AS $$ BEGIN ASSERT (TABLE logins) = 'new'; END $$;
+            CREATE EVENT TRIGGER check_login ON login EXECUTE FUNCTION check_login()
+        """)
+    dsn = f"{cluster.reader_dsn} dbname=guarded options='-c lakeshared.as_of={lsn}'"
+    assert run_program("psql", "-XAtc", "TABLE logins", dsn) == "old\n"
+
+
 def test_parallel_dump_reads_an_earlier_position(cluster, writer, tmp_path):
     lsn = commit_change(writer, "CREATE TABLE dumped AS SELECT 'old value' AS value")
     writer.execute("DROP TABLE dumped")

@@ -154,6 +154,19 @@ def test_only_cursor_with_whole_rows_fails_on_changed_columns(writer, reader, ch
         reader.execute("FETCH objects")
 
 
+def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader):
+    writer.execute("""
+        CREATE TABLE fees AS SELECT generate_series(1, 2) AS id, 5 AS fee;
+        CREATE FUNCTION list_fees() RETURNS SETOF fees STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY TABLE fees; END'
+    """)
+    reader.execute("DECLARE objects CURSOR FOR SELECT to_jsonb(item) FROM list_fees() item")
+    assert reader.execute("FETCH objects").fetchall() == [({"id": 1, "fee": 5},)]
+    writer.execute("ALTER TABLE fees DROP fee")
+    with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
+        reader.execute("SELECT 1; FETCH objects")
+
+
 def test_cursor_conflicts_with_a_new_index_that_reuses_its_file(writer, reader):
     writer.execute("ALTER TABLE other ADD code varchar(20); CREATE INDEX ON other (code)")
     reader.execute("DECLARE codes CURSOR FOR SELECT code FROM other WHERE code = 'A'")

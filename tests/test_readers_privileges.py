@@ -210,3 +210,61 @@ def test_open_transaction_keeps_its_snapshot(scenario, change):
     for is_parallel in ["off", "on"]:
         scenario.reader.execute(f"SET debug_parallel_query = {is_parallel}")
         assert scenario.reader.execute("TABLE counter").fetchall() == [(0,)]
+
+
+def test_copy_after_a_revocation_fails_only_for_a_replaced_table(scenario):
+    def copy_rows(table: str) -> list[tuple[str, ...]]:
+        with scenario.reader.cursor().copy(f"COPY {table} TO STDOUT") as copy:
+            return list(copy.rows())
+
+    scenario.run_on_writer("CREATE TABLE staging (value int); GRANT SELECT ON staging TO {group}")
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; SELECT 1")
+    scenario.run_on_writer(
+        "INSERT INTO staging VALUES (1); DROP TABLE counter; ALTER TABLE staging RENAME TO counter"
+    )
+    assert copy_rows("allowed_ids") == [("1",)]
+    with pytest.raises(errors.SerializationFailure):
+        copy_rows("counter")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT pg_get_indexdef({})",
+        "SELECT indexrelid::regclass FROM pg_index WHERE indexrelid = {}",
+    ],
+)
+def test_definitions_are_refused_after_a_revocation(scenario, query):
+    scenario.run_on_writer("CREATE INDEX counter_values ON counter (value)")
+    scenario.reader.execute(BEGIN_SNAPSHOT)
+    [(oid,)] = scenario.reader.execute("SELECT 'counter_values'::regclass::oid")
+    scenario.run_on_writer("DROP INDEX counter_values")
+    assert "counter_values" in scenario.reader.execute(query.format(oid)).fetchone()[0]
+    scenario.run_on_writer("REVOKE SELECT ON secrets FROM {group}")
+    with pytest.raises(errors.SerializationFailure):
+        scenario.reader.execute(query.format(oid))
+
+
+def test_role_that_is_newer_than_its_snapshot_has_its_restrictive_policies(cluster, scenario):
+    scenario.run_on_writer("""
+        GRANT USAGE ON SCHEMA {user} TO PUBLIC; GRANT SELECT ON secrets, allowed_ids TO PUBLIC
+    """)
+    with cluster.connect_to_reader() as exporter, exporter.transaction():
+        [(name,)] = exporter.execute("SELECT pg_export_snapshot()")
+        scenario.run_on_writer("CREATE ROLE {user}_new IN ROLE {user}_restricted")
+        with cluster.connect_to_reader() as importer:
+            importer.execute(f"SET SESSION AUTHORIZATION {scenario.user}_new")
+            importer.execute(f"{BEGIN_SNAPSHOT}; SET TRANSACTION SNAPSHOT '{name}'")
+            assert importer.execute(f"TABLE {scenario.user}.secrets").fetchall() == []
+
+
+@pytest.mark.parametrize("statement", ["SET work_mem = '8MB'", "FETCH salaries"])
+def test_open_cursor_does_not_outlive_the_grant(cluster, scenario, statement):
+    scenario.run_on_writer(GRANT_AS_OF)
+    scenario.set_as_of()
+    scenario.reader.execute(f"BEGIN; DECLARE salaries CURSOR FOR {SECRET_QUERY}")
+    scenario.run_on_writer("REVOKE SET ON PARAMETER lakeshared.as_of FROM {user}")
+    # A new session waits for replay.
+    cluster.connect_to_reader().close()
+    with pytest.raises(errors.InsufficientPrivilege):
+        scenario.reader.execute(statement)

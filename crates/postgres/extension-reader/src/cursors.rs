@@ -16,7 +16,7 @@ use pgrx::prelude::*;
 use pgrx::{PgList, PgRelation};
 
 use crate::unguarded::{self, run_guarded};
-use crate::{temp_tables, toast, versions, view};
+use crate::{held_cursors, temp_tables, toast, versions, view};
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
 
@@ -142,7 +142,7 @@ pub(crate) unsafe fn get_portal_lsn(portal: pg_sys::Portal) -> Option<Lsn> {
 }
 
 /// Returns `None` for a relation that does not exist in the view.
-fn open_relation(relation: Oid) -> Option<PgRelation> {
+pub(crate) fn open_relation(relation: Oid) -> Option<PgRelation> {
     // SAFETY: the caller is in a transaction, at whose end the lock is released.
     unsafe {
         let entry = pg_sys::try_relation_open(relation, LOCK_MODE);
@@ -151,7 +151,7 @@ fn open_relation(relation: Oid) -> Option<PgRelation> {
 }
 
 /// Raises an error if `relation` or one of its indexes differs between `lsns`.
-fn check_relation(relation: &PgRelation, lsns: [Lsn; 2]) {
+pub(crate) fn check_relation(relation: &PgRelation, lsns: [Lsn; 2]) {
     // SAFETY: the relation is open, and the function returns a new list of OIDs.
     let indexes = unsafe { PgList::<()>::from_pg(pg_sys::RelationGetIndexList(relation.as_ptr())) };
     let mut parts = std::iter::once(relation.oid()).chain(indexes.iter_oid());
@@ -172,7 +172,7 @@ fn report_change(relation: &PgRelation) {
 
 /// Returns `snapshot_lsn` and the view's LSN if they differ. Raises an error if the view is the
 /// earlier one, because its privileges can have been revoked before the snapshot.
-fn check_snapshot_lsn(snapshot_lsn: Lsn) -> Option<[Lsn; 2]> {
+pub(crate) fn check_snapshot_lsn(snapshot_lsn: Lsn) -> Option<[Lsn; 2]> {
     let view_lsn = view::get_view_lsn();
     if snapshot_lsn > view_lsn {
         ereport!(
@@ -249,20 +249,38 @@ fn may_use_type(plan: &pg_sys::PlannedStmt, type_oid: Oid) -> bool {
         })
 }
 
-/// A started query still looks up a row type, and opens a TOAST table, for each value.
-fn check_late_lookups(plan: &pg_sys::PlannedStmt, relation: &PgRelation, lsns: [Lsn; 2]) {
+/// A started query still opens a TOAST table for each value.
+fn check_toast_table(relation: &PgRelation, lsns: [Lsn; 2]) {
     // SAFETY: an open relation has a `pg_class` row.
-    let pg_sys::FormData_pg_class {
-        reltoastrelid,
-        reltype,
-        ..
-    } = unsafe { *relation.rd_rel };
-    if !is_property_equal(relation.oid(), Property::RowType, lsns) && may_use_type(plan, reltype) {
-        report_change(relation);
-    }
-    if let Some(toast_table) = open_relation(reltoastrelid) {
+    if let Some(toast_table) = open_relation(unsafe { (*relation.rd_rel).reltoastrelid }) {
         check_relation(&toast_table, lsns);
     }
+}
+
+/// A started query still looks up a row type for each value.
+fn check_row_type(plan: &pg_sys::PlannedStmt, relation: &PgRelation, lsns: [Lsn; 2]) {
+    // SAFETY: an open relation has a `pg_class` row.
+    let type_oid = unsafe { (*relation.rd_rel).reltype };
+    if type_oid != Oid::INVALID
+        && !is_property_equal(relation.oid(), Property::RowType, lsns)
+        && may_use_type(plan, type_oid)
+    {
+        report_change(relation);
+    }
+}
+
+/// A plan also stores rows of the tables that its functions have read, and so locked.
+fn check_locked_row_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
+    let oids = with_comparison(lsns, |cache| cache.invalidated_relations.clone());
+    // SAFETY: the function reads the backend's own lock table.
+    let is_locked =
+        |&oid: &Oid| unsafe { pg_sys::CheckRelationOidLockedByMe(oid, LOCK_MODE, true) };
+    (oids
+        .into_iter()
+        .flatten()
+        .filter(is_locked)
+        .filter_map(open_relation))
+    .for_each(|relation| check_row_type(plan, &relation, lsns));
 }
 
 unsafe extern "C-unwind" fn run_executor(
@@ -277,8 +295,15 @@ unsafe extern "C-unwind" fn run_executor(
             if let Some(lsns) = check_query_lsn(query) {
                 toast::record_source_lsns(lsns);
                 let plan = &*(*query).plannedstmt;
-                check_relations(plan, |relation| check_late_lookups(plan, relation, lsns));
+                check_relations(plan, |relation| {
+                    check_row_type(plan, relation, lsns);
+                    check_toast_table(relation, lsns);
+                });
+                if !is_single_run {
+                    check_locked_row_types(plan, lsns);
+                }
             }
+            held_cursors::record_cursor(query);
         });
         let hook = PREVIOUS_RUN_HOOK.get().copied().flatten();
         hook.unwrap_or(unguarded::standard_ExecutorRun)(query, direction, row_count, is_single_run);

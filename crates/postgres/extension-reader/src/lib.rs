@@ -6,12 +6,14 @@
 
 mod commit_times;
 mod cursors;
+mod dump_checks;
 mod end_lsns;
 mod exported_snapshots;
 mod ffi;
 mod follower;
 mod fork_sizes;
 mod freshness;
+mod held_cursors;
 mod history;
 mod index_prefetch;
 mod invalidations;
@@ -68,6 +70,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     smgr::install_hooks(node);
     statement::install_executor_hook();
     cursors::install_hooks();
+    dump_checks::install_hooks();
     temp_tables::install_hooks();
     // SAFETY: the postmaster has one thread, and has not forked yet.
     unsafe { ffi::reader_hooks = &READER_HOOKS };

@@ -170,6 +170,13 @@ pub(crate) fn move_to_transaction_view(snapshot_lsn: Lsn, fresh_lsn: Lsn) {
 
 /// Compares the view with `fresh_lsn`, and moves it there.
 fn has_access_narrowed(fresh_lsn: Lsn) -> bool {
+    // A role that is newer than the view has no facts to lose, and no memberships there.
+    // SAFETY: the caller is in a transaction.
+    let is_unknown = |role| unsafe { pg_sys::GetUserNameFromId(role, true).is_null() };
+    if get_identity().into_iter().any(is_unknown) {
+        view::move_view(fresh_lsn);
+        return true;
+    }
     let earlier_facts = list_access_facts();
     let was_superuser = is_superuser();
     view::move_view(fresh_lsn);

@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 use crate::shared::get_shared;
 use crate::storage_wait::wait_for_storage;
 use crate::unguarded::{self, run_guarded};
-use crate::{cursors, freshness, index_prefetch, privileges, settings, toast, view};
+use crate::{cursors, freshness, held_cursors, index_prefetch, privileges, settings, toast, view};
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
 const STORAGE_CONNECT_WAIT: Duration = Duration::from_millis(50);
@@ -25,6 +25,8 @@ thread_local! {
     static VIEW_AS_OF: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// Whether that setting, here or in the exporter of the snapshot, selected the view.
     static IS_VIEW_EARLIER: Cell<bool> = const { Cell::new(false) };
+    /// False in login triggers and parallel workers, which ignore `lakeshared.as_of`.
+    static HAS_BEGUN_STATEMENT: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -113,6 +115,7 @@ pub(crate) extern "C-unwind" fn begin_session() {
 
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::Node) {
+    HAS_BEGUN_STATEMENT.set(true);
     // SAFETY: PostgreSQL passes a raw parse tree or null. The rest reads the backend's own state.
     let (kind, is_repeatable, has_fixed_snapshot) = unsafe {
         if pg_sys::IsAbortedTransactionBlockState() {
@@ -136,8 +139,10 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
         // It completes a move that an error interrupted.
         StatementKind::Control if view::has_hold() => view::move_view(view::get_view_lsn()),
         StatementKind::Control => use_current_view(get_shared().positions.replay_lsn.get_lsn()),
-        StatementKind::UnprivilegedSetting if view::has_hold() && IS_VIEW_EARLIER.get() => {
-            view::move_view(view::get_view_lsn());
+        StatementKind::UnprivilegedSetting
+            if view::has_hold() && privileges::is_selected_lsn(view::get_view_lsn()) =>
+        {
+            privileges::move_to_earlier_view(view::get_view_lsn(), freshness::wait_for_fresh_lsn());
         }
         StatementKind::Setting | StatementKind::UnprivilegedSetting => {
             use_current_view(freshness::wait_for_fresh_lsn())
@@ -162,17 +167,40 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
     // SAFETY: `name` is a C string.
-    let portal_lsn = unsafe { cursors::get_portal_lsn(pg_sys::GetPortalByName(name)) };
+    let (portal_lsn, held_lsn) = unsafe {
+        let portal = pg_sys::GetPortalByName(name);
+        (
+            cursors::get_portal_lsn(portal),
+            held_cursors::find_cursor_lsn(portal),
+        )
+    };
+    // A fetch must work without a writer, so it checks privileges at the replay LSN.
+    let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
     if let Some(lsn) = portal_lsn {
         if lsn > view::get_view_lsn() {
-            privileges::check_identity(get_shared().positions.replay_lsn.get_lsn());
+            privileges::check_identity(replay_lsn);
         }
         // It also completes a move that an error interrupted.
-        view::move_view(lsn.max(view::get_view_lsn()));
+        let view_lsn = lsn.max(view::get_view_lsn());
+        match IS_VIEW_EARLIER.get() && privileges::is_selected_lsn(view_lsn) {
+            true => privileges::move_to_earlier_view(view_lsn, replay_lsn),
+            false => view::move_view(view_lsn),
+        }
+        // SAFETY: `name` is a C string. A conflict in a move closes the unnamed portal.
+        if unsafe { pg_sys::GetPortalByName(name) }.is_null() {
+            let code = PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE;
+            ereport!(
+                ERROR,
+                code,
+                "a relation of the portal was dropped or rewritten"
+            );
+        }
         // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
         if unsafe { *name } != 0 {
             wait_for_storage(lsn);
         }
+    } else if let Some(lsn) = held_lsn {
+        privileges::move_to_earlier_view(lsn, replay_lsn);
     }
 }
 
@@ -287,7 +315,7 @@ unsafe extern "C-unwind" fn start_executor(query: *mut pg_sys::QueryDesc, flags:
     // SAFETY: the arguments are passed on unchanged.
     unsafe {
         run_guarded(|| {
-            if pg_sys::ParallelWorkerNumber < 0 && !privileges::is_check_running() {
+            if HAS_BEGUN_STATEMENT.get() && !privileges::is_check_running() {
                 check_as_of_is_unchanged();
             }
             cursors::check_query_start(query);
