@@ -8,6 +8,7 @@
 count before other CTEs are inlined, and it does not cover the rescans of a nested loop. The test for equal evaluations was also
 incomplete. It missed which of `1.0` and `1.00` represents a group or is its maximum, `any_value`, ties in an aggregate's `ORDER BY`,
 and local inputs with a subquery. The first fix still missed `TABLESAMPLE` in a local input, which a tester (a model) of queries found.
+It also missed stable functions and `current_setting`, which each scan evaluates anew. A tester (a model) of the fix found those.
 
 **Fix.** A scan contains a materialized CTE's query only if every evaluation returns identical rows, however often it is read.
 Otherwise PostgreSQL stores the rows. The CTE's own query still runs on scan nodes, and a small result returns to them as a local input.

@@ -25,7 +25,8 @@ request that prunes no partition, and three `FILTER` clauses above a join would 
 although PostgreSQL never reads that join. An existing test found it once it had a user-defined function.
 
 **Cost.** One more request for each constant with a user-defined function, without pruning by that constant. Not measured. A
-correlated subquery with such a function below `CASE`, `OR` or an aggregate now stays in PostgreSQL.
+subquery with such a function no longer becomes a join, which would call it even if no row reaches the subquery. The first rule covered
+only user-defined functions below `CASE` or `OR`; a tester (a model) of the fix broke it with `pg_has_role` and with `AND`.
 
 **Tests** in `tests/test_pushdown_guards.py`: `test_a_stable_expression_in_a_parallel_write_leaves_no_open_transaction` and
 `test_a_parallel_worker_error_during_a_stable_function_is_raised`.

@@ -7,8 +7,11 @@
 **Cause.** The subquery became a join on scan nodes, which read a view's `ORDER BY` only to apply its `LIMIT`. SQL allows that, but
 PostgreSQL keeps the order and applications rely on it. `sum(total) OVER ()` and written joins had the same effect.
 
-**Fix.** In a query without its own `ORDER BY`, no scan returns the joined or windowed rows of a sorted subquery. Aggregations
+**Fix.** No scan returns the joined, sorted or windowed rows of a sorted subquery. Aggregations
 over one are still pushed down. As on pages, PostgreSQL's own join can reorder the rows.
+
+**A failed attempt.** The first fix exempted queries with their own `ORDER BY`. A tester (a model) of the fix showed that `array_agg`,
+`DISTINCT ON` and a sort by fewer keys still see the order.
 
 **Cost.** Those joins run in PostgreSQL, above a scan for the view. Not measured.
 

@@ -122,7 +122,7 @@ def check_outcome(connections, sql):
 
 
 def test_each_function_of_the_catalog_matches_the_page_path(connections):
-    _, pages = connections
+    columnar, pages = connections
     calls, _ = list_calls(pages)
     pages.execute("CREATE TABLE special AS SELECT * FROM sweep_sample WHERE id <= 7")
     for name, values in SPECIAL_VALUES.items():
@@ -147,7 +147,9 @@ def test_each_function_of_the_catalog_matches_the_page_path(connections):
             queries = [
                 f"SELECT ({call.sql})::text, sum(id) FROM {source} GROUP BY 1" for source in sources
             ]
-        if reason := check_outcome(connections, queries[0]):
+        if call.signature.startswith("pg_column_"):
+            assert "value's storage" in get_outcome(columnar, queries[0], set()).message
+        elif reason := check_outcome(connections, queries[0]):
             reasons[call.signature] = reason
         else:
             assert not any(check_outcome(connections, sql) for sql in queries[1:]), call.sql

@@ -127,6 +127,8 @@ def test_a_volatile_function_runs_as_often_as_on_pages(columnar, pages, sql):
         "SELECT scale(rate), count(*) FROM loans GROUP BY rate",
         "SELECT scale(max(rate)), dealer_id FROM loans GROUP BY 2",
         "SELECT loan_id, dealer_id FROM dealers TABLESAMPLE BERNOULLI (50) NATURAL JOIN loans",
+        "SELECT loan_id, dealer_id FROM loans WHERE status <> current_setting('TimeZone')",
+        "SELECT loan_id, dealer_id FROM loans WHERE pg_has_role('analyst', 'member')",
         "SELECT any_value(loan_id), dealer_id FROM loans GROUP BY 2",
         "SELECT (array_agg(loan_id ORDER BY status))[1], dealer_id FROM loans GROUP BY 2",
     ],
@@ -161,6 +163,12 @@ def test_a_cte_that_chooses_among_ties_is_evaluated_once(columnar, definition, q
         "SELECT dealer_id, total / sum(total) OVER () FROM ranked_dealers",
         """SET enable_hashjoin = off; SET enable_mergejoin = off;
             SELECT region, total FROM ranked_dealers LEFT JOIN dealers USING (dealer_id)""",
+        """SELECT loan_id FROM (TABLE loans ORDER BY dealer_id, balance DESC, loan_id) sorted
+            ORDER BY dealer_id LIMIT 3""",
+        """SET enable_hashjoin = off; SET enable_mergejoin = off;
+            SELECT (array_agg(loan_id))[1], max(region)
+            FROM (TABLE loans ORDER BY dealer_id, balance DESC, loan_id) sorted
+            LEFT JOIN dealers USING (dealer_id) GROUP BY dealer_id ORDER BY dealer_id""",
     ],
 )
 def test_rows_keep_the_order_that_the_query_names(columnar, pages, sql):
@@ -176,7 +184,7 @@ def test_rows_keep_the_order_that_the_query_names(columnar, pages, sql):
             FROM loans""",
         "SELECT sum(pg_column_size(balance)) FROM loans",
         "WITH copy AS MATERIALIZED (TABLE loans) SELECT sum(pg_column_size(balance)) FROM copy",
-        "SELECT sum((SELECT pg_column_size(balance))) FROM (TABLE loans OFFSET 0) l",
+        "SELECT sum((SELECT (SELECT pg_column_size(balance)))) FROM (TABLE loans OFFSET 0) l",
         """SELECT DISTINCT ON (dealer_id) dealer_id, upper(unnest(ARRAY[status, 'new'])) AS tag
             FROM loans ORDER BY dealer_id, loan_id DESC, tag""",
         """SELECT sum(balance) OVER (PARTITION BY dealer_id ORDER BY day RANGE '9 days' PRECEDING)
@@ -281,6 +289,31 @@ def test_a_subquery_can_read_a_maximum_from_an_index(columnar):
     sql = """SELECT count(*) FROM loans
         WHERE loan_id NOT IN (SELECT max(loan_id) FROM loans UNION ALL SELECT 0)"""
     assert columnar.execute(sql).fetchall() == [(19999,)]
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "number IN ({})",
+        "number < 0 OR EXISTS (SELECT FROM ({}) s WHERE loan_id BETWEEN number AND number)",
+    ],
+    ids=["nested_loop", "subplan"],
+)
+def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(columnar, condition):
+    columnar.execute("""
+        SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
+        SET enable_hashagg = off; SET enable_sort = off; SET work_mem = '64kB';
+        SET enable_indexscan = off; SET enable_bitmapscan = off
+    """)
+    template = "SELECT count(*) FROM generate_series(0, 20400, 400) number WHERE " + condition
+    for selection, expected_count in [
+        ("WHERE loan_id % 400 = 0 LIMIT 30", 30),
+        ("LIMIT 30000", 50),
+    ]:
+        sql = template.format(f"SELECT loan_id FROM loans {selection}")
+        assert columnar.execute(sql).fetchall() == [(expected_count,)]
+    [scan] = list_columnar_scans(columnar, sql)
+    assert (scan["Actual Loops"], scan["Image Rows"] + scan["Tail Rows"]) == (52, 20000)
 
 
 @pytest.mark.xfail(reason="a local input is computed before any row needs it", strict=False)

@@ -114,11 +114,18 @@ def test_a_subquery_runs_once_and_only_if_a_row_reaches_it(columnar):
     "subquery",
     [
         "count(*) FROM events e WHERE e.kind = k.kind AND id + raise_custom_error() > 0",
+        "count(*) FROM events e WHERE e.kind = k.kind AND pg_has_role('missing', 'member')",
         "count(id + raise_custom_error()) FROM events e WHERE e.kind = k.kind",
     ],
 )
 def test_a_function_in_an_unreached_subquery_is_not_called(cluster, columnar, subquery):
     sql = f"SELECT CASE WHEN kind < 0 THEN (SELECT {subquery}) END FROM kinds k"
+    assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+
+
+def test_an_earlier_condition_guards_a_function_in_a_subquery(cluster, columnar):
+    sql = """SELECT count(*) FROM kinds WHERE kind IS NULL
+        AND kind NOT IN (SELECT id FROM events WHERE raise_custom_error()::bool)"""
     assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
 
 

@@ -78,6 +78,10 @@ pub struct Fragment {
     pub default_outputs: Vec<Expr>,
     /// Whether PostgreSQL would return the rows of this subquery in an order that the query names.
     pub is_ordered: bool,
+    /// Whether the plan node is part of a subquery, whose result can depend on the order of the rows.
+    pub is_in_subquery: bool,
+    /// Whether a `LIMIT` bounds the number of rows that PostgreSQL reads from the plan node.
+    pub is_limited: bool,
     /// Set if this is the query of a CTE that has several references.
     pub shared_cte: Option<SharedCte>,
     pub top_n: Option<TopN>,
@@ -99,6 +103,8 @@ impl Fragment {
             source,
             grouping: None,
             outputs,
+            is_in_subquery: false,
+            is_limited: false,
             shared_cte: None,
             top_n: None,
             sort_clauses: Vec::new(),

@@ -7,6 +7,7 @@ mod deparse;
 mod explain;
 mod hidden_rows;
 mod local_input;
+mod replay;
 pub mod rows;
 mod scan;
 mod snapshot;
@@ -185,7 +186,7 @@ unsafe extern "C-unwind" fn begin_scan(
         let row_plan = run_guarded(|| read_list(children)[0].as_ptr());
         let row_plan = unguarded::ExecInitNode(row_plan, executor, flags);
         run_guarded(|| {
-            let scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan));
+            let scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan), flags);
             let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
             (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
         });

@@ -16,6 +16,7 @@ use super::catalog::{check_catalog_facts, get_catalog_version};
 use super::constants::RuntimeConstant;
 use super::hidden_rows::{has_row_security, may_test_toasted_value};
 use super::local_input::LocalInputs;
+use super::replay::ReplayBuffer;
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::snapshot::get_scan_lsn;
 use super::{fetch_next_row, raise_required_error, raise_scan_error};
@@ -78,6 +79,7 @@ pub struct ColumnarScan {
     pub row_plan: Pointer<PlanState>,
     runtime_constants: Vec<RuntimeConstant>,
     local_inputs: LocalInputs,
+    replay_buffer: Option<ReplayBuffer>,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
     /// One for each output of the fragment.
@@ -92,7 +94,11 @@ pub struct ColumnarScan {
 }
 
 impl ColumnarScan {
-    pub fn new(node: Pointer<CustomScanState>, row_plan: Pointer<PlanState>) -> ColumnarScan {
+    pub fn new(
+        node: Pointer<CustomScanState>,
+        row_plan: Pointer<PlanState>,
+        flags: i32,
+    ) -> ColumnarScan {
         // SAFETY: The node is initialized up to its begin callback, and `create_scan_plan` made its plan.
         unsafe {
             let (plan, executor) = (
@@ -123,8 +129,11 @@ impl ColumnarScan {
             let runtime_constants = (read_list(constants).into_iter())
                 .map(|state| RuntimeConstant::new(state, context))
                 .collect();
+            let expects_rewind = flags & pg_sys::EXEC_FLAG_REWIND as i32 != 0;
+            let keeps_rows = fragment.is_in_subquery && (expects_rewind || fragment.is_limited);
             ColumnarScan {
                 node,
+                replay_buffer: keeps_rows.then(|| ReplayBuffer::new(node.read().ss)),
                 fragment,
                 row_plan,
                 runtime_constants,
@@ -207,9 +216,19 @@ impl ColumnarScan {
 
     /// Stores the next row from the scan nodes in the scan slot, and returns whether there is one.
     pub fn store_next_row(&mut self) -> bool {
+        let slot = self.node.read().ss.ss_ScanTupleSlot;
+        if let Some(row) = self.replay_buffer.as_mut().and_then(ReplayBuffer::read_row) {
+            // SAFETY: The buffer has the columns of the scan slot.
+            unsafe { copy_values(row, slot) };
+            return true;
+        }
         while let Phase::Streaming(stream) = &mut self.phase {
             if stream.next_row_index < stream.batch.get_row_count() {
                 store_row(self.node, stream, self.output_layouts.len());
+                if let Some(buffer) = &mut self.replay_buffer {
+                    // SAFETY: The scan slot now holds a row.
+                    unsafe { buffer.append_row(slot) };
+                }
                 return true;
             }
             match stream.remote_scan.receive_event() {
@@ -432,7 +451,13 @@ impl ColumnarScan {
                 pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
             });
             if self.get_row_path_reason().is_none() {
-                self.phase = Phase::NotStarted;
+                run_guarded(|| match &mut self.replay_buffer {
+                    Some(buffer) if changed_parameters.is_null() => buffer.rewind_rows(),
+                    buffer => {
+                        buffer.iter_mut().for_each(ReplayBuffer::discard_rows);
+                        self.phase = Phase::NotStarted;
+                    }
+                });
             } else if self.row_plan.read().chgParam.is_null() {
                 unguarded::ExecReScan(self.row_plan.as_ptr());
             }
@@ -441,6 +466,9 @@ impl ColumnarScan {
 
     pub fn end(&mut self) {
         self.phase = Phase::Finished;
+        if let Some(buffer) = self.replay_buffer.take() {
+            buffer.close_store();
+        }
         // SAFETY: The row plan is initialized, and this is its last use.
         unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
     }

@@ -349,6 +349,20 @@ fn list_enclosing_relations(root: Root, rel: Rel) -> Vec<Rel> {
     }
 }
 
+/// See [`Fragment::is_limited`].
+fn is_limited(root: Root, specification: &ScanSpecification) -> bool {
+    // SAFETY: `parse` is the query.
+    let (query, fragment) = (unsafe { &*root.read().parse }, &specification.fragment);
+    let is_grouped =
+        query.hasAggs || !query.groupClause.is_null() || !query.distinctClause.is_null();
+    fragment.top_n.is_some()
+        || (!query.limitCount.is_null()
+            && query.sortClause.is_null()
+            && !query.hasWindowFuncs
+            && is_grouped == fragment.grouping.is_some()
+            && specification.residual_conditions.is_empty())
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" fn create_scan_plan(
     root: *mut PlannerInfo,
@@ -369,6 +383,8 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = read_state(rel, |state| state.specifications[index as usize].clone());
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
+    fragment.is_in_subquery = !root.read().parent_root.is_null();
+    fragment.is_limited = is_limited(root, &specification);
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     create_local_plans(root, &fragment.source);

@@ -5,7 +5,7 @@
 
 use pgrx::pg_sys::{self, Path};
 
-use super::describe::describe_top_n;
+use super::describe::{check_input_order, describe_top_n};
 use super::path::{
     ScanSpecification, build_columnar_path, get_cheapest_path, is_worthwhile, offer_path,
     specify_relation,
@@ -77,11 +77,14 @@ pub fn add_ordered_paths(root: Root, input_rel: Rel, rel: Rel) {
 
 pub fn specify_input(root: Root, input_rel: Rel) -> Option<ScanSpecification> {
     let last_specification = read_state(input_rel, |state| state.specifications.last().cloned());
-    match last_specification.flatten() {
+    let specification = match last_specification.flatten() {
         Some(specification) => Some(ScanSpecification::clone(&specification)),
         _ if is_scan_or_join(input_rel) => specify_relation(root, input_rel).ok(),
         _ => None,
-    }
+    };
+    specification.filter(|input| {
+        !is_scan_or_join(input_rel) || check_input_order(root, &input.fragment.source).is_ok()
+    })
 }
 
 fn specify_top_n(root: Root, input: &ScanSpecification) -> Result<ScanSpecification, Unsupported> {

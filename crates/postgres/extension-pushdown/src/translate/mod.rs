@@ -41,7 +41,9 @@ use self::constants::MissingValues;
 pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragment};
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
-pub use self::postgres_function::{is_pure_expression, is_user_function_call};
+pub use self::postgres_function::{
+    has_impure_call, is_pure_expression, is_repeatable_constant, is_user_function_call,
+};
 use self::shared_cte::SharedCtes;
 pub use self::source::check_join_key;
 pub use self::table::{copy_constant, open_locked_relation};

@@ -128,6 +128,16 @@ const STABLE_NAME_PREFIXES: &[&str] = &[
     "xml",
 ];
 
+const SETTING_FUNCTIONS: [u32; 2] = [
+    pg_sys::F_CURRENT_SETTING_TEXT,
+    pg_sys::F_CURRENT_SETTING_TEXT_BOOL,
+];
+const CLOCK_FUNCTIONS: [u32; 3] = [
+    pg_sys::F_NOW,
+    pg_sys::F_STATEMENT_TIMESTAMP,
+    pg_sys::F_TRANSACTION_TIMESTAMP,
+];
+
 pub(super) fn is_portable_type(type_oid: Oid) -> bool {
     // SAFETY: The function reads the system cache.
     PORTABLE_TYPES.contains(&type_oid)
@@ -226,26 +236,39 @@ fn is_portable_node(node: Expr) -> bool {
 /// user code, has no side effect, and holds no resource except memory when it rejects a value.
 pub fn is_pure_expression(expression: Expr) -> bool {
     use NodeTag::*;
-    const SESSION_FUNCTIONS: [u32; 5] = [
-        pg_sys::F_CURRENT_SETTING_TEXT,
-        pg_sys::F_CURRENT_SETTING_TEXT_BOOL,
-        pg_sys::F_NOW,
-        pg_sys::F_STATEMENT_TIMESTAMP,
-        pg_sys::F_TRANSACTION_TIMESTAMP,
-    ];
+    let is_session_function = |oid: Oid| {
+        SETTING_FUNCTIONS.contains(&oid.to_u32()) || CLOCK_FUNCTIONS.contains(&oid.to_u32())
+    };
     let is_pure_node = |node: Expr| match node.get_tag() {
         T_BoolExpr | T_BooleanTest | T_CaseExpr | T_CaseTestExpr | T_CoalesceExpr | T_List
         | T_NullTest | T_SQLValueFunction => true,
         T_Const | T_Param => {
             node.get_base_type() == pg_sys::UNKNOWNOID || is_portable_type(node.get_base_type())
         }
-        _ if find_function(node).is_some_and(|oid| SESSION_FUNCTIONS.contains(&oid.to_u32())) => {
-            true
-        }
+        _ if find_function(node).is_some_and(is_session_function) => true,
         // SAFETY: A portable node is an expression.
         _ => is_portable_node(node) && is_portable_type(unsafe { pg_sys::exprType(node.as_ptr()) }),
     };
     !expression.contains(|node| !is_pure_node(node))
+}
+
+/// Returns whether the run-time constant `node` calls a function whose errors the scan cannot catch.
+pub fn has_impure_call(node: Expr) -> bool {
+    use NodeTag::*;
+    let is_call = |node: Expr| {
+        !matches!(
+            node.get_tag(),
+            T_ArrayExpr | T_Const | T_List | T_Param | T_RelabelType
+        )
+    };
+    node.contains(is_call) && !is_pure_expression(node)
+}
+
+/// Returns whether all evaluations of the run-time constant `node` in one statement are equal.
+pub fn is_repeatable_constant(node: Expr) -> bool {
+    let reads_setting =
+        |node| find_function(node).is_some_and(|oid| SETTING_FUNCTIONS.contains(&oid.to_u32()));
+    !has_impure_call(node) && !node.contains(reads_setting)
 }
 
 /// Returns whether `node` is a call of a function that is not built in.

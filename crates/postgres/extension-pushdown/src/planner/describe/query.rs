@@ -117,8 +117,8 @@ pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
     describe_input(root, rel)
 }
 
-/// A query without `ORDER BY` returns the rows of a sorted view or subquery in their order. Fails if
-/// a scan of `source`, the `FROM` clause of `root`, would lose that order.
+/// PostgreSQL passes the rows of a sorted view or subquery on in their order, to the client, an aggregate
+/// or a sort by fewer keys. Fails if a scan of `source`, the `FROM` clause of `root`, would lose it.
 pub fn check_input_order(root: Root, source: &Source) -> Result<(), Unsupported> {
     // A lateral subquery and the inner side of a semi join are sorted only to select their rows.
     let mut range_indexes = source.list_range_indexes();
@@ -135,7 +135,7 @@ pub fn check_input_order(root: Root, source: &Source) -> Result<(), Unsupported>
             if range_indexes.contains(&subquery.range_index)
                 && subquery.branches.iter().any(|branch| branch.is_ordered));
     });
-    match has_sorted_input && root.read().sort_pathkeys.is_null() {
+    match has_sorted_input {
         true => Err(Unsupported::new("keeping the order of a sorted subquery")),
         false => Ok(()),
     }
@@ -276,7 +276,7 @@ pub fn finish_query(
     fragment: Fragment,
     correlation_ids: &[i32],
 ) -> Result<Fragment, Unsupported> {
-    let mut fragment = check_fragment(optimize_fragment(fragment))?;
+    let fragment = check_fragment(optimize_fragment(fragment))?;
     let init_plan_ids = match can_adopt_init_plans(root) {
         true => Vec::new(),
         false => list_init_plan_parameters(root),
@@ -288,7 +288,7 @@ pub fn finish_query(
             "an input from PostgreSQL that can depend on a subquery's parameters",
         ));
     }
-    for constant in std::mem::take(&mut fragment.runtime_constants) {
+    for constant in &fragment.runtime_constants {
         if constant.contains_parameter(correlation_ids) {
             return Err(Unsupported::new(
                 "this position of an outer reference in a subquery",

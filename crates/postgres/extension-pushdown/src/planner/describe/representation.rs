@@ -1,12 +1,9 @@
 //! Functions that report how a value is stored. Scan nodes return equal values, but rebuild them.
 
-use std::collections::HashSet;
-
 use pgrx::pg_sys;
 
 use super::find_queried_table;
-use super::subplan::get_subplan_root;
-use crate::nodes::Expr;
+use crate::nodes::{Expr, read_list};
 use crate::planner::state::{read_state, update_state};
 use crate::planner::{Rel, Root, list_enclosing_levels};
 
@@ -29,21 +26,21 @@ pub fn may_inspect_representation(root: Root, rel: Rel) -> bool {
     })
 }
 
-/// Searches `root`, the levels that contain it, and their subqueries.
+/// Searches `root`, the levels that contain it, their subqueries and all planned subplans.
 fn contains_call(root: Root) -> bool {
     // SAFETY: `parse` is the query of a level.
     let get_query = |level: Root| unsafe { Expr::new(level.read().parse) };
     let is_listed =
         |call: pg_sys::FuncExpr| REPRESENTATION_FUNCTIONS.contains(&call.funcid.to_u32());
-    let mut stack: Vec<_> = list_enclosing_levels(root).map(get_query).collect();
-    let mut visited_plan_ids = HashSet::new();
+    // SAFETY: The list has the planner state of each subplan.
+    let subplans = unsafe { read_list((*root.read().glob).subroots) };
+    let mut stack: Vec<_> = list_enclosing_levels(root)
+        .chain(subplans)
+        .map(get_query)
+        .collect();
     while let Some(node) = stack.pop() {
         if node.downcast().is_some_and(is_listed) {
             return true;
-        } else if let Some(plan) = node.downcast::<pg_sys::SubPlan>()
-            && visited_plan_ids.insert(plan.plan_id)
-        {
-            stack.push(get_query(get_subplan_root(root, plan.plan_id)));
         }
         stack.extend(node.list_query_children());
     }

@@ -12,7 +12,6 @@ use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 use super::correlation::{Subquery, remove_correlated_conditions};
 use super::local::{describe_local_query, list_local_origins};
 use super::query::{describe_query_clauses, describe_query_source, find_top_relation};
-use crate::fragment::Fragment;
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
 };
@@ -20,7 +19,7 @@ use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
 use crate::planner::Root;
 use crate::planner::replan::is_single_row;
 use crate::source::Source;
-use crate::translate::{Unsupported, is_user_function_call};
+use crate::translate::Unsupported;
 
 /// The range indexes of subqueries that are in no range table start here.
 const FIRST_SYNTHETIC_RANGE_INDEX: i32 = 1 << 30;
@@ -159,23 +158,11 @@ pub fn lower_subplans(
     Ok(lowered)
 }
 
-/// PostgreSQL computes local inputs and user-defined functions for the scan, so no row path can
-/// decide about their errors.
+/// PostgreSQL computes a local input before the scan, so no row path can decide about its error.
 fn count_fallible_inputs(source: &Source) -> usize {
-    let origins = list_local_origins(source).filter(|origin| origin.can_raise_error);
-    origins.count() + count_user_function_calls(source)
-}
-
-fn count_user_function_calls(source: &Source) -> usize {
-    let count_calls = |node: Expr| node.find_all(is_user_function_call).len();
-    let count_in_branch = |branch: &Fragment| {
-        let expressions = branch.list_row_expressions(&branch.outputs).into_iter();
-        expressions.map(count_calls).sum::<usize>() + count_user_function_calls(&branch.source)
-    };
-    (source.list_own_conditions().into_iter())
-        .map(|condition| count_calls(condition.clause))
-        .chain(source.list_branches().into_iter().map(count_in_branch))
-        .sum()
+    list_local_origins(source)
+        .filter(|origin| origin.can_raise_error)
+        .count()
 }
 
 fn skips_operands(node: Expr) -> bool {

@@ -17,7 +17,7 @@ use crate::planner::join_order::{estimate_fragment_cost, optimize_fragment};
 use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{Rel, Root};
 use crate::source::{Input, Source, SubquerySource};
-use crate::translate::Unsupported;
+use crate::translate::{Unsupported, is_repeatable_constant};
 
 /// `row_count` is the estimated number of rows of all branches.
 pub fn build_subquery_source(subquery: SubquerySource, row_count: f64) -> Source {
@@ -114,8 +114,9 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
     }
     // All references, and all rescans of one, must see the same rows. Neither is counted in
     // `cterefcount`, which the parser sets before the planner inlines other CTEs.
-    let has_repeatable_inputs =
-        list_local_origins(&fragment.source).all(|origin| origin.is_repeatable);
+    let has_repeatable_inputs = list_local_origins(&fragment.source)
+        .all(|origin| origin.is_repeatable)
+        && (fragment.runtime_constants.iter().copied()).all(is_repeatable_constant);
     match has_repeatable_inputs && is_repeatable(&fragment) {
         true => Ok(fragment),
         false => Err(Unsupported::new(
