@@ -17,6 +17,7 @@ from harness.cluster import Cluster, get_program
 class LinkFaults:
     reply_delay_seconds: float = 0
     is_blocked: bool = False
+    bytes_per_second: float = float("inf")
 
 
 def forward_stream(
@@ -34,7 +35,7 @@ def forward_stream(
     with suppress(OSError):
         while chunk := chunks.get():
             send_time, data = chunk
-            time.sleep(max(0, send_time - time.monotonic()))
+            time.sleep(max(len(data) / faults.bytes_per_second, send_time - time.monotonic()))
             destination.sendall(data)
     with suppress(OSError):
         destination.shutdown(socket.SHUT_RDWR)

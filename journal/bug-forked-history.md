@@ -13,9 +13,14 @@ it has received, and exits if a later term starts below that LSN. It refuses suc
 The state belongs to the process, because scan and storage nodes replace their subscriptions. Returning an error was
 rejected: the other threads keep answering.
 
-Still open: a node learns of the fork only from a log node. One that reaches the new writer and no log node answers from
-the old history. Closing that needs the term in each scan, page and freshness request.
+A node that reached the new writer and no log node still answered from the old history. So each handshake of a writer now
+carries its last 30 terms, which the peer checks in the same way. Every connection of a writer is younger than its election.
 
-**Cost.** One message for each connection and term, and one mutex for each batch; not measured.
+That was not enough: an isolated scan node still gave a reader a total of 1. So readers, scan nodes and storage nodes pass
+the newest terms on, and replace their connections to scan and storage nodes when the terms change. A node that stays
+isolated for over 30 elections can miss the fork.
 
-**Test.** `test_nodes_stop_serving_the_wal_that_a_forced_election_discarded` in `tests/test_log_nodes.py`.
+**Cost.** One message for each connection and term, one mutex for each batch, and one reconnection for each link after a
+failover; not measured.
+
+**Test.** `test_nodes_stop_serving_the_wal_that_a_forced_election_discarded` in `tests/test_log_nodes.py`, and the test after it.

@@ -1,12 +1,14 @@
 """Log nodes that lose their disks or are replaced while the ledger runs."""
 
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partial
 
 import psycopg
+import pytest
 
 from harness.cluster import reserve_port_range, wait_until
 from harness.ledger import FreshnessChecker, load_ledger, run_write_mix
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.writer import query_when_available
 
 LOAN_COUNT = 10_000
@@ -83,12 +85,13 @@ def get_log_lsn(cluster, name, field):
     return cluster.get_node_reports()[name].get("log", {}).get(field, 0)
 
 
-def commit_without_log3(start_cluster):
+def commit_without_log3(start_cluster, prepare_cluster=lambda _: None):
     """Returns a cluster in which only log1, log2 and running nodes have the last payment."""
     cluster = start_cluster(
         "--readers=1", "--set=autovacuum=off", "--config=storage.flush_interval=1h"
     )
     cluster.query("CREATE TABLE payments AS SELECT 1 AS amount")
+    prepare_cluster(cluster)
     lsn = cluster.flush()
     wait_until(
         lambda: get_log_lsn(cluster, "log3", "flush_lsn") >= lsn,
@@ -155,3 +158,50 @@ def test_nodes_stop_serving_the_wal_that_a_forced_election_discarded(start_clust
         for columnar in ["off", "require"]:
             total = wait_until(partial(read_total, connect, columnar), "the total is readable")
             assert total == 1000001
+
+
+@pytest.mark.parametrize(
+    ("isolated_name", "client_role"),
+    [
+        ("reader1", "reader"),
+        ("scan1", "writer"),
+        ("scan1", "reader"),
+    ],
+)
+def test_node_that_reaches_no_log_node_serves_no_discarded_wal(
+    start_cluster, isolated_name, client_role
+):
+    faults = LinkFaults()
+    with ExitStack() as stack:
+
+        def restart_behind_proxies(cluster):
+            cluster.kill_nodes(isolated_name)
+            stack.enter_context(run_node_behind_proxies(cluster, isolated_name, LOG_NODES, faults))
+            wait_until(
+                lambda: cluster.get_node_reports()[isolated_name]["health"] == "healthy",
+                f"{isolated_name} has started",
+            )
+            # This snapshot makes the scan node keep the LSNs that the next writer uses again.
+            holder = stack.enter_context(closing(cluster.connect(columnar="require")))
+            holder.execute(
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT sum(amount) FROM payments"
+            )
+
+        cluster = commit_without_log3(
+            partial(start_cluster, "--scan-nodes=1"), restart_behind_proxies
+        )
+        faults.is_blocked = True
+        cluster.kill_nodes("storage1", "storage2")
+        prepare_forced_election(cluster)
+        for name in ["storage1", "storage2", "writer1"]:
+            cluster.start_node(name)
+        query_when_available(cluster, "SELECT 1")
+        cluster.query("INSERT INTO payments VALUES (1000000)")
+        connect = cluster.connect if client_role == "writer" else cluster.connect_to_reader
+
+        def has_detected_fork():
+            total = read_total(connect, "require" if isolated_name == "scan1" else "off")
+            assert total in [None, 1000001]
+            return "discarded the WAL" in cluster.read_log(isolated_name)
+
+        wait_until(has_detected_fork, f"{isolated_name} stops", 60)

@@ -210,3 +210,12 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
         assert "accepts new WAL" in cluster.get_node_reports()["writer1"]["problem"]
         faults.is_blocked = False
         query_when_available(cluster, "SELECT pg_current_xact_id()")
+
+
+@pytest.mark.xfail(reason="heartbeats queue behind a WAL record", strict=False)
+def test_large_record_does_not_expire_the_lease(start_cluster):
+    cluster, faults = start_cluster(), LinkFaults(bytes_per_second=4e6)
+    cluster.kill_nodes("writer1")
+    with run_node_behind_proxies(cluster, "writer1", ["log1", "log2", "log3"], faults):
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")

@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from harness.cluster import wait_until
+from harness.suites import create_public_directory
 from harness.writer import (
     get_active_writer,
     list_postgres_pids,
@@ -175,3 +176,26 @@ def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cl
         cluster.flush()
         connection.execute("INSERT INTO events VALUES (2)")
         connection.execute(f"{WRITE_WAL} FROM generate_series(1, 16)")
+
+
+def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    cluster.kill_nodes("writer1", "writer2")
+    config_text = cluster.config_path.read_text()
+    with create_public_directory() as directory:
+        # The postmaster blocks when it opens a FIFO that has no reader.
+        os.mkfifo(directory / "pid")
+        (directory / "pid").chmod(0o666)
+        section = "[writer.postgres]\n"
+        setting = f'external_pid_file = "{directory}/pid"\n'
+        cluster.config_path.write_text(config_text.replace(section, section + setting))
+        log_length = len(cluster.read_log("writer1"))
+        cluster.start_node("writer1")
+        wait_until(lambda: "elected" in cluster.read_log("writer1")[log_length:], "writer1 wins")
+        cluster.config_path.write_text(config_text)
+        cluster.start_node("writer2")
+        try:
+            insert_when_available(cluster, 1)
+        finally:
+            os.close(os.open(directory / "pid", os.O_RDWR))
+    assert "did not start within" in cluster.read_log("writer1")

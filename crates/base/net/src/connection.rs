@@ -14,6 +14,7 @@ use crate::frame::{FrameDecoder, MAX_MESSAGE_BYTES, RETAINED_BUFFER_BYTES, encod
 use crate::handshake::{
     ClientHandshake, MAX_HANDSHAKE_BYTES, negotiate_server_tls, run_server_handshake,
 };
+use crate::recent_terms::get_terms_version;
 use crate::tls::{TlsReader, TlsSession, is_retryable};
 
 /// A failed host closes no connection, so a server would hold its queries and threads for good.
@@ -30,9 +31,16 @@ const ENCRYPTION_CHUNK_BYTES: usize = 128 << 10;
 pub struct Connection {
     pub sender: Sender,
     pub receiver: Receiver,
+    terms_version: u64,
 }
 
 impl Connection {
+    /// Returns whether the writer has changed since the handshake. The peer may then have WAL that an
+    /// election discarded, and must get no request for data on this connection.
+    pub fn has_outdated_terms(&self) -> bool {
+        self.terms_version != get_terms_version()
+    }
+
     /// Connects and authenticates. `timeout` bounds each step.
     pub fn connect(
         address: &str,
@@ -92,6 +100,7 @@ impl Connection {
             .clone()
             .map(|session| TlsReader::new(session, &mut decoder));
         Ok(Connection {
+            terms_version: get_terms_version(),
             sender: Sender {
                 stream: stream.clone(),
                 tls,

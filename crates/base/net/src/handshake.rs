@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use crate::recent_terms::{get_recent_terms, handle_peer_terms};
 use crate::tls::{HANDSHAKE_RECORD_TYPE, TlsHandshake, TlsSession, is_retryable, requires_tls};
 use crate::{Connection, NetError, NodeCredentials, Service};
 
@@ -36,10 +37,11 @@ pub(crate) struct ClientProof {
     nonce: Nonce,
     proof: [u8; 32],
     log_id: Option<u64>,
+    recent_terms: Vec<u8>,
 }
 
-/// The proof and the server's log ID. `None` refuses the client's secret.
-pub(crate) type ServerProof = Option<([u8; 32], Option<u64>)>;
+/// The proof, and the server's log ID and recent terms. `None` refuses the client's secret.
+pub(crate) type ServerProof = Option<([u8; 32], Option<u64>, Vec<u8>)>;
 
 /// The result compares in constant time.
 fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {
@@ -156,8 +158,9 @@ impl ClientHandshake {
                 },
                 ClientStep::Proof(mut connection, expected_proof) => {
                     match connection.receiver.try_receive::<ServerProof>()? {
-                        Some(Some((proof, log_id))) if expected_proof == proof => {
-                            check_log_id(&self.credentials, log_id)?
+                        Some(Some((proof, log_id, terms))) if expected_proof == proof => {
+                            check_log_id(&self.credentials, log_id)?;
+                            handle_peer_terms(&terms);
                         }
                         Some(_) => return Err(build_secret_error()),
                         None => break ClientStep::Proof(connection, expected_proof),
@@ -214,6 +217,7 @@ impl ClientHandshake {
             nonce,
             proof,
             log_id,
+            recent_terms: get_recent_terms(),
         })?;
         let expected_proof =
             compute_proof(&self.credentials.secret, "server", challenge.nonce, nonce);
@@ -235,8 +239,10 @@ pub(crate) fn run_server_handshake(
     let client: ClientProof = connection.receiver.receive_within(SERVER_TIMEOUT)?;
     let is_valid = compute_proof(secret, "client", nonce, client.nonce) == client.proof;
     let proof = compute_proof(secret, "server", nonce, client.nonce).into();
-    let proof: ServerProof = is_valid.then_some((proof, credentials.log_id));
+    let proof: ServerProof = is_valid.then(|| (proof, credentials.log_id, get_recent_terms()));
     connection.sender.send(&proof)?;
     is_valid.then_some(()).ok_or_else(build_secret_error)?;
-    check_log_id(credentials, client.log_id)
+    check_log_id(credentials, client.log_id)?;
+    handle_peer_terms(&client.recent_terms);
+    Ok(())
 }

@@ -11,6 +11,7 @@ mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handshake;
+mod recent_terms;
 mod server;
 mod tls;
 
@@ -19,6 +20,9 @@ pub use connection::{Connection, Receiver, Sender};
 pub use connector::Connector;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
 pub use lakeshared_types::{NodeCredentials, Service};
+pub use recent_terms::{
+    RecentTerms, get_terms_version, set_peer_terms_handler, set_recent_terms, share_recent_terms,
+};
 pub use server::{bind_listener, serve_connections};
 pub use tls::{build_crypto_provider, is_tls_host};
 

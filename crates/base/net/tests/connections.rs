@@ -91,6 +91,7 @@ fn halves_work_concurrently_on_two_threads() {
         let Connection {
             mut sender,
             mut receiver,
+            ..
         } = Connection::connect(&start_echo_server(host), ECHO, &CREDENTIALS, TIMEOUT).unwrap();
         std::thread::spawn(move || {
             for message in build_messages() {

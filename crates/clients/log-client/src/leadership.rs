@@ -89,6 +89,11 @@ impl Leadership {
         self.is_deposed.load(Ordering::Relaxed)
     }
 
+    /// Returns whether a [`crate::Proposer`] is known to have resumed the term.
+    pub fn is_resumed(&self) -> bool {
+        self.lease_thread.is_finished() && !self.is_deposed()
+    }
+
     /// Learns the members that have joined since the election, for [`Leadership::release`] and
     /// [`Leadership::hold_lease_during`]. It waits at most `timeout` for the object store.
     pub fn discover_members(&self, timeout: Duration) {

@@ -7,8 +7,13 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use lakeshared_consensus::TermHistory;
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, Term};
 use parking_lot::Mutex;
+
+use crate::Handover;
+
+/// This many terms, of at most 30 bytes each, fit in a handshake message.
+const ANNOUNCED_TERM_COUNT: usize = 30;
 
 /// By cluster ID. The state of a process outlives its subscriptions.
 static RECEIVED_LOGS: Mutex<BTreeMap<String, ReceivedLog>> = Mutex::new(BTreeMap::new());
@@ -27,9 +32,20 @@ struct ForkError {
     end_lsn: Lsn,
 }
 
+fn get_last_term(history: &TermHistory) -> Option<Term> {
+    history.get_last().map(|start| start.term)
+}
+
 impl ReceivedLog {
+    fn check_recent_terms(&self, terms: &TermHistory) -> Result<(), ForkError> {
+        let (fork_lsn, end_lsn) = (self.history.find_suffix_divergence(terms), self.end_lsn);
+        match get_last_term(terms) > get_last_term(&self.history) && fork_lsn < end_lsn {
+            true => Err(ForkError { fork_lsn, end_lsn }),
+            false => Ok(()),
+        }
+    }
+
     fn accept_wal(&mut self, history: &TermHistory, end_lsn: Lsn) -> Result<bool, ForkError> {
-        let get_last_term = |history: &TermHistory| history.get_last().map(|start| start.term);
         match get_last_term(history).cmp(&get_last_term(&self.history)) {
             Ordering::Less if end_lsn > self.history.find_divergence(history) => return Ok(false),
             Ordering::Less | Ordering::Equal => {}
@@ -54,17 +70,43 @@ impl ReceivedLog {
 pub(crate) fn accept_wal(cluster_id: &str, history: &TermHistory, end_lsn: Lsn) -> bool {
     let mut logs = RECEIVED_LOGS.lock();
     let log = logs.entry(cluster_id.to_owned()).or_default();
-    log.accept_wal(history, end_lsn).unwrap_or_else(|error| {
-        tracing::error!("stopping: {error}; start the node again");
-        // SAFETY: the function has no preconditions. PostgreSQL takes this status for a crash.
-        unsafe { nix::libc::_exit(2) }
-    })
+    log.accept_wal(history, end_lsn)
+        .unwrap_or_else(|error| exit_after_fork(&error))
+}
+
+/// Makes this process tell each node that it connects to about the term of `handover`. So a node
+/// that reaches no log node still learns of a fork before it serves or trusts the new writer.
+pub fn announce_term(handover: &Handover) {
+    let terms = handover.term.history.get_suffix(ANNOUNCED_TERM_COUNT);
+    let encoded_terms = postcard::to_allocvec(&terms).expect("terms are integers");
+    lakeshared_net::set_recent_terms(handover.get_term(), &encoded_terms);
+}
+
+/// Makes this process check the terms in each handshake, and pass the newest ones on.
+pub fn watch_writer_terms() {
+    lakeshared_net::set_peer_terms_handler(|encoded_terms| {
+        let terms = match postcard::from_bytes(encoded_terms) {
+            Ok(terms) => terms,
+            Err(error) => return tracing::error!(%error, "cannot decode a writer's recent terms"),
+        };
+        (RECEIVED_LOGS.lock().values())
+            .try_for_each(|log| log.check_recent_terms(&terms))
+            .unwrap_or_else(|error| exit_after_fork(&error));
+        if let Some(last_term) = get_last_term(&terms) {
+            lakeshared_net::set_recent_terms(last_term, encoded_terms);
+        }
+    });
+}
+
+fn exit_after_fork(error: &ForkError) -> ! {
+    tracing::error!("stopping: {error}; start the node again");
+    // SAFETY: the function has no preconditions. PostgreSQL takes this status for a crash.
+    unsafe { nix::libc::_exit(2) }
 }
 
 #[cfg(test)]
 mod tests {
     use lakeshared_consensus::{TermStart, WriterId};
-    use lakeshared_types::Term;
 
     use super::*;
 
@@ -74,6 +116,24 @@ mod tests {
             writer: WriterId(term),
             start_lsn: Lsn(start_lsn),
         })
+    }
+
+    #[test]
+    fn recent_terms_reveal_a_fork_before_the_last_election() {
+        let first = begin_term(&TermHistory::default(), 1, 10);
+        let mut log = ReceivedLog::default();
+        assert_eq!(
+            log.accept_wal(&begin_term(&first, 2, 30), Lsn(20)),
+            Ok(true)
+        );
+        for term_count in [2, 3] {
+            for start_lsn in [19, 20] {
+                let history = begin_term(&begin_term(&first, 3, start_lsn), 4, 50);
+                let result = log.check_recent_terms(&history.get_suffix(term_count));
+                assert_eq!(result.is_ok(), start_lsn == 20);
+            }
+        }
+        assert_eq!(log.check_recent_terms(&first), Ok(()));
     }
 
     #[test]

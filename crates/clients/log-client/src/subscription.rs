@@ -98,6 +98,7 @@ impl Subscription {
         options: SubscriptionOptions,
         filter: Option<WalFilter>,
     ) -> Subscription {
+        received_log::watch_writer_terms();
         let home_index = match filter {
             Some(filter) => filter.shard_bits.trailing_zeros() as usize + filter.scope as usize,
             None => usize::from(rand::random::<u16>()),

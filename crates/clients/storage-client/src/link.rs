@@ -74,6 +74,9 @@ impl Link {
 
     /// Starts a connection attempt if one is due. Returns whether the link can take requests.
     pub(crate) fn ensure_connection(&mut self, now: Instant) -> bool {
+        if matches!(&self.state, State::Open(connection) if connection.has_outdated_terms()) {
+            self.close_connection();
+        }
         if matches!(self.state, State::Closed) && now >= self.connect_time {
             self.connect_time = now;
             let credentials = &self.credentials;

@@ -48,6 +48,21 @@ impl TermHistory {
         get_end(self).min(get_end(other))
     }
 
+    /// Returns at most the last `term_count` terms.
+    #[must_use]
+    pub fn get_suffix(&self, term_count: usize) -> TermHistory {
+        TermHistory(self.0[self.0.len().saturating_sub(term_count)..].to_vec())
+    }
+
+    /// Returns an upper bound of the divergence from any history that ends with `suffix`.
+    pub fn find_suffix_divergence(&self, suffix: &TermHistory) -> Lsn {
+        let Some(first) = suffix.0.first() else {
+            return Lsn::MAX;
+        };
+        let index = self.0.partition_point(|start| start.term < first.term);
+        TermHistory(self.0[index..].to_vec()).find_divergence(suffix)
+    }
+
     fn get_prefix(&self, lsn: Lsn) -> &[TermStart] {
         &self.0[..self.0.partition_point(|start| start.start_lsn <= lsn)]
     }

@@ -37,7 +37,7 @@ pub struct TermHandover {
     pub ballot: Ballot,
     pub log_end: Lsn,
     membership: Membership,
-    history: TermHistory,
+    pub history: TermHistory,
     takeover_term: Option<Term>,
     lease_expiry: Duration,
 }

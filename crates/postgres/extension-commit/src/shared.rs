@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 
 use lakeshared_config::ClusterConfig;
-use lakeshared_log_client::Handover;
+use lakeshared_log_client::{Handover, announce_term};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pgrx::pg_sys;
 
@@ -124,6 +124,7 @@ impl Shared {
         // These last until the streamer has started.
         positions.bulk_limit_lsn.store(u64::MAX, SeqCst);
         positions.write_limit_lsn.store(u64::MAX, SeqCst);
+        announce_term(&handover);
         let shared = Shared {
             config,
             handover,

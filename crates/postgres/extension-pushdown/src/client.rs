@@ -67,6 +67,7 @@ fn list_nodes_to_try() -> Vec<ScanNode> {
 
 fn take_idle_connection(node: &ScanNode) -> Option<Connection> {
     IDLE_CONNECTIONS.with_borrow_mut(|connections| {
+        connections.retain(|idle| !idle.connection.has_outdated_terms());
         let index = connections
             .iter()
             .rposition(|idle| idle.node.config == node.config)?;

@@ -116,6 +116,7 @@ pub(crate) fn wait_for_progress(
 
 /// Sends one request to the writer for all backends that asked before it is sent.
 pub(crate) fn answer_requests(shared: &Shared) -> ! {
+    lakeshared_log_client::watch_writer_terms();
     let writers = shared.node.config.list_nodes(Role::Writer);
     loop {
         for writer in &writers {

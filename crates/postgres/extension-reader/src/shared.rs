@@ -9,6 +9,7 @@ use std::time::Duration;
 use lakeshared_config::NodeContext;
 use lakeshared_extension_ffi::shared_memory::{Notifier, map_words, share_value};
 use lakeshared_extension_pages::written_lsn::WrittenLsnTable;
+use lakeshared_net::{RecentTerms, share_recent_terms};
 use lakeshared_types::Lsn;
 use pgrx::pg_sys;
 
@@ -122,6 +123,7 @@ pub(crate) fn get_shared() -> &'static Shared {
 
 impl Shared {
     pub(crate) fn create(node: &'static NodeContext) -> io::Result<()> {
+        share_recent_terms(share_value(RecentTerms::default())?);
         let shared = Shared {
             node,
             instance_id: rand::random(),

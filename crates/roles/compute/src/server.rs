@@ -34,6 +34,11 @@ impl Server {
         self.send_signal(Signal::SIGINT)
     }
 
+    /// A starting postmaster blocks all other signals. [`Server::stop`] must follow.
+    pub(crate) fn kill_postmaster(&mut self) -> io::Result<()> {
+        self.postmaster.kill()
+    }
+
     fn send_signal(&mut self, signal: Signal) -> io::Result<()> {
         if self.get_exit_status()?.is_none() {
             for signal in [signal, Signal::SIGCONT] {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lakeshared_config::{NodeContext, Placement, Role, WriterSettings, measure_disk_space};
-use lakeshared_log_client::Leadership;
+use lakeshared_log_client::{Leadership, announce_term};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
@@ -35,13 +35,15 @@ const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
-const FULL_DISK_DELAY: Duration = Duration::from_secs(2);
+const RESTART_DELAY: Duration = Duration::from_secs(2);
 /// A clean stop waits this long for the log's current members.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fault can end single starts, but this many in a row have a cause that a restart keeps.
 const MAX_FAILED_START_COUNT: u32 = 5;
 /// A start that fails later than this was waiting for another node.
 const MAX_FAILED_START_TIME: Duration = Duration::from_secs(10);
+/// A writer gives its lease up if PostgreSQL takes longer than this to resume the term.
+const INITIAL_START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
 /// thread before any other starts, because later threads inherit its signal mask.
@@ -57,6 +59,7 @@ pub fn run_node(
         settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
         data_directory: node.data_directory.join("pgdata"),
         failed_start_count: Cell::new(0),
+        start_timeout: Cell::new(INITIAL_START_TIMEOUT),
         stop_signals: SignalFd::with_flags(
             &stop_signals,
             SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
@@ -84,6 +87,8 @@ struct Supervisor<'a> {
     data_directory: PathBuf,
     /// How many servers in a row have exited by themselves before their first commit.
     failed_start_count: Cell<u32>,
+    /// Doubles each time that it expires, so that a slow start finally succeeds.
+    start_timeout: Cell<Duration>,
     stop_signals: SignalFd,
 }
 
@@ -116,12 +121,20 @@ impl Supervisor<'_> {
         let mut start_lsn = leadership
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
+        let mut has_timed_out = false;
         let exit_status = self.wait_until(|| {
             self.forward_placement(&mut placement);
             if let Some(lsn) =
                 start_lsn.take_if(|_| clean_stop::has_extended_log(&self.data_directory))
             {
                 clean_stop::start_deleting_saved_files(&self.node.config, lsn);
+            }
+            if start_lsn.is_some()
+                && start_time.elapsed() > self.start_timeout.get()
+                && leadership.as_ref().is_some_and(|term| !term.is_resumed())
+            {
+                has_timed_out = true;
+                server.kill_postmaster()?;
             }
             Ok(server.get_exit_status()?)
         })?;
@@ -138,6 +151,11 @@ impl Supervisor<'_> {
         let Some(status) = exit_status else {
             return Ok(Outcome::Stop);
         };
+        if has_timed_out {
+            let timeout = self.start_timeout.replace(self.start_timeout.get() * 2);
+            tracing::error!("PostgreSQL did not start within {timeout:?}; starting over");
+            return self.delay_restart();
+        }
         let is_failed_start = start_lsn.is_some()
             && status.code().is_some()
             && start_time.elapsed() < MAX_FAILED_START_TIME;
@@ -206,8 +224,12 @@ impl Supervisor<'_> {
         {
             return Err(error);
         }
-        tracing::warn!("{error:#}; retrying in {FULL_DISK_DELAY:?}");
-        let retry_time = Instant::now() + FULL_DISK_DELAY;
+        tracing::warn!("{error:#}; retrying in {RESTART_DELAY:?}");
+        self.delay_restart()
+    }
+
+    fn delay_restart(&self) -> anyhow::Result<Outcome> {
+        let retry_time = Instant::now() + RESTART_DELAY;
         let result = self.wait_until(|| Ok((Instant::now() >= retry_time).then_some(())))?;
         Ok(result.map_or(Outcome::Stop, |()| Outcome::Restart))
     }
@@ -301,6 +323,7 @@ fn win_term(node: &NodeContext) -> anyhow::Result<(Leadership, StartState)> {
         let leadership = Leadership::campaign(&node.config)?;
         let handover = leadership.get_handover();
         tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
+        announce_term(&handover);
         if let Some(start_state) = StartState::fetch(node, &leadership)? {
             return Ok((leadership, start_state));
         }

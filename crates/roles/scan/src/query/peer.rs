@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use lakeshared_config::{NodeConfig, NodeContext, Placement, Role};
 use lakeshared_engine::PoolLoad;
-use lakeshared_net::{Connection, NetError, NodeCredentials};
+use lakeshared_net::{Connection, NetError, NodeCredentials, get_terms_version};
 use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
 use lakeshared_rpc::{Call, Client};
 use lakeshared_types::failover::{HEARTBEAT_INTERVAL, MAX_SILENCE, NodeHealth, RESPONSE_TIMEOUT};
@@ -36,7 +36,8 @@ pub struct Peer {
     pub node: NodeConfig,
     pub health: NodeHealth,
     credentials: NodeCredentials,
-    client: Mutex<Option<Client>>,
+    /// With the version of the terms that its handshake carried.
+    client: Mutex<Option<(Client, u64)>>,
     /// Held while connecting.
     connect_lock: tokio::sync::Mutex<()>,
     load: Mutex<PoolLoad>,
@@ -136,10 +137,8 @@ impl Peer {
     }
 
     fn find_client(&self) -> Option<Client> {
-        self.client
-            .lock()
-            .clone()
-            .filter(|client| !client.is_closed())
+        let (client, terms_version) = self.client.lock().clone()?;
+        (!client.is_closed() && terms_version == get_terms_version()).then_some(client)
     }
 
     async fn connect_client(&self) -> Result<Client, NetError> {
@@ -148,6 +147,7 @@ impl Peer {
             return Ok(client);
         }
         let (address, credentials) = (self.node.address.clone(), self.credentials.clone());
+        let terms_version = get_terms_version();
         let mut handshake = tokio::task::spawn_blocking(move || {
             let mut connection =
                 Connection::connect(&address, SCAN_SERVICE, &credentials, RESPONSE_TIMEOUT)?;
@@ -164,7 +164,8 @@ impl Peer {
             }
         };
         let client = Client::start(result.map_err(io::Error::other)??, RESPONSE_TIMEOUT).await?;
-        Ok(self.client.lock().insert(client).clone())
+        *self.client.lock() = Some((client.clone(), terms_version));
+        Ok(client)
     }
 
     /// The polls also find a failed node before a query has to.

@@ -45,7 +45,9 @@ pub fn serve_connection(
     if let ScanRequest::Multiplex = first_request {
         return serve_peer(server.clone(), connection);
     }
-    let Connection { sender, receiver } = connection;
+    let Connection {
+        sender, receiver, ..
+    } = connection;
     let output = Mutex::new(Output {
         sender,
         is_query_running: false,
