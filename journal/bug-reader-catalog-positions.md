@@ -1,4 +1,4 @@
-# Five more reads on a reader used the catalogs of the wrong LSN
+# Ten more reads on a reader used the catalogs of the wrong LSN
 
 **Found by** an independent tester (a model) of the readers' fixes.
 
@@ -9,5 +9,12 @@
 | A new role escaped its restrictive policy in an imported snapshot | It had no access to lose at that LSN | Its absence there counts as narrowed access | `test_role_that_is_newer_than_its_snapshot_has_its_restrictive_policies` |
 | `SET` and `FETCH` ran new queries after the grant on `as_of` was revoked | Neither checked it | Both do; `FETCH` at the replay LSN, so that it needs no writer | `test_open_cursor_does_not_outlive_the_grant` |
 | A login trigger refused connections with `as_of` | It ran before any statement had selected that view | It reads the present | `test_login_trigger_reads_the_present` |
+| `REPEATABLE READ` counted 100 rows and then 0 after a schema swap | The schema's name was not compared | It is, and a change raises `40001` | `test_open_transaction_fails_on_a_swapped_schema` |
+| `jsonb_populate_record` in PL/pgSQL ignored a new column | It keeps the row type for the transaction | A change of a relation that the transaction has locked discards all plans, and with them that state | `test_function_state_follows_a_new_column_in_its_transaction` |
+| `XX002` for a function's stored TOAST pointers after `TRUNCATE` | The new index was read at the old LSN | `40001` | `test_cursor_fails_on_truncated_toast_values_from_a_function` |
+| `25001` for `FETCH` right after `SET lakeshared.as_of` | It counted as a change inside the statement | `FETCH` accepts the setting, and keeps its LSN | `test_function_in_cursor_ignores_a_later_as_of` |
+| A renamed role kept its old name's rows under a policy | The name was not among the compared facts | It is | `test_open_transaction_loses_the_name_of_its_role` |
+
+After `DROP TABLE`, those stored TOAST pointers still fail with `XX000` instead of `40001`, because PostgreSQL opens the TOAST table before the hook.
 
 **Cost.** Such a held cursor fails with `72000` after retention. Speed was not measured.

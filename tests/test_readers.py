@@ -144,6 +144,18 @@ def test_sql_function_is_planned_again_after_a_change_in_its_transaction(cluster
             assert get_value(reader, "SELECT get_receipt()") == expected
 
 
+def test_function_state_follows_a_new_column_in_its_transaction(writer, reader):
+    writer.execute("""
+        CREATE TABLE charges (id int);
+        CREATE FUNCTION parse_charge(input jsonb) RETURNS jsonb LANGUAGE plpgsql
+            AS 'BEGIN RETURN to_jsonb(jsonb_populate_record(NULL::charges, input)); END'
+    """)
+    sql = """SELECT parse_charge('{"id": 1, "fee": 3}')"""
+    reader.execute(f"BEGIN; TABLE charges; {sql}")
+    writer.execute("ALTER TABLE charges ADD fee int DEFAULT 9")
+    assert get_value(reader, sql) == {"id": 1, "fee": 3}
+
+
 @pytest.mark.parametrize("command", ["COMMIT", "ROLLBACK", "COMMIT AND CHAIN"])
 def test_each_transaction_of_a_procedure_is_fresh(writer, reader, command):
     writer.execute("DROP TABLE IF EXISTS balances; CREATE TABLE balances AS SELECT 1000 AS amount")

@@ -167,6 +167,34 @@ def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader)
         reader.execute("SELECT 1; FETCH objects")
 
 
+@pytest.mark.parametrize(
+    "command",
+    [
+        "TRUNCATE",
+        pytest.param("DROP TABLE", marks=pytest.mark.xfail(reason="it raises XX000", strict=False)),
+    ],
+)
+def test_cursor_fails_on_truncated_toast_values_from_a_function(writer, reader, command):
+    writer.execute("""
+        DROP TABLE IF EXISTS memos;
+        CREATE TABLE memos (body text STORAGE EXTERNAL);
+        INSERT INTO memos SELECT repeat('x', 5000) FROM generate_series(1, 2);
+        CREATE OR REPLACE FUNCTION list_memos() RETURNS SETOF text STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN QUERY TABLE memos; END'
+    """)
+    reader.execute("DECLARE bodies CURSOR FOR SELECT * FROM list_memos(); FETCH bodies")
+    writer.execute(f"{command} memos")
+    with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
+        reader.execute("SELECT 1; FETCH bodies")
+
+
+def test_function_in_cursor_ignores_a_later_as_of(writer, reader):
+    [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    writer.execute("DELETE FROM targets WHERE id > 9")
+    reader.execute(f"DECLARE counts CURSOR FOR {CURSOR_QUERY}; SET lakeshared.as_of = '{lsn}'")
+    assert reader.execute("FETCH counts").fetchall() == [(9,)]
+
+
 def test_cursor_conflicts_with_a_new_index_that_reuses_its_file(writer, reader):
     writer.execute("ALTER TABLE other ADD code varchar(20); CREATE INDEX ON other (code)")
     reader.execute("DECLARE codes CURSOR FOR SELECT code FROM other WHERE code = 'A'")

@@ -268,3 +268,23 @@ def test_open_cursor_does_not_outlive_the_grant(cluster, scenario, statement):
     cluster.connect_to_reader().close()
     with pytest.raises(errors.InsufficientPrivilege):
         scenario.reader.execute(statement)
+
+
+def test_open_transaction_fails_on_a_swapped_schema(scenario):
+    scenario.run_on_writer("""
+        CREATE SCHEMA {user}_staging AUTHORIZATION {user} CREATE TABLE counter (value int)
+    """)
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; TABLE counter")
+    scenario.run_on_writer("""
+        INSERT INTO {user}_staging.counter TABLE counter;
+        DROP SCHEMA {user} CASCADE; ALTER SCHEMA {user}_staging RENAME TO {user}
+    """)
+    with pytest.raises(errors.SerializationFailure):
+        scenario.reader.execute("TABLE counter")
+
+
+def test_open_transaction_loses_the_name_of_its_role(scenario):
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; SELECT 1")
+    scenario.run_on_writer("ALTER ROLE {user} RENAME TO former_{user}")
+    [(name,)] = scenario.reader.execute("SELECT current_user")
+    assert name == f"former_{scenario.user}"

@@ -56,7 +56,7 @@ SELECT 'roles', ROW(parname, grantee, privilege_type)::text
 FROM pg_parameter_acl, aclexplode(paracl)
 UNION ALL
 SELECT 'roles', ROW(oid, fact)::text
-FROM pg_authid, unnest(ARRAY['exists', CASE WHEN rolsuper THEN 'superuser' END,
+FROM pg_authid, unnest(ARRAY['named ' || rolname, CASE WHEN rolsuper THEN 'superuser' END,
                              CASE WHEN rolbypassrls THEN 'bypassrls' END]) fact
 WHERE fact IS NOT NULL
 UNION ALL

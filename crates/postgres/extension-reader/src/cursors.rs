@@ -45,6 +45,8 @@ enum Property {
     Definition,
     Children,
     RowType,
+    /// The only property whose OID is that of a schema.
+    SchemaName,
 }
 
 struct Comparison {
@@ -62,6 +64,7 @@ impl Comparison {
         };
         // The removal of an inheritance child invalidates only the child.
         let can_differ = match property {
+            Property::SchemaName => true,
             Property::Children => !relations.is_empty(),
             Property::Definition | Property::RowType => relations.contains(&relation),
         };
@@ -97,6 +100,9 @@ fn is_property_equal(relation: Oid, property: Property, lsns: [Lsn; 2]) -> bool 
     let is_equal = match property {
         Property::Definition => DEFINITION_CATALOGS.into_iter().all(are_rows_equal),
         Property::Children => are_rows_equal(INHERITANCE_CATALOG),
+        Property::SchemaName => {
+            list_schema_names(relation, lsns[0]) == list_schema_names(relation, lsns[1])
+        }
         Property::RowType => list_columns(relation, lsns[0]) == list_columns(relation, lsns[1]),
     };
     with_comparison(lsns, |cache| {
@@ -107,6 +113,23 @@ fn is_property_equal(relation: Oid, property: Property, lsns: [Lsn; 2]) -> bool 
 
 pub(crate) fn is_definition_equal(relation: Oid, lsns: [Lsn; 2]) -> bool {
     is_property_equal(relation, Property::Definition, lsns)
+}
+
+fn list_schema_names(schema: Oid, lsn: Lsn) -> Vec<impl Ord> {
+    let key_column = pg_sys::Anum_pg_namespace_oid as pg_sys::AttrNumber;
+    // SAFETY: the row has the structure of its catalog.
+    let get_name = |row| unsafe {
+        (*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_namespace>(row))
+            .nspname
+            .data
+    };
+    view::list_catalog_rows(
+        pg_sys::NamespaceRelationId,
+        key_column,
+        schema,
+        lsn,
+        get_name,
+    )
 }
 
 /// A dropped column has another name and no type.
@@ -158,13 +181,15 @@ pub(crate) fn check_relation(relation: &PgRelation, lsns: [Lsn; 2]) {
     // SAFETY: an open relation has a `pg_class` row.
     let has_children = unsafe { (*relation.rd_rel).relhassubclass };
     if !parts.all(|part| is_definition_equal(part, lsns))
+        || !relation.is_toast_value()
+            && !is_property_equal(relation.namespace_oid(), Property::SchemaName, lsns)
         || has_children && !is_property_equal(relation.oid(), Property::Children, lsns)
     {
         report_change(relation);
     }
 }
 
-fn report_change(relation: &PgRelation) {
+pub(crate) fn report_change(relation: &PgRelation) {
     let reason = "or one of its indexes may have changed after the snapshot of an open cursor";
     // SAFETY: the relation is open.
     unsafe { view::report_conflict(PgLogLevel::ERROR, relation.as_ptr(), reason) };
@@ -272,15 +297,13 @@ fn check_row_type(plan: &pg_sys::PlannedStmt, relation: &PgRelation, lsns: [Lsn;
 /// A plan also stores rows of the tables that its functions have read, and so locked.
 fn check_locked_row_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
     let oids = with_comparison(lsns, |cache| cache.invalidated_relations.clone());
-    // SAFETY: the function reads the backend's own lock table.
-    let is_locked =
-        |&oid: &Oid| unsafe { pg_sys::CheckRelationOidLockedByMe(oid, LOCK_MODE, true) };
-    (oids
+    let locked_oids = oids
         .into_iter()
         .flatten()
-        .filter(is_locked)
-        .filter_map(open_relation))
-    .for_each(|relation| check_row_type(plan, &relation, lsns));
+        .filter(|&oid| view::is_relation_locked(oid));
+    for relation in locked_oids.filter_map(open_relation) {
+        check_row_type(plan, &relation, lsns);
+    }
 }
 
 unsafe extern "C-unwind" fn run_executor(

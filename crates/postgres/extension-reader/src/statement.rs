@@ -177,6 +177,11 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
     // A fetch must work without a writer, so it checks privileges at the replay LSN.
     let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
     if let Some(lsn) = portal_lsn {
+        // SAFETY: this reads the backend's own state.
+        if unsafe { pg_sys::XactIsoLevel } < pg_sys::XACT_REPEATABLE_READ as c_int {
+            // A cursor keeps its LSN, whatever the setting has become.
+            VIEW_AS_OF.set(settings::get_as_of());
+        }
         if lsn > view::get_view_lsn() {
             privileges::check_identity(replay_lsn);
         }

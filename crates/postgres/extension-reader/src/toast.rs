@@ -43,6 +43,7 @@ pub(crate) unsafe extern "C-unwind" fn push_toast_snapshot(
         }
         let get_source = |source_index| SOURCE_LSNS.with_borrow(|sources| sources[source_index]);
         let source_lsns = (0..source_count).rev().flat_map(get_source);
+        let mut has_changed = false;
         for lsn in std::iter::once(versions::get_read_lsn()).chain(source_lsns) {
             let is_unchanged = |oid| cursors::is_definition_equal(oid, [lsn, view::get_view_lsn()]);
             if is_unchanged((*table).rd_id) && is_unchanged((*index).rd_id) {
@@ -58,7 +59,12 @@ pub(crate) unsafe extern "C-unwind" fn push_toast_snapshot(
                     return true;
                 }
                 pg_sys::PopActiveSnapshot();
+            } else {
+                has_changed = true;
             }
+        }
+        if has_changed {
+            cursors::report_change(&pgrx::PgRelation::from_pg(table));
         }
     }
     false

@@ -286,6 +286,12 @@ pub(crate) fn move_view(lsn: Lsn) {
     // Invalidation messages name only what a plan from before their commit can depend on. A later
     // plan does not depend on a dropped child table, and an earlier one not on a shadowing table.
     let is_rewind = has_changes && VIEW_LSN.get().min(lsn) < HIGHEST_VIEW_LSN.get();
+    // On the writer, a lock delays DDL, so PL/pgSQL keeps its functions' state for the transaction.
+    // It discards that state together with its plans.
+    let needs_new_plans = is_rewind
+        || has_changes
+            && list_invalidated_relations([VIEW_LSN.get(), lsn])
+                .is_none_or(|oids| oids.into_iter().any(is_relation_locked));
     CATALOG_VERSION.set(CATALOG_VERSION.get() + u64::from(has_changes));
     REWIND_COUNT.set(REWIND_COUNT.get() + u64::from(is_rewind));
     set_view_lsn(lsn);
@@ -293,7 +299,7 @@ pub(crate) fn move_view(lsn: Lsn) {
     // SAFETY: the caller's guarantee makes this a point at which PostgreSQL accepts messages.
     unsafe {
         pg_sys::InvalidateCatalogSnapshot();
-        if is_rewind {
+        if needs_new_plans {
             pg_sys::ResetPlanCache();
         }
         match messages {
@@ -304,6 +310,12 @@ pub(crate) fn move_view(lsn: Lsn) {
     }
     ARE_CACHES_STALE.set(false);
     open_relations.iter().for_each(OpenRelation::check_storage);
+}
+
+pub(crate) fn is_relation_locked(relation: Oid) -> bool {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    // SAFETY: the function reads the backend's own lock table.
+    unsafe { pg_sys::CheckRelationOidLockedByMe(relation, lock_mode, true) }
 }
 
 pub(crate) extern "C" fn get_catalog_version() -> u64 {
