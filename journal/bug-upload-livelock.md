@@ -19,3 +19,7 @@ from above the socket buffers, which take megabytes for each connection.
 **Cost.** A stuck upload of 64 MB is abandoned after 65 s instead of 7 s.
 
 **Test.** `concurrent_uploads_finish_on_a_slow_link` in the bucket crate.
+
+**Regression.** An independent tester (a model) of this fix stalled one PUT of 32 MB. Its allowance exceeded the 30 s for all
+attempts, so a restore failed without a retry. A first attempt that times out is now always repeated:
+`first_attempt_that_outlasts_the_total_timeout_is_repeated_once`.

@@ -15,7 +15,8 @@ pub struct RetryPolicy {
     pub attempt_timeout: Duration,
     /// The longest delay before the second attempt. It doubles after each attempt.
     pub backoff: Duration,
-    /// No attempt starts later than this after the first.
+    /// No attempt starts later than this after the first, except the repetition of a first attempt
+    /// that timed out. Zero allows only one attempt.
     pub total_timeout: Duration,
 }
 
@@ -85,7 +86,10 @@ impl RetryPolicy {
                     ("the request timed out".to_owned(), false)
                 }
             };
-            if is_permanent || start_time.elapsed() >= self.total_timeout {
+            // The allowance for one large upload can exceed `total_timeout`.
+            let is_retry_due =
+                attempt.is_first && attempt.timeout_count > 0 && !self.total_timeout.is_zero();
+            if is_permanent || start_time.elapsed() >= self.total_timeout && !is_retry_due {
                 let name = name.into();
                 return Err(BucketError::Unavailable { name, message });
             }
@@ -114,4 +118,29 @@ fn is_permanent_error(error: &object_store::Error) -> bool {
                 | Error::NotSupported { .. }
                 | Error::NotImplemented { .. }
         )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Bucket;
+
+    #[test]
+    fn first_attempt_that_outlasts_the_total_timeout_is_repeated_once() {
+        let policy = RetryPolicy {
+            total_timeout: Duration::from_millis(1),
+            ..RetryPolicy::default()
+        };
+        let mut attempt_count = 0;
+        let operation = policy.retry_operation("object", |_| {
+            attempt_count += 1;
+            async {
+                tokio::time::sleep(2 * policy.total_timeout).await;
+                Err::<(), _>(AttemptError::TimedOut)
+            }
+        });
+        let bucket = Bucket::create_in_memory().unwrap();
+        assert!(bucket.runtime.block_on(operation).is_err());
+        assert_eq!(attempt_count, 2);
+    }
 }
