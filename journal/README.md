@@ -118,6 +118,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [Open: three kinds of cleanup wait for something else](bug-deferred-cleanup.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
+- [A dump by a role other than a superuser lost rows and definitions](bug-dump-after-revocation.md)
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
@@ -140,6 +141,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
+- [One large WAL record can expire the lease (open)](bug-large-record-lease.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
@@ -160,10 +162,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
+- [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
+- [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
@@ -177,6 +181,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
+- [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
 - [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
