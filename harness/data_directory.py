@@ -15,6 +15,8 @@ INITIAL_DATABASES = ["template0", "template1", "postgres"]
 FIRST_USER_OID = 16384
 # A counter moves in steps that stay well within the wraparound limit of 2^31.
 STEP_COUNT = 4
+# A writer skips this many XIDs when it starts.
+SKIPPED_XID_COUNT = 2048
 SEGMENT_BYTES = 32 * 8192
 # The entries in one segment file of each directory.
 XIDS_PER_SEGMENT = SEGMENT_BYTES * 4
@@ -61,6 +63,7 @@ class DataDirectory:
 
     def advance_counters(self, next_xid: int, next_multixact: int, next_member: int) -> None:
         """Freezes every database at the new counters. The directory must have no multixact."""
+        next_xid -= SKIPPED_XID_COUNT
         for step in range(1, STEP_COUNT + 1):
             xid, multixact = (value * step // STEP_COUNT for value in [next_xid, next_multixact])
             member = next_member * step // STEP_COUNT

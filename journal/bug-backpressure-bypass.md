@@ -14,3 +14,6 @@ size.
 **Cost.** At the limit, writes to temporary tables and `pg_current_xact_id()` wait too.
 
 **Test.** `test_statements_write_nothing_beyond_the_limit` in `tests/test_backpressure.py`.
+
+**Follow-up.** An independent tester (a model) of this fix found that retries through a savepoint still wrote without limit.
+Subtransactions and `setval` now call the hook too: `test_subtransactions_write_nothing_beyond_the_limit`.

@@ -19,3 +19,7 @@ cancellations and its statement timeout.
 synchronous replication.
 
 **Test.** The first three tests of `tests/test_commit_outcome.py`.
+
+**Follow-up.** An independent tester (a model) of this fix found that a consumed timeout left later lock waits unbounded,
+and that `ALTER SYSTEM` had the original bug. Only procedures now defer a cancellation, until their next write or lock wait.
+Tests: `test_late_cancellation_ends_a_later_lock_wait` and `test_alter_system_that_is_canceled_too_late_succeeds`.

@@ -15,3 +15,6 @@ it there is no backpressure, and a missing majority gives 08007.
 
 **Test.** `test_refused_commit_rolls_back_its_foreign_writes` and
 `test_drop_database_is_not_refused_after_it_has_invalidated_the_database` in `tests/test_commit_outcome.py`.
+
+**Follow-up.** An independent tester (a model) of this fix found the same bug in subscription commands that create or drop
+a remote slot. They now call `check_commit` first: `test_subscription_is_not_refused_after_it_has_created_its_slot`.

@@ -19,3 +19,6 @@ blocked.
 
 **Test.** `test_sessions_behind_an_unacknowledged_commit_get_an_error`, the two tests after it and
 `test_wal_sender_fails_without_a_lease` in `tests/test_log_outages.py`.
+
+**Follow-up.** An independent tester (a model) of this fix found that a WAL sender blocked in sending 57P03 to a full socket,
+and kept its slot. It now skips the check while output is pending: `test_wal_sender_with_a_full_socket_times_out_during_an_outage`.

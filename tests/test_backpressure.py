@@ -12,6 +12,12 @@ from harness.cluster import get_program, parse_lsn
 from harness.writer import pause_processes, query_when_available, wait_for_wait_event
 
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
+LIMIT_OPTIONS = [
+    "--config=writer.max_publication_lag_mib=8",
+    "--config=writer.backpressure_timeout=1s",
+    "--set=autovacuum=off",
+    "--set=bgwriter_lru_maxpages=0",
+]
 
 
 @pytest.mark.parametrize(
@@ -23,28 +29,27 @@ WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
     ],
 )
 def test_statements_write_nothing_beyond_the_limit(full_cluster, statement):
-    get_lsn = "SELECT pg_current_wal_insert_lsn()::text"
-    [(start_lsn,)] = full_cluster.query(get_lsn)
+    start_lsn = get_insert_lsn(full_cluster)
     with full_cluster.connect() as connection:
         with pytest.raises(errors.InsufficientResources):
             connection.execute(statement)
         for _ in range(20):
             with pytest.raises((errors.QueryCanceled, errors.InsufficientResources)):
                 connection.execute(f"SET LOCAL statement_timeout = 20; {statement}")
-    [(end_lsn,)] = full_cluster.query(get_lsn)
-    assert parse_lsn(end_lsn) - parse_lsn(start_lsn) < 20000
+    assert get_insert_lsn(full_cluster) - start_lsn < 20000
 
 
 @pytest.fixture(scope="module")
 def full_cluster(start_module_cluster):
     """A cluster that has reached the limit for all writes."""
-    cluster = start_module_cluster(
-        "--config=writer.max_publication_lag_mib=8",
-        "--config=writer.backpressure_timeout=1s",
-        "--set=autovacuum=off",
-        "--set=bgwriter_lru_maxpages=0",
-    )
+    cluster = start_module_cluster(*LIMIT_OPTIONS)
     cluster.query("CREATE TABLE notes (note text)")
+    reach_write_limit(cluster)
+    yield cluster
+    cluster.set_store_faults()
+
+
+def reach_write_limit(cluster):
     cluster.flush()
     cluster.set_store_faults(block_uploads=True)
     with cluster.connect() as connection, pytest.raises(errors.InsufficientResources):
@@ -52,8 +57,10 @@ def full_cluster(start_module_cluster):
             connection.execute(
                 "INSERT INTO notes SELECT repeat('x', 1900) FROM generate_series(1, 100)"
             )
-    yield cluster
-    cluster.set_store_faults()
+
+
+def get_insert_lsn(cluster):
+    return parse_lsn(cluster.query("SELECT pg_current_wal_insert_lsn()::text")[0][0])
 
 
 def test_delayed_transaction_does_not_hold_a_buffer(start_cluster):
@@ -121,3 +128,21 @@ def test_slot_that_fills_the_writer_disk_refuses_writes_until_it_is_dropped(star
         connection.execute("SELECT pg_drop_replication_slot('idle')")
         query_when_available(cluster, WRITE_WAL)
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_subtransactions_write_nothing_beyond_the_limit(start_cluster):
+    cluster = start_cluster(*LIMIT_OPTIONS)
+    cluster.query("CREATE TABLE notes (note text); CREATE SEQUENCE ids")
+    with closing(cluster.connect()) as connection:
+        connection.execute("BEGIN; INSERT INTO notes VALUES (''); SAVEPOINT retry")
+        reach_write_limit(cluster)
+        start_lsn = get_insert_lsn(cluster)
+        for statement in ["INSERT INTO notes VALUES (repeat('x', 1900))"] * 20 + [
+            "SELECT setval('ids', 7)"
+        ]:
+            with pytest.raises((errors.QueryCanceled, errors.InsufficientResources)):
+                connection.execute(f"SET LOCAL statement_timeout = 50; {statement}")
+            connection.execute("ROLLBACK TO retry")
+    assert get_insert_lsn(cluster) - start_lsn < 20000
+    assert cluster.query("SELECT last_value FROM ids") == [(1,)]
+    cluster.set_store_faults()

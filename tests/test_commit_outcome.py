@@ -8,6 +8,7 @@ import pytest
 from psycopg import errors, sql
 from psycopg.conninfo import conninfo_to_dict
 
+from harness.cluster import wait_until
 from harness.stock import run_stock_server
 from harness.writer import (
     get_active_writer,
@@ -75,6 +76,44 @@ def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, s
     loop = f"DO $$ BEGIN FOR i IN 1..10 LOOP {INSERT_PAYMENT}; COMMIT; END LOOP; END $$"
     assert interrupt_commit(cluster, session, loop).sqlstate == "57014"
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE INDEX CONCURRENTLY ON payments (amount)",
+        f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; ALTER TABLE payments ADD note text; END $$",
+        f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; LOCK payments IN SHARE MODE; END $$",
+    ],
+)
+def test_late_cancellation_ends_a_later_lock_wait(cluster, session, statement):
+    session.execute("SET lock_timeout = '20s'")
+    with cluster.connect() as blocker:
+        blocker.execute(f"BEGIN; {INSERT_PAYMENT}")
+        assert interrupt_commit(cluster, session, statement).sqlstate == "57014"
+
+
+def test_alter_system_that_is_canceled_too_late_succeeds(cluster, session):
+    assert interrupt_commit(cluster, session, "ALTER SYSTEM SET work_mem = '5MB'") is None
+
+
+def test_subscription_is_not_refused_after_it_has_created_its_slot(cluster, session):
+    with (
+        run_stock_server() as dsn,
+        ThreadPoolExecutor(1) as pool,
+        psycopg.connect(dsn, autocommit=True) as publisher,
+    ):
+        # The creation of the slot waits for this transaction.
+        publisher.execute("BEGIN; SELECT pg_current_xact_id()")
+        statement = f"CREATE SUBSCRIPTION events CONNECTION {sql.quote(dsn)} PUBLICATION events"
+        request = pool.submit(session.execute, f"{statement} WITH (enabled = false)")
+        wait_until(
+            lambda: publisher.execute("TABLE pg_replication_slots").fetchall(), "the slot exists"
+        )
+        with pause_log_majority(cluster):
+            wait_for_lease_expiry(cluster)
+            publisher.execute("COMMIT")
+            assert request.exception(40).sqlstate == "08007"
 
 
 def test_terminated_commit_has_an_unknown_outcome(cluster, session):

@@ -1,5 +1,6 @@
 """Log nodes that lose their disks or are replaced while the ledger runs."""
 
+import re
 from contextlib import ExitStack, closing
 from functools import partial
 
@@ -9,7 +10,7 @@ import pytest
 from harness.cluster import reserve_port_range, wait_until
 from harness.ledger import FreshnessChecker, load_ledger, run_write_mix
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
-from harness.writer import query_when_available
+from harness.writer import list_postgres_pids, pause_processes, query_when_available
 
 LOAN_COUNT = 10_000
 LOG_NODES = ["log1", "log2", "log3"]
@@ -205,3 +206,42 @@ def test_node_that_reaches_no_log_node_serves_no_discarded_wal(
             return "discarded the WAL" in cluster.read_log(isolated_name)
 
         wait_until(has_detected_fork, f"{isolated_name} stops", 60)
+
+
+@pytest.mark.parametrize(
+    "passes_backup_lsn",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(reason="a base backup has no term", strict=False)
+        ),
+    ],
+)
+def test_reader_drops_a_base_backup_that_an_election_discarded(start_cluster, passes_backup_lsn):
+    cluster = commit_without_log3(start_cluster)
+    write_message = "SELECT pg_logical_emit_message(false, 'x', %s::text, true)"
+    cluster.query(write_message, [""])
+    assert read_total(cluster.connect_to_reader, "off") == 20001
+    cluster.kill_nodes("writer1", "log1", "log2", "reader1")
+    log_length = len(cluster.read_log("reader1"))
+    cluster.start_node("reader1")
+    pattern = re.compile(r"following the log from ([0-9A-F/]+)")
+    match = wait_until(lambda: pattern.search(cluster.read_log("reader1"), log_length), "it starts")
+    with pause_processes(list_postgres_pids(cluster, "reader1")):
+        cluster.kill_nodes("storage1", "storage2")
+        prepare_forced_election(cluster)
+        for name in ["storage1", "storage2", "writer1"]:
+            cluster.start_node(name)
+        query_when_available(cluster, "SELECT 1")
+        with cluster.connect() as writer:
+            get_distance = f"SELECT ('{match[1]}'::pg_lsn - pg_current_wal_insert_lsn())::int"
+            # Records of 56 and 64 bytes end the new log at the same boundary.
+            while (
+                passes_backup_lsn and (distance := writer.execute(get_distance).fetchone()[0]) > 0
+            ):
+                writer.execute(
+                    write_message, ["x" * (2000 if distance > 4000 else 8 * bool(distance % 56))]
+                )
+            writer.execute("INSERT INTO payments VALUES (1000000)")
+    wait_until(lambda: read_total(cluster.connect_to_reader, "off") == 1000001, "it answers", 30)
+    assert "discarded the WAL" in cluster.read_log("reader1")

@@ -1,12 +1,13 @@
 """Sessions on a writer that loses its log majority and regains it."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
 from psycopg import errors
 
-from harness.cluster import run_program, wait_until
+from harness.cluster import get_program, run_program, wait_until
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.writer import (
     pause_log_majority,
@@ -174,6 +175,26 @@ def test_wal_sender_fails_without_a_lease(cluster):
         wait_until(lambda: cluster.query(is_waiting), "the WAL sender waits for WAL")
         with pause_log_majority(cluster):
             assert "lease has expired" in str(consumer.exception())
+
+
+def test_wal_sender_with_a_full_socket_times_out_during_an_outage(cluster):
+    cluster.query("SELECT pg_create_logical_replication_slot('stalled', 'test_decoding')")
+    dsn = f"{cluster.dsn} options='-c wal_sender_timeout=20s'"
+    command = [get_program("pg_recvlogical"), f"--dbname={dsn}", "--slot=stalled", "--no-loop"]
+    is_blocked = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'WalSenderWriteData'"
+    is_released = "SELECT 1 FROM pg_replication_slots WHERE slot_name = 'stalled' AND NOT active"
+    cluster.query("CREATE TABLE documents AS SELECT repeat('x', 60000000)")
+    cluster.query("INSERT INTO documents TABLE documents")
+    # The consumer stops reading once the pipe is full.
+    with subprocess.Popen([*command, "--start", "--file=-"], stdout=subprocess.PIPE) as consumer:
+        try:
+            consumer.stdout.read(1000)
+            wait_until(lambda: cluster.query(is_blocked), "the WAL sender's socket is full")
+            with expire_lease(cluster):
+                pass
+            wait_until(lambda: cluster.query(is_released), "the slot is released", REPLY_TIMEOUT)
+        finally:
+            consumer.kill()
 
 
 def test_lease_renewals_that_arrive_too_late_refuse_statements(start_cluster):

@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, PG_WAIT_BUFFERPIN, PG_WAIT_IPC, PG_WAIT_LOCK, PG_WAIT_L
 
 use crate::ffi::can_process_interrupts;
 use crate::lease::{MajorityWait, raise_majority_error};
+use crate::outcome::restore_cancellation;
 use crate::wait::disconnect_client;
 
 const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
@@ -25,6 +26,9 @@ fn has_timed_out() -> bool {
 pub(crate) extern "C" fn check_wait(wait_event: u32, is_first_call: bool) {
     if is_first_call {
         MAJORITY_WAIT.set(MajorityWait::default());
+    }
+    if wait_event & WAIT_CLASS_MASK == PG_WAIT_LOCK {
+        restore_cancellation();
     }
     if !has_timed_out() {
         return;

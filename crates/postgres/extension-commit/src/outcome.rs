@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use pgrx::pg_sys::CommandTag::{CMDTAG_CALL, CMDTAG_DO};
 use pgrx::pg_sys::TimestampTz;
 use pgrx::prelude::*;
 
@@ -48,9 +49,13 @@ pub(crate) fn protect_commit_report() {
         if pg_sys::MyProcPort.is_null() {
             return;
         }
-        // A procedure or a utility command that commits while it runs stays cancellable.
-        CommitReportPending = pg_sys::ActivePortal.is_null();
-        if pg_sys::QueryCancelPending != 0 {
+        let running_command = pg_sys::ActivePortal
+            .as_ref()
+            .map(|portal| portal.commandTag);
+        CommitReportPending = running_command.is_none();
+        // Any other command that commits while it runs has work left, and is canceled at once.
+        let can_be_last_commit = matches!(running_command, None | Some(CMDTAG_CALL | CMDTAG_DO));
+        if can_be_last_commit && pg_sys::QueryCancelPending != 0 {
             pg_sys::QueryCancelPending = 0;
             CANCELED_STATEMENT_TIME.set(Some(pg_sys::GetCurrentStatementStartTimestamp()));
         }
@@ -58,8 +63,8 @@ pub(crate) fn protect_commit_report() {
 }
 
 /// A procedure that commits in a loop spends most of its time where cancellation is too late. So
-/// such a request applies to the statement's next transaction.
-fn restore_cancellation() {
+/// such a request applies to the statement's next write, lock wait or commit.
+pub(crate) fn restore_cancellation() {
     // SAFETY: the flags belong to this thread and its signal handlers.
     unsafe {
         if let Some(start_time) = CANCELED_STATEMENT_TIME.take()
@@ -67,6 +72,7 @@ fn restore_cancellation() {
         {
             pg_sys::QueryCancelPending = 1;
             pg_sys::InterruptPending = 1;
+            pg_sys::SetLatch(pg_sys::MyLatch);
         }
     }
 }

@@ -7,6 +7,7 @@ use lakeshared_config::WriterSettings;
 use lakeshared_extension_pages::stored_files::{flush_through, store_file};
 use pgrx::prelude::*;
 
+use crate::ffi::CommitReportPending;
 use crate::lease::wait_for_writable_log;
 
 /// Returns once a log majority holds the contents of `path` as `postgresql.auto.conf`.
@@ -21,6 +22,8 @@ pub(crate) unsafe extern "C-unwind" fn store_settings(path: *const c_char) {
         .for_each(check_line);
     wait_for_writable_log();
     flush_through(store_file(WriterSettings::SYSTEM_SETTINGS_FILE, &contents));
+    // SAFETY: the flag belongs to this thread.
+    unsafe { CommitReportPending = true };
 }
 
 /// Raises an error if `line` changes a setting that the launcher's command line would override.

@@ -12,7 +12,7 @@ use pgrx::prelude::*;
 use crate::bulk_rate;
 use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
-use crate::outcome::is_committing;
+use crate::outcome::{is_committing, restore_cancellation};
 use crate::shared::get_shared;
 
 /// A transaction that has written more WAL than this is a bulk transaction.
@@ -64,6 +64,7 @@ pub(crate) extern "C-unwind" fn check_write(message_size: usize) {
     if !can_process_interrupts() || is_committing() {
         return;
     }
+    restore_cancellation();
     wait_for_writable_log();
     let positions = get_shared().positions;
     let get_end_lsn = || match message_size {
