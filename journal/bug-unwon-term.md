@@ -32,3 +32,7 @@ it until its takeover is recorded. So a candidate that fails after its votes del
 
 **Sibling.** The same tester killed a candidate just after its takeover. The running writer overtook that term, but had
 lost its proof for good. It now records a takeover of its own in that election.
+
+**Second regression.** Another independent tester (a model) cut a winner off from the object store. It held the lease
+through 65 s of retries. It now extends the lease for at most 4 s after its votes:
+`winner_that_cannot_record_its_takeover_stops_holding_the_lease`.

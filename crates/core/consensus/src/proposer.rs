@@ -87,6 +87,8 @@ pub struct Proposer {
     /// When each node is next asked to extend the lease from its vote. A winner asks while it records
     /// its takeover and, if that fails, during one more registration.
     hold_times: Option<BTreeMap<NodeId, Duration>>,
+    /// A winner that has lost the object store must not block the other candidates.
+    hold_deadline: Duration,
     replication: Option<Replication>,
     /// Holds at least the entries above `commit_lsn`.
     buffer: EntryBuffer,
@@ -111,6 +113,7 @@ impl Proposer {
             takeover_term: None,
             membership,
             hold_times: None,
+            hold_deadline: Duration::ZERO,
             replication: None,
             buffer: EntryBuffer::new(Lsn::INVALID),
             commit_lsn: Lsn::INVALID,
@@ -266,6 +269,7 @@ impl Proposer {
             return Some(round.ballot.map_or(probe, Request::Vote));
         }
         if let Some(hold_times) = &mut self.hold_times
+            && now < self.hold_deadline
             && now > hold_times.get(&node).copied().unwrap_or_default()
         {
             hold_times.insert(node, now + self.settings.heartbeat_interval);
@@ -398,6 +402,7 @@ impl Proposer {
             None => self.election = Election::RegistrationDue,
             Some(_) if self.takeover_term.is_none() => {
                 self.hold_times = Some(BTreeMap::new());
+                self.hold_deadline = now + 2 * self.settings.election_timeout;
                 self.election = Election::TakeoverDue(round);
             }
             Some(ballot) => self.begin_term(ballot, &round, now),

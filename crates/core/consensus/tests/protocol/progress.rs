@@ -198,3 +198,16 @@ fn writer_that_overtook_a_failed_takeover_can_win_with_a_restarted_node_again() 
     schedule.world.restart_node(1, None, schedule.now);
     assert!(schedule.can_commit(0, &[0, 1]));
 }
+
+#[test]
+fn winner_that_cannot_record_its_takeover_stops_holding_the_lease() {
+    let mut schedule = Schedule::new();
+    schedule.run_tick(0, &[0, 1, 2]);
+    schedule.exchange_messages(0, &[0, 1, 2]);
+    let standby = schedule.world.start_writer();
+    for _ in 0..TICK_COUNT {
+        schedule.exchange_messages(0, &[0, 1, 2]);
+        schedule.run_tick(standby, &[0, 1, 2]);
+    }
+    assert!(schedule.world.processes[standby].proposer.is_established());
+}
