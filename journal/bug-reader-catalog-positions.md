@@ -17,4 +17,9 @@
 
 After `DROP TABLE`, those stored TOAST pointers still fail with `XX000` instead of `40001`, because PostgreSQL opens the TOAST table before the hook.
 
+**Regression.** An independent tester (a model) found that the first fix left a transaction with a snapshot in the held cursor's view.
+Another held cursor then returned an old enum label, `COMMIT` failed with `25001`, and catalog queries with `40001`. No release has this bug.
+`FETCH` now saves the view's LSN and the next statement restores it, which adds a move of the view to each such `FETCH`.
+The test is `test_view_is_restored_after_a_held_cursor_fetch`.
+
 **Cost.** Such a held cursor fails with `72000` after retention. Speed was not measured.

@@ -167,6 +167,31 @@ def test_held_cursor_formats_rows_with_the_types_of_its_position(writer, reader)
         assert reader.execute("FETCH held").fetchall() == [(expected,)]
 
 
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize("isolation_level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_view_is_restored_after_a_held_cursor_fetch(writer, reader, isolation_level, is_prepared):
+    def fetch_rows(cursor_name):
+        return reader.execute(f"FETCH {cursor_name}", prepare=is_prepared).fetchall()
+
+    writer.execute("DROP TABLE IF EXISTS phases; DROP TYPE IF EXISTS phase")
+    writer.execute("CREATE TYPE phase AS ENUM ('old')")
+    lsn = commit_change(writer, "SELECT 'old'::phase INTO phases FROM generate_series(1, 3)")
+    writer.execute("ALTER TYPE phase RENAME VALUE 'old' TO 'new'")
+    for as_of, cursor_name in [(lsn, "earlier_rows"), ("", "current_rows")]:
+        reader.execute(f"SET lakeshared.as_of = '{as_of}'")
+        reader.execute(f"DECLARE {cursor_name} CURSOR WITH HOLD FOR TABLE phases")
+    reader.execute(f"BEGIN ISOLATION LEVEL {isolation_level}")
+    reader.execute("DECLARE transaction_rows CURSOR WITH HOLD FOR TABLE phases")
+    writer.execute("UPDATE phases SET phase = phase")
+    assert fetch_rows("earlier_rows") == [("old",)]
+    assert fetch_rows("current_rows") == [("new",)]
+    assert fetch_rows("earlier_rows") == [("old",)]
+    assert reader.execute("SELECT 1 FROM pg_class WHERE relname = 'phases'").fetchall() == [(1,)]
+    assert fetch_rows("earlier_rows") == [("old",)]
+    reader.execute("COMMIT")
+    assert fetch_rows("transaction_rows") == [("new",)]
+
+
 def test_login_trigger_reads_the_present(cluster, writer):
     writer.execute("CREATE DATABASE guarded")
     with cluster.connect("guarded") as connection:

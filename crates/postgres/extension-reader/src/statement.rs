@@ -27,6 +27,8 @@ thread_local! {
     static IS_VIEW_EARLIER: Cell<bool> = const { Cell::new(false) };
     /// False in login triggers and parallel workers, which ignore `lakeshared.as_of`.
     static HAS_BEGUN_STATEMENT: Cell<bool> = const { Cell::new(false) };
+    /// The view's LSN before a fetch from a `WITH HOLD` cursor moved it. Its history is held.
+    static SAVED_VIEW_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -128,6 +130,7 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             is_repeatable && pg_sys::FirstSnapshotSet,
         )
     };
+    restore_saved_view();
     match kind {
         StatementKind::Query if has_fixed_snapshot => {
             check_as_of_is_unchanged();
@@ -177,6 +180,7 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
     // A fetch must work without a writer, so it checks privileges at the replay LSN.
     let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
     if let Some(lsn) = portal_lsn {
+        restore_saved_view();
         // SAFETY: this reads the backend's own state.
         if unsafe { pg_sys::XactIsoLevel } < pg_sys::XACT_REPEATABLE_READ as c_int {
             // A cursor keeps its LSN, whatever the setting has become.
@@ -205,7 +209,18 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
             wait_for_storage(lsn);
         }
     } else if let Some(lsn) = held_lsn {
+        SAVED_VIEW_LSN.set(Some(
+            SAVED_VIEW_LSN.get().unwrap_or_else(view::get_view_lsn),
+        ));
         privileges::move_to_earlier_view(lsn, replay_lsn);
+    }
+}
+
+/// Leaves the view of a `WITH HOLD` cursor, which applies only to its own fetch.
+fn restore_saved_view() {
+    if let Some(lsn) = SAVED_VIEW_LSN.get() {
+        view::move_view(lsn);
+        SAVED_VIEW_LSN.set(None);
     }
 }
 
@@ -280,6 +295,7 @@ pub(crate) extern "C-unwind" fn enter_idle_state() {
         (*pg_sys::MyProc).xmin != TransactionId::INVALID
     };
     if !has_snapshot {
+        SAVED_VIEW_LSN.set(None);
         privileges::clear_selected_lsns();
         toast::clear_source_lsns();
         view::release_hold();
