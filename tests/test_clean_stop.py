@@ -207,3 +207,17 @@ def test_clients_that_do_not_read_cannot_block_a_clean_stop(start_cluster):
             consumer.kill()
     cluster.start()
     assert cluster.query("TABLE staging") == [(1,)]
+
+
+@pytest.mark.xfail(reason="an exiting backend waits for catalog pages", strict=False)
+def test_temporary_table_does_not_block_a_stop_during_a_storage_outage(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=15s")
+    cluster.query("CREATE UNLOGGED TABLE staging AS SELECT 1 AS id")
+    cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    with closing(cluster.connect()) as session:
+        session.execute("CREATE TEMPORARY TABLE notes (id text PRIMARY KEY)")
+        cluster.kill_nodes("storage1", "storage2")
+        cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query("TABLE staging") == [(1,)]

@@ -1,7 +1,7 @@
 """An error other than 08007 means a rollback, and a client can resolve 08007."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
@@ -228,3 +228,13 @@ def test_transaction_status_resolves_a_lost_commit(start_cluster, is_at_clog_pag
         for connection in [writer, reader]:
             assert connection.execute(get_statuses).fetchall() == [("committed", "aborted")]
             assert connection.execute(SUM_PAYMENTS).fetchall() == [(12,)]
+
+
+@pytest.mark.xfail(reason="notifications are converted before ReadyForQuery", strict=False)
+def test_notification_that_cannot_be_converted_does_not_fail_a_commit(cluster, session):
+    session.execute("SET client_encoding = latin1; LISTEN payments")
+    session.execute(f"BEGIN; {INSERT_PAYMENT}")
+    cluster.query("NOTIFY payments, '5 \u20ac'")
+    with suppress(errors.TransactionResolutionUnknown):
+        session.execute("COMMIT")
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]

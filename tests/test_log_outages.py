@@ -240,3 +240,13 @@ def test_large_record_does_not_expire_the_lease(start_cluster):
     with run_node_behind_proxies(cluster, "writer1", ["log1", "log2", "log3"], faults):
         query_when_available(cluster, "SELECT pg_current_xact_id()")
         cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")
+
+
+@pytest.mark.xfail(reason="a wait that is woken often never checks the lease", strict=False)
+def test_lock_wait_with_frequent_connection_checks_gets_an_error(cluster, open_session):
+    holder, waiter = open_session(), open_session()
+    holder.execute("SELECT pg_advisory_lock(1)")
+    waiter.execute("SET client_connection_check_interval = 100; SET lock_timeout = '15s'")
+    with pause_log_majority(cluster), pytest.raises(errors.OperationalError) as failure:
+        waiter.execute("SELECT pg_advisory_lock(1)")
+    assert failure.value.sqlstate == "57P03"
