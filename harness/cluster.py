@@ -73,11 +73,17 @@ def list_process_tree(pid: int) -> list[int]:
     return pids
 
 
-def is_process_running(pid: int) -> bool:
+def get_process_start_time(pid: int) -> int | None:
+    """Returns None if `pid` has exited. The time tells a process from a later one with its PID."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
     except (FileNotFoundError, ProcessLookupError):
-        return False
+        return None
+    return None if fields[0] == "Z" else int(fields[19])
+
+
+def is_process_running(pid: int) -> bool:
+    return get_process_start_time(pid) is not None
 
 
 def is_port_free(port: int) -> bool:
@@ -185,10 +191,14 @@ class Cluster:
         if len(nodes) != len(names):
             raise ValueError(f"not all of {names} are nodes")
         pids = [pid for node in nodes if node.pid for pid in list_process_tree(node.pid)]
+        start_times = {pid: start for pid in pids if (start := get_process_start_time(pid))}
         for node in nodes:
             if node.pid is not None:
                 os.kill(node.pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_process_running, pids)), "child processes have exited")
+        wait_until(
+            lambda: all(get_process_start_time(pid) != start for pid, start in start_times.items()),
+            f"the processes {pids} have exited",
+        )
         wait_until(
             lambda: all(node.pid is None for node in self.list_nodes() if node.name in names),
             f"{names} have exited",
