@@ -54,3 +54,22 @@ interval total below `LIMIT` only on columns. As with 101108, pages raise the sa
 
 The small tables have few distinct values, so it rarely tests a last digit. `tests/test_decimals.py` does: it found the wrong scale and
 [the two rounding and scale faults of the limb kernels](decimal-vectors.md#limbs).
+
+## Scripts
+
+No generated query found that [`GROUP BY` split its groups](bug-split-groups.md): each returned its keys unchanged, and the bug also needs
+a unique index. Nor could one statement's unordered rows show a lost order, a call count or a parallel write. Each round now ends with
+scripts of several statements. The first version again missed the split groups, because it used the tables without a primary key.
+
+`python -m harness.differential --seconds 150 --processes 1 --queries-per-step 12`, with the programs of commit f587a07:
+
+| Script | Runs | Differences |
+|---|---|---|
+| Expressions over a group key | 140 | 34 |
+| Sorted rollup | 35 | 5 |
+| Sorted view | 35 | 11 |
+| CTE with ties | 70 | 1 |
+| Volatile function | 105 | 7 |
+| Parallel write | 35 | 17 |
+
+Two rounds also failed. With the fixes, 324 scripts from other seeds had no difference.

@@ -13,6 +13,7 @@ import psycopg
 from harness.cluster import Cluster, Connection, wait_until
 from harness.differential.compare import (
     REQUIRE_ERROR_PREFIX,
+    Outcome,
     describe_difference,
     get_outcome,
     list_columnar_scans,
@@ -22,6 +23,7 @@ from harness.differential.migrations import generate_migration
 from harness.differential.operators import generate_query
 from harness.differential.queries import TIME_ZONES, Query
 from harness.differential.schema import CREATE_TYPES_SQL, DATABASE_LOCALES, Table
+from harness.differential.scripts import CREATE_FUNCTIONS_SQL, Script, generate_scripts
 from harness.differential.shapes import KEYED_TABLE_NAME
 
 STEP_COUNT = 12
@@ -129,7 +131,8 @@ class Round:
             for table in self.tables:
                 writer.execute(table.generate_create().encode())
                 writer.execute(table.generate_insert(self.rng.choice([0, 30, 300, 3000])).encode())
-            query_tables = [*self.tables, create_keyed_table(writer, self.tables[0])]
+            keyed_table = create_keyed_table(writer, self.tables[0])
+            query_tables = [*self.tables, keyed_table]
             for _ in range(STEP_COUNT):
                 self.change_storage(writer, reader)
                 with self.write_concurrently(writer, reader):
@@ -137,13 +140,34 @@ class Round:
                         mode = "auto" if self.rng.random() < 0.03 else "require"
                         self.check_query(reader, generate_query(self.rng, query_tables), mode)
             self.check_migration(writer, reader)
+            large_table = None
             if self.seed % LARGE_TABLE_INTERVAL == 0:
-                self.check_large_table(
+                large_table = self.check_large_table(
                     writer, reader, min(2 * queries_per_step, MAX_LARGE_QUERY_COUNT)
                 )
+            writer.execute(CREATE_FUNCTIONS_SQL)
+            reader.execute("SET lakeshared.scan_memory_limit = 0")
+            for _ in range(1 + queries_per_step // STEP_COUNT):
+                for script in generate_scripts(self.rng, self.tables, keyed_table, large_table):
+                    self.check_script(reader, script)
             writer.execute(f"DROP SCHEMA {schema} CASCADE")
 
-    def check_large_table(self, writer: Connection, reader: Connection, query_count: int) -> None:
+    def check_script(self, reader: Connection, script: Script) -> None:
+        def run_script(mode: str) -> list[Outcome]:
+            reader.execute(f"SET lakeshared.columnar = {mode}".encode())
+            with reader.transaction(force_rollback=True):
+                return [get_outcome(reader, sql, set()) for sql in script.statements]
+
+        for expected, actual in zip(run_script("off"), run_script("prefer"), strict=True):
+            if difference := describe_difference(Query(), expected, actual) or expected.message:
+                self.report.differences.append(
+                    f"seed {self.seed}, {script.kind}: {'; '.join(script.statements):.2000}"
+                    f"\n  {difference}"
+                )
+                break
+        self.report.counts[f"script: {script.kind}"] += 1
+
+    def check_large_table(self, writer: Connection, reader: Connection, query_count: int) -> Table:
         table = create_large_table(writer, self.rng)
         if self.rng.random() < 0.5:
             self.reload_scan_nodes()
@@ -151,6 +175,7 @@ class Round:
         for _ in range(query_count):
             self.check_query(reader, LargeTableGenerator(self.rng, [table]).generate_query())
             self.report.counts["large table"] += 1
+        return table
 
     def check_migration(self, writer: Connection, reader: Connection) -> None:
         """Queries a snapshot whose rows violate constraints that were added after it."""
