@@ -30,7 +30,7 @@ demo: build python-environment
 
 test: lint build test-tools seeded-bugs
 	cargo test --workspace
-	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --durations 10
+	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
 
 fuzz: packages
 	scripts/fuzz.sh $(FUZZ_SECONDS) $(FUZZ_TARGETS)

@@ -153,12 +153,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
+- [A notification can fail a saved `COMMIT` (open)](bug-notification-error-after-commit.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
 - [A partial download disabled a standby](bug-partial-download.md)
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
+- [Polling waits hang without a log majority (open)](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
@@ -170,6 +172,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
+- [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
@@ -190,6 +193,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
+- [A temporary table delays a stop during a storage outage (open)](bug-temporary-table-blocks-stop.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)

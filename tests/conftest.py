@@ -1,5 +1,6 @@
 """Fixtures that start real clusters from the release tree."""
 
+from collections import Counter
 from contextlib import ExitStack
 
 import pytest
@@ -16,6 +17,14 @@ TEST_OPTIONS = [
 REPORTED_LOG_LINE_COUNT = 25
 
 running_clusters = []
+
+
+def pytest_collection_modifyitems(items):
+    """Starts the longest files first. The fault runs have few tests, and take the most time."""
+    test_counts = Counter(item.path for item in items)
+    items.sort(
+        key=lambda item: (not item.path.name.startswith("test_history"), -test_counts[item.path])
+    )
 
 
 def provide_cluster_factory():
