@@ -100,6 +100,13 @@ def test_verify_compares_a_table_whose_name_is_not_utf8(cluster):
     assert "No problem found" in cluster.run_admin_command("verify")
 
 
+def test_verify_compares_a_database_without_plpgsql(cluster):
+    cluster.query("CREATE DATABASE minimal")
+    with cluster.connect("minimal") as connection:
+        connection.execute("DROP EXTENSION plpgsql; CREATE TABLE loans AS SELECT 1 AS id")
+    assert "No problem found" in cluster.run_admin_command("verify")
+
+
 @pytest.mark.xfail(reason="the tools log in with writer.superuser_password", strict=False)
 def test_commands_work_after_the_superuser_changes_its_password(cluster, writer):
     [(verifier,)] = writer.execute("SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres'")

@@ -35,6 +35,12 @@ const SELECT_TABLES: &str = "
     FROM pg_class
     WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated
         AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')";
+/// `query_to_xml` runs dynamic SQL without PL/pgSQL, which a database can lack.
+const SELECT_SUMMARY: &str = r#"
+    SELECT (xpath('concat(/row/row_count, " rows with hash ", /row/hash)', query_to_xml(
+        format('SELECT count(*) AS row_count, sum(hashtextextended(ROW(source.*)::text, 0)) AS hash
+            FROM ONLY %s AS source', $1::oid::regclass),
+        nulls => false, tableforest => true, targetns => '')))[1]::text"#;
 
 #[derive(clap::Args)]
 pub struct VerifyArguments {
@@ -141,15 +147,8 @@ fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
         return Ok(());
     }
     let mut summarize_rows = |mode: &str| -> anyhow::Result<String> {
-        transaction.batch_execute(&format!(
-            "SET LOCAL lakeshared.columnar = {mode};
-            DO $$DECLARE row_count bigint; hash numeric; BEGIN
-                EXECUTE format('SELECT count(*), sum(hashtextextended(ROW(source.*)::text, 0))
-                    FROM ONLY %s AS source', {oid}::oid::regclass) INTO row_count, hash;
-                PERFORM set_config('verify.summary', format('%s rows with hash %s', row_count, hash), true);
-            END$$"
-        ))?;
-        Ok(transaction.query_one("SHOW verify.summary", &[])?.get(0))
+        transaction.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
+        Ok(transaction.query_one(SELECT_SUMMARY, &[&oid])?.get(0))
     };
     let (pages, columns) = (summarize_rows("off")?, summarize_rows("require")?);
     ensure!(
