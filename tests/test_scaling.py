@@ -7,8 +7,9 @@ from functools import partial
 
 import pytest
 
-from harness.cluster import get_program, wait_until
+from harness.cluster import get_program, parse_lsn, wait_until
 from harness.hosts import run_deployment
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.transfers import create_accounts, read_transfer_count, run_load
 from harness.writer import pause_processes
 
@@ -65,6 +66,27 @@ def test_last_running_follower_is_not_removed(deployment):
     finally:
         deployment.start_node("storage2")
     deployment.run_command("rebalance")
+
+
+@pytest.mark.parametrize("role", ["storage", "scan"])
+def test_last_follower_that_reaches_the_log_is_not_removed(start_cluster, role):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    faults = LinkFaults()
+
+    def write_and_wait_for_node(name):
+        [(lsn,)] = cluster.query("SELECT pg_logical_emit_message(true, '', '')::text")
+        wait_until(
+            lambda: (cluster.get_node_reports()[name]["applied_lsn"] or 0) >= parse_lsn(lsn),
+            f"{name} has applied {lsn}",
+        )
+
+    cluster.kill_nodes(f"{role}1")
+    with run_node_behind_proxies(cluster, f"{role}1", ["log1", "log2", "log3"], faults):
+        write_and_wait_for_node(f"{role}1")
+        faults.is_blocked = True
+        write_and_wait_for_node(f"{role}2")
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
+            cluster.run_admin_command("remove-nodes", f"{role}2", "--load-timeout=1s")
 
 
 def test_drain_waits_for_a_scan_node_that_does_not_answer(start_cluster):

@@ -198,7 +198,8 @@ impl Change<'_> {
             }
         }
         let start_time = Instant::now();
-        let mut reports = fetch_cluster_report(self.config);
+        let initial_reports = fetch_cluster_report(self.config);
+        let mut reports = initial_reports.clone();
         loop {
             let committed_lsn = reports.iter().find_map(|report| report.committed_lsn);
             std::thread::sleep(CHECK_INTERVAL);
@@ -211,7 +212,9 @@ impl Change<'_> {
             reports = fetch_cluster_report(self.config);
             let check_node = |report: &NodeReport| {
                 let shards = list_loading_shards(&report.name, report.role);
-                let check = |&shard| check_shard(report, shard, committed_lsn.unwrap_or_default());
+                let check = |&shard| {
+                    check_shard(report, shard, committed_lsn.unwrap_or_default()).map(drop)
+                };
                 let result = shards.iter().try_for_each(check);
                 result.with_context(|| format!("{} is not ready", report.name))
             };
@@ -220,6 +223,7 @@ impl Change<'_> {
                 check_next_followers(
                     self.config,
                     placement,
+                    &initial_reports,
                     &reports,
                     committed_lsn.unwrap_or_default(),
                 )
@@ -278,9 +282,11 @@ impl Change<'_> {
 }
 
 /// Fails if the switch would leave a shard that loses a follower without one that is ready.
+/// It must have reached its peers' LSNs in `initial_reports`, since a small lag can be permanent.
 fn check_next_followers(
     config: &ClusterConfig,
     placement: &Placement,
+    initial_reports: &[NodeReport],
     reports: &[NodeReport],
     committed_lsn: Lsn,
 ) -> anyhow::Result<()> {
@@ -291,8 +297,14 @@ fn check_next_followers(
             let followers = next_placement.list_shard_followers(role, shard);
             let previous_followers = placement.list_shard_followers(role, shard);
             let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();
+            let required_lsn = (initial_reports.iter().filter(|report| report.role == role))
+                .filter_map(|report| check_shard(report, shard, Lsn::INVALID).ok())
+                .max()
+                .unwrap_or_default();
             let is_ready = |report: &NodeReport| {
-                names.contains(&&*report.name) && check_shard(report, shard, committed_lsn).is_ok()
+                names.contains(&&*report.name)
+                    && check_shard(report, shard, committed_lsn)
+                        .is_ok_and(|lsn| lsn >= required_lsn)
             };
             ensure!(
                 previous_followers
@@ -307,8 +319,8 @@ fn check_next_followers(
     Ok(())
 }
 
-/// Fails with the reason if the node of `report` is not ready to serve `shard`.
-fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<()> {
+/// Returns the applied LSN, or the reason if the node of `report` is not ready to serve `shard`.
+fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<Lsn> {
     let applied_lsn = match &report.state {
         NodeState::Shards(shards) => {
             let status = shards.iter().find(|status| status.shard == shard);
@@ -333,5 +345,5 @@ fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyho
         committed_lsn.bytes_since(applied_lsn) <= MAX_LAG_BYTES,
         "shard {shard} has applied {applied_lsn}, and the log has reached {committed_lsn}"
     );
-    Ok(())
+    Ok(applied_lsn)
 }
