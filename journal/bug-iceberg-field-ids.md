@@ -23,7 +23,7 @@ filter would then match no row of the old snapshot.
 ## Cost
 
 While an ID differs from its `attnum`, the table is copied instead of reusing images. The record has version
-2; version 1 is still read, and matched by name once.
+2; version 1 is still read, and [matched without an OID](bug-upgraded-field-ids.md) once.
 
 ## Test
 

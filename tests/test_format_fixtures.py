@@ -107,3 +107,23 @@ def test_current_build_reads_and_extends_the_fixture(opened_cluster):
     cluster.restart_from_empty_disks()
     check_rows(cluster, samples.list_rows())
     check_integrity(cluster)
+
+
+def publish_and_get_field_ids(cluster):
+    cluster.run_admin_command("iceberg", "publish", "published")
+    fields = open_table(cluster, "published").schema().fields
+    return {field.name: field.field_id for field in fields}
+
+
+@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
+def test_column_renamed_before_the_next_publication_keeps_its_field_id(opened_cluster):
+    opened_cluster.query("ALTER TABLE published RENAME name TO title")
+    assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "title": 2}
+
+
+@pytest.mark.xfail(reason="a version 1 Iceberg record has no table OID", strict=False)
+@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
+def test_new_column_with_a_renamed_columns_name_gets_a_new_field_id(opened_cluster):
+    opened_cluster.query("ALTER TABLE published RENAME name TO title")
+    opened_cluster.query("ALTER TABLE published ADD name text")
+    assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "title": 2, "name": 3}

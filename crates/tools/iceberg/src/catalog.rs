@@ -3,7 +3,7 @@
 //! A snapshot's ID is in the record before its first object exists, and until its last one is
 //! deleted. So an interrupted command leaves nothing that a later expiry does not find.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -57,14 +57,16 @@ pub struct TableRecord {
     /// The name of the current metadata file, without its directory and extension.
     metadata_stem: Option<String>,
     pub(crate) field_sources: Vec<FieldSource>,
+    /// By snapshot ID, for the snapshots whose `time` was lowered.
+    publication_times: BTreeMap<i64, SystemTime>,
 }
 
 impl Record for TableRecord {
     const FORMAT_VERSION: u32 = 2;
 
-    /// Version 1 ends before `field_sources`, and postcard encodes an empty list as 0.
+    /// Version 1 ends before `field_sources`, and postcard encodes an empty list or map as 0.
     fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [encoding, &[0]].concat())
+        (version == 1).then(|| [encoding, &[0, 0]].concat())
     }
 }
 
@@ -82,13 +84,15 @@ impl TableRecord {
             metadata_version: 0,
             metadata_stem: None,
             field_sources: Vec::new(),
+            publication_times: BTreeMap::new(),
         }
     }
 
-    /// Keeps the times in LSN order too, because clients and the expiry order snapshots by time.
+    /// Keeps the times in LSN order too, because clients order snapshots by time.
     fn insert_snapshot(&mut self, mut snapshot: Snapshot) {
         let index = (self.snapshots).partition_point(|other| other.lsn <= snapshot.lsn);
         if let Some(next) = self.snapshots.get(index) {
+            self.publication_times.insert(snapshot.id, snapshot.time);
             snapshot.time = next.time - Duration::from_millis(1);
         }
         if let Some(parent) = self.snapshots[..index].last() {
@@ -96,6 +100,30 @@ impl TableRecord {
             snapshot.parent_id = Some(parent.id);
         }
         self.snapshots.insert(index, snapshot);
+    }
+
+    /// Version 1 records have their snapshots in publication order.
+    fn sort_snapshots(&mut self) {
+        if !self.snapshots.is_sorted_by_key(|snapshot| snapshot.lsn) {
+            for mut snapshot in std::mem::take(&mut self.snapshots) {
+                snapshot.parent_id = None;
+                self.insert_snapshot(snapshot);
+            }
+        }
+    }
+
+    /// Keeps the last `kept_count` snapshots, and those published after `max_time`. Returns the
+    /// number of removed snapshots.
+    fn remove_old_snapshots(&mut self, kept_count: usize, max_time: SystemTime) -> usize {
+        let snapshot_count = self.snapshots.len();
+        let candidates = ..snapshot_count.saturating_sub(kept_count);
+        let removed = self.snapshots.extract_if(candidates, |snapshot| {
+            let publication_time = self.publication_times.get(&snapshot.id);
+            *publication_time.unwrap_or(&snapshot.time) <= max_time
+        });
+        self.expired_ids.extend(removed.map(|snapshot| snapshot.id));
+        (self.publication_times).retain(|id, _| !self.expired_ids.contains(id));
+        snapshot_count - self.snapshots.len()
     }
 
     /// Returns whether the snapshot was staged.
@@ -162,10 +190,7 @@ impl Warehouse {
     ) -> anyhow::Result<usize> {
         let mut expired_count = 0;
         let table = self.update_table(name, |table| {
-            let old_count = (table.snapshots).partition_point(|snapshot| snapshot.time <= max_time);
-            expired_count = old_count.min(table.snapshots.len().saturating_sub(kept_count));
-            let snapshots = table.snapshots.drain(..expired_count);
-            table.expired_ids.extend(snapshots.map(|item| item.id));
+            expired_count = table.remove_old_snapshots(kept_count, max_time);
             let abandoned = table.staged_snapshots.extract_if(.., |(_, time)| {
                 time.elapsed()
                     .is_ok_and(|age| age > MAX_PUBLICATION_DURATION)
@@ -247,6 +272,7 @@ impl Warehouse {
             let (previous, version) = record.map(|item| (item.value, item.version)).unzip();
             let previous = previous.unwrap_or_else(|| TableRecord::new(name));
             let mut table = previous.clone();
+            table.sort_snapshots();
             change(&mut table)?;
             if table == previous {
                 return Ok(table);
@@ -345,4 +371,62 @@ pub(crate) fn build_hold_id(snapshot_id: i64) -> String {
 
 fn build_metadata_name(name: &TableName, stem: &str) -> String {
     format!("{}/{stem}.metadata.json", name.get_metadata_directory())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_time(seconds: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(seconds)
+    }
+
+    /// The snapshot's ID equals `lsn`.
+    fn build_snapshot(lsn: u32, publication_seconds: u64) -> Snapshot {
+        Snapshot {
+            id: lsn.into(),
+            lsn: Lsn(lsn.into()),
+            time: build_time(publication_seconds),
+            image_row_count: 0,
+            tail_row_count: 0,
+            parent_id: None,
+            sequence_number: 0,
+            schema_id: 0,
+            manifest_list_url: String::new(),
+        }
+    }
+
+    fn build_record() -> TableRecord {
+        TableRecord::new(&TableName {
+            database: "postgres".into(),
+            schema: "public".into(),
+            table: "loans".into(),
+        })
+    }
+
+    #[test]
+    fn expiry_uses_the_publication_time_of_a_snapshot_with_an_earlier_lsn() {
+        let mut table = build_record();
+        for (lsn, seconds) in [(2, 10), (1, 50), (3, 60)] {
+            table.insert_snapshot(build_snapshot(lsn, seconds));
+        }
+        assert_eq!(table.remove_old_snapshots(1, build_time(40)), 1);
+        assert_eq!(table.expired_ids, [2]);
+        assert_eq!(table.remove_old_snapshots(1, build_time(70)), 1);
+        assert_eq!(table.expired_ids, [2, 1]);
+        assert!(table.publication_times.is_empty());
+    }
+
+    #[test]
+    fn snapshots_in_publication_order_are_sorted_by_lsn() {
+        let mut table = build_record();
+        table.snapshots = vec![build_snapshot(3, 10), build_snapshot(1, 20)];
+        table.snapshots[1].parent_id = Some(3);
+        table.sort_snapshots();
+        table.insert_snapshot(build_snapshot(2, 30));
+        assert!(table.snapshots.is_sorted_by_key(|snapshot| snapshot.time));
+        assert_eq!(table.snapshots[0].parent_id, None);
+        table.remove_old_snapshots(1, build_time(40));
+        assert_eq!(table.expired_ids, [1, 2]);
+    }
 }

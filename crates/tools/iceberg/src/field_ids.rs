@@ -28,6 +28,12 @@ impl TableRecord {
             Some(snapshot) if !is_known_table => &self.schemas[snapshot.schema_id][..],
             _ => &[],
         };
+        // A version 1 record has no table OID, and its IDs are attribute numbers. Unless a name has
+        // another number now, a column with the same number and type counts as renamed.
+        let has_moved = |old: &Column| {
+            (columns.iter()).any(|column| column.name == old.name && column.id != old.id)
+        };
+        let matches_by_number = sources.is_empty() && !replaced_schema.iter().any(has_moved);
         let mut used_ids: BTreeSet<i32> = self
             .schemas
             .iter()
@@ -46,7 +52,12 @@ impl TableRecord {
             if let Some(source) = sources.iter().find(is_source) {
                 return source.field_id;
             }
-            let field_id = match replaced_schema.iter().find(|old| old.name == column.name) {
+            let is_same_column = |old: &&Column| {
+                old.name == column.name
+                    || (matches_by_number
+                        && (old.id, old.column_type) == (attribute_number, column.column_type))
+            };
+            let field_id = match replaced_schema.iter().find(is_same_column) {
                 Some(old) => old.id,
                 None if used_ids.insert(attribute_number) => attribute_number,
                 None => {
