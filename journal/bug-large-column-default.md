@@ -19,3 +19,13 @@ have helped imported tables or clusters that already had such a default.
 
 **Tests.** `test_default_that_is_too_large_for_images_is_published` in `tests/test_iceberg.py`, and
 `test_large_column_defaults_stay_out_of_manifests_and_images` in `tests/test_limits.py`.
+
+## A default just below the limit
+
+An independent tester (a model) of storage then found that cold page reads of 4 million narrow rows with a default of 8,000 bytes took both storage
+nodes to 4.5 to 5 GiB. A read decoded the default for every row of its pages, 1.8 MB for each page, and the size of its steps counted only columns.
+
+Each byte of a missing value now counts as one value, so a step decodes about 1 MiB of them, or one page. This also applies to existing images.
+In one run of that case, the nodes peaked at 449 and 770 MiB. Speed was not measured.
+The test is `test_page_reads_of_a_table_with_a_large_default_take_bounded_memory` in `tests/test_scan_memory.py`.
+[Scan nodes still have this problem.](bug-scan-of-large-default.md)

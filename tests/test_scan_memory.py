@@ -219,3 +219,41 @@ def test_null_columns_of_a_wide_table_take_bounded_memory(start_cluster):
         assert connection.execute(sql).fetchall() == [(64_000, 0)]
     assert read_peak_memory_mib(cluster, "scan1") < 1536
     assert read_peak_memory_mib(cluster, "storage1") < 1536
+
+
+def create_table_with_large_default(cluster, row_count):
+    cluster.query(f"""
+        CREATE TABLE documents AS SELECT generate_series(1, {row_count}) AS id;
+        ALTER TABLE documents ADD body text DEFAULT repeat('x', 8000)""")
+
+
+def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--storage-nodes=1", "--set=autovacuum=off")
+    create_table_with_large_default(cluster, 500_000)
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    with cluster.connect(columnar="off") as connection:
+        rows = connection.execute("SELECT sum(id) FROM documents").fetchall()
+    assert rows == [(sum(range(500_001)),)]
+    assert read_peak_memory_mib(cluster, "storage1") < 750
+
+
+@pytest.mark.xfail(reason="each worker decodes a copy of the default for each row", strict=False)
+def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--set=autovacuum=off",
+        "--config=scan.worker_threads=8",
+        "--config=scan.table_memory_mib=64",
+        "--config=scan.total_query_memory_mib=128",
+    )
+    create_table_with_large_default(cluster, 50_000)
+    cluster.query("DELETE FROM documents WHERE id % 1000 < 3")
+    cluster.query("VACUUM documents")
+    # The new versions stay in their pages, so each row group has rows with and without the column.
+    cluster.query("UPDATE documents SET body = 'own' WHERE id % 1000 = 3")
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    with cluster.connect(columnar="require") as connection:
+        assert connection.execute("SELECT count(body) FROM documents").fetchall() == [(49_850,)]
+    assert read_peak_memory_mib(cluster, "scan1") < 400

@@ -206,3 +206,24 @@ def test_page_read_under_a_buffer_lock_can_be_canceled(start_cluster):
         cluster.start()
         with pytest.raises(errors.UniqueViolation):
             connection.execute("INSERT INTO loans VALUES (1)")
+
+
+@pytest.mark.xfail(reason="only urgent images count against a shard's owner", strict=False)
+def test_owner_that_cannot_upload_routine_images_loses_its_shard(start_cluster):
+    cluster = start_cluster(
+        "--config=shard_map.shard_count=1",
+        "--config=storage.flush_interval=1s",
+        "--config=storage.takeover_delay=500ms",
+    )
+    cluster.query("CREATE TABLE accounts AS SELECT id, 0 balance FROM generate_series(1, 5000) id")
+    cluster.flush(image_all_stripes=True)
+
+    def is_image_upload(request):
+        return request.method == "PUT" and request.path.endswith(".parquet")
+
+    def is_owner_replaced():
+        cluster.query("UPDATE accounts SET balance = balance + 1")
+        return cluster.get_node_reports()["storage2"]["shards"][0]["owner"] == "storage2"
+
+    with refuse_requests_of_storage1(cluster, is_image_upload):
+        wait_until(is_owner_replaced, "storage2 owns the shard", 15)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi as compute_crc32c;
-use lakeshared_types::{BlockNumber, Page, TableDescriptor};
+use lakeshared_types::{BlockNumber, Datum, Page, TableDescriptor};
 use parquet::basic::{Compression, Encoding, PageType};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -269,7 +269,7 @@ impl PageIndex {
                 }),
         );
         let contents = read_parts(&parts)?;
-        let value_count = rows.len() * self.columns.len();
+        let value_count = rows.len() * self.estimate_values_per_row();
         let page_count_per_step = (pages.len() * MAX_DECODED_VALUE_COUNT).div_ceil(value_count);
         let mut block = self.stored.first_block.wrapping_add(first_index as u32);
         for (heap_pages, pages) in heap_pages
@@ -295,6 +295,18 @@ impl PageIndex {
             }
         }
         Ok(())
+    }
+
+    /// A missing value takes no space in a heap page but is decoded for each row, so each of its
+    /// bytes counts as one value.
+    fn estimate_values_per_row(&self) -> usize {
+        let missing_bytes: usize = (self.stored.descriptor.columns.iter())
+            .map(|column| match &column.missing_value {
+                Datum::Bytes(value) => value.len(),
+                Datum::Null | Datum::Word(_) => 0,
+            })
+            .sum();
+        self.columns.len() + missing_bytes
     }
 
     /// `selection` has pages with their column indexes, and `contents` the parts of those in the file.
