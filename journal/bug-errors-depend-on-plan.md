@@ -14,3 +14,4 @@ which only a row plan's early sort raises the error, would need the same plan on
 replayed again, because the generator has changed since.
 
 **Test.** `test_an_input_that_no_row_is_joined_to_raises_no_error` in `tests/test_pushdown_equivalence.py` is expected to fail.
+So is `test_an_earlier_condition_guards_a_function_in_a_subquery` in `tests/test_pushdown_guards.py`, where a stable function raises the error.

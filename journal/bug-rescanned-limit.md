@@ -8,11 +8,13 @@
 rows came in another order. A sequential scan repeats its order.
 
 **Fix.** A scan in a subquery keeps its rows in a tuplestore, and replays them if its parameters are unchanged. It does so if the
-executor announces rewinds, or if a `LIMIT` of its own query level bounds the rows.
+executor announces rewinds, if the subquery is inside a correlated one, or below a `LIMIT` of up to 1,000.
 
-**Not covered.** In a correlated subquery or a parameterized nested loop, the executor announces no rewind. An uncorrelated part there is
-still read again if PostgreSQL filters, groups or sorts between the scan and the `LIMIT`. Keeping the rows of every such scan would copy
-whole tables in queries that never rescan.
+**A failed attempt.** At first any `LIMIT` kept the rows, and a correlated subquery did not. A tester (a model) of scans showed that
+`INSERT ... SELECT ... LIMIT 1000000` wrote a needless temporary file, and that `OFFSET` and windows inside `EXISTS` still varied.
+
+**Not covered.** The executor announces no rewind to the inner side of a nested loop with parameters. A subquery without a small limit
+that is joined there is still read again. No query was tried for that.
 
 **Cost.** Up to `work_mem` for each such scan, and then a temporary file. Not measured.
 

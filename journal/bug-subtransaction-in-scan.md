@@ -25,8 +25,9 @@ request that prunes no partition, and three `FILTER` clauses above a join would 
 although PostgreSQL never reads that join. An existing test found it once it had a user-defined function.
 
 **Cost.** One more request for each constant with a user-defined function, without pruning by that constant. Not measured. A
-subquery with such a function no longer becomes a join, which would call it even if no row reaches the subquery. The first rule covered
-only user-defined functions below `CASE` or `OR`; a tester (a model) of the fix broke it with `pg_has_role` and with `AND`.
+subquery with such a function no longer becomes a join if `CASE`, `COALESCE`, `OR` or `FILTER` can skip it. Any other one still does, so
+its function [can raise an error although no outer row exists](bug-errors-depend-on-plan.md). Refusing all of them was tried and undone: a
+tester (a model) measured over 20 s instead of 0.03 s for a plain correlated sum.
 
 **Tests** in `tests/test_pushdown_guards.py`: `test_a_stable_expression_in_a_parallel_write_leaves_no_open_transaction` and
 `test_a_parallel_worker_error_during_a_stable_function_is_raised`.

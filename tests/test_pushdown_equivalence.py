@@ -292,14 +292,19 @@ def test_a_subquery_can_read_a_maximum_from_an_index(columnar):
 
 
 @pytest.mark.parametrize(
-    "condition",
+    ("condition", "all_rows_clause"),
     [
-        "number IN ({})",
-        "number < 0 OR EXISTS (SELECT FROM ({}) s WHERE loan_id BETWEEN number AND number)",
+        ("number IN ({})", "LIMIT 30000"),
+        (
+            "number < 0 OR EXISTS (SELECT FROM ({}) s WHERE loan_id BETWEEN number AND number)",
+            "OFFSET 0",
+        ),
     ],
     ids=["nested_loop", "subplan"],
 )
-def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(columnar, condition):
+def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(
+    columnar, condition, all_rows_clause
+):
     columnar.execute("""
         SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
         SET enable_hashagg = off; SET enable_sort = off; SET work_mem = '64kB';
@@ -308,12 +313,18 @@ def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(columnar, co
     template = "SELECT count(*) FROM generate_series(0, 20400, 400) number WHERE " + condition
     for selection, expected_count in [
         ("WHERE loan_id % 400 = 0 LIMIT 30", 30),
-        ("LIMIT 30000", 50),
+        (all_rows_clause, 50),
     ]:
         sql = template.format(f"SELECT loan_id FROM loans {selection}")
         assert columnar.execute(sql).fetchall() == [(expected_count,)]
     [scan] = list_columnar_scans(columnar, sql)
     assert (scan["Actual Loops"], scan["Image Rows"] + scan["Tail Rows"]) == (52, 20000)
+
+
+def test_a_large_limit_in_a_subquery_needs_no_temporary_file(columnar):
+    columnar.execute("SET work_mem = '64kB'; SET temp_file_limit = 0")
+    sql = "SELECT count(status) FROM (SELECT status FROM loans LIMIT 1000000) s"
+    assert columnar.execute(sql).fetchall() == [(20000,)]
 
 
 @pytest.mark.xfail(reason="a local input is computed before any row needs it", strict=False)

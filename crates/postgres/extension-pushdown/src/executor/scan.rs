@@ -130,7 +130,8 @@ impl ColumnarScan {
                 .map(|state| RuntimeConstant::new(state, context))
                 .collect();
             let expects_rewind = flags & pg_sys::EXEC_FLAG_REWIND as i32 != 0;
-            let keeps_rows = fragment.is_in_subquery && (expects_rewind || fragment.is_limited);
+            let keeps_rows =
+                fragment.is_in_subquery && (expects_rewind || fragment.always_keeps_rows);
             ColumnarScan {
                 node,
                 replay_buffer: keeps_rows.then(|| ReplayBuffer::new(node.read().ss)),

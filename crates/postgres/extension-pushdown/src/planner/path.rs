@@ -7,6 +7,7 @@ use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInf
 use pgrx::prelude::*;
 
 use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
+use super::init_plans::can_adopt_init_plans;
 use super::join_order::{estimate_scan_cost, optimize_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::path_tree::{contains_custom_path, copy_path};
@@ -15,7 +16,7 @@ use super::state::{read_state, update_state};
 use super::volatility::reject_volatile_functions;
 use super::{
     Rel, Root, estimate_scan_parallelism, is_columnar_preferred, is_columnar_required,
-    list_base_relations,
+    list_base_relations, list_enclosing_levels,
 };
 use crate::executor::{SCAN_METHODS, SCAN_NAME};
 use crate::fragment::Fragment;
@@ -349,18 +350,15 @@ fn list_enclosing_relations(root: Root, rel: Rel) -> Vec<Rel> {
     }
 }
 
-/// See [`Fragment::is_limited`].
-fn is_limited(root: Root, specification: &ScanSpecification) -> bool {
+/// Returns whether a `LIMIT` lets PostgreSQL read only a few rows from the scan.
+fn has_small_limit(root: Root, specification: &ScanSpecification) -> bool {
+    const MAX_ROW_COUNT: f64 = 1000.0;
     // SAFETY: `parse` is the query.
     let (query, fragment) = (unsafe { &*root.read().parse }, &specification.fragment);
-    let is_grouped =
-        query.hasAggs || !query.groupClause.is_null() || !query.distinctClause.is_null();
-    fragment.top_n.is_some()
-        || (!query.limitCount.is_null()
-            && query.sortClause.is_null()
-            && !query.hasWindowFuncs
-            && is_grouped == fragment.grouping.is_some()
-            && specification.residual_conditions.is_empty())
+    // `limit_tuples` is negative above an aggregation or a window.
+    (1.0..=MAX_ROW_COUNT).contains(&root.read().limit_tuples)
+        && (fragment.top_n.is_some() || query.sortClause.is_null())
+        && specification.residual_conditions.is_empty()
 }
 
 #[pg_guard]
@@ -384,7 +382,8 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
     fragment.is_in_subquery = !root.read().parent_root.is_null();
-    fragment.is_limited = is_limited(root, &specification);
+    fragment.always_keeps_rows = has_small_limit(root, &specification)
+        || (list_enclosing_levels(root).skip(1)).any(|level| !can_adopt_init_plans(level));
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     create_local_plans(root, &fragment.source);

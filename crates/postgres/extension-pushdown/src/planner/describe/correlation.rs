@@ -15,7 +15,7 @@ use crate::node_builders::{build_comparison, build_null_boolean, build_var};
 use crate::nodes::{Expr, insert_unique, read_expressions, read_integers};
 use crate::planner::Root;
 use crate::source::{Condition, Input, Source, SubquerySource};
-use crate::translate::{Unsupported, has_impure_call};
+use crate::translate::Unsupported;
 
 /// Removes and returns the conditions that contain one of `parameter_ids`, except those whose rows
 /// do not reach the output of `source` directly. A policy stays, since other expressions follow it.
@@ -184,17 +184,6 @@ impl Subquery {
         }
         partition_windows(self.subroot, &mut fragment, &inner_values);
         let fragment = finish_query(self.subroot, fragment, &self.list_parameter_ids())?;
-        // The join needs these values even if no outer row reaches the subquery.
-        let constants = (self.conditions.iter())
-            .flat_map(|condition| condition.clause.find_all(Expr::is_runtime_constant));
-        if constants
-            .chain(fragment.runtime_constants.iter().copied())
-            .any(has_impure_call)
-        {
-            return Err(Unsupported::new(
-                "a subquery with a function that PostgreSQL evaluates",
-            ));
-        }
         let columns: Vec<_> = (fragment.outputs.iter().enumerate())
             .map(|(index, &output)| build_var(range_index, index, output))
             .collect();

@@ -19,7 +19,7 @@ use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
 use crate::planner::Root;
 use crate::planner::replan::is_single_row;
 use crate::source::Source;
-use crate::translate::Unsupported;
+use crate::translate::{Unsupported, has_impure_call};
 
 /// The range indexes of subqueries that are in no range table start here.
 const FIRST_SYNTHETIC_RANGE_INDEX: i32 = 1 << 30;
@@ -134,6 +134,18 @@ pub fn lower_subplans(
             Ok(step)
                 if is_optional
                     && count_references(&step.source) == count_references(&lowered.source) => {}
+            // The join needs such a value even if no row selects the subquery's operand.
+            Ok(step)
+                if is_conditional_operand(expression, node)
+                    && count_impure_constants(&step.source)
+                        > count_impure_constants(&lowered.source) =>
+            {
+                if is_subplan(node) {
+                    return Err(Unsupported::new(
+                        "a conditional subquery with a function that PostgreSQL evaluates",
+                    ));
+                }
+            }
             Ok(step) => {
                 lowered.can_raise_error |=
                     count_fallible_inputs(&step.source) > count_fallible_inputs(&lowered.source);
@@ -163,6 +175,31 @@ fn count_fallible_inputs(source: &Source) -> usize {
     list_local_origins(source)
         .filter(|origin| origin.can_raise_error)
         .count()
+}
+
+fn count_impure_constants(source: &Source) -> usize {
+    let branches = source.list_branches().into_iter();
+    (source.list_own_conditions().into_iter())
+        .flat_map(|condition| condition.clause.find_all(Expr::is_runtime_constant))
+        .chain(branches.flat_map(|branch| branch.runtime_constants.clone()))
+        .filter(|&constant| has_impure_call(constant))
+        .count()
+}
+
+/// Returns whether an evaluation of `expression` can skip `operand`. None skips its first operand.
+fn is_conditional_operand(expression: Expr, operand: Expr) -> bool {
+    let contains_operand = |node: Expr| node.contains(|other| other == operand);
+    expression.contains(|node| match node.downcast::<pg_sys::Aggref>() {
+        Some(call) => !call.aggfilter.is_null() && contains_operand(node),
+        None if skips_operands(node) => {
+            let operands = match node.list_children()[..] {
+                [list] if list.get_tag() == NodeTag::T_List => list.list_children(),
+                ref children => children.to_vec(),
+            };
+            operands.into_iter().skip(1).any(contains_operand)
+        }
+        None => false,
+    })
 }
 
 fn skips_operands(node: Expr) -> bool {
