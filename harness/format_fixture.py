@@ -201,17 +201,27 @@ def write_data(cluster: Cluster, connection: Connection) -> dict[str, object]:
     }
 
 
+def write_added_column(cluster: Cluster, connection: Connection) -> dict[str, object]:
+    """Adds a column after the table's last image. Returns the content of `expected.json`."""
+    connection.execute("CREATE TABLE loans AS SELECT 1 AS id")
+    cluster.flush(image_all_stripes=True)
+    connection.execute("ALTER TABLE loans ADD fee int DEFAULT 7")
+    cluster.flush()
+    return {}
+
+
 def remove_machine_details(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
 
 
-def create_archive(output_path: Path, base_port: int) -> None:
+def create_archive(output_path: Path, base_port: int, is_added_column: bool) -> None:
     with tempfile.TemporaryDirectory(prefix="lakeshared-") as directory:
         cluster = Cluster(Path(directory))
         try:
             cluster.start("--base-port", base_port, *CLUSTER_OPTIONS)
             with cluster.connect(columnar="off") as connection:
-                expected = write_data(cluster, connection)
+                write_tables = write_added_column if is_added_column else write_data
+                expected = write_tables(cluster, connection)
             wait_until(lambda: any(cluster.bucket_directory.glob("pins/*")), "a pin is stored")
             nodes = cluster.list_nodes()
             cluster.kill_nodes(*(node.name for node in nodes))
@@ -230,10 +240,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path, help="a .tar.xz file that does not exist yet")
     parser.add_argument("--base-port", type=int, default=15432)
+    parser.add_argument("--added-column", action="store_true", help="write only an altered table")
     arguments = parser.parse_args()
     if arguments.output_path.exists():
         parser.error(f"{arguments.output_path} exists; a new format needs a new fixture")
-    create_archive(arguments.output_path, arguments.base_port)
+    create_archive(arguments.output_path, arguments.base_port, arguments.added_column)
 
 
 if __name__ == "__main__":

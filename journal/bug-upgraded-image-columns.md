@@ -24,4 +24,5 @@ None.
 
 ## Test
 
-None: the format fixtures have no table in that state.
+`test_flush_images_a_column_that_was_added_before_the_upgrade` (xfail) in `tests/test_format_fixtures.py`.
+Its archive was written by 0.1.0, with `harness.format_fixture --added-column`.

@@ -5,12 +5,14 @@ import tarfile
 import tomllib
 
 import pytest
+from pyarrow.parquet import read_schema
 
 from harness.cluster import REPOSITORY_ROOT, Cluster, reserve_port_range, run_program
 from harness.format_fixture import PREPARED_TRANSACTION_ID, Samples
 from harness.iceberg import open_table
 
 ARCHIVE_PATHS = sorted((REPOSITORY_ROOT / "tests" / "fixtures").glob("format-*.tar.xz"))
+ADDED_COLUMN_ARCHIVE_PATH = REPOSITORY_ROOT / "tests" / "fixtures" / "added-column-1.tar.xz"
 STORED_FILE_PATTERNS = [
     "*.parquet",
     "*.pages",
@@ -127,3 +129,11 @@ def test_new_column_with_a_renamed_columns_name_gets_a_new_field_id(opened_clust
     opened_cluster.query("ALTER TABLE published RENAME name TO title")
     opened_cluster.query("ALTER TABLE published ADD name text")
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "title": 2, "name": 3}
+
+
+@pytest.mark.xfail(reason="version 1 of the storage state lists no altered tables", strict=False)
+@pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
+def test_flush_images_a_column_that_was_added_before_the_upgrade(opened_cluster):
+    opened_cluster.flush(image_all_stripes=True)
+    paths = opened_cluster.list_parquet_files("loans")
+    assert "fee" in read_schema(max(paths, key=lambda path: path.name)).names
