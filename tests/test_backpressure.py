@@ -8,7 +8,7 @@ from contextlib import closing
 import pytest
 from psycopg import errors
 
-from harness.cluster import get_program, parse_lsn
+from harness.cluster import get_program, parse_lsn, wait_until
 from harness.writer import pause_processes, query_when_available, wait_for_wait_event
 
 WRITE_WAL = "SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 19))"
@@ -111,20 +111,51 @@ def test_bulk_transaction_fails_if_its_limit_stops_advancing(start_cluster):
     cluster.set_store_faults()
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
-def test_slot_that_fills_the_writer_disk_refuses_writes_until_it_is_dropped(start_cluster):
-    cluster = start_cluster("--set=max_wal_size=32MB", "--config=writer.backpressure_timeout=1s")
+def restart_writer_on_small_disk(cluster):
     cluster.kill_nodes("writer1")
     script = """mount -t tmpfs -o size=200m,mode=755 tmpfs "$1/nodes/writer1" &&
                 "$0" local start writer1 --data-dir "$1" """
     arguments = [get_program("lakeshared"), cluster.directory]
     subprocess.run(["unshare", "--mount", "sh", "-c", script, *arguments], check=True)
     query_when_available(cluster, "SELECT 1")
+
+
+def retain_wal_until_writes_fail(connection):
+    connection.execute("SELECT pg_create_logical_replication_slot('idle', 'test_decoding')")
+    with pytest.raises(errors.InsufficientResources, match="writes are refused"):
+        for _ in range(600):
+            connection.execute(WRITE_WAL)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_reloaded_wal_limits_apply_to_the_writer_disk(start_cluster):
+    cluster = start_cluster("--set=autovacuum=off", "--config=writer.backpressure_timeout=1s")
+    restart_writer_on_small_disk(cluster)
     with cluster.connect() as connection:
-        connection.execute("SELECT pg_create_logical_replication_slot('idle', 'test_decoding')")
-        with pytest.raises(errors.InsufficientResources, match="writes are refused"):
-            for _ in range(600):
-                connection.execute(WRITE_WAL)
+        connection.execute("ALTER SYSTEM SET max_wal_size = '32MB'")
+        connection.execute("SELECT pg_reload_conf()")
+        retain_wal_until_writes_fail(connection)
+        connection.execute("ALTER SYSTEM SET max_slot_wal_keep_size = '16MB'")
+
+        def get_checkpoint_count():
+            return connection.execute("SELECT num_requested FROM pg_stat_checkpointer").fetchone()[
+                0
+            ]
+
+        # Once a checkpoint covers the WAL of ALTER SYSTEM, PostgreSQL considers the server idle.
+        expected_count = get_checkpoint_count() + 2
+        wait_until(lambda: get_checkpoint_count() >= expected_count, "two checkpoints start", 60)
+        connection.execute("SELECT pg_reload_conf()")
+        query_when_available(cluster, WRITE_WAL)
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_slot_that_fills_the_writer_disk_refuses_writes_until_it_is_dropped(start_cluster):
+    cluster = start_cluster("--set=max_wal_size=32MB", "--config=writer.backpressure_timeout=1s")
+    restart_writer_on_small_disk(cluster)
+    with cluster.connect() as connection:
+        retain_wal_until_writes_fail(connection)
         connection.execute("SELECT pg_drop_replication_slot('idle')")
         query_when_available(cluster, WRITE_WAL)
         assert connection.execute("SELECT 1").fetchall() == [(1,)]

@@ -10,6 +10,7 @@ import pytest
 from psycopg import errors
 
 from harness.cluster import wait_until
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.suites import create_public_directory
 from harness.writer import (
     get_active_writer,
@@ -176,6 +177,23 @@ def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cl
         cluster.flush()
         connection.execute("INSERT INTO events VALUES (2)")
         connection.execute(f"{WRITE_WAL} FROM generate_series(1, 16)")
+
+
+@pytest.mark.xfail(reason="the start timeout does not cover the base backup", strict=False)
+def test_standby_replaces_a_starting_writer_that_reaches_no_storage_node(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    cluster.kill_nodes("writer1", "writer2")
+    log_lengths = {name: len(cluster.read_log(name)) for name in ["writer1", "writer2"]}
+
+    def is_elected(name):
+        return "elected" in cluster.read_log(name)[log_lengths[name] :]
+
+    faults = LinkFaults(is_blocked=True)
+    with run_node_behind_proxies(cluster, "writer1", ["storage1", "storage2"], faults):
+        wait_until(lambda: is_elected("writer1"), "writer1 wins")
+        cluster.start_node("writer2")
+        wait_until(lambda: is_elected("writer2"), "writer2 wins", 40)
+        insert_when_available(cluster, 1)
 
 
 def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):

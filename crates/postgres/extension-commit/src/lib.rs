@@ -4,6 +4,7 @@ mod blocked_backend;
 mod bulk_rate;
 mod busy_backend;
 mod change_estimates;
+mod config_reload;
 mod ffi;
 mod huge_pages;
 mod lease;

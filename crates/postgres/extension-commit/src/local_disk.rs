@@ -45,9 +45,10 @@ impl LocalDisk {
         let reserve_mib = (settings.bulk_log_reserve_mib).max(settings.min_log_reserve_mib);
         if free_bytes <= u64::from(reserve_mib) << 20 && Some(now) >= self.next_checkpoint_time {
             self.next_checkpoint_time = Some(now + CHECKPOINT_INTERVAL);
-            // Only a checkpoint deletes the WAL that a slot has released.
+            // Only a checkpoint deletes the WAL that a slot has released. While writes are refused,
+            // PostgreSQL would skip it as idle without `CHECKPOINT_FORCE`.
             // SAFETY: the streamer has a `PGPROC` and holds no lock.
-            unsafe { RequestCheckpoint(pg_sys::CHECKPOINT_IMMEDIATE) };
+            unsafe { RequestCheckpoint(pg_sys::CHECKPOINT_IMMEDIATE | pg_sys::CHECKPOINT_FORCE) };
         }
         Some(free_bytes)
     }

@@ -18,7 +18,7 @@ use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
 use crate::snapshot::find_oldest_snapshot_lsn;
-use crate::{huge_pages, prewarm, shutdown, wal_reader, wal_writeback};
+use crate::{config_reload, huge_pages, prewarm, shutdown, wal_reader, wal_writeback};
 
 /// WAL that no process waits for is sent this often.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -41,6 +41,7 @@ extern "C-unwind" fn lakeshared_run_streamer(_argument: pg_sys::Datum) {
         }
     }
     shutdown::install_signal_handlers();
+    config_reload::install_signal_handler();
     // SAFETY: the callback has the required signature, and no other thread exists yet.
     let first_xid = unsafe {
         pg_sys::before_shmem_exit(Some(handle_exit), pg_sys::Datum::null());
@@ -146,6 +147,7 @@ impl Streamer {
     fn run_periodic_work(&mut self) {
         self.tick_time = Instant::now();
         exit_if_postmaster_died();
+        config_reload::process_pending_reload();
         self.write_limits.update(self.proposer.get_free_bytes());
         self.detect_stall();
         self.commit_counter.publish_frequency(self.shared);
