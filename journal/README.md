@@ -134,8 +134,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
+- [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
 - [Idle connections without the secret stopped log nodes](bug-idle-connections.md)
+- [Idle sessions delay new connections to a storage node](bug-idle-handshakes.md)
 - [Import ignored parts of the source's configuration](bug-import-source-settings.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
@@ -156,9 +158,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A notification can fail a saved `COMMIT` (open)](bug-notification-error-after-commit.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
+- [An owner whose routine images all fail keeps its shard (open)](bug-owner-without-images.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
 - [A partial download disabled a standby](bug-partial-download.md)
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
+- [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
 - [Polling waits hang without a log majority (open)](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
@@ -168,6 +172,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
+- [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
@@ -176,7 +181,9 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
+- [A scan of a large column default exceeds the memory limits (open)](bug-scan-of-large-default.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
+- [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
@@ -185,6 +192,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
+- [A starting writer without storage holds the lease (open)](bug-start-without-storage-holds-lease.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
 - [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
@@ -201,9 +209,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Some objects were never deleted](bug-unfreed-objects.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
+- [A rename after the upgrade changed an Iceberg field ID](bug-upgraded-field-ids.md)
+- [Images lack a column that was added before the upgrade](bug-upgraded-image-columns.md)
+- [An expiry removed the highest LSN that 0.1.0 had published](bug-upgraded-snapshot-order.md)
 - [A backlog was never published over a slow link](bug-upload-livelock.md)
 - [Users' settings, names and passwords broke commands](bug-user-settings-break-tools.md)
 - [After a crash, autovacuum ignored a table of mostly dead rows](bug-vacuum-after-purge.md)
+- [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)
 - [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)
 - [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
