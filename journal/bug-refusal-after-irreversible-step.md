@@ -18,3 +18,6 @@ it there is no backpressure, and a missing majority gives 08007.
 
 **Follow-up.** An independent tester (a model) of this fix found the same bug in subscription commands that create or drop
 a remote slot. They now call `check_commit` first: `test_subscription_is_not_refused_after_it_has_created_its_slot`.
+
+**Regression.** The check in `DROP SUBSCRIPTION` lacked braces, so dropping a subscription without a slot could crash the
+writer. `test_restored_copy_neither_consumes_nor_drops_the_slots_of_its_source` found it in a full run.

@@ -1,6 +1,7 @@
 """Installs SeaweedFS, the independent S3 server of the tests, from conda-forge into a directory."""
 
 import asyncio
+import os
 import sys
 from pathlib import Path
 
@@ -16,3 +17,5 @@ async def install_seaweedfs(output_directory: Path) -> None:
 
 if __name__ == "__main__":
     asyncio.run(install_seaweedfs(Path(sys.argv[1]).resolve()))
+    # The library's native threads are still running, and can crash the interpreter's shutdown.
+    os._exit(0)
