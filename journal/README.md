@@ -111,6 +111,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
+- [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
@@ -156,6 +157,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
 - [A notification can fail a saved `COMMIT` (open)](bug-notification-error-after-commit.md)
+- [An omitted column loses its Iceberg field ID (open)](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
 - [An owner whose routine images all fail keeps its shard (open)](bug-owner-without-images.md)
@@ -187,6 +189,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
+- [An Iceberg expiry can leave a gap in the snapshot log (open)](bug-snapshot-log-gap.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)

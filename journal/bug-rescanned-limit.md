@@ -19,3 +19,6 @@ that is joined there is still read again. No query was tried for that.
 **Cost.** Up to `work_mem` for each such scan, and then a temporary file. Not measured.
 
 **Test.** `test_a_rescanned_subquery_returns_the_rows_of_its_first_request` in `tests/test_pushdown_equivalence.py`.
+
+**Sibling.** An independent tester (a model) found that a prepared `DELETE` with `LIMIT $1` still removed 26 to 34 rows
+instead of 30. A limit that is not a constant now counts as small.

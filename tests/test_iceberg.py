@@ -1,5 +1,6 @@
 """PyIceberg reads the same rows from a published snapshot as PostgreSQL has at its LSN."""
 
+import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
@@ -369,3 +370,34 @@ def test_unsupported_relations_are_refused(cluster):
     ]:
         with pytest.raises(RuntimeError, match=message):
             cluster.run_admin_command("iceberg", "publish", *arguments)
+
+
+@pytest.mark.xfail(reason="a column that a publication omits loses its field ID", strict=False)
+def test_column_keeps_its_field_id_if_a_recreated_table_first_excludes_it(cluster):
+    create_table = "CREATE TABLE omitting AS SELECT 1 AS id, 2 AS fee"
+    cluster.query(create_table)
+    cluster.run_admin_command("iceberg", "publish", "omitting")
+    cluster.query(f"DROP TABLE omitting; {create_table}")
+    for options in [["--exclude-column=fee"], []]:
+        cluster.run_admin_command("iceberg", "publish", "omitting", *options)
+    assert open_table(cluster, "omitting").schema().find_field("fee").field_id == 2
+
+
+@pytest.mark.xfail(reason="an expiry can leave a gap in the snapshot log", strict=False)
+def test_time_travel_to_an_expired_snapshot_finds_no_older_one(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.query("CREATE TABLE loans (id int)")
+    [(first_lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+
+    def insert_and_publish(*options):
+        cluster.query("INSERT INTO loans VALUES (1)")
+        cluster.run_admin_command("iceberg", "publish", "loans", *options)
+
+    insert_and_publish()
+    publication_time = time.time()
+    wait_until(lambda: time.time() > publication_time + 7, "the snapshot exceeds --min-age")
+    insert_and_publish(f"--lsn={first_lsn}")
+    insert_and_publish()
+    cluster.run_admin_command("iceberg", "expire", "--keep=1", "--min-age=6s")
+    table = open_table(cluster, "loans")
+    assert table.snapshot_as_of_timestamp(int(publication_time * 1000)) is None

@@ -333,3 +333,22 @@ def test_an_input_that_no_row_is_joined_to_raises_no_error(columnar, pages):
         LEFT JOIN generate_series(0, 9) divisor ON divisor = dealer_id AND 100 / divisor > 1
         WHERE days_late + 0 < 0"""
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+
+
+def test_a_parameterized_nested_loop_replays_a_subquery_with_a_variable_limit(cluster):
+    # The planner estimates 1 row for these correlated conditions, which 200 rows satisfy.
+    condition = "status = 'new' AND priority = 1"
+    with cluster.connect() as connection:
+        connection.execute("""
+            CREATE TABLE jobs AS SELECT id, md5(id::text) AS reference,
+                CASE id % 2000 WHEN 0 THEN 'new' ELSE 'done' END AS status,
+                (id % 2000 = 0)::int AS priority FROM generate_series(1, 400000) id;
+            ALTER TABLE jobs ADD PRIMARY KEY (id);
+            CREATE TABLE job_orders AS TABLE jobs; ANALYZE jobs, job_orders""")
+        connection.execute(f"""SET plan_cache_mode = force_generic_plan;
+            PREPARE delete_batch(bigint) AS DELETE FROM job_orders WHERE {condition} AND id IN (
+                SELECT id FROM (SELECT reference FROM jobs WHERE {condition} LIMIT $1) batch
+                JOIN jobs USING (reference))""")
+        for _ in range(5):
+            with connection.transaction(force_rollback=True):
+                assert connection.execute("EXECUTE delete_batch(30)", prepare=False).rowcount == 30

@@ -355,8 +355,15 @@ fn has_small_limit(root: Root, specification: &ScanSpecification) -> bool {
     const MAX_ROW_COUNT: f64 = 1000.0;
     // SAFETY: `parse` is the query.
     let (query, fragment) = (unsafe { &*root.read().parse }, &specification.fragment);
+    // A subquery's limit that is not a constant can be small in any execution.
+    let is_variable = !root.read().parent_root.is_null()
+        // SAFETY: `limitCount` is null or an expression.
+        && unsafe { query.limitCount.as_ref() }.is_some_and(|node| node.type_ != NodeTag::T_Const)
+        && !(query.hasAggs || query.hasWindowFuncs)
+        && query.groupClause.is_null()
+        && query.distinctClause.is_null();
     // `limit_tuples` is negative above an aggregation or a window.
-    (1.0..=MAX_ROW_COUNT).contains(&root.read().limit_tuples)
+    (is_variable || (1.0..=MAX_ROW_COUNT).contains(&root.read().limit_tuples))
         && (fragment.top_n.is_some() || query.sortClause.is_null())
         && specification.residual_conditions.is_empty()
 }
