@@ -134,11 +134,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
+- [A current held cursor uses the enum labels of `as_of` (open)](bug-held-cursor-labels.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
 - [Idle connections without the secret stopped log nodes](bug-idle-connections.md)
 - [Idle sessions delay new connections to a storage node](bug-idle-handshakes.md)
+- [`remove-nodes` trusts a partitioned follower of an idle cluster (open)](bug-idle-node-removal.md)
 - [Import ignored parts of the source's configuration](bug-import-source-settings.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)

@@ -336,3 +336,14 @@ def test_transaction_at_the_end_of_retention_keeps_its_position(start_cluster):
             assert reader.execute("TABLE counter").fetchall() == [(value,)]
             reader.execute("COMMIT")
             update_counter(3)
+
+
+@pytest.mark.xfail(reason="only a cursor that was declared under as_of has an LSN", strict=False)
+def test_current_held_cursor_keeps_its_enum_labels_under_as_of(writer, reader):
+    writer.execute("CREATE TYPE held_phase AS ENUM ('old')")
+    [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()")
+    writer.execute("ALTER TYPE held_phase RENAME VALUE 'old' TO 'new'")
+    reader.execute("DECLARE phases CURSOR WITH HOLD FOR SELECT 'new'::held_phase")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    assert reader.execute("FETCH phases").fetchall() == [("new",)]
