@@ -279,10 +279,10 @@ def test_error_passes_through_the_hooks_unchanged(cluster, latin1_database):
 
 
 def test_closing_a_cursor_leaves_no_page_of_another_lsn_in_the_buffers(cluster, writer, reader):
-    writer.execute("CREATE TABLE fees AS SELECT id, 1 AS amount FROM generate_series(1, 5000) id")
+    writer.execute("CREATE TABLE dues AS SELECT id, 1 AS amount FROM generate_series(1, 5000) id")
     [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()")
-    writer.execute("UPDATE fees SET amount = 2 WHERE id > 1")
-    reader.execute("SET lakeshared.columnar = off; BEGIN; DECLARE partial CURSOR FOR TABLE fees")
+    writer.execute("UPDATE dues SET amount = 2 WHERE id > 1")
+    reader.execute("SET lakeshared.columnar = off; BEGIN; DECLARE partial CURSOR FOR TABLE dues")
     for sql in ["FETCH partial", f"SET LOCAL lakeshared.as_of = '{lsn}'", "SELECT 1", "COMMIT"]:
         reader.execute(sql)
-    assert reader.execute("SELECT count(*), sum(amount) FROM fees").fetchone() == (5000, 9999)
+    assert reader.execute("SELECT count(*), sum(amount) FROM dues").fetchone() == (5000, 9999)
