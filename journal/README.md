@@ -133,6 +133,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [Garbage collection did not resume after a fault run (open)](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
 - [A current held cursor uses the enum labels of `as_of` (open)](bug-held-cursor-labels.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
