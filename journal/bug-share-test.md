@@ -1,15 +1,19 @@
 # The test of CPU shares failed under load
 
-**Found by.** A full test run beside other load, once.
+**Found by.** A full test run beside other load, and later a CI run.
 
-**Symptom.** The two reader roles got 31% and 19% of the CPU time, instead of 12.5% and 37.5%. The writer got its 50%.
+**Symptom.** The two reader roles and the writer got 31%, 19% and 50% of the CPU time, and in CI 18%, 55% and 26%, instead of
+12.5%, 37.5% and 50%.
 
-**Cause.** Shares apply on each node, and the test assumed that every join runs on both. If the second role runs on only
-one, the expected fractions are 31.25% and 18.75%. A query avoids a node that has been silent. The cause is inferred
-from these figures; the run did not record the fragments.
+**Cause.** Shares apply on each node, and the test added up both nodes. A query leaves out a node that it observes to be slow.
+Of 30 runs under load, 12 lacked a share on some node. On each node that had all three shares, the fractions were exact.
 
-**Fix.** The test repeats a measurement in which some join did not have one fragment on each node. Its tolerance is
-unchanged, and wrong fractions never cause a repetition.
+**Failed attempt.** The test checked, after its measurement, that each join had a fragment on each node. That says nothing about the
+time before, or about a fragment that waits. The CI run passed this check and recorded no fragments, so which of the two happened there is unknown.
+
+**Fix.** The test measures each node separately, after the build stages, and samples throughout that each share has a fragment that
+does not wait for memory. Otherwise it starts new joins. Its tolerance is unchanged, and wrong fractions never cause a repetition.
+In 60 runs at a load average above 80 on 32 cores, every fraction was within 0.002.
 
 **Cost.** None.
 

@@ -35,7 +35,7 @@ JOIN_SQL = "SELECT a.id, a.name, b.name FROM loans a JOIN loans b ON a.id = b.id
 def cluster(start_module_cluster: Callable[..., Cluster]) -> Cluster:
     cluster = start_module_cluster(
         "--readers=1",
-        # Shares apply on each node, so they hold in total only if every query uses all nodes.
+        # Queries compete only on the nodes that they share.
         "--config=scan.placement=fan_out",
         "--config=scan.worker_threads=2",
         f"--config=scan.total_query_memory_mib={QUERY_MEMORY_BYTES >> 20}",
@@ -117,35 +117,47 @@ def test_cancellation_stops_an_expensive_expression(cluster: Cluster, condition:
     wait_for_idle_nodes(cluster)
 
 
-def test_cpu_time_follows_the_shares_of_roles_and_of_the_writer(cluster: Cluster) -> None:
-    def read_cpu_seconds() -> list[float]:
-        rows = cluster.query(
-            """SELECT extract(epoch FROM sum(cpu_time))::float8 FROM lakeshared.scans
-               GROUP BY server, usename ORDER BY server, usename"""
-        )
-        return [seconds for (seconds,) in rows]
-
+@pytest.mark.parametrize("node_name", ["scan1", "scan2"])
+def test_cpu_time_follows_the_shares_of_roles_and_of_the_writer(
+    cluster: Cluster, node_name: str
+) -> None:
     cluster.query("ALTER ROLE analyst SET lakeshared.scan_share = 300")
     sessions = [(cluster.reader_dsn, "agent")] * 2 + [(cluster.reader_dsn, "analyst")]
     sessions.append((cluster.dsn, "agent"))
 
-    def is_evenly_distributed() -> bool:
-        """A query avoids a node that was briefly silent, and shares apply on each node."""
-        statuses = [cluster.get_node_reports()[name]["scan"] for name in ["scan1", "scan2"]]
-        id_lists = [[str(entry["query"]) for entry in status["fragments"]] for status in statuses]
-        return all(len(ids) == len(set(ids)) == len(sessions) for ids in id_lists)
+    def wait_for_cpu_seconds(pids: list[int], total_seconds: float) -> list[float] | None:
+        """Returns each share's CPU time on the node, or None if a share has no work there."""
+        while True:
+            fragments = cluster.get_node_reports()[node_name].get("scan", {}).get("fragments", [])
+            groups = [
+                [entry for entry in fragments if entry["query"]["backend_pid"] in group_pids]
+                for group_pids in (pids[:2], pids[2:3], pids[3:])
+            ]
+            if any(all(entry["is_waiting_for_memory"] for entry in group) for group in groups):
+                return None
+            # Each fragment of a query reports the query's whole time on the node.
+            times = [
+                {entry["query"]["backend_pid"]: entry["cpu_time"] for entry in group}.values()
+                for group in groups
+            ]
+            seconds = [sum(item["secs"] + item["nanos"] / 1e9 for item in group) for group in times]
+            if sum(seconds) >= total_seconds:
+                return seconds
+            time.sleep(0.1)
 
-    def measure_cpu_seconds() -> tuple[list[float], list[float]] | None:
-        with run_runaway_joins(cluster, sessions):
-            start_seconds = read_cpu_seconds()
-            while sum(end_seconds := read_cpu_seconds()) < sum(start_seconds) + 6:
-                time.sleep(0.5)
-            return (start_seconds, end_seconds) if is_evenly_distributed() else None
+    def measure_cpu_seconds() -> list[float] | None:
+        with run_runaway_joins(cluster, sessions) as pids:
+            # The first 2 s include the build stages, in which a join waits for the other node.
+            if not (start_seconds := wait_for_cpu_seconds(pids, 2)):
+                return None
+            if not (end_seconds := wait_for_cpu_seconds(pids, sum(start_seconds) + 3)):
+                return None
+            return [end - start for start, end in zip(start_seconds, end_seconds, strict=True)]
 
-    start_seconds, end_seconds = wait_until(measure_cpu_seconds, "each join runs on both nodes")
-    used_seconds = [end - start for start, end in zip(start_seconds, end_seconds, strict=True)]
+    # Shares apply on each node, and a query leaves out a node that it observes to be slow.
+    used_seconds = wait_until(measure_cpu_seconds, f"each share has a join on {node_name}", 300)
     fractions = [seconds / sum(used_seconds) for seconds in used_seconds]
-    assert fractions == pytest.approx([1 / 8, 3 / 8, 1 / 2], abs=0.07), (start_seconds, end_seconds)
+    assert fractions == pytest.approx([1 / 8, 3 / 8, 1 / 2], abs=0.07), used_seconds
 
 
 def test_queries_that_each_need_most_of_the_memory_all_finish(cluster: Cluster) -> None:
