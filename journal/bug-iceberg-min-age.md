@@ -23,4 +23,4 @@ One more field in version 2 of the record, which no release has written.
 
 ## Test
 
-`expiry_uses_the_publication_time_of_a_snapshot_with_an_earlier_lsn` in `crates/tools/iceberg/src/catalog.rs`.
+The property test of [the fix that replaced this one](bug-snapshot-log-gap.md).

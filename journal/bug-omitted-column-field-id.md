@@ -1,15 +1,23 @@
-# An omitted column loses its Iceberg field ID (open)
+# An omitted column lost its Iceberg field ID
 
 **Found by.** An independent tester (a model) of recent fixes.
 
-**Symptom.** The first publication after the upgrade or a recreation omits a column. A later one gives it a new ID, and
-a filter on an earlier snapshot returns 0 rows instead of 100. It is a regression of [the field ID
-fix](bug-iceberg-field-ids.md).
+**Symptom.** The first publication after the upgrade or a recreation omitted a column. A later one gave it a new ID, and a filter
+on an earlier snapshot returned 0 rows instead of 100. It was a regression of [the field ID fix](bug-iceberg-field-ids.md).
 
-**Cause.** From reading: once one column of a table has a recorded source, no other is matched by name.
+**Cause.** The record knew only published columns, and matched names only at a table's first publication. In a sibling, a new
+column took the ID of a dropped one whose values an earlier snapshot's image still held.
 
-**Fix.** None attempted yet. A column without a source could be matched by name in all recorded schemas.
+**Fix.** `field_ids.rs` states three invariants. The record holds every attribute of each kept or staged snapshot, also the
+excluded and dropped ones, and an attribute gets its ID when it is first seen. A publication that would violate an invariant is
+refused.
 
-**Cost.** None yet.
+IDs that depend only on the name were rejected: they cannot express a rename, and would copy the table after each drop and
+addition of one name. So PyIceberg, which binds a filter to the current schema, sees such a column as null in earlier snapshots.
 
-**Test.** The expected failure `test_column_keeps_its_field_id_if_a_recreated_table_first_excludes_it`.
+**Cost.** The record has version 3. Version 1 is still read; no release wrote version 2. A recreated table with a dropped column
+is copied until `expire --keep 0`.
+
+**Test.** `random_histories_keep_field_ids_and_time_travel` in `crates/tools/iceberg/src/record/tests.rs`. In one run of 100,000
+seeds, with five column names, swapped tables and DDL at every second step, it had 1,663,363 publications and 128,333 refusals.
+The last four tests of `tests/test_iceberg.py` use PyIceberg.

@@ -1,30 +1,20 @@
 # A rename after the upgrade changed an Iceberg field ID
 
-## Found by
+**Found by.** An independent tester (a model) of the operator's tools.
 
-An independent tester (a model) of the operator's tools.
+**Symptom.** A table was last published by 0.1.0, and a column was renamed. The next publication changed its field ID from 2 to 3,
+and a filter on the earlier snapshot returned 0 rows instead of 100.
 
-## Symptom
+**Cause.** A version 1 record has no table OID, so the table counted as recreated and was matched by name.
 
-A table was last published by 0.1.0, and a column was renamed. The next publication changed its field ID from 2
-to 3, and a filter on the earlier snapshot returned 0 rows instead of 100.
+**Fix.** The names of the images that a snapshot holds contain their relation, which proves that it is the same table. Without
+that proof, the IDs must be right for an altered table and for a recreated one, or the publication is refused.
 
-## Cause
+The first fix guessed from numbers and types, and failed if an old name was reused. The second stopped checking once a newer
+snapshot had an OID; the property test refuted it at seed 1022, with `--lsn`.
 
-A version 1 record has no table OID, so the table counted as recreated and was matched by name.
+**Cost.** While a snapshot of 0.1.0 is kept that has no image of the table, a renamed or renumbered column is refused. Such a
+snapshot also does not list dropped columns after its last one, so a new column of a recreated table can still take the ID of one.
 
-## Fix
-
-With such a record, a column with the same `attnum` and type counts as renamed, unless some name has another
-`attnum` now. Partly open: the record cannot tell a rename from a recreation. A rename with a type change, or
-with reuse of the old name, is still matched by name. Publishing each table once before changing it avoids both.
-
-## Cost
-
-If the table was recreated since 0.1.0 published it, with no name moved, a new column takes the ID of an old one
-with its `attnum` and type, as in 0.1.0.
-
-## Test
-
-`test_column_renamed_before_the_next_publication_keeps_its_field_id` and the xfail test after it in
-`tests/test_format_fixtures.py`.
+**Test.** The three tests of field IDs in `tests/test_format_fixtures.py`, and [the property
+test](bug-omitted-column-field-id.md).

@@ -24,4 +24,4 @@ snapshots that move.
 
 ## Test
 
-`snapshots_in_publication_order_are_sorted_by_lsn` in `crates/tools/iceberg/src/catalog.rs`.
+[The property test](bug-omitted-column-field-id.md), whose histories start with publications of 0.1.0.

@@ -123,12 +123,20 @@ def test_column_renamed_before_the_next_publication_keeps_its_field_id(opened_cl
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "title": 2}
 
 
-@pytest.mark.xfail(reason="a version 1 Iceberg record has no table OID", strict=False)
 @pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
 def test_new_column_with_a_renamed_columns_name_gets_a_new_field_id(opened_cluster):
     opened_cluster.query("ALTER TABLE published RENAME name TO title")
     opened_cluster.query("ALTER TABLE published ADD name text")
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "title": 2, "name": 3}
+
+
+@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
+def test_column_that_can_be_renamed_or_new_is_refused(opened_cluster):
+    opened_cluster.query("DROP TABLE published; CREATE TABLE published (id int, dealer text)")
+    with pytest.raises(RuntimeError, match=r'column "dealer" .* `iceberg expire --keep 0`'):
+        publish_and_get_field_ids(opened_cluster)
+    opened_cluster.run_admin_command("iceberg", "expire", "--keep=0")
+    assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "dealer": 2}
 
 
 @pytest.mark.xfail(reason="version 1 of the storage state lists no altered tables", strict=False)

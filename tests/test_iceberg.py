@@ -1,5 +1,7 @@
 """PyIceberg reads the same rows from a published snapshot as PostgreSQL has at its LSN."""
 
+import random
+import re
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -372,7 +374,6 @@ def test_unsupported_relations_are_refused(cluster):
             cluster.run_admin_command("iceberg", "publish", *arguments)
 
 
-@pytest.mark.xfail(reason="a column that a publication omits loses its field ID", strict=False)
 def test_column_keeps_its_field_id_if_a_recreated_table_first_excludes_it(cluster):
     create_table = "CREATE TABLE omitting AS SELECT 1 AS id, 2 AS fee"
     cluster.query(create_table)
@@ -383,7 +384,6 @@ def test_column_keeps_its_field_id_if_a_recreated_table_first_excludes_it(cluste
     assert open_table(cluster, "omitting").schema().find_field("fee").field_id == 2
 
 
-@pytest.mark.xfail(reason="an expiry can leave a gap in the snapshot log", strict=False)
 def test_time_travel_to_an_expired_snapshot_finds_no_older_one(start_cluster):
     cluster = start_cluster(*OPTIONS)
     cluster.query("CREATE TABLE loans (id int)")
@@ -401,3 +401,68 @@ def test_time_travel_to_an_expired_snapshot_finds_no_older_one(start_cluster):
     cluster.run_admin_command("iceberg", "expire", "--keep=1", "--min-age=6s")
     table = open_table(cluster, "loans")
     assert table.snapshot_as_of_timestamp(int(publication_time * 1000)) is None
+
+
+def test_filter_on_a_new_column_ignores_a_dropped_one_in_an_earlier_image(cluster):
+    cluster.query("CREATE TABLE narrowed AS SELECT 1 AS id, 2 AS code")
+    cluster.flush(image_all_stripes=True)
+    cluster.query("ALTER TABLE narrowed DROP code")
+    publish_and_compare(cluster, "narrowed")
+    cluster.query("DROP TABLE narrowed; CREATE TABLE narrowed AS SELECT 1 AS id, 3 AS fee")
+    publish_and_compare(cluster, "narrowed")
+    table = open_table(cluster, "narrowed")
+    snapshot_id = table.snapshots()[0].snapshot_id
+    assert table.scan("fee > 0", snapshot_id=snapshot_id).to_arrow().num_rows == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_ddl_and_publications_change_no_kept_snapshot(cluster, writer, seed):
+    """Column `cN_M` has the value N, and only a rename changes M. So a filter identifies it."""
+    generator, name = random.Random(seed), f"evolving_{seed}"
+    writer.execute(f"CREATE TABLE {name} AS SELECT 0 AS id, 1 AS c1_0, 2 AS c2_0, 3 AS c3_0")
+    columns, states, snapshot_columns = ["c1_0", "c2_0", "c3_0"], [], {}
+    has_unpublished_rename = has_unpublished_table = False
+    for step in range(4, 12):
+        column = generator.choice(columns)
+        statements = {"add": f"ALTER TABLE {name} ADD c{step}_0 int DEFAULT {step}"}
+        if len(columns) > 1:
+            statements["drop"] = f"ALTER TABLE {name} DROP {column}"
+        # A rename and a recreation between two publications count as a new column.
+        if not has_unpublished_table:
+            new_name = f"{column.partition('_')[0]}_{step}"
+            statements["rename"] = f"ALTER TABLE {name} RENAME {column} TO {new_name}"
+        if not has_unpublished_rename:
+            statements["recreate"] = f"""
+                CREATE TABLE replacement AS SELECT id, {", ".join(reversed(columns))} FROM {name};
+                DROP TABLE {name}; ALTER TABLE replacement RENAME TO {name}"""
+        kind = generator.choice(list(statements))
+        writer.execute(statements[kind])
+        has_unpublished_rename |= kind == "rename"
+        has_unpublished_table |= kind == "recreate"
+        description = writer.execute(f"TABLE {name}", prepare=False).description
+        columns = [column.name for column in description[1:]]
+        states.append((writer.execute("SELECT lakeshared.snapshot_lsn()").fetchone()[0], columns))
+        lsn, published_columns = generator.choice([states[-1], generator.choice(states)])
+        if lsn == states[-1][0]:
+            has_unpublished_rename = has_unpublished_table = False
+        excluded = generator.sample(published_columns, generator.randrange(2))
+        options = [f"--lsn={lsn}", *(f"--exclude-column={column}" for column in excluded)]
+        output = cluster.run_admin_command("iceberg", "publish", name, *options)
+        snapshot_id = int(re.search(r"snapshot (\d+)", output)[1])
+        snapshot_columns[snapshot_id] = set(published_columns) - set(excluded)
+        check_column_values(open_table(cluster, name), snapshot_columns)
+
+
+def check_column_values(table, snapshot_columns):
+    def parse_value(column):
+        return int(column[1:].partition("_")[0])
+
+    for snapshot_id, columns in snapshot_columns.items():
+        row = {"id": 0} | {column: parse_value(column) for column in columns}
+        conditions = [
+            f"{column} = {parse_value(column)}"
+            for column in table.schema().column_names[1:]
+            if parse_value(column) in row.values()
+        ]
+        scan = table.scan(" AND ".join(["id = 0", *conditions]), snapshot_id=snapshot_id)
+        assert scan.to_arrow().to_pylist() == [row]

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use lakeshared_types::{Generation, Lsn, ShardId, StripeId};
+use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId};
 use serde::{Deserialize, Serialize};
 
 use crate::{EncodedLogFile, LakeError, LogFileEntry};
@@ -125,8 +125,9 @@ impl FileUploader {
             ),
             FileKind::PageImages { lsn } => (format!("pages/{:016X}", lsn.0), "pages"),
             FileKind::ParquetImage { stripe, lsn } => {
-                let (relation, index) = (stripe.fork.relation, stripe.index);
-                let stem = format!("tables/{relation}/{index:06}-{:016X}", lsn.0);
+                let (directory, index) =
+                    (get_relation_directory(stripe.fork.relation), stripe.index);
+                let stem = format!("{directory}{index:06}-{:016X}", lsn.0);
                 (stem, "parquet")
             }
             FileKind::StateChunk { name } => {
@@ -138,6 +139,15 @@ impl FileUploader {
         let (generation, unique_id) = (self.generation, rand::random::<u64>());
         format!("{directory}/{stem}-g{generation}-{unique_id:016x}.{extension}")
     }
+}
+
+fn get_relation_directory(relation: RelationId) -> String {
+    format!("tables/{relation}/")
+}
+
+/// Returns whether `file_name` names a Parquet image of `relation`.
+pub fn is_relation_image(file_name: &str, relation: RelationId) -> bool {
+    file_name.contains(&get_relation_directory(relation))
 }
 
 /// Files that have their names, and exist only once [`Self::upload_files`] has succeeded.

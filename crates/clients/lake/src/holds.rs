@@ -52,6 +52,20 @@ impl HistoryPin {
     }
 }
 
+/// Returns the names of the files that the holds `id` keep.
+pub fn read_held_names(
+    bucket: &Bucket,
+    shard_map: ShardMap,
+    id: &str,
+) -> Result<Vec<String>, BucketError> {
+    let shards: Vec<ShardId> = shard_map.list_shards().collect();
+    let records = map_concurrently(&shards, READ_THREAD_COUNT, |&shard| {
+        bucket.read_record::<Hold>(&get_hold_name(shard, id))
+    })?;
+    let holds = records.into_iter().flatten().map(|record| record.value);
+    Ok(holds.flat_map(|hold| hold.file_names).collect())
+}
+
 /// Empties the holds. After a deletion, a delayed attempt to create one would succeed.
 pub fn release_holds(bucket: &Bucket, shard_map: ShardMap, id: &str) -> Result<(), LakeError> {
     let shards = shard_map.list_shards();

@@ -25,11 +25,12 @@ pub use coverage::CoverageWatcher;
 pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
+    is_relation_image,
 };
 pub use gc::{Collection, Collector};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use history_pin::HistoryPin;
-pub use holds::{HoldCache, release_holds};
+pub use holds::{HoldCache, read_held_names, release_holds};
 #[cfg(feature = "fuzzing")]
 pub use log_file::fuzzing;
 pub use log_file::{

@@ -72,7 +72,11 @@ pub(crate) fn plan_stripe(
     let metadata = image_reader.get_metadata();
     let current = &reader.get_manifest().tables[&stripe.fork.relation].descriptor;
     let has_columns = |column| is_column_current(column, &metadata.descriptor, current);
-    if metadata.malformed_block.is_some() || !columns.iter().all(has_columns) {
+    // After a rollback of `ADD COLUMN`, a later column gets that field ID, and must be null here.
+    let last_number = columns.last().map_or(0, |column| column.id as usize);
+    let has_extra_default = (metadata.descriptor.columns.iter().skip(last_number))
+        .any(|column| column.missing_value != Datum::Null);
+    if metadata.malformed_block.is_some() || has_extra_default || !columns.iter().all(has_columns) {
         return Ok(StripePlan::Copy("a column has changed since an image"));
     }
     let builder = ParquetRecordBatchReaderBuilder::try_new(content)?;

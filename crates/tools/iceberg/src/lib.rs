@@ -13,11 +13,13 @@ mod location;
 mod manifest;
 mod metadata;
 mod publish;
+mod record;
 mod source;
 mod source_column;
 mod tail;
 
-pub use catalog::{Snapshot, TableRecord, Warehouse};
+pub use catalog::Warehouse;
 pub use location::TableName;
 pub use publish::Publication;
+pub use record::{Snapshot, TableRecord};
 pub use source::ColumnOptions;

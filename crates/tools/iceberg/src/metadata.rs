@@ -1,5 +1,6 @@
 //! The table metadata file, which is derived from the table's record.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
 
 use serde_json::{Value, json};
@@ -20,12 +21,14 @@ pub(crate) fn build_schema(schema_id: usize, columns: &[Column]) -> Value {
 }
 
 pub(crate) fn build_metadata(table: &TableRecord, location: &str, now: SystemTime) -> Value {
-    let schemas = table.schemas.iter().enumerate();
-    let schemas: Vec<_> = (schemas.map(|(id, columns)| build_schema(id, columns))).collect();
-    let build_log_entry = |snapshot: &Snapshot| json!({"snapshot-id": snapshot.id, "timestamp-ms": count_milliseconds(snapshot.time)});
     let current = table.snapshots.last();
+    let current_schema_id = current.map_or(0, |snapshot| snapshot.schema_id);
+    let schema_ids = table.snapshots.iter().map(|snapshot| snapshot.schema_id);
+    let schema_ids: BTreeSet<usize> = schema_ids.chain([current_schema_id]).collect();
+    let schemas = (schema_ids.into_iter()).map(|id| build_schema(id, &table.schemas[id]));
+    let build_log_entry = |&(id, time): &(i64, SystemTime)| json!({"snapshot-id": id, "timestamp-ms": count_milliseconds(time)});
     // Readers refuse metadata that is older than its newest snapshot.
-    let update_time = current.map_or(now, |snapshot| snapshot.time.max(now));
+    let update_time = (table.snapshot_log.last()).map_or(now, |&(_, time)| time.max(now));
     let mut metadata = json!({
         "format-version": 2,
         "table-uuid": table.uuid,
@@ -33,8 +36,8 @@ pub(crate) fn build_metadata(table: &TableRecord, location: &str, now: SystemTim
         "last-sequence-number": table.last_sequence_number,
         "last-updated-ms": count_milliseconds(update_time),
         "last-column-id": table.schemas.iter().flatten().map(|column| column.id).max(),
-        "schemas": schemas,
-        "current-schema-id": current.map_or(0, |snapshot| snapshot.schema_id),
+        "schemas": schemas.collect::<Vec<_>>(),
+        "current-schema-id": current_schema_id,
         "partition-specs": [{"spec-id": 0, "fields": []}],
         "default-spec-id": 0,
         "last-partition-id": NO_PARTITION_ID,
@@ -42,8 +45,8 @@ pub(crate) fn build_metadata(table: &TableRecord, location: &str, now: SystemTim
         "default-sort-order-id": 0,
         // The data files belong to the cluster, so no other engine may delete them.
         "properties": {"gc.enabled": "false"},
-        "snapshots": table.snapshots.iter().map(build_snapshot).collect::<Vec<_>>(),
-        "snapshot-log": table.snapshots.iter().map(build_log_entry).collect::<Vec<_>>(),
+        "snapshots": build_snapshots(table),
+        "snapshot-log": table.snapshot_log.iter().map(build_log_entry).collect::<Vec<_>>(),
     });
     if let Some(snapshot) = current {
         metadata["current-snapshot-id"] = snapshot.id.into();
@@ -52,11 +55,27 @@ pub(crate) fn build_metadata(table: &TableRecord, location: &str, now: SystemTim
     metadata
 }
 
-fn build_snapshot(snapshot: &Snapshot) -> Value {
+/// Timestamps increase with the LSN, for clients that order snapshots by them. So a snapshot that
+/// is not in the log is dated one millisecond before the next one.
+fn build_snapshots(table: &TableRecord) -> Vec<Value> {
+    let log_times: BTreeMap<i64, SystemTime> = table.snapshot_log.iter().copied().collect();
+    let (mut snapshots, mut timestamp_ms) = (Vec::new(), u64::MAX);
+    for snapshot in table.snapshots.iter().rev() {
+        timestamp_ms = timestamp_ms.saturating_sub(1);
+        if let Some(&time) = log_times.get(&snapshot.id) {
+            timestamp_ms = timestamp_ms.min(count_milliseconds(time));
+        }
+        snapshots.push(build_snapshot(snapshot, timestamp_ms));
+    }
+    snapshots.reverse();
+    snapshots
+}
+
+fn build_snapshot(snapshot: &Snapshot, timestamp_ms: u64) -> Value {
     let mut value = json!({
         "snapshot-id": snapshot.id,
         "sequence-number": snapshot.sequence_number,
-        "timestamp-ms": count_milliseconds(snapshot.time),
+        "timestamp-ms": timestamp_ms,
         "manifest-list": snapshot.manifest_list_url,
         "schema-id": snapshot.schema_id,
         "summary": {

@@ -104,7 +104,8 @@ impl<'a> Publication<'a> {
     ) -> anyhow::Result<()> {
         let warehouse = self.source.warehouse;
         for table in &mut self.tables {
-            let (snapshot_id, schema_id) = warehouse.stage_snapshot(table)?;
+            let (snapshot_id, schema_id) = (warehouse.stage_snapshot(table, self.source.lsn))
+                .with_context(|| format!("cannot publish {}", table.name))?;
             let files = SnapshotFiles {
                 warehouse,
                 snapshot_id,

@@ -9,7 +9,9 @@ use crate::column::{Column, ColumnType};
 use crate::source_column::{SourceColumn, describe_column};
 
 const SELECT_NAME: &str = "
-    SELECT current_database()::text, nspname::text, relname::text, pg_class.oid::regclass::text
+    SELECT current_database()::text, nspname::text, relname::text, pg_class.oid::regclass::text,
+        ARRAY(SELECT CASE WHEN NOT attisdropped THEN attname::text END FROM pg_attribute
+            WHERE attrelid = $1 AND attnum > 0 ORDER BY attnum)
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = $1";
 
 /// A query of a table also returns the rows of its partitions and inheritance children.
@@ -38,6 +40,8 @@ pub struct ColumnOptions {
 pub(crate) struct SourceTable {
     pub(crate) oid: Oid,
     pub(crate) name: TableName,
+    /// In attribute number order, with `None` for a dropped attribute.
+    pub(crate) attribute_names: Vec<Option<String>>,
     pub(crate) columns: Vec<Column>,
     /// The SQL expressions that yield the values of `columns`.
     pub(crate) select_list: String,
@@ -50,6 +54,8 @@ pub(crate) struct Leaf {
     /// Qualified and quoted.
     pub(crate) sql_name: String,
     pub(crate) relation: RelationId,
+    /// Whether each published column has the same attribute number here as in the table.
+    pub(crate) has_parent_numbers: bool,
     /// Why none of its images can be part of the snapshot.
     pub(crate) copy_reason: Option<String>,
 }
@@ -96,6 +102,7 @@ impl SourceTable {
             leaves: leaves.collect::<anyhow::Result<_>>()?,
             oid,
             name,
+            attribute_names: row.get(4),
             select_list: columns
                 .iter()
                 .map(build_expression)
@@ -106,10 +113,10 @@ impl SourceTable {
         })
     }
 
-    /// `schema` has the same columns.
-    pub(crate) fn set_field_ids(&mut self, schema: &[Column]) {
-        if self.columns != schema {
-            self.columns = schema.to_vec();
+    /// `schema` has the same columns. Images are reused only if `has_attribute_numbers`.
+    pub(crate) fn set_field_ids(&mut self, schema: &[Column], has_attribute_numbers: bool) {
+        self.columns = schema.to_vec();
+        if !has_attribute_numbers {
             let reason = "the columns have other numbers than in earlier snapshots";
             for leaf in &mut self.leaves {
                 leaf.copy_reason = Some(reason.to_owned());
@@ -125,11 +132,12 @@ fn build_leaf(
 ) -> anyhow::Result<Leaf> {
     let sql_name: String = row.get("sql_name");
     let attribute_names: Vec<String> = row.get("attribute_names");
+    let has_parent_number = |SourceColumn { column, .. }: &SourceColumn| {
+        attribute_names.get(column.id as usize - 1) == Some(&column.name)
+    };
     let find_reason = |source: &SourceColumn| {
         let Column {
-            id,
-            name,
-            column_type,
+            name, column_type, ..
         } = &source.column;
         match column_type {
             _ if source.is_converted => {
@@ -138,7 +146,7 @@ fn build_leaf(
             ColumnType::String if !row.get::<_, bool>("is_utf8") => {
                 Some("the database's encoding is not UTF8".to_owned())
             }
-            _ => (attribute_names.get(*id as usize - 1) != Some(name))
+            _ => (!has_parent_number(source))
                 .then(|| format!("{sql_name} has other column numbers than its parent")),
         }
     };
@@ -149,6 +157,7 @@ fn build_leaf(
     let exclusion_reason =
         excluded_name.map(|name| format!("the images contain the excluded column {name:?}"));
     Ok(Leaf {
+        has_parent_numbers: columns.iter().all(has_parent_number),
         copy_reason: exclusion_reason.or_else(|| columns.iter().find_map(find_reason)),
         relation: RelationId {
             tablespace: row.get("tablespace"),
