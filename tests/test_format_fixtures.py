@@ -139,7 +139,6 @@ def test_column_that_can_be_renamed_or_new_is_refused(opened_cluster):
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "dealer": 2}
 
 
-@pytest.mark.xfail(reason="version 1 of the storage state lists no altered tables", strict=False)
 @pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
 def test_flush_images_a_column_that_was_added_before_the_upgrade(opened_cluster):
     opened_cluster.flush(image_all_stripes=True)

@@ -87,8 +87,13 @@ impl Catalog {
                 "the manifest of shard {shard} has no storage state of version {FORMAT_VERSION}"
             ),
         };
-        let storage_state: StorageState = postcard::from_bytes(&encoded_state)
+        let mut storage_state: StorageState = postcard::from_bytes(&encoded_state)
             .with_context(|| format!("the manifest of shard {shard} has invalid storage state"))?;
+        if manifest.storage_state[0] == 1 {
+            // Version 1 does not record which tables were altered, so any image can be outdated.
+            let lsns = (manifest.tables.keys()).map(|&relation| (relation, manifest.covered_lsn));
+            storage_state.alteration_lsns = lsns.collect();
+        }
         ensure!(
             storage_state.log_summaries.len() == manifest.log_files.len(),
             "the manifest of shard {shard} lacks a summary for each log file"
