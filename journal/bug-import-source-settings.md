@@ -16,8 +16,8 @@ The `-D` in `postmaster.opts` was ignored. The single-user sessions had the defa
 ## Fix
 
 That directory is used if it has a `postgresql.conf` and is no data directory. The sessions have a slot for
-every possible origin. A configuration directory that only `PGDATA` named, or that is on another host, leaves
-no usable trace; set `hba_file` then.
+every possible origin. A configuration directory that only `PGDATA` named, or that is on another host, needed
+[another fix](bug-import-unknown-configuration.md).
 
 ## Cost
 

@@ -233,13 +233,16 @@ def test_verify_finds_columns_that_differ_from_pages(deployment):
     )
 
 
-@pytest.mark.xfail(reason="postmaster.opts does not record PGDATA", strict=False)
-def test_import_follows_a_configuration_directory_that_only_pgdata_named(start_cluster):
+def test_import_does_not_guess_the_configuration_directory(start_cluster):
     with create_data_directory() as directory:
         config_directory = directory.path.parent
         (config_directory / "postgresql.conf").write_text(f"data_directory = '{directory.path}'")
         (config_directory / "pg_hba.conf").write_text("host all contractor all reject")
-        (directory.path / "postmaster.opts").write_text("postgres")
-        cluster = start_cluster("--store-latency-ms=0..2", f"--import={directory.path}")
+        options = ["--store-latency-ms=0..2", f"--import={directory.path}"]
+        for arguments in ['"-D" "/nonexistent/data"', '"-D" "."', ""]:
+            (directory.path / "postmaster.opts").write_text(f"postgres {arguments}")
+            with pytest.raises(RuntimeError, match="name it with --source-config-dir"):
+                start_cluster(*options)
+        cluster = start_cluster(*options, f"--source-config-dir={config_directory}")
     with pytest.raises(psycopg.OperationalError, match="rejects connection"):
         psycopg.connect(cluster.dsn, user="contractor")

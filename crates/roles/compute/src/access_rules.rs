@@ -1,6 +1,7 @@
 //! The contents of `pg_hba.conf` and `pg_ident.conf`: the defaults, and those of an imported server.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -26,6 +27,9 @@ const SUPPORTED_METHODS: [&str; 8] = [
 ];
 const INCLUDE_DIRECTIVES: [&str; 3] = ["include", "include_dir", "include_if_exists"];
 const FILE_SETTINGS: [&str; 3] = ["config_file", "hba_file", "ident_file"];
+/// It stands for an unknown configuration directory, and must exist.
+const PLACEHOLDER_DIRECTORY: &str = "/proc";
+const UNKNOWN_DIRECTORY: &str = "postmaster.opts does not show which directory held the server's configuration; name it with --source-config-dir, even if it is the data directory";
 
 /// The access rules of an imported server, one for each element, without comments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,19 +58,27 @@ impl ImportedAccessRules {
     }
 
     /// Reads the files that the server of the data directory `source` last used.
-    pub fn read_source(source: &Path) -> anyhow::Result<ImportedAccessRules> {
+    /// `config_directory` replaces the directory that its `-D` or `PGDATA` named.
+    pub fn read_source(
+        source: &Path,
+        config_directory: Option<&Path>,
+    ) -> anyhow::Result<ImportedAccessRules> {
         check_source(source).with_context(|| format!("cannot import {}", source.display()))?;
         let read_rules = || {
             let read_file = |path: &Path| {
                 std::fs::read_to_string(path)
                     .with_context(|| format!("cannot read {}", path.display()))
             };
-            let ident_path = locate_file(source, "ident_file")?;
-            let ident_text = match ident_path.try_exists()? {
-                true => read_file(&ident_path)?,
-                false => String::new(),
+            let hba_path = locate_file(source, config_directory, "hba_file")?;
+            let hba_text = read_file(&hba_path.context(UNKNOWN_DIRECTORY)?)?;
+            let has_map =
+                (split_rules(&hba_text)?.concat().iter()).any(|text| text.contains("map="));
+            let ident_text = match locate_file(source, config_directory, "ident_file")? {
+                Some(path) if path.try_exists()? => read_file(&path)?,
+                None if has_map => bail!(UNKNOWN_DIRECTORY),
+                _ => String::new(),
             };
-            Self::parse_files(&read_file(&locate_file(source, "hba_file")?)?, &ident_text)
+            Self::parse_files(&hba_text, &ident_text)
         };
         read_rules().context(
             "cannot keep the source's access rules; correct them, or give the new cluster its own with the PostgreSQL setting hba_file",
@@ -95,23 +107,51 @@ impl ImportedAccessRules {
     }
 }
 
+/// Returns the configuration directory of the server that ran `source` with `arguments`, if they
+/// determine it. They do not if only `PGDATA` named it, or if its path no longer exists.
+fn find_config_directory<'a>(source: &'a Path, arguments: &[&'a str]) -> Option<&'a Path> {
+    let path = (arguments.iter().enumerate().rev()).find_map(|(index, argument)| match argument
+        .strip_prefix("-D")?
+    {
+        "" => arguments.get(index + 1).copied().map(Path::new),
+        path => Some(Path::new(path)),
+    })?;
+    if path.is_relative() {
+        // The server's working directory is not recorded.
+        let suffix = path.strip_prefix(".").unwrap_or(path);
+        let is_source = path.file_name().is_some() && source.canonicalize().ok()?.ends_with(suffix);
+        is_source.then_some(source)
+    } else if path.join("PG_VERSION").exists() {
+        // `source` is that data directory, or its copy.
+        Some(source)
+    } else {
+        path.join("postgresql.conf").exists().then_some(path)
+    }
+}
+
 /// Asks PostgreSQL for the path in `setting`, with the file options of the server's last start.
-fn locate_file(source: &Path, setting: &str) -> anyhow::Result<PathBuf> {
-    let mut command = Command::new(std::env::current_exe()?.with_file_name("postgres"));
-    let last_command = std::fs::read_to_string(source.join("postmaster.opts")).unwrap_or_default();
-    let arguments: Vec<&str> = last_command.split('"').skip(1).step_by(2).collect();
-    let last_directory = (arguments.iter().enumerate().rev()).find_map(|(index, argument)| {
-        match argument.strip_prefix("-D")? {
-            "" => arguments.get(index + 1).map(Path::new),
-            path => Some(Path::new(path)),
-        }
+/// Returns `None` if the path depends on a configuration directory that is unknown.
+fn locate_file(
+    source: &Path,
+    config_directory: Option<&Path>,
+    setting: &str,
+) -> anyhow::Result<Option<PathBuf>> {
+    let last_command = match std::fs::read_to_string(source.join("postmaster.opts")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        result => Some(result.context("cannot read postmaster.opts")?),
+    };
+    let fields = last_command.as_deref().unwrap_or_default().split('"');
+    let arguments: Vec<&str> = fields.skip(1).step_by(2).collect();
+    let config_directory = config_directory.or_else(|| match last_command {
+        Some(_) => find_config_directory(source, &arguments),
+        None => Some(source),
     });
-    // `-D` can name a directory with only configuration files. Otherwise `source` is it, or its copy.
-    let config_directory = last_directory
-        .filter(|path| path.join("postgresql.conf").exists() && !path.join("PG_VERSION").exists());
-    command
-        .args(["-C", setting, "-D"])
-        .arg(config_directory.unwrap_or(source));
+    let mut command = Command::new(std::env::current_exe()?.with_file_name("postgres"));
+    command.args(["-C", setting, "-D"]);
+    match config_directory {
+        Some(path) => command.arg(path),
+        None => command.args([PLACEHOLDER_DIRECTORY, "--config_file=/dev/null"]),
+    };
     for argument in &arguments {
         let assignment = argument.trim_start_matches("--").trim_start_matches("-c");
         if let Some((name, _)) = assignment.split_once('=')
@@ -123,8 +163,8 @@ fn locate_file(source: &Path, setting: &str) -> anyhow::Result<PathBuf> {
     let output = command.output().context("cannot run postgres")?;
     let messages = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{}", messages.trim());
-    let path = String::from_utf8(output.stdout)?;
-    Ok(path.trim_end_matches('\n').into())
+    let path = PathBuf::from(String::from_utf8(output.stdout)?.trim_end_matches('\n'));
+    Ok((path.parent() != Some(Path::new(PLACEHOLDER_DIRECTORY))).then_some(path))
 }
 
 /// Returns the fields of each rule in `text`. A field keeps its quotes, and can be a list.

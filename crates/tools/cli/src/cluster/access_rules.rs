@@ -21,7 +21,13 @@ pub fn copy_access_rules(
 ) -> anyhow::Result<()> {
     let is_overridden = ImportedAccessRules::is_overridden(&config.writer.postgres);
     let rules = match origin {
-        Origin::Import(source) if !is_overridden => Some(ImportedAccessRules::read_source(source)?),
+        Origin::Import {
+            source,
+            config_directory,
+        } if !is_overridden => Some(ImportedAccessRules::read_source(
+            source,
+            config_directory.as_deref(),
+        )?),
         Origin::Restore { source, .. } => {
             ensure!(
                 is_overridden || !ImportedAccessRules::is_overridden(&source.writer.postgres),

@@ -20,7 +20,10 @@ const MANIFEST_CONCURRENCY: usize = 16;
 pub enum Origin {
     Empty,
     /// A stopped PostgreSQL data directory.
-    Import(PathBuf),
+    Import {
+        source: PathBuf,
+        config_directory: Option<PathBuf>,
+    },
     /// Another cluster's objects.
     Restore {
         source: Box<ClusterConfig>,
@@ -70,7 +73,7 @@ fn upload_shards(
 ) -> anyhow::Result<(InitialShards, Option<PathBuf>)> {
     let data_directory = match origin {
         Origin::Empty => lakeshared_compute::create_initial_data_directory(config, work_directory)?,
-        Origin::Import(source) => {
+        Origin::Import { source, .. } => {
             let progress = Progress::new("Copying");
             let report_progress = |completed, total| progress.report_bytes(completed, total);
             lakeshared_compute::copy_initial_data_directory(
@@ -87,7 +90,7 @@ fn upload_shards(
             ));
         }
     };
-    let progress = matches!(origin, Origin::Import(_)).then(|| Progress::new("Uploading"));
+    let progress = matches!(origin, Origin::Import { .. }).then(|| Progress::new("Uploading"));
     let report_progress = |completed, total| {
         if let Some(progress) = &progress {
             progress.report_bytes(completed, total);

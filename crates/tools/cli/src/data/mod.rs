@@ -41,6 +41,9 @@ pub enum DataCommand {
         /// It is not modified. The work directory needs room for a copy.
         #[arg(value_name = "PGDATA")]
         source: PathBuf,
+        /// The directory that the source's -D or PGDATA named. [default: from postmaster.opts]
+        #[arg(long, value_name = "DIR")]
+        source_config_dir: Option<PathBuf>,
         #[command(flatten)]
         config: ConfigFile,
         #[command(flatten)]
@@ -71,9 +74,17 @@ pub fn run_command(command: DataCommand) -> anyhow::Result<()> {
         DataCommand::Verify(arguments) => return verify::verify_cluster(&arguments),
         DataCommand::Import {
             source,
+            source_config_dir: config_directory,
             config,
             work_directory,
-        } => (config, Origin::Import(source), work_directory),
+        } => (
+            config,
+            Origin::Import {
+                source,
+                config_directory,
+            },
+            work_directory,
+        ),
         DataCommand::Restore {
             from,
             config,

@@ -47,6 +47,9 @@ pub struct UpOptions {
     /// Creates the cluster from a copy of this stopped PostgreSQL 17 data directory.
     #[arg(long, value_name = "DIR")]
     import: Option<PathBuf>,
+    /// The directory that the source's -D or PGDATA named. [default: from postmaster.opts]
+    #[arg(long, value_name = "DIR", requires = "import")]
+    source_config_dir: Option<PathBuf>,
     /// Creates the cluster from the objects of the cluster with this configuration file.
     #[arg(
         id = "from",
@@ -75,7 +78,13 @@ impl UpOptions {
     pub fn build_origin(&self) -> anyhow::Result<Origin> {
         match &self.restore {
             Some(source_path) => self.restore_target.build_origin(source_path),
-            None => Ok(self.import.clone().map_or(Origin::Empty, Origin::Import)),
+            None => Ok(self
+                .import
+                .clone()
+                .map_or(Origin::Empty, |source| Origin::Import {
+                    source,
+                    config_directory: self.source_config_dir.clone(),
+                })),
         }
     }
 
