@@ -1,4 +1,4 @@
-# Open: three kinds of cleanup wait for something else
+# Open: two kinds of cleanup wait for something else
 
 **Found by** a model that listed the limits in the documents. None loses data or changes an answer.
 
@@ -6,9 +6,6 @@
 Without new WAL, pins stay at the last LSN, so files dropped at it remain until the next record. A fix needs pins that tell snapshots from loads, which changes their
 format. Advancing idle pins by one byte would be wrong: the history floor could then pass an open snapshot. No fix was attempted.
 Expected failure: `test_idle_cluster_deletes_a_replaced_file` in `tests/test_storage_nodes.py`.
-
-**Nothing resumes an interrupted change of placement.** The command drives each step. The cluster serves in every phase, with extra followers, until
-the command is repeated. No fix was attempted. Expected failure: `test_interrupted_removal_of_a_node_finishes` in the same file.
 
 **A shard with neither follower running stops log trimming and all garbage collection.** The log has the only copy of that shard's changes, so it cannot be trimmed.
 The horizon waits so that the object store keeps one LSN at which all shards can be restored. Neither can change without giving up safety. Starting a follower ends the wait.

@@ -16,7 +16,7 @@ A follower within 1 MiB of the log counted as ready, even if it made no progress
 ## Fix
 
 The remaining follower must also reach the highest LSN that a follower of its role had applied when the wait
-began. A partition after which no WAL was written is not detected. Stalled publication is not checked, because
+began. A partition after which no WAL was written needed [another fix](bug-idle-node-removal.md). Stalled publication is not checked, because
 the node to be removed can be its cause.
 
 ## Cost

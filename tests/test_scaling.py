@@ -80,13 +80,44 @@ def test_last_follower_that_reaches_the_log_is_not_removed(start_cluster, role):
             f"{name} has applied {lsn}",
         )
 
+    def check_refusal():
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
+            cluster.run_admin_command("remove-nodes", f"{role}2", "--load-timeout=1s")
+
     cluster.kill_nodes(f"{role}1")
     with run_node_behind_proxies(cluster, f"{role}1", ["log1", "log2", "log3"], faults):
         write_and_wait_for_node(f"{role}1")
         faults.is_blocked = True
+        check_refusal()
         write_and_wait_for_node(f"{role}2")
-        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
-            cluster.run_admin_command("remove-nodes", f"{role}2", "--load-timeout=1s")
+        check_refusal()
+        cluster.kill_nodes("writer1")
+        check_refusal()
+
+
+def test_storage_node_finishes_interrupted_changes(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+
+    def interrupt_command(*arguments, expected_line):
+        command = [get_program("lakeshared"), *arguments, f"--config={cluster.config_path}"]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            assert any(expected_line in line for line in process.stderr)
+            process.kill()
+
+    interrupt_command("remove-nodes", "storage2", expected_line="The new followers serve")
+    wait_until(lambda: "storage2" not in cluster.get_node_reports(), "storage2 is removed", 120)
+    cluster.run_admin_command("remove-nodes", "storage2")
+
+    cluster.kill_nodes("storage2")
+    interrupt_command("add-nodes", "storage2", expected_line="storage2 loads")
+    cluster.start_node("storage2")
+
+    def is_shard_owner():
+        shards = cluster.get_node_reports()["storage2"].get("shards", [])
+        return any(shard["owner"] == "storage2" for shard in shards)
+
+    wait_until(lambda: "generation=6" in cluster.read_log("storage2"), "the change ends", 120)
+    wait_until(is_shard_owner, "storage2 owns a shard")
 
 
 def test_drain_waits_for_a_scan_node_that_does_not_answer(start_cluster):

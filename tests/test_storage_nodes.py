@@ -2,13 +2,12 @@
 
 import os
 import random
-import subprocess
 import time
 
 import psycopg
 import pytest
 
-from harness.cluster import get_program, parse_lsn, wait_until
+from harness.cluster import parse_lsn, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 from harness.writer import pause_processes
 
@@ -258,18 +257,3 @@ def test_idle_cluster_deletes_a_replaced_file(start_cluster):
     cluster.flush(image_all_stripes=True)
     directory = cluster.bucket_directory
     wait_until(lambda: not any(directory.glob("shards/*/log/*")), "the log files are deleted", 10)
-
-
-@pytest.mark.xfail(reason="only a repeated command resumes a placement change", strict=False)
-def test_interrupted_removal_of_a_node_finishes(start_cluster):
-    cluster = start_cluster()
-    command = [
-        get_program("lakeshared"),
-        "remove-nodes",
-        "storage2",
-        f"--config={cluster.config_path}",
-    ]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-        assert any("The new followers serve" in line for line in process.stderr)
-        process.kill()
-    wait_until(lambda: "stopped following" in cluster.read_log("storage2"), "storage2 leaves", 15)

@@ -67,10 +67,15 @@ impl ClusterConfig {
         placement.unwrap_or_else(|| Arc::new(Placement::build_initial(self)))
     }
 
-    /// Passes the cluster's placement to every clone of this configuration.
+    /// Passes the cluster's placement to every clone of this configuration, unless another thread
+    /// has passed a later one.
     pub fn set_placement(&self, mut placement: Placement) {
         placement.override_addresses(self);
-        self.placement.lock_state().placement = Some(Arc::new(placement));
+        let known = &mut self.placement.lock_state().placement;
+        if (known.as_ref()).is_none_or(|known| known.get_generation() <= placement.get_generation())
+        {
+            *known = Some(Arc::new(placement));
+        }
     }
 
     /// Returns the configured nodes, with the storage and scan nodes of the placement instead.

@@ -4,7 +4,7 @@ mod dsn;
 
 use std::time::Duration;
 
-use lakeshared_config::{ClusterConfig, NodeConfig};
+use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
 use tokio_postgres::config::ChannelBinding;
 use tokio_postgres::error::SqlState;
@@ -25,6 +25,7 @@ const SESSION_OPTIONS: &str = "\
     --transaction_timeout=0 --idle_in_transaction_session_timeout=0 --idle_session_timeout=0";
 /// It is no session option, so that `RESET` gives the path by which users name their tables.
 const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
+const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum SqlError {
@@ -36,6 +37,8 @@ pub enum SqlError {
     Runtime(std::io::Error),
     #[error("the server did not answer within {0:?}")]
     Timeout(Duration),
+    #[error("no writer answers")]
+    NoWriter,
 }
 
 impl SqlError {
@@ -88,6 +91,19 @@ pub fn connect_to_node(
     node: &NodeConfig,
 ) -> Result<postgres::Client, SqlError> {
     connect_with_options(config, &build_node_dsn(config, node).parse()?)
+}
+
+/// Like [`query_node`], on the first writer that answers.
+pub fn query_writer(config: &ClusterConfig, sql: &str) -> Result<postgres::Row, SqlError> {
+    let mut last_error = SqlError::NoWriter;
+    for node in config.list_nodes(Role::Writer) {
+        match query_node(config, node, sql, WRITER_TIMEOUT) {
+            Ok(row) => return Ok(row),
+            Err(error) if error.is_connection_refused() => {}
+            Err(error) => last_error = error,
+        }
+    }
+    Err(last_error)
 }
 
 /// Runs `sql`, which returns one row, on a new connection. `timeout` bounds the whole call.

@@ -13,7 +13,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::Pid;
 
-use crate::cluster::{join_cluster, load_access_rules};
+use crate::cluster::{join_cluster, load_access_rules, start_change_resumption};
 use crate::data_directory::{claim_data_directory, create_private_directory};
 use crate::logging::initialize_logging;
 
@@ -69,7 +69,10 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     match node.role {
         Role::Store => lakeshared_test_store::run_node(&node),
         Role::Log => lakeshared_log::run_node(&node),
-        Role::Storage => lakeshared_storage::run_node(&node),
+        Role::Storage => {
+            start_change_resumption(&node.config)?;
+            lakeshared_storage::run_node(&node)
+        }
         Role::Scan => lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory),
         Role::Writer | Role::Reader => {
             lakeshared_compute::run_node(&node, load_access_rules(&node.config)?.as_ref())

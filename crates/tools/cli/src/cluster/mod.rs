@@ -1,8 +1,10 @@
 //! The cluster's record in the object store, and the operations on it.
 
 mod access_rules;
+mod change_lease;
 mod claim;
 mod create;
+mod readiness;
 mod rebalance;
 mod record;
 mod watch;
@@ -11,7 +13,7 @@ pub use access_rules::{load_access_rules, read_access_rules};
 pub use create::{Origin, create_cluster};
 pub use rebalance::{
     ChangeTimeouts, add_nodes, adopt_configured_nodes, rebalance_shards, remove_nodes,
-    replace_stopped_nodes,
+    replace_stopped_nodes, start_change_resumption,
 };
 pub use record::{load_placement, load_placement_within};
 pub use watch::join_cluster;

@@ -1,20 +1,25 @@
 //! Adds and removes storage and scan nodes.
 //!
 //! Each step is one conditional PUT of the cluster's record, and the cluster is fully usable after
-//! each. So an interrupted command can be repeated, and of two concurrent ones only one proceeds.
+//! each. So a storage node or a repeated command can continue an interrupted change, and of two
+//! different concurrent changes only one proceeds.
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
-use lakeshared_bucket::{Bucket, RecordUpdate, Versioned};
+use anyhow::{Context, ensure};
+use lakeshared_bucket::{Bucket, BucketError, RecordUpdate, Versioned};
 use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, Role, SHARDED_ROLES};
-use lakeshared_monitor::{NodeReport, NodeState, fetch_cluster_report};
-use lakeshared_plan::ScanTableState;
-use lakeshared_types::{Lsn, ShardId};
+use lakeshared_log_client::spawn_without_signals;
+use lakeshared_monitor::{NodeState, fetch_cluster_report};
+use lakeshared_sql_client::query_writer;
+use lakeshared_types::Lsn;
+use serde::{Deserialize, Serialize};
 
+use super::change_lease::ChangeLease;
+use super::readiness::{check_next_followers, find_max_applied_lsn};
 use super::record::{ClusterRecord, RECORD_NAME, describe_bucket};
 use super::watch::POLL_INTERVAL;
 
@@ -23,24 +28,26 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const PROPAGATION_TIME: Duration = POLL_INTERVAL.saturating_mul(4);
 /// A scan node that does not answer is assumed to run earlier scans for this long.
 const UNRESPONSIVE_NODE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A follower is current if it is at most this far behind the log of the previous check.
-const MAX_LAG_BYTES: u64 = 1 << 20;
+/// Writes a WAL record that changes nothing, and that no logical consumer receives.
+const WRITE_MARKER: &str = "SELECT pg_log_standby_snapshot()::text";
+/// A change then proceeds without a writer, which can need the change to start.
+const MARKER_ATTEMPT_COUNT: u32 = 3;
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, clap::Args, Serialize, Deserialize)]
 pub struct ChangeTimeouts {
     /// How long to wait for nodes to load their new shards.
-    #[arg(long, value_name = "DURATION", default_value_t = ChangeTimeouts::default().load_timeout)]
-    load_timeout: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    load_timeout: Duration,
     /// How long to wait for the scans that use the previous followers. Longer ones can fail.
-    #[arg(long, value_name = "DURATION", default_value_t = ChangeTimeouts::default().drain_timeout)]
-    drain_timeout: humantime::Duration,
+    #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = humantime::parse_duration)]
+    drain_timeout: Duration,
 }
 
 impl Default for ChangeTimeouts {
     fn default() -> ChangeTimeouts {
         ChangeTimeouts {
-            load_timeout: Duration::from_hours(1).into(),
-            drain_timeout: Duration::from_mins(30).into(),
+            load_timeout: Duration::from_hours(1),
+            drain_timeout: Duration::from_mins(30),
         }
     }
 }
@@ -76,7 +83,13 @@ pub fn remove_nodes(
 ) -> anyhow::Result<()> {
     super::load_placement(config)?;
     let placement = config.get_placement();
-    let members = placement.list_all_nodes();
+    let mut members = placement.list_all_nodes();
+    // A storage node can have finished the removal that this command repeats.
+    members.extend(
+        SHARDED_ROLES
+            .iter()
+            .flat_map(|&role| config.list_nodes(role)),
+    );
     for name in names {
         ensure!(
             members.iter().any(|node| node.name == *name),
@@ -115,16 +128,55 @@ fn change_nodes(
         let has_role = nodes.iter().any(|node| node.role == role);
         ensure!(has_role, "the cluster needs at least one {role} node");
     }
-    change.drain_followers(*timeouts.drain_timeout)?;
     if change.is_settled_on(&nodes) {
         return Ok(());
     }
-    change.apply_step(|placement| placement.begin_change(&nodes, config))?;
-    if change.get_phase() == Some(ChangePhase::Loading) {
-        change.wait_for_loads(*timeouts.load_timeout)?;
-        change.apply_step(Placement::switch_followers)?;
-    }
-    change.drain_followers(*timeouts.drain_timeout)
+    let is_draining = change.get_phase() == Some(ChangePhase::Draining);
+    let min_generation = change.record.value.placement.get_generation() + u64::from(!is_draining);
+    let lease = ChangeLease::acquire(&change.bucket, min_generation, timeouts)?;
+    lease.hold_during(&change.bucket.clone(), || {
+        change.drain_followers(timeouts.drain_timeout)?;
+        if !change.is_settled_on(&nodes) {
+            change.apply_step(|placement| placement.begin_change(&nodes, config))?;
+        }
+        change.run_remaining_steps(timeouts)
+    })
+}
+
+/// Starts the thread on which a storage node finishes the changes of interrupted commands.
+pub fn start_change_resumption(config: &ClusterConfig) -> anyhow::Result<()> {
+    let (config, mut bucket) = (config.clone(), None);
+    spawn_without_signals("resume-change", move || {
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            if config.get_placement().get_change_phase().is_none() {
+                bucket = None;
+            } else if let Err(error) = resume_change(&config, &mut bucket) {
+                tracing::warn!("cannot finish a change of the placement: {error:#}");
+            }
+        }
+    })?;
+    Ok(())
+}
+
+/// Does nothing unless the change's lease expires. `bucket` keeps the client for the next call.
+fn resume_change(config: &ClusterConfig, bucket: &mut Option<Bucket>) -> anyhow::Result<()> {
+    let bucket = match bucket {
+        Some(bucket) => bucket,
+        None => bucket.insert(Bucket::connect(&config.object_store)?),
+    };
+    let Some(lease) = ChangeLease::acquire_expired(bucket)? else {
+        return Ok(());
+    };
+    lease.hold_during(bucket, || {
+        let mut change = Change::open(config)?;
+        change.report_progress = |text| tracing::info!("{text}");
+        if change.record.value.placement.get_generation() >= lease.min_generation {
+            tracing::info!("resuming an interrupted change of the placement");
+            change.run_remaining_steps(lease.timeouts)?;
+        }
+        Ok(())
+    })
 }
 
 /// Moves the shards to the nodes of `config` in one step, while no storage or scan node runs.
@@ -145,6 +197,7 @@ struct Change<'a> {
     config: &'a ClusterConfig,
     bucket: Bucket,
     record: Versioned<ClusterRecord>,
+    report_progress: fn(&str),
 }
 
 impl Change<'_> {
@@ -157,6 +210,7 @@ impl Change<'_> {
             config,
             bucket,
             record,
+            report_progress: |text| eprintln!("{text}"),
         })
     }
 
@@ -179,59 +233,92 @@ impl Change<'_> {
         placement.get_change_phase().is_none()
     }
 
+    fn run_remaining_steps(&mut self, timeouts: ChangeTimeouts) -> anyhow::Result<()> {
+        self.switch_after_loads(timeouts.load_timeout)?;
+        self.drain_followers(timeouts.drain_timeout)
+    }
+
+    /// Also succeeds if another process has taken the same step.
     fn apply_step(&mut self, step: impl FnOnce(&mut Placement)) -> anyhow::Result<()> {
         let Versioned { value, version } = &mut self.record;
         step(&mut value.placement);
-        let result = self.bucket.swap_record(RECORD_NAME, version, value);
-        *version = result.context("cannot store the placement; repeat the command")?;
+        *version = match self.bucket.swap_record(RECORD_NAME, version, value) {
+            Err(BucketError::Conflict { .. }) => return self.refresh_record(),
+            result => result.context("cannot store the placement; repeat the command")?,
+        };
         self.config.set_placement(value.placement.clone());
         Ok(())
     }
 
-    fn wait_for_loads(&self, timeout: Duration) -> anyhow::Result<()> {
-        let placement = &self.record.value.placement;
-        let list_loading_shards = |name: &str, role| placement.list_loading_shards(name, role);
+    /// Adopts the steps of this change that another process has taken, and fails for any other.
+    fn refresh_record(&mut self) -> anyhow::Result<()> {
+        let update =
+            (self.bucket).poll_record::<ClusterRecord>(RECORD_NAME, &self.record.version)?;
+        let RecordUpdate::Changed(record) = update else {
+            return Ok(());
+        };
+        let (mut expected, actual) = (self.record.value.placement.clone(), &record.value.placement);
+        for step in [Placement::switch_followers, Placement::finish_change] {
+            if expected.get_generation() < actual.get_generation() {
+                step(&mut expected);
+            }
+        }
+        ensure!(
+            expected == *actual,
+            "another command changed the placement and cancelled this change"
+        );
+        self.config.set_placement(expected);
+        self.record = record;
+        Ok(())
+    }
+
+    fn switch_after_loads(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let placement = self.record.value.placement.clone();
         for node in placement.list_all_nodes() {
-            match list_loading_shards(&node.name, node.role).len() {
+            match placement.list_loading_shards(&node.name, node.role).len() {
                 0 => {}
-                count => eprintln!("{} loads {count} more shards", node.name),
+                count => {
+                    (self.report_progress)(&format!("{} loads {count} more shards", node.name))
+                }
             }
         }
         let start_time = Instant::now();
-        let initial_reports = fetch_cluster_report(self.config);
-        let mut reports = initial_reports.clone();
+        let mut required_lsn = None;
+        let mut reports = fetch_cluster_report(self.config);
         loop {
             let committed_lsn = reports.iter().find_map(|report| report.committed_lsn);
             std::thread::sleep(CHECK_INTERVAL);
-            let update =
-                (self.bucket).poll_record::<ClusterRecord>(RECORD_NAME, &self.record.version)?;
-            ensure!(
-                matches!(update, RecordUpdate::Unchanged),
-                "another command changed the placement and cancelled this change"
-            );
+            self.refresh_record()?;
+            if self.get_phase() != Some(ChangePhase::Loading) {
+                return Ok(());
+            }
             reports = fetch_cluster_report(self.config);
-            let check_node = |report: &NodeReport| {
-                let shards = list_loading_shards(&report.name, report.role);
-                let check = |&shard| {
-                    check_shard(report, shard, committed_lsn.unwrap_or_default()).map(drop)
-                };
-                let result = shards.iter().try_for_each(check);
-                result.with_context(|| format!("{} is not ready", report.name))
-            };
-            let result = reports.iter().try_for_each(check_node);
-            match result.and_then(|()| {
-                check_next_followers(
-                    self.config,
-                    placement,
-                    &initial_reports,
-                    &reports,
-                    committed_lsn.unwrap_or_default(),
-                )
-            }) {
+            let [committed_lsn, min_lsn] =
+                [committed_lsn, required_lsn].map(Option::unwrap_or_default);
+            match check_next_followers(self.config, &placement, &reports, committed_lsn, min_lsn) {
+                Ok(()) if required_lsn.is_some() => break,
+                // Only new WAL shows whether a follower without lag still reaches the log.
+                Ok(()) => {
+                    required_lsn = Some(self.write_marker().unwrap_or_else(|error| {
+                        (self.report_progress)(&format!(
+                            "Followers are checked without new WAL: {error:#}"
+                        ));
+                        find_max_applied_lsn(&reports)
+                    }))
+                }
                 Err(_) if start_time.elapsed() < timeout => {}
-                result => return result.context("no shard has moved; repeat the command to go on"),
+                result => result.context("no shard has moved; repeat the command to go on")?,
             }
         }
+        self.apply_step(Placement::switch_followers)
+    }
+
+    /// Returns the end of a new WAL record.
+    fn write_marker(&self) -> anyhow::Result<Lsn> {
+        let run_query = || query_writer(self.config, WRITE_MARKER);
+        let result = (1..MARKER_ATTEMPT_COUNT)
+            .fold(run_query(), |result, _| result.or_else(|_| run_query()));
+        Ok(result?.get::<_, &str>(0).parse()?)
     }
 
     /// Releases the previous followers once the scans that can use them have ended.
@@ -239,7 +326,7 @@ impl Change<'_> {
         if self.get_phase() != Some(ChangePhase::Draining) {
             return Ok(());
         }
-        eprintln!("The new followers serve; waiting for earlier scans to end");
+        (self.report_progress)("The new followers serve; waiting for earlier scans to end");
         std::thread::sleep(PROPAGATION_TIME);
         let start_time = Instant::now();
         let mut answer_times = HashMap::new();
@@ -262,7 +349,7 @@ impl Change<'_> {
                 break;
             }
             if elapsed_time >= timeout {
-                eprintln!("Scans still run after --drain-timeout, and can fail");
+                (self.report_progress)("Scans still run after --drain-timeout, and can fail");
                 break;
             }
             std::thread::sleep(CHECK_INTERVAL);
@@ -279,71 +366,4 @@ impl Change<'_> {
             address.and_then(|address| TcpStream::connect_timeout(&address, CHECK_INTERVAL).err());
         error.is_some_and(|error| error.kind() == ErrorKind::ConnectionRefused)
     }
-}
-
-/// Fails if the switch would leave a shard that loses a follower without one that is ready.
-/// It must have reached its peers' LSNs in `initial_reports`, since a small lag can be permanent.
-fn check_next_followers(
-    config: &ClusterConfig,
-    placement: &Placement,
-    initial_reports: &[NodeReport],
-    reports: &[NodeReport],
-    committed_lsn: Lsn,
-) -> anyhow::Result<()> {
-    let mut next_placement = placement.clone();
-    next_placement.switch_followers();
-    for role in SHARDED_ROLES {
-        for shard in config.shard_map.list_shards() {
-            let followers = next_placement.list_shard_followers(role, shard);
-            let previous_followers = placement.list_shard_followers(role, shard);
-            let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();
-            let required_lsn = (initial_reports.iter().filter(|report| report.role == role))
-                .filter_map(|report| check_shard(report, shard, Lsn::INVALID).ok())
-                .max()
-                .unwrap_or_default();
-            let is_ready = |report: &NodeReport| {
-                names.contains(&&*report.name)
-                    && check_shard(report, shard, committed_lsn)
-                        .is_ok_and(|lsn| lsn >= required_lsn)
-            };
-            ensure!(
-                previous_followers
-                    .iter()
-                    .all(|node| followers.contains(node))
-                    || reports.iter().any(is_ready),
-                "shard {shard} would have no ready follower among {}",
-                names.join(", ")
-            );
-        }
-    }
-    Ok(())
-}
-
-/// Returns the applied LSN, or the reason if the node of `report` is not ready to serve `shard`.
-fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<Lsn> {
-    let applied_lsn = match &report.state {
-        NodeState::Shards(shards) => {
-            let status = shards.iter().find(|status| status.shard == shard);
-            status
-                .filter(|status| status.is_warm)
-                .map(|status| status.applied_lsn)
-        }
-        NodeState::Scan(node) => (node.shards.iter())
-            .find(|status| status.shard == shard && status.applied_lsn != Lsn::INVALID)
-            .filter(|status| {
-                status.problem.is_none()
-                    && (status.tables.iter()).all(|table| table.state != ScanTableState::Loading)
-            })
-            .map(|status| status.applied_lsn),
-        _ => bail!(
-            "{}",
-            report.problem.as_deref().unwrap_or("it has another role")
-        ),
-    };
-    let applied_lsn = applied_lsn.with_context(|| format!("it has not loaded shard {shard}"))?;
-    ensure!(
-        committed_lsn.bytes_since(applied_lsn) <= MAX_LAG_BYTES,
-        "shard {shard} has applied {applied_lsn}, and the log has reached {committed_lsn}"
-    );
-    Ok(applied_lsn)
 }

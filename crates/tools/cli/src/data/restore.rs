@@ -1,21 +1,19 @@
 //! The source and the target position of a restore.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_sql_client::query_node;
+use lakeshared_config::ClusterConfig;
+use lakeshared_sql_client::query_writer;
 use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
 use crate::cluster::{Origin, load_placement};
 use crate::progress::Progress;
-
-const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct TargetOptions {
@@ -101,10 +99,7 @@ pub fn restore_shards(
 /// Makes a running source publish every commit that it has acknowledged.
 fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
     const SELECT_LSN: &str = "SELECT lakeshared.snapshot_lsn()::text";
-    let mut writers = source.list_nodes(Role::Writer).into_iter();
-    let row = writers.find_map(|node| query_node(source, node, SELECT_LSN, WRITER_TIMEOUT).ok());
-    let lsn = row
-        .context("no writer answers")?
+    let lsn = query_writer(source, SELECT_LSN)?
         .get::<_, &str>(0)
         .parse()?;
     Ok(StorageClient::new(source).flush_shards(lsn, false)?)
@@ -112,6 +107,8 @@ fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]

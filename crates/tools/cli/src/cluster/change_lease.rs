@@ -1,0 +1,106 @@
+//! The lease of the process that drives a change of the placement. A storage node takes it over if
+//! its holder ends without releasing it. Safety does not depend on it, because each step of a change
+//! is conditional on the cluster's record.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+
+use lakeshared_bucket::{Bucket, BucketError, Record, RecordUpdate, Versioned};
+use serde::{Deserialize, Serialize};
+
+use super::ChangeTimeouts;
+use super::watch::POLL_INTERVAL;
+
+const RECORD_NAME: &str = "change-lease";
+/// A lease expires after this many consecutive polls find it unchanged.
+const EXPIRY_POLL_COUNT: u32 = 10;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ChangeLease {
+    holder_id: u64,
+    is_released: bool,
+    /// It covers no earlier placement, whose change the holder can have meant to cancel.
+    pub min_generation: u64,
+    pub timeouts: ChangeTimeouts,
+}
+
+impl Record for ChangeLease {
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl ChangeLease {
+    /// Takes the lease from any holder.
+    pub fn acquire(
+        bucket: &Bucket,
+        min_generation: u64,
+        timeouts: ChangeTimeouts,
+    ) -> Result<ChangeLease, BucketError> {
+        let lease = ChangeLease {
+            holder_id: rand::random(),
+            is_released: false,
+            min_generation,
+            timeouts,
+        };
+        lease.store_if(bucket, |_| true).map(|_| lease)
+    }
+
+    /// Waits for an expiry, and then takes the lease. Returns `None` if it is released or renewed.
+    pub fn acquire_expired(bucket: &Bucket) -> Result<Option<ChangeLease>, BucketError> {
+        let record = bucket.read_record::<ChangeLease>(RECORD_NAME)?;
+        let Some(Versioned { value, version }) = record.filter(|item| !item.value.is_released)
+        else {
+            return Ok(None);
+        };
+        for _ in 0..EXPIRY_POLL_COUNT {
+            std::thread::sleep(POLL_INTERVAL);
+            let update = bucket.poll_record::<ChangeLease>(RECORD_NAME, &version)?;
+            if !matches!(update, RecordUpdate::Unchanged) {
+                return Ok(None);
+            }
+        }
+        let lease = ChangeLease {
+            holder_id: rand::random(),
+            ..value
+        };
+        match bucket.swap_record(RECORD_NAME, &version, &lease) {
+            Err(BucketError::Conflict { .. }) => Ok(None),
+            result => result.map(|_| Some(lease)),
+        }
+    }
+
+    /// Renews the lease while `operation` runs, and then releases it.
+    pub fn hold_during<T>(mut self, bucket: &Bucket, operation: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_sender, receiver) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while !self.is_released {
+                    self.is_released =
+                        receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
+                    match self.store_if(bucket, |stored| stored.holder_id == self.holder_id) {
+                        Ok(true) => {}
+                        Ok(false) => break,
+                        Err(error) => tracing::warn!(%error, "cannot store {RECORD_NAME}"),
+                    }
+                }
+            });
+            operation()
+        })
+    }
+
+    /// Returns false, and stores nothing, if `can_replace` rejects the stored lease.
+    fn store_if(
+        &self,
+        bucket: &Bucket,
+        can_replace: impl Fn(&ChangeLease) -> bool,
+    ) -> Result<bool, BucketError> {
+        loop {
+            let result = match bucket.read_record(RECORD_NAME)? {
+                Some(record) if !can_replace(&record.value) => return Ok(false),
+                Some(record) => bucket.swap_record(RECORD_NAME, &record.version, self),
+                None => bucket.create_record(RECORD_NAME, self),
+            };
+            if !matches!(result, Err(BucketError::Conflict { .. })) {
+                return result.map(|_| true);
+            }
+        }
+    }
+}

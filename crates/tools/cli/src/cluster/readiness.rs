@@ -1,0 +1,88 @@
+//! Whether the followers of a placement's next assignment can serve.
+
+use anyhow::{Context, bail, ensure};
+use lakeshared_config::{ClusterConfig, Placement, SHARDED_ROLES};
+use lakeshared_monitor::{NodeReport, NodeState};
+use lakeshared_plan::ScanTableState;
+use lakeshared_types::{Lsn, ShardId};
+
+/// A follower is current if it is at most this far behind the log of the previous check.
+const MAX_LAG_BYTES: u64 = 1 << 20;
+
+/// Returns the highest LSN that a storage or scan node has applied in all its shards.
+pub fn find_max_applied_lsn(reports: &[NodeReport]) -> Lsn {
+    let followers = (reports.iter()).filter(|report| SHARDED_ROLES.contains(&report.role));
+    followers
+        .filter_map(|report| report.applied_lsn)
+        .max()
+        .unwrap_or_default()
+}
+
+/// Fails unless each new follower is ready, and each shard that loses a follower keeps a ready one
+/// that has applied `required_lsn`. A small lag alone can be permanent.
+pub fn check_next_followers(
+    config: &ClusterConfig,
+    placement: &Placement,
+    reports: &[NodeReport],
+    committed_lsn: Lsn,
+    required_lsn: Lsn,
+) -> anyhow::Result<()> {
+    for report in reports {
+        for shard in placement.list_loading_shards(&report.name, report.role) {
+            check_shard(report, shard, committed_lsn)
+                .with_context(|| format!("{} is not ready", report.name))?;
+        }
+    }
+    let mut next_placement = placement.clone();
+    next_placement.switch_followers();
+    for role in SHARDED_ROLES {
+        for shard in config.shard_map.list_shards() {
+            let followers = next_placement.list_shard_followers(role, shard);
+            let previous_followers = placement.list_shard_followers(role, shard);
+            let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();
+            let is_ready = |report: &NodeReport| {
+                names.contains(&&*report.name)
+                    && check_shard(report, shard, committed_lsn)
+                        .is_ok_and(|lsn| lsn >= required_lsn)
+            };
+            ensure!(
+                previous_followers
+                    .iter()
+                    .all(|node| followers.contains(node))
+                    || reports.iter().any(is_ready),
+                "shard {shard} would have no ready follower among {}",
+                names.join(", ")
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns the applied LSN, or the reason if the node of `report` is not ready to serve `shard`.
+fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<Lsn> {
+    let applied_lsn = match &report.state {
+        NodeState::Shards(shards) => {
+            let status = shards.iter().find(|status| status.shard == shard);
+            status
+                .filter(|status| status.is_warm)
+                .map(|status| status.applied_lsn)
+        }
+        NodeState::Scan(node) => (node.shards.iter())
+            .find(|status| status.shard == shard && status.applied_lsn != Lsn::INVALID)
+            .filter(|status| {
+                status.problem.is_none()
+                    && (status.tables.iter()).all(|table| table.state != ScanTableState::Loading)
+            })
+            .map(|status| status.applied_lsn),
+        _ => bail!(
+            "{}",
+            report.problem.as_deref().unwrap_or("it has another role")
+        ),
+    };
+    let applied_lsn = applied_lsn.with_context(|| format!("it has not loaded shard {shard}"))?;
+    ensure!(
+        committed_lsn.bytes_since(applied_lsn) <= MAX_LAG_BYTES,
+        "shard {shard} has applied {applied_lsn}, and the log has reached {committed_lsn}"
+    );
+    Ok(applied_lsn)
+}
