@@ -17,17 +17,20 @@ newest one.
 ## Fix
 
 Such a descriptor has its own record type. Storage takes only its layouts, and treats added columns as dropped
-until the commit logs the descriptor again. Logging the old descriptor at the abort was rejected: a crash logs
+until the commit. Logging the old descriptor at the abort was rejected: a crash logs
 nothing, and an image can be written before the abort.
 
-Still open: `PREPARE TRANSACTION` logs the final descriptor, so `ROLLBACK PREPARED` leaves it until the
-table's next write.
+The first fix logged the final descriptor as committed, just before the commit record. That was wrong after
+`ROLLBACK PREPARED`, and after a `COMMIT` that failed late. The system state now holds that descriptor under its
+XID, and applies it at the commit record. Restoring the old descriptor at `ROLLBACK PREPARED` was rejected, because
+images are also written while the transaction is prepared.
 
 ## Cost
 
-One more WAL record for a transaction that alters a table and writes to it.
+One more WAL record for a transaction that alters a table and writes to it, and one at the next write.
+A new record type, and the optional state chunk `pending_descriptors`.
 
 ## Test
 
-`test_images_have_only_committed_columns` in `tests/test_parquet_images.py`.
-`test_rollback_of_a_prepared_rename_restores_the_name` is the expected failure.
+`test_images_have_only_committed_columns`, `test_prepared_alter_table_takes_effect_only_at_its_commit` and
+`test_alter_table_whose_commit_fails_leaves_the_columns` in `tests/test_parquet_images.py`.

@@ -6,6 +6,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 import pytest
+from psycopg import errors
 
 from harness.ledger import read_text_rows
 
@@ -108,12 +109,13 @@ def test_flush_images_added_columns_and_marks_defaults_without_a_parquet_form(cl
     assert read_both_paths(cluster, "rates") == [expected_rows] * 2
 
 
-def test_images_have_only_committed_columns(cluster):
-    def read_columns():
-        image = read_newest_image(cluster, "loans")
-        names = [name for name in image.column_names if not name.startswith("_ls_")]
-        return names, list_visible_rows(image, names)
+def read_user_columns(cluster, table):
+    image = read_newest_image(cluster, table)
+    names = [name for name in image.column_names if not name.startswith("_ls_")]
+    return names, list_visible_rows(image, names)
 
+
+def test_images_have_only_committed_columns(cluster):
     cluster.query("CREATE TABLE loans AS SELECT 1 AS id, 7 AS balance, 700 AS cents")
     migration = """BEGIN;
         ALTER TABLE loans DROP balance, ADD fee numeric(5, 2) DEFAULT 3, ADD note text;
@@ -123,10 +125,10 @@ def test_images_have_only_committed_columns(cluster):
     with cluster.connect() as connection:
         connection.execute(f"{migration}; ROLLBACK")
         cluster.query("SELECT pg_logical_emit_message(true, '', '')")
-        assert read_columns() == original_columns
+        assert read_user_columns(cluster, "loans") == original_columns
         connection.execute(migration)
         cluster.query("SELECT pg_logical_emit_message(true, '', '')")
-        assert read_columns() == original_columns
+        assert read_user_columns(cluster, "loans") == original_columns
         # The scan nodes then load the image that has the pending row.
         cluster.kill_nodes("scan1", "scan2", empty_disks=True)
         cluster.start()
@@ -134,12 +136,37 @@ def test_images_have_only_committed_columns(cluster):
     page_rows, columnar_rows = read_both_paths(cluster, "loans")
     assert columnar_rows == page_rows
     expected_rows = [(1, 700, 3, None), (2, 800, 4, "new")]
-    assert read_columns() == (["id", "balance", "fee", "note"], expected_rows)
+    assert read_user_columns(cluster, "loans") == (["id", "balance", "fee", "note"], expected_rows)
 
 
-@pytest.mark.xfail(reason="PREPARE TRANSACTION logs the descriptor as committed", strict=False)
-def test_rollback_of_a_prepared_rename_restores_the_name(cluster):
-    cluster.query("CREATE TABLE renamed AS SELECT 1 AS id")
-    cluster.query("BEGIN; ALTER TABLE renamed RENAME id TO other; PREPARE TRANSACTION 'rename'")
-    cluster.query("ROLLBACK PREPARED 'rename'")
-    assert read_newest_image(cluster, "renamed").column_names[0] == "id"
+def test_prepared_alter_table_takes_effect_only_at_its_commit(cluster):
+    endings = ["commit", "rollback"]
+    for ending in endings:
+        cluster.query(f"CREATE TABLE before_{ending} AS SELECT 1 AS id, 7 AS cents")
+        cluster.query(
+            f"""BEGIN; ALTER TABLE before_{ending} RENAME cents TO balance;
+                ALTER TABLE before_{ending} ADD fee numeric(5, 2) DEFAULT 3;
+                INSERT INTO before_{ending} VALUES (2, 8, 4); PREPARE TRANSACTION '{ending}'"""
+        )
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    for ending in endings:
+        cluster.query(f"{ending} PREPARED '{ending}'")
+        page_rows, columnar_rows = read_both_paths(cluster, f"before_{ending}")
+        assert columnar_rows == page_rows
+    assert read_user_columns(cluster, "before_rollback") == (["id", "cents"], [(1, 7)])
+    expected_columns = (["id", "balance", "fee"], [(1, 7, 3), (2, 8, 4)])
+    assert read_user_columns(cluster, "before_commit") == expected_columns
+
+
+def test_alter_table_whose_commit_fails_leaves_the_columns(cluster):
+    cluster.query("CREATE TABLE renamed AS SELECT 1 AS id, 7 AS cents")
+    # The truncation of `parent` fails during the commit.
+    with pytest.raises(errors.FeatureNotSupported, match="ON COMMIT"):
+        cluster.query(
+            """ALTER TABLE renamed RENAME cents TO balance;
+               CREATE TEMPORARY TABLE parent (id int PRIMARY KEY) ON COMMIT DELETE ROWS;
+               CREATE TEMPORARY TABLE child (id int REFERENCES parent)"""
+        )
+    cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+    assert read_user_columns(cluster, "renamed") == (["id", "cents"], [(1, 7)])

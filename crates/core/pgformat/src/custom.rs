@@ -30,6 +30,8 @@ pub const INFO_SLOT: u8 = 0x40;
 pub const INFO_INITIAL_DESCRIPTOR: u8 = 0x50;
 /// Like [`INFO_DESCRIPTOR`], from a transaction that has altered the table and can still abort.
 pub const INFO_UNCOMMITTED_DESCRIPTOR: u8 = 0x60;
+/// Like [`INFO_UNCOMMITTED_DESCRIPTOR`], and takes effect when the record's transaction commits.
+pub const INFO_PENDING_DESCRIPTOR: u8 = 0x70;
 
 /// The ID of the record-header item that holds [`CommandIds`].
 pub const COMMAND_IDS_BLOCK_ID: u8 = 251;

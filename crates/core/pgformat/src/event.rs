@@ -138,7 +138,8 @@ impl Record<'_> {
                 ResourceManager::Lakeshared,
                 custom::INFO_DESCRIPTOR
                 | custom::INFO_INITIAL_DESCRIPTOR
-                | custom::INFO_UNCOMMITTED_DESCRIPTOR,
+                | custom::INFO_UNCOMMITTED_DESCRIPTOR
+                | custom::INFO_PENDING_DESCRIPTOR,
             ) => Event::Descriptor(custom::decode_descriptor(self.main_data)?),
             (ResourceManager::Lakeshared, custom::INFO_EXTEND) => {
                 let (fork, block_count) = custom::decode_extend(self.main_data)?;

@@ -1,8 +1,8 @@
 //! Redo of WAL records on the system state.
 
-use lakeshared_pgformat::custom::{
-    FileChange, INFO_FILE, INFO_SLOT, INFO_UNCOMMITTED_DESCRIPTOR, SlotChange,
-};
+use std::sync::Arc;
+
+use lakeshared_pgformat::custom::{FileChange, INFO_FILE, INFO_SLOT, SlotChange};
 use lakeshared_pgformat::wal::record_types::{heap2, xlog};
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_pgformat::{ByteReader, Event, TransactionEnd};
@@ -85,6 +85,7 @@ impl SystemState {
                 self.header.counters = Counters::parse_checkpoint(record.main_data)?;
                 self.header.term_first_xid = self.header.counters.next_xid;
                 self.remove_transient_slots(lsn);
+                self.remove_unprepared_descriptors(lsn);
                 effects.push(Effect::UnpreparedAborted);
             }
             Event::CreateFork(fork) => {
@@ -114,14 +115,7 @@ impl SystemState {
                 self.untrack_database(database, lsn);
                 self.drop_database_relations(database, lsn, effects);
             }
-            Event::Descriptor(mut descriptor) => {
-                if record.info == INFO_UNCOMMITTED_DESCRIPTOR
-                    && let Some(committed) = self.get_descriptor(descriptor.relation)
-                {
-                    descriptor = committed.extend_layouts(&descriptor);
-                }
-                self.set_descriptor(descriptor, lsn, effects);
-            }
+            Event::Descriptor(descriptor) => self.apply_descriptor(descriptor, record, effects),
         }
         Ok(())
     }
@@ -140,6 +134,11 @@ impl SystemState {
         for xid in end.list_xids() {
             self.set_clog_status(xid, status, lsn);
             self.untrack_transaction(xid, lsn);
+        }
+        for descriptor in self.take_pending_descriptors(end.xid, lsn) {
+            if status == CLOG_COMMITTED {
+                self.set_descriptor(Arc::unwrap_or_clone(descriptor), lsn, effects);
+            }
         }
         if end.was_prepared {
             self.remove_prepared(end.xid, lsn);

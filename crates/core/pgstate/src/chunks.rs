@@ -24,6 +24,7 @@ const ORIGINS_NAME: &str = "origins";
 const SLOTS_NAME: &str = "slots";
 const MAPPINGS_NAME: &str = "rewrite_mappings";
 const CREATIONS_NAME: &str = "pending_creations";
+const DESCRIPTORS_NAME: &str = "pending_descriptors";
 const RELATIONS_PREFIX: &str = "relations";
 const FILES_PREFIX: &str = "files/";
 
@@ -46,6 +47,7 @@ enum Source<'a> {
     Slots(&'a SystemState),
     RewriteMappings(&'a SystemState),
     PendingCreations(&'a SystemState),
+    PendingDescriptors(&'a SystemState),
     Relations(&'a RelationBucket),
     Segment(&'a [u8]),
     File(&'a [u8]),
@@ -67,6 +69,7 @@ impl Chunk<'_> {
             Source::Slots(state) => seal(&(self.version, &*state.slots)),
             Source::RewriteMappings(state) => seal(&(self.version, &*state.rewrite_mappings)),
             Source::PendingCreations(state) => seal(&(self.version, &*state.pending_creations)),
+            Source::PendingDescriptors(state) => seal(&(self.version, &*state.pending_descriptors)),
             Source::Relations(bucket) => {
                 seal(&(self.version, bucket.iter().collect::<BTreeMap<_, _>>()))
             }
@@ -113,6 +116,11 @@ impl SystemState {
                 CREATIONS_NAME,
                 self.pending_creations.version,
                 Source::PendingCreations(self),
+            ),
+            (
+                DESCRIPTORS_NAME,
+                self.pending_descriptors.version,
+                Source::PendingDescriptors(self),
             ),
         ] {
             if version != Lsn::default() {
@@ -185,6 +193,10 @@ impl SystemState {
             relations: Default::default(),
             files: Default::default(),
             pending_creations: unseal_optional(CREATIONS_NAME, take_chunk(CREATIONS_NAME).ok())?,
+            pending_descriptors: unseal_optional(
+                DESCRIPTORS_NAME,
+                take_chunk(DESCRIPTORS_NAME).ok(),
+            )?,
             slots: unseal_optional(SLOTS_NAME, take_chunk(SLOTS_NAME).ok())?,
             rewrite_mappings: unseal_optional(MAPPINGS_NAME, take_chunk(MAPPINGS_NAME).ok())?,
         };

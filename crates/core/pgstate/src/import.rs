@@ -110,6 +110,7 @@ pub(crate) fn create_empty_state(control_file: ControlFile) -> Result<SystemStat
         relations: Default::default(),
         files: Default::default(),
         pending_creations: Versioned::default(),
+        pending_descriptors: Versioned::default(),
         slots: Versioned::default(),
         rewrite_mappings: Versioned::default(),
     })

@@ -17,6 +17,7 @@ mod import;
 mod layout;
 mod multixact;
 mod origins;
+mod pending_descriptors;
 mod relations;
 mod slots;
 mod slru;

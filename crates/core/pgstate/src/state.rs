@@ -11,6 +11,7 @@ use serde_bytes::ByteBuf;
 use crate::control::ControlFile;
 use crate::creations::PendingCreations;
 use crate::origins::OriginProgress;
+use crate::pending_descriptors::PendingDescriptors;
 use crate::relations::{BUCKET_COUNT, RelationBucket};
 use crate::slots::{RewriteMappings, Slots};
 use crate::slru::Slru;
@@ -34,6 +35,7 @@ pub struct SystemState {
     pub(crate) slots: Versioned<Slots>,
     pub(crate) rewrite_mappings: Versioned<RewriteMappings>,
     pub(crate) pending_creations: Versioned<PendingCreations>,
+    pub(crate) pending_descriptors: Versioned<PendingDescriptors>,
 }
 
 /// The part of the state that changes with every record.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use lakeshared_extension_pages::log_altered_descriptors;
 use pgrx::pg_sys::CommandTag::{CMDTAG_CALL, CMDTAG_DO};
 use pgrx::pg_sys::TimestampTz;
 use pgrx::prelude::*;
@@ -24,6 +25,8 @@ pub(crate) fn is_committing() -> bool {
 
 #[pg_guard]
 pub(crate) extern "C-unwind" fn check_commit() {
+    // This can read catalog pages, so it must fail before a foreign server commits.
+    log_altered_descriptors();
     if !is_committing() && has_xid() {
         busy_backend::count_commit();
         restore_cancellation();

@@ -11,8 +11,8 @@ use std::sync::OnceLock;
 
 use foldhash::{HashMap, HashSet};
 use lakeshared_pgformat::custom::{
-    INFO_DESCRIPTOR, INFO_INITIAL_DESCRIPTOR, INFO_UNCOMMITTED_DESCRIPTOR, encode_descriptor,
-    limit_missing_values,
+    INFO_DESCRIPTOR, INFO_INITIAL_DESCRIPTOR, INFO_PENDING_DESCRIPTOR, INFO_UNCOMMITTED_DESCRIPTOR,
+    encode_descriptor, limit_missing_values,
 };
 use lakeshared_storage_client::{Request, Response};
 use lakeshared_types::{RelationId, ShardId, TableDescriptor};
@@ -20,7 +20,7 @@ use pgrx::pg_guard;
 use pgrx::pg_sys::{self, Oid, RelFileLocator, XactEvent};
 
 use crate::descriptor::{build_descriptor, is_user_object, is_user_table};
-use crate::ffi::{is_before_commit, to_relation_id};
+use crate::ffi::to_relation_id;
 use crate::relation_cache::Property;
 use crate::shared_state::get_shared_state;
 use crate::{storage, wal};
@@ -54,11 +54,20 @@ pub unsafe extern "C-unwind" fn prepare_heap_write(
         // A shard logs a transaction's outcome only if one of its records had the transaction's
         // XID. `SET TABLESPACE` in a new subtransaction would copy uncommitted rows without one.
         pg_sys::GetCurrentTransactionId();
-        log_descriptor_if_changed(relation, to_relation_id(*locator));
+        log_descriptor_if_changed(
+            relation,
+            to_relation_id(*locator),
+            INFO_UNCOMMITTED_DESCRIPTOR,
+        );
     }
 }
 
-unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: RelationId) {
+/// `altered_info` is the record type for a table that this transaction has altered.
+unsafe fn log_descriptor_if_changed(
+    relation: pg_sys::Relation,
+    relation_id: RelationId,
+    altered_info: u8,
+) {
     // SAFETY: the caller passes an open relation.
     let (oid, is_user_table) = unsafe { ((*relation).rd_id, is_user_table(&*relation)) };
     if !is_user_table {
@@ -71,14 +80,18 @@ unsafe fn log_descriptor_if_changed(relation: pg_sys::Relation, relation_id: Rel
     // SAFETY: the caller passes an open, locked relation.
     let fingerprint = unsafe {
         let descriptor = limit_missing_values(build_descriptor(relation, relation_id));
-        ensure_logged(&descriptor, is_being_altered(relation), || {
+        let info = match is_being_altered(relation) {
+            true => altered_info,
+            false => INFO_DESCRIPTOR,
+        };
+        ensure_logged(&descriptor, info, || {
             is_new_and_empty(relation, relation_id)
         })
     };
     FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.insert(oid, fingerprint));
 }
 
-/// Returns whether this transaction can have changed the columns, and has not begun to commit.
+/// Returns whether this transaction can have changed the columns.
 unsafe fn is_being_altered(relation: pg_sys::Relation) -> bool {
     // SAFETY: the caller passes an open relation.
     unsafe {
@@ -105,23 +118,24 @@ fn is_logged(relation: RelationId, fingerprint: u64) -> bool {
     cache.get_value(relation, Property::DescriptorFingerprint) == Some(fingerprint)
 }
 
-/// Returns the fingerprint, which covers the relation ID and `is_uncommitted`, and is never 0.
-fn ensure_logged(
-    descriptor: &TableDescriptor,
-    is_uncommitted: bool,
-    is_initial: impl FnOnce() -> bool,
-) -> u64 {
+/// Returns the fingerprint, which covers the relation ID and whether the record type `info` is for a
+/// committed descriptor. It is never 0.
+fn ensure_logged(descriptor: &TableDescriptor, info: u8, is_initial: impl FnOnce() -> bool) -> u64 {
     let data = encode_descriptor(descriptor);
     let hash = blake3::hash(&data);
     let hash_prefix = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
-    let fingerprint = u64::from_le_bytes(*hash_prefix) << 2 | u64::from(is_uncommitted) << 1 | 1;
+    let committed_fingerprint = u64::from_le_bytes(*hash_prefix) << 2 | 1;
+    let fingerprint = committed_fingerprint | u64::from(info != INFO_DESCRIPTOR) << 1;
     let relation = descriptor.relation;
-    if !is_logged(relation, fingerprint) {
+    if is_logged(relation, committed_fingerprint) {
+        return committed_fingerprint;
+    }
+    if info == INFO_PENDING_DESCRIPTOR || !is_logged(relation, fingerprint) {
         // The record comes first, so that it precedes the tuples of any backend that sees the entry.
-        let info = match is_uncommitted {
-            _ if is_initial() => INFO_INITIAL_DESCRIPTOR,
-            true => INFO_UNCOMMITTED_DESCRIPTOR,
-            false => INFO_DESCRIPTOR,
+        let info = if is_initial() {
+            INFO_INITIAL_DESCRIPTOR
+        } else {
+            info
         };
         wal::log_main_data(info, &data);
         let cache = &get_shared_state().relations;
@@ -149,7 +163,7 @@ pub fn copy_descriptor(oid: Oid, source: RelationId, destination: RelationId) {
     let descriptor = storage::call_shard(ShardId(0), lsn, subject, build_request, extract);
     if let Some(mut descriptor) = descriptor {
         descriptor.relation = destination;
-        ensure_logged(&descriptor, false, || false);
+        ensure_logged(&descriptor, INFO_DESCRIPTOR, || false);
     }
 }
 
@@ -183,15 +197,17 @@ unsafe extern "C-unwind" fn record_object_access(
 }
 
 #[pg_guard]
-extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _context: *mut c_void) {
-    let relations = ALTERED_RELATIONS.take();
-    if is_before_commit(event) && !relations.is_empty() {
-        log_altered_descriptors(relations);
-    }
+extern "C-unwind" fn handle_transaction_event(_event: XactEvent::Type, _context: *mut c_void) {
+    ALTERED_RELATIONS.take();
 }
 
 /// Keeps the logged descriptors current for tables that are not written after their DDL.
-fn log_altered_descriptors(relations: HashSet<Oid>) {
+pub fn log_altered_descriptors() {
+    let relations =
+        ALTERED_RELATIONS.with_borrow(|relations| Vec::from_iter(relations.iter().copied()));
+    if relations.is_empty() {
+        return;
+    }
     // SAFETY: the transaction is still in progress, and each relation is locked while it is open.
     unsafe {
         pg_sys::CommandCounterIncrement();
@@ -203,7 +219,8 @@ fn log_altered_descriptors(relations: HashSet<Oid>) {
             let relation = pg_sys::try_relation_open(oid, pg_sys::NoLock as c_int);
             if !relation.is_null() {
                 FINGERPRINTS.with_borrow_mut(|fingerprints| fingerprints.remove(&oid));
-                log_descriptor_if_changed(relation, to_relation_id((*relation).rd_locator));
+                let relation_id = to_relation_id((*relation).rd_locator);
+                log_descriptor_if_changed(relation, relation_id, INFO_PENDING_DESCRIPTOR);
                 pg_sys::relation_close(relation, pg_sys::NoLock as c_int);
             }
         }

@@ -3,9 +3,10 @@
 use std::ffi::{CString, c_char};
 
 use lakeshared_pgformat::custom::{
-    FileChange, INFO_DESCRIPTOR, INFO_EXTEND, INFO_FILE, INFO_INITIAL_DESCRIPTOR, INFO_SLOT,
-    INFO_UNCOMMITTED_DESCRIPTOR, INFO_VERBATIM_PAGE, RESOURCE_MANAGER_ID, RESOURCE_MANAGER_NAME,
-    SlotChange, decode_descriptor, decode_extend, encode_extend,
+    FileChange, INFO_DESCRIPTOR, INFO_EXTEND, INFO_FILE, INFO_INITIAL_DESCRIPTOR,
+    INFO_PENDING_DESCRIPTOR, INFO_SLOT, INFO_UNCOMMITTED_DESCRIPTOR, INFO_VERBATIM_PAGE,
+    RESOURCE_MANAGER_ID, RESOURCE_MANAGER_NAME, SlotChange, decode_descriptor, decode_extend,
+    encode_extend,
 };
 use lakeshared_pgformat::page::PageHeader;
 use lakeshared_types::{BlockNumber, ForkId, Lsn, Page, PageId};
@@ -105,9 +106,10 @@ extern "C-unwind" fn skip_record(_record: *mut pg_sys::XLogReaderState) {}
 
 extern "C-unwind" fn identify_record(info: u8) -> *const c_char {
     match info & pg_sys::XLR_RMGR_INFO_MASK as u8 {
-        INFO_DESCRIPTOR | INFO_INITIAL_DESCRIPTOR | INFO_UNCOMMITTED_DESCRIPTOR => {
-            c"DESCRIPTOR".as_ptr()
-        }
+        INFO_DESCRIPTOR
+        | INFO_INITIAL_DESCRIPTOR
+        | INFO_UNCOMMITTED_DESCRIPTOR
+        | INFO_PENDING_DESCRIPTOR => c"DESCRIPTOR".as_ptr(),
         INFO_VERBATIM_PAGE => c"VERBATIM_PAGE".as_ptr(),
         INFO_EXTEND => c"EXTEND".as_ptr(),
         INFO_FILE => c"FILE".as_ptr(),
@@ -131,14 +133,15 @@ unsafe extern "C-unwind" fn describe_record(
         std::slice::from_raw_parts(record.main_data.cast(), record.main_data_len as usize)
     };
     let description = match record.header.xl_info & pg_sys::XLR_RMGR_INFO_MASK as u8 {
-        INFO_DESCRIPTOR | INFO_INITIAL_DESCRIPTOR | INFO_UNCOMMITTED_DESCRIPTOR => {
-            decode_descriptor(data).map(|table| {
-                let columns = table.columns.iter().map(|column| column.name.as_str());
-                let columns = columns.collect::<Vec<_>>().join(", ");
-                let name = format!("{}.{}", table.schema_name, table.table_name);
-                format!("{} is {name} ({columns})", table.relation)
-            })
-        }
+        INFO_DESCRIPTOR
+        | INFO_INITIAL_DESCRIPTOR
+        | INFO_UNCOMMITTED_DESCRIPTOR
+        | INFO_PENDING_DESCRIPTOR => decode_descriptor(data).map(|table| {
+            let columns = table.columns.iter().map(|column| column.name.as_str());
+            let columns = columns.collect::<Vec<_>>().join(", ");
+            let name = format!("{}.{}", table.schema_name, table.table_name);
+            format!("{} is {name} ({columns})", table.relation)
+        }),
         INFO_FILE => FileChange::decode(data).map(|change| change.get_path().to_owned()),
         INFO_SLOT => SlotChange::decode(data).map(|change| change.name),
         _ => decode_extend(data).map(|(fork, block_count)| format!("{fork} to {block_count}")),

@@ -77,7 +77,7 @@ impl ResourceManager {
             Storage => 0x0006,
             Clog | Tablespace | CommitTimestamp | ReplicationOrigin => 0x0003,
             Database | Standby => 0x0007,
-            Lakeshared => 0x007F,
+            Lakeshared => 0x00FF,
             MultiXact => 0x000F,
             RelationMap | Sequence | Generic | LogicalMessage => 0x0001,
             Heap2 => 0x20FF,

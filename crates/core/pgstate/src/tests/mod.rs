@@ -1,6 +1,7 @@
 //! Tests on synthetic WAL. `tests/test_writer_restart.py` checks the same state with PostgreSQL.
 
 mod creations;
+mod pending_descriptors;
 mod writer_files;
 
 use lakeshared_pgformat::custom;
