@@ -1,13 +1,28 @@
-# A notification can fail a saved `COMMIT` (open)
+# A notification failed a saved `COMMIT`
 
 **Found by.** An independent tester (a model) of the writer's fixes.
 
-**Symptom.** A listener whose encoding lacks a character of a payload gets 22P05 for its `COMMIT`, and loses its
-connection.
+**Symptom.** A listener whose encoding lacks a character of a payload got 22P05 for a `COMMIT` that had succeeded.
 
-**Suspected cause.** PostgreSQL delivers notifications between the commit and ReadyForQuery.
+**Cause.** PostgreSQL delivers notifications between the commit and ReadyForQuery. [An earlier fix](bug-cancelled-commit.md)
+covered only interrupts in that interval.
 
-**Fix.** None was attempted. Any error could become 08007 while `CommitReportPending` is set.
+**Fix.** `EmitErrorReport` sends every error in that interval as 08007, with its message unchanged. The server's log keeps
+the original code. From reading the code, that also covers:
 
-**Test.** `test_notification_that_cannot_be_converted_does_not_fail_a_commit` in `tests/test_commit_outcome.py`, an
-expected failure.
+- the cleanup after the commit record, and the start of the next transaction in `COMMIT AND CHAIN`;
+- `COMMIT PREPARED`, whose interval now starts before its record;
+- the postmaster's death before the reply is sent;
+- a PANIC, which is always 08007, because the streamer can already have sent the commit record.
+
+In a pipeline, the interval ends at the next statement's first message, so that statement keeps its own errors.
+
+**Rejected.** Converting only in the notification code, which would have left the other sources.
+
+**Not covered.** A procedure that fails after one of its commits keeps its error. So does a transaction that wrote only to
+foreign tables.
+
+**Cost.** A PANIC outside a commit also reports an unknown outcome.
+
+**Test.** `test_notification_that_cannot_be_converted_reports_no_rollback` and
+`test_pipelined_statement_after_a_commit_keeps_its_sqlstate` in `tests/test_commit_outcome.py`.

@@ -14,7 +14,7 @@ it there is no backpressure, and a missing majority gives 08007.
 **Cost.** Some transactions that did roll back now report an unknown outcome.
 
 **Test.** `test_refused_commit_rolls_back_its_foreign_writes` and
-`test_drop_database_is_not_refused_after_it_has_invalidated_the_database` in `tests/test_commit_outcome.py`.
+`test_drop_is_not_refused_after_an_irreversible_step` in `tests/test_commit_outcome.py`.
 
 **Follow-up.** An independent tester (a model) of this fix found the same bug in subscription commands that create or drop
 a remote slot. They now call `check_commit` first: `test_subscription_is_not_refused_after_it_has_created_its_slot`.

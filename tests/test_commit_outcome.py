@@ -1,14 +1,15 @@
 """An error other than 08007 means a rollback, and a client can resolve 08007."""
 
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, contextmanager
 
 import psycopg
 import pytest
-from psycopg import errors, sql
+from psycopg import errors, pq, sql
 from psycopg.conninfo import conninfo_to_dict
 
 from harness.cluster import wait_until
+from harness.data_directory import create_data_directory
 from harness.stock import run_stock_server
 from harness.writer import (
     get_active_writer,
@@ -130,17 +131,24 @@ def test_writer_without_a_lease_does_not_deny_a_prepared_transaction(cluster, se
                 session.execute(f"{command} PREPARED 'on the next writer'")
 
 
-def test_refused_commit_rolls_back_its_foreign_writes(cluster, session):
+@contextmanager
+def create_foreign_table(cluster):
+    """Yields a connection to the server that stores the foreign table `postings`."""
     with run_stock_server() as dsn, psycopg.connect(dsn, autocommit=True) as remote:
         remote.execute("CREATE TABLE postings (amount int)")
         options = {name: sql.quote(value) for name, value in conninfo_to_dict(dsn).items()}
-        session.execute(
+        cluster.query(
             f"""CREATE EXTENSION postgres_fdw;
                 CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw
                     OPTIONS (host {options["host"]}, port {options["port"]});
                 CREATE USER MAPPING FOR postgres SERVER remote;
                 CREATE FOREIGN TABLE postings (amount int) SERVER remote"""
         )
+        yield remote
+
+
+def test_refused_commit_rolls_back_its_foreign_writes(cluster, session):
+    with create_foreign_table(cluster) as remote:
         session.execute(f"BEGIN; {INSERT_PAYMENT}; INSERT INTO postings VALUES (1)")
         with pause_log_majority(cluster):
             wait_for_lease_expiry(cluster)
@@ -150,8 +158,44 @@ def test_refused_commit_rolls_back_its_foreign_writes(cluster, session):
     assert cluster.query(SUM_PAYMENTS) == [(0,)]
 
 
-def test_drop_database_is_not_refused_after_it_has_invalidated_the_database(cluster, session):
-    session.execute("CREATE DATABASE tenant")
+def test_commit_that_cannot_describe_a_table_rolls_back_its_foreign_writes(start_cluster):
+    cluster = start_cluster("--set=autovacuum=off")
+    with (
+        create_foreign_table(cluster) as remote,
+        ThreadPoolExecutor(1) as pool,
+        closing(cluster.connect()) as observer,
+        closing(cluster.connect()) as session,
+    ):
+        cluster.query("CREATE EXTENSION pg_buffercache")
+        cluster.query("CREATE DOMAIN cents int; CREATE TABLE fees (fee cents)")
+        pid = session.info.backend_pid
+        session.execute("BEGIN; ALTER TABLE fees RENAME TO costs; INSERT INTO postings VALUES (1)")
+        wait_for_wait_event(observer, pid, "ClientRead")
+        # Only the table's descriptor needs the base type of the domain.
+        [(block,)] = cluster.query(
+            "SELECT (ctid::text::point)[0] FROM pg_type WHERE typname = 'cents'"
+        )
+        evict_page = f"""SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+            WHERE (relfilenode, relforknumber, relblocknumber)
+                = (pg_relation_filenode('pg_type'), 0, {block})"""
+        wait_until(lambda: (False,) not in cluster.query(evict_page), "the page is evicted")
+        cluster.kill_nodes("storage1", "storage2")
+        request = pool.submit(session.execute, "COMMIT")
+        wait_for_wait_event(observer, pid, "DataFileRead")
+        session.cancel()
+        assert request.exception().sqlstate == "57014"
+        assert remote.execute("TABLE postings").fetchall() == []
+
+
+@pytest.mark.parametrize("object_type", ["DATABASE", "TABLESPACE"])
+def test_drop_is_not_refused_after_an_irreversible_step(cluster, session, object_type):
+    if object_type == "DATABASE":
+        session.execute("CREATE DATABASE tenant")
+    else:
+        session.execute("SET allow_in_place_tablespaces = on")
+        session.execute("CREATE TABLESPACE tenant LOCATION ''")
+        # The table leaves a file until the next checkpoint.
+        session.execute("CREATE UNLOGGED TABLE staging () TABLESPACE tenant; DROP TABLE staging")
     pid = session.info.backend_pid
     [(checkpointer_pid,)] = cluster.query(
         "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'"
@@ -159,15 +203,13 @@ def test_drop_database_is_not_refused_after_it_has_invalidated_the_database(clus
     with cluster.connect() as observer, ThreadPoolExecutor(1) as pool, ExitStack() as stack:
         wait_for_wait_event(observer, checkpointer_pid, "CheckpointerMain")
         with pause_processes([checkpointer_pid]):
-            request = pool.submit(session.execute, "DROP DATABASE tenant")
+            request = pool.submit(session.execute, f"DROP {object_type} tenant")
             wait_for_wait_event(observer, pid, "CheckpointStart")
             # The command waits for every backend after the checkpoint.
             idle_session = stack.enter_context(cluster.connect())
             stack.enter_context(pause_processes([idle_session.info.backend_pid]))
         wait_for_wait_event(observer, pid, "ProcSignalBarrier")
         with pause_log_majority(cluster):
-            wait_for_lease_expiry(cluster)
-            stack.close()
             assert request.exception(40).sqlstate == "08007"
 
 
@@ -196,17 +238,26 @@ def consume_xids(connection, count):
     )
 
 
-@pytest.mark.parametrize("is_at_clog_page_end", [False, True])
-def test_transaction_status_resolves_a_lost_commit(start_cluster, is_at_clog_page_end):
-    cluster = start_cluster(
-        "--config=log.lease=8s", "--standby-writers=1", "--readers=1", "--set=autovacuum=off"
-    )
+@pytest.mark.parametrize("boundary_xid", [None, XIDS_PER_CLOG_PAGE, 2**32])
+def test_transaction_status_resolves_a_lost_commit(start_cluster, boundary_xid):
+    options = [
+        "--config=log.lease=8s",
+        "--standby-writers=1",
+        "--readers=1",
+        "--set=autovacuum=off",
+    ]
+    if boundary_xid == 2**32:
+        with create_data_directory() as directory:
+            directory.advance_counters(boundary_xid - 10_000, 1000, 1000)
+            cluster = start_cluster(*options, f"--import={directory.path}")
+    else:
+        cluster = start_cluster(*options)
     insert_payment = f"{INSERT_PAYMENT} RETURNING pg_current_xact_id()::text"
     with closing(cluster.connect()) as client, closing(cluster.connect()) as other_client:
         client.execute("CREATE TABLE payments (amount int)")
         [saved_xid] = client.execute(insert_payment).fetchone()
-        if is_at_clog_page_end:
-            consume_xids(client, XIDS_PER_CLOG_PAGE - int(saved_xid) - 20)
+        if boundary_xid:
+            consume_xids(client, boundary_xid - int(saved_xid) - 20)
         client.execute(insert_payment)
         writer_name = get_active_writer(cluster, client)
         cluster.kill_nodes("log1", "log2", "log3")
@@ -230,11 +281,23 @@ def test_transaction_status_resolves_a_lost_commit(start_cluster, is_at_clog_pag
             assert connection.execute(SUM_PAYMENTS).fetchall() == [(12,)]
 
 
-@pytest.mark.xfail(reason="notifications are converted before ReadyForQuery", strict=False)
-def test_notification_that_cannot_be_converted_does_not_fail_a_commit(cluster, session):
+def test_notification_that_cannot_be_converted_reports_no_rollback(cluster, session):
     session.execute("SET client_encoding = latin1; LISTEN payments")
     session.execute(f"BEGIN; {INSERT_PAYMENT}")
     cluster.query("NOTIFY payments, '5 \u20ac'")
-    with suppress(errors.TransactionResolutionUnknown):
+    with pytest.raises(errors.TransactionResolutionUnknown, match="LATIN1"):
         session.execute("COMMIT")
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+def test_pipelined_statement_after_a_commit_keeps_its_sqlstate(cluster, session):
+    session.execute(f"BEGIN; {INSERT_PAYMENT}")
+    connection = session.pgconn
+    connection.nonblocking = False
+    connection.enter_pipeline_mode()
+    connection.send_query_params(b"COMMIT", None)
+    connection.send_query_prepared(b"missing", None)
+    connection.pipeline_sync()
+    commit_result, _, failed_result = (connection.get_result() for _ in range(3))
+    assert commit_result.command_status == b"COMMIT"
+    assert failed_result.error_field(pq.DiagnosticField.SQLSTATE) == b"26000"

@@ -5,12 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from psycopg import errors
+from psycopg import errors, sql
 
 from harness.cluster import get_program, run_program, wait_until
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
+from harness.stock import run_stock_server
 from harness.writer import (
     pause_log_majority,
+    pause_processes,
     query_when_available,
     wait_for_lease_expiry,
     wait_for_wait_event,
@@ -242,11 +244,25 @@ def test_large_record_does_not_expire_the_lease(start_cluster):
         cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")
 
 
-@pytest.mark.xfail(reason="a wait that is woken often never checks the lease", strict=False)
 def test_lock_wait_with_frequent_connection_checks_gets_an_error(cluster, open_session):
     holder, waiter = open_session(), open_session()
     holder.execute("SELECT pg_advisory_lock(1)")
-    waiter.execute("SET client_connection_check_interval = 100; SET lock_timeout = '15s'")
+    waiter.execute("SET client_connection_check_interval = 100; SET lock_timeout = '40s'")
     with pause_log_majority(cluster), pytest.raises(errors.OperationalError) as failure:
         waiter.execute("SELECT pg_advisory_lock(1)")
     assert failure.value.sqlstate == "57P03"
+
+
+def test_drop_subscription_whose_worker_cannot_exit_gets_an_error(cluster, open_session):
+    session = open_session()
+    with run_stock_server() as dsn, ThreadPoolExecutor(1) as pool:
+        session.execute(f"CREATE SUBSCRIPTION feed CONNECTION {sql.quote(dsn)} PUBLICATION feed")
+        find_worker = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'LogicalApplyMain'"
+        [(worker_pid,)] = wait_until(lambda: cluster.query(find_worker), "the worker is idle")
+        with pause_processes([worker_pid]):
+            pid = session.info.backend_pid
+            request = pool.submit(session.execute, "DROP SUBSCRIPTION feed")
+            wait_for_wait_event(open_session(), pid, "BgworkerShutdown")
+            with pause_log_majority(cluster):
+                assert request.exception(REPLY_TIMEOUT).sqlstate == "57P03"
+        session.execute("DROP SUBSCRIPTION feed")

@@ -75,6 +75,8 @@ fn list_worker_wait_events() -> Vec<u32> {
 
 pub(crate) fn raise_pending_error() {
     if IS_ERROR_PENDING.take() && has_timed_out() {
+        // The next wait with the same event counts as a continuation, and has no first call.
+        MAJORITY_WAIT.take();
         raise_majority_error();
     }
 }
