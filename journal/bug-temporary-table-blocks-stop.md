@@ -1,13 +1,15 @@
-# A temporary table delays a stop during a storage outage (open)
+# A temporary table delayed a stop during a storage outage
 
 **Found by.** An independent tester (a model) of the writer's fixes.
 
-**Symptom.** The stop takes `storage.request_timeout`. With a shorter `writer.shutdown_timeout`, it counts as a crash
-and empties unlogged tables.
+**Symptom.** The stop took `storage.request_timeout`. With a shorter `writer.shutdown_timeout`, it counted as a crash
+and emptied unlogged tables.
 
-**Suspected cause.** The exiting backend reads catalog pages to drop the table, and no interrupt is pending any more.
+**Cause.** The exiting backend reads catalog pages to drop the table, and `proc_exit` has cleared `ProcDiePending`.
 
-**Fix.** None was attempted. `raise_held_cancellation` could also test `TerminationRequested`.
+**Fix.** A page read tests `TerminationRequested`, which stays set, and fails after 1 s. The remaining exit callbacks abort
+the transaction.
 
-**Test.** `test_temporary_table_does_not_block_a_stop_during_a_storage_outage` in `tests/test_clean_stop.py`, an
-expected failure.
+**Cost.** The table's catalog rows stay until autovacuum or the schema's next user drops them, as after a crash.
+
+**Test.** `test_temporary_table_does_not_block_a_stop_during_a_storage_outage` in `tests/test_clean_stop.py`.

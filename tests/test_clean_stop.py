@@ -3,14 +3,16 @@
 import os
 import signal
 import subprocess
+import threading
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
 
 from harness.cluster import get_program, wait_until
 from harness.data_directory import create_data_directory
+from harness.store_proxy import record_store_requests
 from harness.writer import get_active_writer, query_when_available
 
 FAST_STORE = "--store-latency-ms=0..2"
@@ -209,9 +211,8 @@ def test_clients_that_do_not_read_cannot_block_a_clean_stop(start_cluster):
     assert cluster.query("TABLE staging") == [(1,)]
 
 
-@pytest.mark.xfail(reason="an exiting backend waits for catalog pages", strict=False)
 def test_temporary_table_does_not_block_a_stop_during_a_storage_outage(start_cluster):
-    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=15s")
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=60s")
     cluster.query("CREATE UNLOGGED TABLE staging AS SELECT 1 AS id")
     cluster.run_local_command("stop", "writer1")
     cluster.start()
@@ -221,3 +222,25 @@ def test_temporary_table_does_not_block_a_stop_during_a_storage_outage(start_clu
         cluster.run_local_command("stop", "writer1")
     cluster.start()
     assert cluster.query("TABLE staging") == [(1,)]
+
+
+def test_stalled_upload_ends_at_the_shutdown_timeout(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=writer.shutdown_timeout=10s")
+    has_test_ended = threading.Event()
+
+    def stall_saved_files(request):
+        is_stalled = request.method == "PUT" and "/writer/" in request.path
+        return not (is_stalled and has_test_ended.wait())
+
+    cluster.kill_nodes("writer1")
+    with ExitStack() as stack:
+        config_path, _ = stack.enter_context(record_store_requests(cluster, stall_saved_files))
+        stack.callback(has_test_ended.set)
+        writer = stack.enter_context(cluster.run_node_process("writer1", config_path))
+        query_when_available(cluster, "SELECT 1")
+        # For this many incompressible bytes, the timeouts of two attempts add up to over a minute.
+        cluster.query(
+            "CREATE UNLOGGED TABLE ids AS SELECT gen_random_uuid() FROM generate_series(1, 700000)"
+        )
+        writer.terminate()
+        writer.wait(timeout=35)

@@ -18,6 +18,8 @@ pub struct RetryPolicy {
     /// No attempt starts later than this after the first, except the repetition of a first attempt
     /// that timed out. Zero allows only one attempt.
     pub total_timeout: Duration,
+    /// Every operation fails at this time, even during an attempt.
+    pub deadline: Option<std::time::Instant>,
 }
 
 impl Default for RetryPolicy {
@@ -26,6 +28,7 @@ impl Default for RetryPolicy {
             attempt_timeout: Duration::from_secs(1),
             backoff: Duration::from_millis(20),
             total_timeout: Duration::from_secs(30),
+            deadline: None,
         }
     }
 }
@@ -60,6 +63,25 @@ impl Attempt {
 impl RetryPolicy {
     /// Repeats `operation` on the object `name` until it succeeds or fails permanently.
     pub(crate) async fn retry_operation<T, F>(
+        self,
+        name: &str,
+        operation: impl FnMut(Attempt) -> F,
+    ) -> Result<T, BucketError>
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let attempts = self.run_attempts(name, operation);
+        let Some(deadline) = self.deadline else {
+            return attempts.await;
+        };
+        let result = tokio::time::timeout_at(deadline.into(), attempts).await;
+        result.map_err(|_| BucketError::Unavailable {
+            name: name.into(),
+            message: "the deadline has passed".to_owned(),
+        })?
+    }
+
+    async fn run_attempts<T, F>(
         self,
         name: &str,
         mut operation: impl FnMut(Attempt) -> F,

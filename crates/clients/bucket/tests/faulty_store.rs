@@ -38,6 +38,7 @@ fn start_store(failure_rate: f64) -> (TestStore, Bucket) {
         attempt_timeout: Duration::from_millis(40),
         backoff: Duration::from_millis(1),
         total_timeout: Duration::from_secs(120),
+        deadline: None,
     });
     (store, bucket)
 }

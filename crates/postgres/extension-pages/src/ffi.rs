@@ -84,6 +84,8 @@ assert_layout!(
 
 // PostgreSQL calls these two directly, so they need no error guard.
 unsafe extern "C-unwind" {
+    pub static mut TerminationRequested: c_int;
+
     pub fn mdopen(relation: SMgrRelation);
     pub fn mdclose(relation: SMgrRelation, fork: ForkNumber);
 }

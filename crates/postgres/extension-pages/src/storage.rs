@@ -12,6 +12,7 @@ use lakeshared_storage_client::{
 use lakeshared_types::{BlockNumber, ForkId, Lsn, ShardId, ShardMap};
 use pgrx::{GucSetting, PgSqlErrorCode, ereport, pg_sys};
 
+use crate::ffi::TerminationRequested;
 use crate::source::PageSource;
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -102,17 +103,21 @@ pub fn wait_for_response(ticket: Ticket, round_trip: i32) -> Result<Response, Cl
 
 /// A buffer lock holds interrupts off, but callers must tolerate an error from any page read. A
 /// pending termination takes effect once the error has released the locks.
+///
+/// Interrupts are also held while an exiting backend drops its temporary tables. After an error
+/// there, autovacuum or the next user of the schema drops them.
 fn raise_held_cancellation() {
     // SAFETY: these variables belong to this thread and its signal handlers.
     unsafe {
-        if (pg_sys::QueryCancelPending != 0 || pg_sys::ProcDiePending != 0)
+        if (pg_sys::QueryCancelPending != 0 || TerminationRequested != 0)
             && pg_sys::InterruptHoldoffCount != 0
             && pg_sys::CritSectionCount == 0
             && pg_sys::IsTransactionState()
             && get_page_source().is_writer()
         {
             pg_sys::QueryCancelPending = 0;
-            let message = "canceling statement that waits for storage under a buffer lock";
+            let message =
+                "canceling statement that waits for storage under a buffer lock or at exit";
             ereport!(ERROR, PgSqlErrorCode::ERRCODE_QUERY_CANCELED, message);
         }
     }

@@ -36,14 +36,14 @@ pub(crate) fn save_local_files(
     let lsn = Lsn(u64::from_le_bytes(
         bytes.context("PostgreSQL did not shut down cleanly")?,
     ));
-    let bucket = Bucket::connect(&config.object_store)?;
+    let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
+        total_timeout: config.writer.shutdown_timeout,
+        deadline: Some(deadline),
+        ..RetryPolicy::default()
+    });
     let has_successor = leadership.hold_lease_during(|| {
-        let policy = RetryPolicy {
-            total_timeout: deadline.saturating_duration_since(Instant::now()),
-            ..RetryPolicy::default()
-        };
-        let log_id = LogRecord::read(&bucket.with_retry_policy(policy))?.log_id;
-        upload_saved_files(&bucket, data_directory, log_id, lsn, Some(deadline))?;
+        let log_id = LogRecord::read(&bucket)?.log_id;
+        upload_saved_files(&bucket, data_directory, log_id, lsn)?;
         anyhow::Ok(leadership.has_successor(&bucket)?)
     })?;
     ensure!(

@@ -10,10 +10,9 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
-use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
+use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::WriterSettings;
 use lakeshared_lake::{map_concurrently, read_manifest};
 use lakeshared_log_client::LogRecord;
@@ -187,14 +186,12 @@ fn read_extent(root: &Path, extent: &Extent) -> anyhow::Result<serde_bytes::Byte
     Ok(data.into())
 }
 
-/// Uploads the files of the data directory `root`, whose server shut down cleanly at `lsn`. No
-/// request starts after `deadline`.
+/// Uploads the files of the data directory `root`, whose server shut down cleanly at `lsn`.
 pub fn upload_saved_files(
     bucket: &Bucket,
     root: &Path,
     log_id: u64,
     lsn: Lsn,
-    deadline: Option<Instant>,
 ) -> anyhow::Result<()> {
     let parts = plan_parts(root)?;
     let unlogged_lsn = read_unlogged_lsn(root)?;
@@ -211,12 +208,6 @@ pub fn upload_saved_files(
                 .with_context(|| format!("cannot read {}", extent.path.display()))?;
             part.extents.push((extent.clone(), data));
         }
-        let mut policy = RetryPolicy::default();
-        if let Some(deadline) = deadline {
-            policy.total_timeout = (deadline.checked_duration_since(Instant::now()))
-                .context("writer.shutdown_timeout has passed")?;
-        }
-        let bucket = bucket.with_retry_policy(policy);
         Ok(bucket.put_object(
             &format_part_name(log_id, lsn, index),
             part.encode_object()?.into(),

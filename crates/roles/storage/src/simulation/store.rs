@@ -132,6 +132,7 @@ impl SharedStore {
             attempt_timeout: Duration::from_secs(86_400),
             backoff: Duration::ZERO,
             total_timeout: Duration::from_secs(86_400),
+            deadline: None,
         };
         (
             Bucket::new(Arc::new(client))

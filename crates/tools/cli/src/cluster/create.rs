@@ -46,13 +46,7 @@ pub fn create_cluster(
     let (shards, data_directory) = upload_shards(&bucket, config, origin, work_directory)?;
     let log = LogRecord::build_initial(config, shards.start_lsn);
     if let Some(directory) = data_directory {
-        lakeshared_compute::upload_saved_files(
-            &bucket,
-            &directory,
-            log.log_id,
-            log.start_lsn,
-            None,
-        )?;
+        lakeshared_compute::upload_saved_files(&bucket, &directory, log.log_id, log.start_lsn)?;
     }
     map_concurrently(&shards.manifests, MANIFEST_CONCURRENCY, |manifest| {
         claim.write_record(&get_manifest_name(manifest.shard), manifest)
