@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.history import load_history
-from faults.nemesis import SCENARIO_COUNTS
+from faults.nemesis import ALL_SCENARIO_COUNTS
 from faults.report import Report
 from faults.run import RunOptions, record_history
 
@@ -19,7 +19,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--jobs", type=int, default=1, help="clusters that run at the same time")
     parser.add_argument("--scenario-count", type=int, default=36, help="scenarios in each run")
     parser.add_argument(
-        "--scenarios", nargs="+", choices=list(SCENARIO_COUNTS), default=list(SCENARIO_COUNTS)
+        "--scenarios",
+        nargs="+",
+        choices=list(ALL_SCENARIO_COUNTS),
+        default=list(ALL_SCENARIO_COUNTS),
     )
     return parser.parse_args()
 

@@ -70,6 +70,8 @@ class Recovery:
     """From `started_at`, the cluster has to resume writes and every kind of read."""
 
     started_at: float
+    # Faults stay in force that leave a log majority and one follower of each shard.
+    is_during_faults: bool = False
 
 
 @dataclass

@@ -73,6 +73,8 @@ class Injector:
             peers = self.random.sample(peers, self.random.randint(1, len(peers) - 1))
         elif kind == "partition_from_log":
             peers = self.cluster.list_nodes("log")
+        elif kind == "partition_from_store":
+            peers = self.cluster.list_nodes("store")
         return self.partition_node(kind, node, peers)
 
     @contextmanager

@@ -32,6 +32,9 @@ SCENARIO_COUNTS = {
     "lose_all_caches": 1,
     "lose_power_everywhere": 1,
 }
+# These keep their faults in force until clients succeed, or until all have been refused.
+AVAILABILITY_SCENARIOS = ["lose_redundant_nodes", "split_log_nodes", "prolong_log_outage"]
+ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys(AVAILABILITY_SCENARIOS, 1)
 ISOLATING_KINDS = ["pause", "partition", "partition_inbound", "partition_outbound"]
 
 Item = TypeVar("Item")
@@ -56,13 +59,15 @@ class Nemesis:
         self.role_kinds = shuffle_repeatedly(role_kinds, self.random)
         writer_kinds = [*ISOLATING_KINDS, "partition_from_log", "kill", "terminate"]
         self.writer_kinds = shuffle_repeatedly(writer_kinds, self.random)
+        follower_kinds = ["partition_from_log", "partition_from_store", "partition", "pause"]
+        self.follower_kinds = shuffle_repeatedly(follower_kinds, self.random)
         self.log_members = LogMembers([node.name for node in self.cluster.list_members("log")])
         injector.recorder.append(self.log_members)
 
     def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
         self.wait_for_recovery()
-        cycle = [name for name in names for _ in range(SCENARIO_COUNTS[name])]
+        cycle = [name for name in names for _ in range(ALL_SCENARIO_COUNTS[name])]
         for name in itertools.islice(shuffle_repeatedly(cycle, self.random), scenario_count):
             print_event(f"scenario {name}")
             self.injector.scenario = name
@@ -86,8 +91,8 @@ class Nemesis:
 
         wait_until(check_condition, description, RECOVERY_TIMEOUT)
 
-    def wait_for_recovery(self) -> None:
-        recovery = Recovery(time.monotonic())
+    def wait_for_recovery(self, *, is_during_faults: bool = False) -> None:
+        recovery = Recovery(time.monotonic(), is_during_faults)
         self.injector.recorder.append(recovery)
         for event in RECOVERING_KINDS:
             self.wait_for_event(event, recovery.started_at)
@@ -122,6 +127,20 @@ class Nemesis:
         )
         lsn = max(state.get("commit_lsn", 0) for state in get_log_states())
         self.wait_until(is_wal_published, f"all shards cover LSN {lsn}")
+
+    def wait_for_log_trimming(self) -> None:
+        """Waits until a majority of the log nodes has deleted the current WAL."""
+
+        def list_lsns(name: str) -> list[int]:
+            states = [report.get("log", {}) for report in self.cluster.get_reports("log")]
+            return sorted(state.get(name, 0) for state in states)
+
+        lsn = list_lsns("commit_lsn")[-1]
+        majority_count = len(self.log_members.nodes) // 2 + 1
+        self.wait_until(
+            lambda: list_lsns("start_lsn")[-majority_count] > lsn,
+            f"a log majority has trimmed LSN {lsn}",
+        )
 
     def wait_for_garbage_collection(self) -> None:
         """Waits until every shard has deleted one of its current log files."""
@@ -205,6 +224,50 @@ class Nemesis:
                     )
                 self.sleep_between(0, 2)
             self.wait_for_recovery()
+
+    def prolong_log_outage(self) -> None:
+        """Every write has to fail, including those that wait for another one's locks."""
+        nodes = self.shuffle_nodes("log")
+        with ExitStack() as stack:
+            for node in nodes[: len(nodes) // 2 + 1]:
+                stack.enter_context(self.inject_fault(self.random.choice(ISOLATING_KINDS), node))
+            time.sleep(REFUSAL_TIMEOUT + 5)
+
+    def lose_redundant_nodes(self) -> None:
+        """Service has to continue on a log majority and one follower of each shard.
+
+        The reader and the writer restart once the log is trimmed past the other follower.
+        """
+        self.wait_for_redundancy()
+        log_nodes = self.shuffle_nodes("log")
+        follower_kind = next(self.follower_kinds)
+        with ExitStack() as stack:
+            for node in log_nodes[: len(log_nodes) // 2]:
+                stack.enter_context(self.inject_fault(self.random.choice(ISOLATING_KINDS), node))
+            for role in SHARDED_ROLES:
+                # The first storage node is the preferred source of base backups.
+                node = self.cluster.list_members(role)[0]
+                stack.enter_context(self.inject_fault(follower_kind, node))
+            self.wait_for_recovery(is_during_faults=True)
+            self.wait_for_log_trimming()
+            for node in (*self.cluster.list_nodes("reader"), self.get_writers()[0]):
+                with self.inject_fault("kill", node):
+                    pass
+                self.wait_for_recovery(is_during_faults=True)
+
+    def split_log_nodes(self) -> None:
+        """Subscribers have to leave the log minority that hears only the deposed writer."""
+        self.wait_for_redundancy()
+        active_writer, standby_writer = self.get_writers()
+        nodes = self.shuffle_nodes("log")
+        majority_side = [standby_writer, *nodes[len(nodes) // 2 :]]
+        with ExitStack() as stack:
+            for node in [*nodes[: len(nodes) // 2], active_writer]:
+                stack.enter_context(
+                    self.injector.partition_node("partition_partial", node, majority_side)
+                )
+            self.wait_for_event(standby_writer.name, time.monotonic())
+            self.wait_for_recovery(is_during_faults=True)
 
     def leave_stale_log_majority(self) -> None:
         """Leaves a new writer with a majority of log nodes that all lack acknowledged commits."""

@@ -23,6 +23,7 @@ from faults.outages import (
     WRITERS,
     find_outages,
     is_majority,
+    is_refusal,
     is_unreachable,
     list_log_members,
     list_refusal_outages,
@@ -34,6 +35,7 @@ from faults.schema import ACCOUNT_COUNT, LSN_PATH, READ_PATHS
 RECOVERY_TIMEOUT = 120
 REFUSAL_TIMEOUT = 30
 
+REFUSAL_STATES = ("57P03", "08007")
 LEASE_SECONDS = 2  # The default of `log.lease`.
 EXPIRED_SNAPSHOT_ERROR = "is older than the table's columnar data"
 # The kinds of operations that must succeed again after faults.
@@ -316,12 +318,20 @@ def check_lease(evidence: Evidence) -> Messages:
 
 
 def check_refusal(evidence: Evidence) -> Messages:
-    """Without a log majority, writes get an error that says so."""
+    """Without a log majority, writes get the documented error, and none hangs."""
     for outage in list_refusal_outages(evidence.history):
         if outage.ended_at - outage.started_at >= REFUSAL_TIMEOUT:
             delay = measure_refusal_delay(outage, evidence.history.writes)
             if delay is None or delay > REFUSAL_TIMEOUT:
                 yield f"no write was refused in the first {REFUSAL_TIMEOUT} s of {outage}"
+        for write in evidence.history.writes:
+            start_time = max(write.invoked_at, outage.started_at)
+            if min(write.completed_at, outage.ended_at) - start_time > REFUSAL_TIMEOUT:
+                yield f"no reply for {REFUSAL_TIMEOUT} s of {outage}: {write}"
+    for write in evidence.history.writes:
+        # libpq reports no SQLSTATE for a refused connection, which has no `writer`.
+        if write.writer and is_refusal(write.error) and not write.error.startswith(REFUSAL_STATES):
+            yield f"the SQLSTATE is not one of {REFUSAL_STATES}: {write}"
 
 
 def check_snapshot_retention(evidence: Evidence) -> Messages:
@@ -392,12 +402,22 @@ def measure_recovery_time(intervals: list[tuple[float, float]], started_at: floa
     return min((end for _, end in intervals[index : index + 50]), default=float("inf")) - started_at
 
 
-def check_progress(evidence: Evidence) -> Messages:
-    """Writes and all read paths resume after the faults end."""
-    for kind, intervals in list_success_intervals(evidence.history).items():
-        for recovery in evidence.history.recoveries:
+def find_late_recoveries(history: History, *, is_during_faults: bool) -> Messages:
+    recoveries = [item for item in history.recoveries if item.is_during_faults == is_during_faults]
+    for kind, intervals in list_success_intervals(history).items():
+        for recovery in recoveries:
             if measure_recovery_time(intervals, recovery.started_at) > RECOVERY_TIMEOUT:
                 yield f"no {kind} operation succeeded within {RECOVERY_TIMEOUT} s of {recovery}"
+
+
+def check_progress(evidence: Evidence) -> Messages:
+    """Writes and all read paths resume after the faults end."""
+    return find_late_recoveries(evidence.history, is_during_faults=False)
+
+
+def check_availability(evidence: Evidence) -> Messages:
+    """They also succeed while faults leave a log majority and one follower of each shard."""
+    return find_late_recoveries(evidence.history, is_during_faults=True)
 
 
 def check_incidents(evidence: Evidence) -> Messages:
@@ -430,6 +450,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "slot_order": check_slot_order,
     "schema_changes": lambda evidence: check_schema_changes(evidence.history),
     "progress": check_progress,
+    "availability": check_availability,
     "incidents": check_incidents,
 }
 

@@ -14,3 +14,4 @@ A node that has applied nothing for 10 s while its peer is ahead reports `degrad
 
 **Tests.** `ingest_is_stalled_only_behind_a_peer_and_without_progress` in the storage crate, and
 `test_follower_without_the_object_store_delays_no_write_and_no_reader` in `tests/test_storage_outages.py`.
+The history checker's `availability` rule, in `tests/test_history_availability.py`, reports the reader's failed starts on the code before the fix.

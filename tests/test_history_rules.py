@@ -316,6 +316,20 @@ def recover_too_late(history):
     history.recoveries.append(Recovery(-200))
 
 
+def stall_during_tolerable_faults(history):
+    history.recoveries.append(Recovery(-200, is_during_faults=True))
+
+
+def hang_while_another_write_is_refused(history):
+    history.faults.append(Fault("kill", [], 40, 80, stopped_nodes=["log1", "log2"]))
+    history.writes.append(build_write(44, 41, 79, outcome="failed", error=REFUSAL))
+    history.writes.append(build_write(55, 42, 43, outcome="failed", error=REFUSAL))
+
+
+def refuse_with_internal_error(history):
+    history.writes.append(build_write(44, 41, 43, outcome="failed", error="XX000: no majority"))
+
+
 def publish_lower_covered_lsn(history):
     history.publications.append(Publication(0, 4, "storage2", 2, 100))
 
@@ -377,6 +391,9 @@ VIOLATIONS = {
     publish_earlier_sequence_number: {"manifest_order"},
     stop_scanning: {"progress"},
     recover_too_late: {"progress"},
+    stall_during_tolerable_faults: {"availability"},
+    hang_while_another_write_is_refused: {"refusal"},
+    refuse_with_internal_error: {"refusal"},
     crash_node: {"incidents"},
     lose_prepared_transaction: {"prepared_transactions"},
     repeat_sequence_value: {"sequences"},
