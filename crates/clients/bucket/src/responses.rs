@@ -30,13 +30,13 @@ struct ValidatingService(HttpClient);
 #[async_trait::async_trait]
 impl HttpService for ValidatingService {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_get = request.method() == Method::GET;
+        let has_response_body = request.method() != Method::HEAD;
         let query = request.uri().query().unwrap_or_default();
         let is_listing = query.split('&').any(|pair| pair == "list-type=2");
         let response = self.0.execute(request).await?;
         let validate_body: fn(&str) -> Result<(), String> = match response.status() {
             status if is_listing && status.is_success() => validate_listing,
-            StatusCode::NOT_FOUND if is_get => validate_absence,
+            StatusCode::NOT_FOUND if has_response_body => validate_absence,
             // The library discards the body, which names the cause.
             StatusCode::MOVED_PERMANENTLY => |_| Err("the request was redirected".to_owned()),
             _ => return Ok(response),
@@ -94,7 +94,7 @@ fn validate_listing(body: &str) -> Result<(), String> {
     }
 }
 
-/// A gateway in front of the store can answer with 404 for an object that exists.
+/// A gateway in front of the store can answer with 404 for an upload, or for an object that exists.
 fn validate_absence(body: &str) -> Result<(), String> {
     match parse_document(body)? {
         Document::Error { code } if code == "NoSuchKey" || code == "NoSuchBucket" => Ok(()),

@@ -48,6 +48,18 @@ fn set_faults(store: &TestStore, json: &str) {
 }
 
 #[test]
+fn status_404_from_a_gateway_is_a_temporary_failure_of_an_upload() {
+    let (store, bucket) = start_store(0.0);
+    let faults = r#"{"PUT": {"rate": 0.5, "kind": "misleading_status"}}"#;
+    set_faults(&store, &format!(r#"{{"request_faults": {faults}}}"#));
+    for index in 0..30 {
+        let name = format!("writer/{index}");
+        bucket.put_object(&name, name.clone().into()).unwrap();
+        assert_eq!(bucket.get_object(&name).unwrap(), name);
+    }
+}
+
+#[test]
 fn failed_requests_never_look_like_absent_objects() {
     let (store, bucket) = start_store(0.0);
     let single_attempt_bucket = bucket.with_retry_policy(RetryPolicy {

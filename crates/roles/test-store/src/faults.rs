@@ -28,6 +28,7 @@ pub enum UploadFault {
 pub enum Operation {
     List,
     Get,
+    Put,
     Delete,
 }
 
@@ -38,7 +39,7 @@ pub enum RequestFault {
     InternalError,
     /// Status 503.
     SlowDown,
-    /// Status 200 with an error document. For GET it is status 404, as from a gateway.
+    /// Status 200 with an error document. For GET and PUT it is status 404, as from a gateway.
     MisleadingStatus,
     /// A listing or a download ends early. A deletion is reported as failed, and happens later.
     Incomplete,

@@ -53,7 +53,7 @@ impl StoreService {
             Some(RequestFault::SlowDown) => Err(s3_error!(SlowDown)),
             Some(RequestFault::MisleadingStatus) => {
                 internal_error.set_status_code(match operation {
-                    Operation::Get => StatusCode::NOT_FOUND,
+                    Operation::Get | Operation::Put => StatusCode::NOT_FOUND,
                     Operation::List | Operation::Delete => StatusCode::OK,
                 });
                 Err(internal_error)
@@ -164,6 +164,7 @@ impl S3 for StoreService {
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
+        self.draw_fault(Operation::Put)?;
         let mut input = request.input;
         match self.faults.get_ignored_header() {
             Some(ConditionHeader::IfMatch) => input.if_match = None,
