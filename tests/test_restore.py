@@ -128,6 +128,32 @@ def test_restore_to_a_time_omits_later_changes_that_need_no_commit(start_cluster
         assert connection.execute("SELECT current_database()").fetchone() == ("ledger",)
 
 
+@pytest.mark.parametrize("statement_index", [0, 1])
+def test_time_before_an_expired_two_phase_record_is_refused(start_cluster, statement_index):
+    source = start_cluster(
+        FAST_STORE,
+        "--retention=1s",
+        "--config=storage.flush_interval=500ms",
+        "--set=autovacuum=off",
+    )
+    statements = ["BEGIN; CREATE TABLE fees (); PREPARE TRANSACTION 'a'", "ROLLBACK PREPARED 'a'"]
+    source.query("CREATE TABLE payments ()")
+    for sql in statements[: statement_index + 1]:
+        [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+        source.query(sql)
+    source.flush()
+    paths = list(source.bucket_directory.glob("shards/*/state/changes*"))
+    assert paths
+
+    def write_wal_and_check():
+        source.query("SELECT pg_logical_emit_message(false, '', '', true)")
+        return not any(path.exists() for path in paths)
+
+    wait_until(write_wal_and_check, "the archived records have expired")
+    with pytest.raises(RuntimeError, match="is outside retention"):
+        start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}")
+
+
 def test_source_is_refused_as_the_destination(source):
     with pytest.raises(RuntimeError, match="has the source's cluster_id"):
         source.run_admin_command("restore", f"--from={source.config_path}")

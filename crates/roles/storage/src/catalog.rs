@@ -56,8 +56,8 @@ pub(crate) struct StorageState {
     log_summaries: Vec<LogSummary>,
     /// The transactions in progress at the covered LSN whose outcomes the shard must log.
     pub(crate) open_xids: Vec<Xid>,
-    /// The highest commit timestamp that the shard saw up to the covered LSN, or else the time of
-    /// the cluster's creation, in microseconds since 2000-01-01 UTC.
+    /// The highest timestamp of a commit, abort or prepare record that the shard saw up to the covered
+    /// LSN, or else the time of the cluster's creation, in microseconds since 2000-01-01 UTC.
     pub(crate) last_commit_time: i64,
     /// For each altered table, the first covered LSN that had its present columns.
     pub(crate) alteration_lsns: BTreeMap<RelationId, Lsn>,

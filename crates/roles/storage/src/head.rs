@@ -5,7 +5,7 @@ use std::ops::Range;
 use foldhash::HashSet;
 use lakeshared_lake::{Outcome, Truncation};
 use lakeshared_pgformat::wal::{Record, ResourceManager};
-use lakeshared_pgformat::{BlockChange, RowChange, TransactionEnd};
+use lakeshared_pgformat::{BlockChange, Event, RowChange, TransactionEnd};
 use lakeshared_pgstate::{Effect, SystemState};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PageId, ShardId, ShardMap, StripeId, Xid};
 use parking_lot::RwLock;
@@ -143,6 +143,11 @@ impl Head {
         self.has_staged_changes = true;
         if let Some(archiver) = &mut self.archiver {
             archiver.add_record(state, record, effects, &mut self.staged.state_changes);
+            if record.resource_manager == ResourceManager::Transaction
+                && let Ok(Some(Event::Prepare { timestamp, .. })) = record.decode_event()
+            {
+                self.staged.last_commit_time = self.staged.last_commit_time.max(timestamp);
+            }
         }
         for effect in effects {
             self.apply_effect(state, effect, record.end_lsn);
@@ -187,7 +192,10 @@ impl Head {
                 self.staged.last_commit_time = self.staged.last_commit_time.max(end.timestamp);
                 self.end_transaction(end, lsn, Outcome::Commit);
             }
-            Effect::Aborted(ref end) => self.end_transaction(end, lsn, Outcome::Abort),
+            Effect::Aborted(ref end) => {
+                self.staged.last_commit_time = self.staged.last_commit_time.max(end.timestamp);
+                self.end_transaction(end, lsn, Outcome::Abort);
+            }
             Effect::UnpreparedAborted => {
                 let prepared_xids = state.list_prepared_xids().collect();
                 let outcome = Outcome::AbortUnprepared { prepared_xids };

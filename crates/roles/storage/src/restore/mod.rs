@@ -26,7 +26,7 @@ pub(crate) use position::find_position;
 pub struct RestoreReport {
     /// They have exactly the commits at or below their start LSN.
     pub shards: InitialShards,
-    /// The time of the newest restored commit, or else of the source's creation.
+    /// No restored commit is later than this.
     pub last_commit_time: SystemTime,
     /// The LSN up to which every shard of the source had published.
     pub newest_lsn: Lsn,
