@@ -57,6 +57,8 @@ build/venv.stamp: requirements-dev.txt | packages
 
 test-tools: build/node.stamp build/pgvector.stamp build/promtool build/seaweedfs.stamp
 	@scripts/install-packages.sh --test
+	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension --example other_library
+	install -m 755 $(CARGO_OUTPUT)/examples/libother_library.so build/other_library.so
 
 build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
 	@scripts/install-packages.sh --test

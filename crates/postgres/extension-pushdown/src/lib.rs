@@ -28,7 +28,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     settings::define_settings();
     origin::define_role_settings(node);
     client::configure_client(&node.config);
-    executor::register_scan_methods();
+    executor::register_invalidation_callback();
     executor::install_executor_hooks();
     explain::install_explain_hooks();
     planner::install_planner_hooks(&node.config);

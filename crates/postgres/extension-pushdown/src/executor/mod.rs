@@ -23,6 +23,7 @@ use pgrx::pg_sys::panic::ErrorReport;
 use pgrx::pg_sys::{CustomScanState, Oid, ScanState, TupleTableSlot};
 use pgrx::prelude::*;
 
+pub use self::catalog::register_invalidation_callback;
 use self::scan::ColumnarScan;
 pub use self::switch::install_executor_hooks;
 use crate::nodes::{Pointer, SyncWrapper, get_relation_name, read_list};
@@ -58,13 +59,6 @@ struct ColumnarScanState {
     base: CustomScanState,
     /// The query's memory context drops it, so an error also closes its connection.
     scan: *mut ColumnarScan,
-}
-
-/// Lets PostgreSQL read a serialized plan that contains a ColumnarScan.
-pub fn register_scan_methods() {
-    catalog::register_invalidation_callback();
-    // SAFETY: The table is static.
-    unsafe { pg_sys::RegisterCustomScanMethods(&SCAN_METHODS.0) };
 }
 
 fn raise_error(code: PgSqlErrorCode, message: String) -> ! {

@@ -48,13 +48,19 @@ type Rel = Pointer<RelOptInfo>;
 
 struct PreviousHooks {
     planner: pg_sys::planner_hook_type,
-    set_rel_pathlist: pg_sys::set_rel_pathlist_hook_type,
     set_join_pathlist: pg_sys::set_join_pathlist_hook_type,
     join_search: pg_sys::join_search_hook_type,
     create_upper_paths: pg_sys::create_upper_paths_hook_type,
 }
 
 static PREVIOUS_HOOKS: OnceLock<PreviousHooks> = OnceLock::new();
+
+/// The result of [`list_path_hooks`] before any later library was loaded.
+static OWN_PATH_HOOKS: OnceLock<[Option<usize>; 4]> = OnceLock::new();
+
+unsafe extern "C" {
+    static mut final_rel_pathlist_hook: pg_sys::set_rel_pathlist_hook_type;
+}
 
 static CLUSTER: OnceLock<&ClusterConfig> = OnceLock::new();
 
@@ -69,10 +75,9 @@ pub fn install_planner_hooks(cluster: &'static ClusterConfig) {
     CLUSTER.get_or_init(|| cluster);
     // SAFETY: The postmaster has one thread.
     PREVIOUS_HOOKS.get_or_init(|| unsafe {
+        final_rel_pathlist_hook = Some(add_base_paths);
         PreviousHooks {
             planner: (&raw mut pg_sys::planner_hook).replace(Some(plan_query)),
-            set_rel_pathlist: (&raw mut pg_sys::set_rel_pathlist_hook)
-                .replace(Some(add_base_paths)),
             set_join_pathlist: (&raw mut pg_sys::set_join_pathlist_hook)
                 .replace(Some(observe_join)),
             join_search: (&raw mut pg_sys::join_search_hook).replace(Some(search_joins)),
@@ -80,6 +85,25 @@ pub fn install_planner_hooks(cluster: &'static ClusterConfig) {
                 .replace(Some(add_upper_paths)),
         }
     });
+    OWN_PATH_HOOKS.get_or_init(list_path_hooks);
+}
+
+/// Returns the addresses of the hooks that `standard_planner` calls for paths.
+fn list_path_hooks() -> [Option<usize>; 4] {
+    // SAFETY: Only the backend's thread changes hooks.
+    unsafe {
+        [
+            pg_sys::set_rel_pathlist_hook.map(|hook| hook as usize),
+            pg_sys::set_join_pathlist_hook.map(|hook| hook as usize),
+            pg_sys::join_search_hook.map(|hook| hook as usize),
+            pg_sys::create_upper_paths_hook.map(|hook| hook as usize),
+        ]
+    }
+}
+
+/// Returns whether another library takes part in the choice of paths.
+fn has_other_path_hooks() -> bool {
+    OWN_PATH_HOOKS.get() != Some(&list_path_hooks())
 }
 
 fn get_previous_hooks() -> &'static PreviousHooks {
@@ -195,14 +219,11 @@ unsafe fn run_planner(
 unsafe extern "C-unwind" fn add_base_paths(
     root: *mut PlannerInfo,
     rel: *mut RelOptInfo,
-    range_index: pg_sys::Index,
-    entry: *mut RangeTblEntry,
+    _range_index: pg_sys::Index,
+    _entry: *mut RangeTblEntry,
 ) {
     // SAFETY: The arguments are planner structures.
     unsafe {
-        if let Some(hook) = get_previous_hooks().set_rel_pathlist {
-            hook(root, rel, range_index, entry);
-        }
         if is_columnar_enabled() {
             run_guarded(|| observe_base_relation(Pointer::new(root), Pointer::new(rel)));
         }

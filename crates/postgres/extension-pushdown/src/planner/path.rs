@@ -34,7 +34,7 @@ const NANOSECOND_COST_FRACTION: f64 = 0.04;
 /// The planner treats costs within this ratio as equal.
 const COST_FUZZ_FACTOR: f64 = 1.01;
 
-static PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
+pub static PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
     SyncWrapper(pg_sys::CustomPathMethods {
         CustomName: SCAN_NAME.as_ptr(),
         PlanCustomPath: Some(create_scan_plan),

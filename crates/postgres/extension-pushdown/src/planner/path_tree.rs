@@ -2,6 +2,8 @@
 
 use pgrx::pg_sys::{self, NodeTag, Path};
 
+use super::path::PATH_METHODS;
+use super::table::REJECTED_PATH_METHODS;
 use crate::nodes::{Pointer, read_list};
 
 /// Returns a shallow copy of `path` and its direct inputs, or `None` for a path type that never
@@ -76,6 +78,22 @@ pub fn copy_path(path: Pointer<Path>) -> Option<(Pointer<Path>, Vec<Pointer<Path
 pub fn contains_custom_path(path: Pointer<Path>) -> bool {
     path.read().type_ == NodeTag::T_CustomPath
         || copy_path(path).is_some_and(|(_, inputs)| inputs.into_iter().any(contains_custom_path))
+}
+
+/// Like [`contains_custom_path`], for the custom paths of other libraries.
+pub fn contains_other_custom_path(path: Pointer<Path>) -> bool {
+    let is_other = path.read().type_ == NodeTag::T_CustomPath && {
+        // SAFETY: The tag identifies the type of the path.
+        let methods = unsafe { (*path.as_ptr().cast::<pg_sys::CustomPath>()).methods };
+        ![
+            &raw const PATH_METHODS.0,
+            &raw const REJECTED_PATH_METHODS.0,
+        ]
+        .contains(&methods)
+    };
+    is_other
+        || copy_path(path)
+            .is_some_and(|(_, inputs)| inputs.into_iter().any(contains_other_custom_path))
 }
 
 /// Returns the largest number of custom paths from `path` down to one of its leaves.

@@ -11,7 +11,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, NodeTag, PlannedStmt, Query, QueryDesc, RTEKind, RangeTblEntry};
 
 use super::table::is_large_table;
-use super::{Rel, Root, list_enclosing_levels, run_planner};
+use super::{Rel, Root, has_other_path_hooks, list_enclosing_levels, run_planner};
 use crate::nodes::{Pointer, read_cells};
 use crate::settings::{
     ColumnarMode, MIN_TABLE_BLOCK_COUNT, MODE, PLAN_SWITCH_DELAY_MILLIS, STARTUP_COST,
@@ -168,6 +168,8 @@ pub fn is_single_row(root: Root, rel: Rel) -> bool {
 }
 
 /// Writes and plain reads of one table do not pay for a copy of their query.
+///
+/// A second plan bypasses the planner hooks of later libraries, on which their path hooks can depend.
 pub fn may_need_second_plan(query: Pointer<Query>, cursor_options: c_int) -> bool {
     let query = query.read();
     // SAFETY: The range table is a list of entries.
@@ -180,6 +182,7 @@ pub fn may_need_second_plan(query: Pointer<Query>, cursor_options: c_int) -> boo
         && cursor_options & pg_sys::CURSOR_OPT_FAST_PLAN as c_int == 0
         && MODE.get() == ColumnarMode::Auto
         && PLAN_SWITCH_DELAY_MILLIS.get() >= 0
+        && !has_other_path_hooks()
         && (query.hasSubLinks
             || (!query.rtable.is_null()
                 && (query.hasAggs || !query.limitCount.is_null() || !is_one_table())))
@@ -223,6 +226,10 @@ pub fn find_attached_query(statement: Pointer<PlannedStmt>) -> Option<Pointer<Qu
 /// # Safety
 /// The caller must follow the rules of [`crate::unguarded`].
 pub unsafe fn plan_on_scan_nodes(execution: Pointer<QueryDesc>) -> Option<Pointer<PlannedStmt>> {
+    // A library can be loaded after the first plan was cached.
+    if has_other_path_hooks() {
+        return None;
+    }
     let execution = execution.read();
     // SAFETY: The query is valid as long as the first plan is. An abort also restores the setting.
     unsafe {

@@ -19,7 +19,7 @@ use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
 use crate::settings::{MIN_TABLE_BLOCK_COUNT, PAGE_MISS_COST_FACTOR};
 use crate::source::Input;
 
-static REJECTED_PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
+pub static REJECTED_PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
     SyncWrapper(pg_sys::CustomPathMethods {
         CustomName: c"RejectedSeqScan".as_ptr(),
         PlanCustomPath: Some(reject_sequential_scan),

@@ -10,6 +10,8 @@ use super::representation::may_inspect_representation;
 use super::subplan::SubplanScope;
 use super::{Description, get_range_entry};
 use crate::nodes::{Pointer, read_c_string, read_list};
+use crate::planner::has_other_path_hooks;
+use crate::planner::path_tree::contains_other_custom_path;
 use crate::planner::table_cost::estimate_read_fraction;
 use crate::planner::{Rel, Root};
 use crate::source::{Input, Source, TableSource, UniqueIndex, list_column_types};
@@ -72,6 +74,13 @@ fn list_leaves(root: Root, rel: Rel) -> Vec<Rel> {
     (list_children(root, rel).into_iter())
         .flat_map(|(child, _)| list_leaves(root, child))
         .collect()
+}
+
+/// Such a path can return other rows than the heap has, such as those of a compressed copy.
+fn has_other_custom_path(leaf: Rel) -> bool {
+    // SAFETY: The list holds paths.
+    let paths = unsafe { read_list(leaf.read().pathlist) };
+    paths.into_iter().any(contains_other_custom_path)
 }
 
 fn check_storage(relation_oid: pg_sys::Oid) -> Result<pg_sys::Oid, Unsupported> {
@@ -140,6 +149,9 @@ pub fn describe_table(
         ));
     }
     let leaves = list_leaves(root, rel);
+    if has_other_path_hooks() && leaves.iter().copied().any(has_other_custom_path) {
+        return Err(Unsupported::new("tables that another extension scans"));
+    }
     let leaf_oids =
         (leaves.iter()).map(|&leaf| check_storage(get_range_entry(root, leaf).read().relid));
     let table = TableSource {

@@ -1,0 +1,102 @@
+//! A third party's planner hooks, for `tests/test_other_libraries.py`.
+//!
+//! Its path hook needs state that its planner hook sets. It replaces the paths of each table named
+//! `hidden` by a custom path that returns no row. Like TimescaleDB, it registers a `ColumnarScan`.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::null_mut;
+
+use pgrx::pg_sys::{self, List, NodeTag, PlannerInfo, RelOptInfo};
+use pgrx::prelude::*;
+
+pgrx::pg_module_magic!();
+
+static mut PREVIOUS_PLANNER_HOOK: pg_sys::planner_hook_type = None;
+static mut PREVIOUS_PATH_HOOK: pg_sys::set_rel_pathlist_hook_type = None;
+static mut PLANNER_DEPTH: u32 = 0;
+static mut PATH_METHODS: pg_sys::CustomPathMethods = pg_sys::CustomPathMethods {
+    CustomName: c"EmptyScan".as_ptr(),
+    PlanCustomPath: Some(create_empty_plan),
+    ReparameterizeCustomPathByChild: None,
+};
+static mut SCAN_METHODS: pg_sys::CustomScanMethods = pg_sys::CustomScanMethods {
+    CustomName: c"ColumnarScan".as_ptr(),
+    CreateCustomScanState: None,
+};
+
+#[pg_guard]
+pub extern "C-unwind" fn _PG_init() {
+    // SAFETY: Only the backend's thread uses hooks.
+    unsafe {
+        pg_sys::RegisterCustomScanMethods(&raw const SCAN_METHODS);
+        PREVIOUS_PLANNER_HOOK = (&raw mut pg_sys::planner_hook).replace(Some(plan_query));
+        PREVIOUS_PATH_HOOK = (&raw mut pg_sys::set_rel_pathlist_hook).replace(Some(replace_paths));
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn plan_query(
+    query: *mut pg_sys::Query,
+    query_text: *const c_char,
+    cursor_options: c_int,
+    parameters: pg_sys::ParamListInfo,
+) -> *mut pg_sys::PlannedStmt {
+    // SAFETY: The arguments are passed on unchanged.
+    unsafe {
+        let hook = PREVIOUS_PLANNER_HOOK.expect("lakeshared is loaded first");
+        PLANNER_DEPTH += 1;
+        let statement = pg_sys::ffi::pg_guard_ffi_boundary(|| {
+            hook(query, query_text, cursor_options, parameters)
+        });
+        PLANNER_DEPTH -= 1;
+        statement
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn replace_paths(
+    root: *mut PlannerInfo,
+    rel: *mut RelOptInfo,
+    range_index: pg_sys::Index,
+    entry: *mut pg_sys::RangeTblEntry,
+) {
+    // SAFETY: The arguments are planner structures.
+    unsafe {
+        assert!(PLANNER_DEPTH > 0, "the planner hook was skipped");
+        if let Some(hook) = PREVIOUS_PATH_HOOK {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| hook(root, rel, range_index, entry));
+        }
+        let name = pg_sys::get_rel_name((*entry).relid);
+        if name.is_null() || CStr::from_ptr(name) != c"hidden" {
+            return;
+        }
+        let mut path = PgBox::<pg_sys::CustomPath>::alloc_node(NodeTag::T_CustomPath);
+        path.path.pathtype = NodeTag::T_CustomScan;
+        path.path.parent = rel;
+        path.path.pathtarget = (*rel).reltarget;
+        path.path.rows = (*rel).rows;
+        path.path.total_cost = (*rel).rows;
+        path.methods = &raw const PATH_METHODS;
+        ((*rel).pathlist, (*rel).partial_pathlist) = (null_mut(), null_mut());
+        pg_sys::add_path(rel, path.into_pg().cast());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn create_empty_plan(
+    _root: *mut PlannerInfo,
+    _rel: *mut RelOptInfo,
+    _path: *mut pg_sys::CustomPath,
+    targets: *mut List,
+    _clauses: *mut List,
+    _inputs: *mut List,
+) -> *mut pg_sys::Plan {
+    // SAFETY: The planner's memory context is current.
+    unsafe {
+        let mut result = PgBox::<pg_sys::Result>::alloc_node(NodeTag::T_Result);
+        result.plan.targetlist = targets;
+        let condition = pg_sys::makeBoolConst(false, false);
+        result.resconstantqual = pg_sys::lappend(null_mut(), condition.cast()).cast();
+        result.into_pg().cast()
+    }
+}
