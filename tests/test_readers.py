@@ -378,3 +378,29 @@ def test_agent_acts_only_on_rows_that_did_not_change_since_its_scan(cluster, wri
             wait_until(lambda: cluster.query(waiters), "the agent waits for the open payment")
         assert settlement.result() == [(loan_ids[2],)]
     assert settle_loans() == []
+
+
+@pytest.mark.parametrize("truncation", ["", "TRUNCATE moved_fees;"])
+def test_writes_after_a_change_of_tablespace_stay_out_of_the_old_indexes(
+    cluster, writer, reader, truncation
+):
+    writer.execute("SET allow_in_place_tablespaces = on")
+    writer.execute("CREATE TABLESPACE fee_archive LOCATION ''")
+    writer.execute("CREATE TABLE moved_fees (id int PRIMARY KEY)")
+    writer.execute("INSERT INTO moved_fees SELECT generate_series(1, 100)")
+    writer.execute("VACUUM moved_fees")
+    sql = "SELECT count(*), max(id) FROM moved_fees WHERE id > 0"
+    for connection in (writer, reader):
+        connection.execute("SET enable_seqscan = off; SET lakeshared.columnar = off")
+    try:
+        with writer.transaction(force_rollback=True):
+            writer.execute(f"""ALTER TABLE moved_fees SET TABLESPACE fee_archive; {truncation}
+                               INSERT INTO moved_fees SELECT generate_series(101, 1000)""")
+            # A commit moves the reader past the open transaction's records.
+            cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+            assert reader.execute(sql).fetchall() == [(100, 100)]
+        writer.execute("INSERT INTO moved_fees VALUES (102), (101)")
+        assert writer.execute(sql).fetchall() == reader.execute(sql).fetchall() == [(102, 102)]
+    finally:
+        writer.execute("DROP TABLE moved_fees")
+        writer.execute("DROP TABLESPACE fee_archive")

@@ -236,7 +236,6 @@ class Editor:
         self.execute(f"CLUSTER {self.name} USING {self.name}_pkey")
 
     def move_table(self) -> None:
-        """After an abort, an index that did not move would keep entries for the new file."""
         tablespace = self.random.choice(["pg_default", TABLESPACE_NAME])
         self.execute(f"ALTER TABLE {self.name} SET TABLESPACE {tablespace}")
         self.execute(f"ALTER INDEX {self.name}_pkey SET TABLESPACE {tablespace}")
