@@ -18,15 +18,11 @@ carries its last 30 terms, which the peer checks in the same way. Every connecti
 
 That was not enough: an isolated scan node still gave a reader a total of 1. So readers, scan nodes and storage nodes pass
 the newest terms on, and replace their connections to scan and storage nodes when the terms change. A node that stays
-isolated for over 30 elections can miss the fork.
+isolated for 30 elections cannot check the terms between, so it fails such handshakes until it reaches a log node.
 
 **Cost.** One message for each connection and term, one mutex for each batch, and one reconnection for each link after a
 failover; not measured.
 
 **Test.** `test_nodes_stop_serving_the_wal_that_a_forced_election_discarded` in `tests/test_log_nodes.py`, and the test after it.
 
-**Follow-up (partly open).** An independent tester (a model) of the fix restarted a reader during the outage. Its base backup
-had WAL that the election then discarded, and a base backup has no term. The reader now restarts if the writer's LSN is below
-its base backup. If the new log passes that LSN at a record boundary before the reader's first query, the reader continues with the
-discarded system state; no wrong answer has been shown. A storage node's relayed terms cannot stand in for the missing one,
-because they can lag behind its WAL. Test: `test_reader_drops_a_base_backup_that_an_election_discarded`.
+[A reader's base backup](bug-base-backup-terms.md) was a sibling.

@@ -208,15 +208,7 @@ def test_node_that_reaches_no_log_node_serves_no_discarded_wal(
         wait_until(has_detected_fork, f"{isolated_name} stops", 60)
 
 
-@pytest.mark.parametrize(
-    "passes_backup_lsn",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="a base backup has no term", strict=False)
-        ),
-    ],
-)
+@pytest.mark.parametrize("passes_backup_lsn", [False, True])
 def test_reader_drops_a_base_backup_that_an_election_discarded(start_cluster, passes_backup_lsn):
     cluster = commit_without_log3(start_cluster)
     write_message = "SELECT pg_logical_emit_message(false, 'x', %s::text, true)"

@@ -24,6 +24,8 @@ pub struct NodeContext {
 impl NodeContext {
     /// The file in which a reader's launcher passes the system state to PostgreSQL.
     pub const BASE_BACKUP_NAME: &str = "lakeshared.state";
+    /// The file in which it passes the terms of that state's WAL.
+    pub const BASE_BACKUP_TERMS_NAME: &str = "lakeshared.terms";
     /// The file in which a launcher keeps the placement current for PostgreSQL.
     pub const PLACEMENT_NAME: &str = "lakeshared.placement";
 

@@ -160,7 +160,7 @@ impl ClientHandshake {
                     match connection.receiver.try_receive::<ServerProof>()? {
                         Some(Some((proof, log_id, terms))) if expected_proof == proof => {
                             check_log_id(&self.credentials, log_id)?;
-                            handle_peer_terms(&terms);
+                            handle_peer_terms(&terms)?;
                         }
                         Some(_) => return Err(build_secret_error()),
                         None => break ClientStep::Proof(connection, expected_proof),
@@ -243,6 +243,5 @@ pub(crate) fn run_server_handshake(
     connection.sender.send(&proof)?;
     is_valid.then_some(()).ok_or_else(build_secret_error)?;
     check_log_id(credentials, client.log_id)?;
-    handle_peer_terms(&client.recent_terms);
-    Ok(())
+    handle_peer_terms(&client.recent_terms)
 }

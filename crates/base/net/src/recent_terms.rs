@@ -7,10 +7,13 @@ use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
 use lakeshared_types::Term;
 
+use crate::NetError;
 use crate::handshake::MAX_HANDSHAKE_BYTES;
 
+type PeerTermsHandler = fn(&[u8]) -> Result<(), NetError>;
+
 static OWN_TERMS: OnceLock<&'static RecentTerms> = OnceLock::new();
-static PEER_TERMS_HANDLER: OnceLock<fn(&[u8])> = OnceLock::new();
+static PEER_TERMS_HANDLER: OnceLock<PeerTermsHandler> = OnceLock::new();
 
 /// It consists of atomics, so that processes can share it.
 pub struct RecentTerms {
@@ -61,7 +64,8 @@ pub fn set_recent_terms(last_term: Term, encoded_terms: &[u8]) {
 }
 
 /// `handler` gets the terms of each authenticated peer, before any message of its connection.
-pub fn set_peer_terms_handler(handler: fn(&[u8])) {
+/// Its error fails the handshake.
+pub fn set_peer_terms_handler(handler: PeerTermsHandler) {
     PEER_TERMS_HANDLER.get_or_init(|| handler);
 }
 
@@ -83,10 +87,9 @@ pub(crate) fn get_recent_terms() -> Vec<u8> {
     }
 }
 
-pub(crate) fn handle_peer_terms(encoded_terms: &[u8]) {
-    if let Some(handler) = PEER_TERMS_HANDLER.get()
-        && !encoded_terms.is_empty()
-    {
-        handler(encoded_terms);
+pub(crate) fn handle_peer_terms(encoded_terms: &[u8]) -> Result<(), NetError> {
+    match PEER_TERMS_HANDLER.get() {
+        Some(handler) if !encoded_terms.is_empty() => handler(encoded_terms),
+        _ => Ok(()),
     }
 }

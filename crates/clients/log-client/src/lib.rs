@@ -29,7 +29,9 @@ pub use clock::read_boot_clock;
 pub use leadership::{Handover, Leadership};
 pub use proposer::{Proposer, ProposerError, ProposerState};
 pub use protocol::{FilterScope, NodeStatus, WalFilter};
-pub use received_log::{announce_term, watch_writer_terms};
+pub use received_log::{
+    announce_term, export_received_terms, import_received_terms, watch_writer_terms,
+};
 pub use record::{LogNode, LogRecord};
 pub use requester::LsnRequester;
 pub use shard_batch::{BatchPosition, ShardBatch};

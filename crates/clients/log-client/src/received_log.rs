@@ -5,10 +5,13 @@
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::io;
 
 use lakeshared_consensus::TermHistory;
+use lakeshared_net::NetError;
 use lakeshared_types::{Lsn, Term};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::Handover;
 
@@ -18,7 +21,7 @@ const ANNOUNCED_TERM_COUNT: usize = 30;
 /// By cluster ID. The state of a process outlives its subscriptions.
 static RECEIVED_LOGS: Mutex<BTreeMap<String, ReceivedLog>> = Mutex::new(BTreeMap::new());
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct ReceivedLog {
     /// The newest history that a log node has reported. It describes the WAL below `end_lsn`.
     history: TermHistory,
@@ -37,11 +40,16 @@ fn get_last_term(history: &TermHistory) -> Option<Term> {
 }
 
 impl ReceivedLog {
-    fn check_recent_terms(&self, terms: &TermHistory) -> Result<(), ForkError> {
+    /// Returns `false` if `terms` omits a term that may have discarded received WAL.
+    fn check_recent_terms(&self, terms: &TermHistory) -> Result<bool, ForkError> {
+        if get_last_term(&self.history).is_none_or(|term| Some(term) >= get_last_term(terms)) {
+            return Ok(true);
+        }
         let (fork_lsn, end_lsn) = (self.history.find_suffix_divergence(terms), self.end_lsn);
-        match get_last_term(terms) > get_last_term(&self.history) && fork_lsn < end_lsn {
+        let is_complete = terms.get_term_count() < ANNOUNCED_TERM_COUNT;
+        match fork_lsn < end_lsn {
             true => Err(ForkError { fork_lsn, end_lsn }),
-            false => Ok(()),
+            false => Ok(is_complete || self.history.overlaps_suffix(terms)),
         }
     }
 
@@ -74,6 +82,29 @@ pub(crate) fn accept_wal(cluster_id: &str, history: &TermHistory, end_lsn: Lsn) 
         .unwrap_or_else(|error| exit_after_fork(&error))
 }
 
+/// Encodes the terms of the WAL that this process has received through `end_lsn`, for a process that
+/// gets state derived from that WAL. Any other WAL is from a manifest, which no election discards.
+pub fn export_received_terms(cluster_id: &str, end_lsn: Lsn) -> Vec<u8> {
+    let mut log = (RECEIVED_LOGS.lock().get(cluster_id).cloned()).unwrap_or_default();
+    log.end_lsn = log.end_lsn.min(end_lsn);
+    postcard::to_allocvec(&log).expect("terms are integers")
+}
+
+/// Makes this process stop if an election discards the WAL that `encoded_terms` describes. They are
+/// concatenated results of [`export_received_terms`].
+pub fn import_received_terms(cluster_id: &str, mut encoded_terms: &[u8]) -> io::Result<()> {
+    while !encoded_terms.is_empty() {
+        let log: ReceivedLog;
+        (log, encoded_terms) =
+            postcard::take_from_bytes(encoded_terms).map_err(io::Error::other)?;
+        if !accept_wal(cluster_id, &log.history, log.end_lsn) {
+            let message = format!("an election discarded the WAL that ends at {}", log.end_lsn);
+            return Err(io::Error::other(message));
+        }
+    }
+    Ok(())
+}
+
 /// Makes this process tell each node that it connects to about the term of `handover`. So a node
 /// that reaches no log node still learns of a fork before it serves or trusts the new writer.
 pub fn announce_term(handover: &Handover) {
@@ -85,16 +116,20 @@ pub fn announce_term(handover: &Handover) {
 /// Makes this process check the terms in each handshake, and pass the newest ones on.
 pub fn watch_writer_terms() {
     lakeshared_net::set_peer_terms_handler(|encoded_terms| {
-        let terms = match postcard::from_bytes(encoded_terms) {
-            Ok(terms) => terms,
-            Err(error) => return tracing::error!(%error, "cannot decode a writer's recent terms"),
-        };
-        (RECEIVED_LOGS.lock().values())
-            .try_for_each(|log| log.check_recent_terms(&terms))
-            .unwrap_or_else(|error| exit_after_fork(&error));
+        let terms = postcard::from_bytes(encoded_terms)?;
+        let is_verified = RECEIVED_LOGS.lock().values().all(|log| {
+            (log.check_recent_terms(&terms)).unwrap_or_else(|error| exit_after_fork(&error))
+        });
+        if !is_verified {
+            return Err(NetError::Handshake(format!(
+                "this node has missed at least {ANNOUNCED_TERM_COUNT} elections, and must reach a \
+                 log node before it can trust its WAL"
+            )));
+        }
         if let Some(last_term) = get_last_term(&terms) {
             lakeshared_net::set_recent_terms(last_term, encoded_terms);
         }
+        Ok(())
     });
 }
 
@@ -133,7 +168,21 @@ mod tests {
                 assert_eq!(result.is_ok(), start_lsn == 20);
             }
         }
-        assert_eq!(log.check_recent_terms(&first), Ok(()));
+        assert_eq!(log.check_recent_terms(&first), Ok(true));
+    }
+
+    #[test]
+    fn recent_terms_that_omit_an_unknown_term_prove_nothing() {
+        let mut history = begin_term(&TermHistory::default(), 1, 10);
+        let mut log = ReceivedLog::default();
+        assert_eq!(log.accept_wal(&history, Lsn(20)), Ok(true));
+        for term in 2..=2 * ANNOUNCED_TERM_COUNT {
+            history = begin_term(&history, term as u64, 20);
+            let terms = history.get_suffix(ANNOUNCED_TERM_COUNT);
+            let expected_result = Ok(term <= ANNOUNCED_TERM_COUNT);
+            assert_eq!(log.check_recent_terms(&terms), expected_result);
+            assert_eq!(ReceivedLog::default().check_recent_terms(&terms), Ok(true));
+        }
     }
 
     #[test]

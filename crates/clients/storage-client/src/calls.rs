@@ -105,12 +105,13 @@ impl StorageClient {
 
     /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
     pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
-        self.fetch_backup_parts(ReadPosition::exactly_at(lsn))
+        Ok(self.fetch_backup_parts(ReadPosition::exactly_at(lsn))?.0)
     }
 
     /// Returns the serialized system state at or after the LSN of the most advanced follower. The WAL
-    /// after a partitioned follower's LSN can be trimmed.
-    pub fn fetch_latest_base_backup(&mut self) -> Result<Bytes, ClientError> {
+    /// after a partitioned follower's LSN can be trimmed. The second value is the concatenated
+    /// `encoded_terms` of the parts.
+    pub fn fetch_latest_base_backup(&mut self) -> Result<(Bytes, Vec<u8>), ClientError> {
         let placement = self.config.get_placement();
         let mut min_lsn = Lsn::INVALID;
         for node in placement.list_shard_followers(Role::Storage, BACKUP_SHARD) {
@@ -124,22 +125,28 @@ impl StorageClient {
     }
 
     /// The timeout applies to each part.
-    fn fetch_backup_parts(&mut self, mut position: ReadPosition) -> Result<Bytes, ClientError> {
+    fn fetch_backup_parts(
+        &mut self,
+        mut position: ReadPosition,
+    ) -> Result<(Bytes, Vec<u8>), ClientError> {
+        let mut backup_terms = Vec::new();
         let (mut backup, mut pending_cursor) = (Vec::new(), Some(BackupCursor::default()));
         while let Some(cursor) = pending_cursor {
             let request = Request::BaseBackup { position, cursor };
             let Response::BaseBackup {
                 lsn,
                 data,
+                encoded_terms,
                 next_cursor,
             } = self.call_shard(BACKUP_SHARD, request, &mut || {})?
             else {
                 return Err(ClientError::UnexpectedResponse);
             };
             backup.extend_from_slice(&data);
+            backup_terms.extend(encoded_terms);
             (position, pending_cursor) = (ReadPosition::exactly_at(lsn), next_cursor);
         }
-        Ok(backup.into())
+        Ok((backup.into(), backup_terms))
     }
 
     pub fn get_shard_status(&mut self, shard: ShardId) -> Result<ShardStatus, ClientError> {

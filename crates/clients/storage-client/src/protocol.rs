@@ -113,6 +113,8 @@ pub enum Response {
     BaseBackup {
         lsn: Lsn,
         data: Bytes,
+        /// The terms of the WAL through `lsn`, in the log client's encoding.
+        encoded_terms: Vec<u8>,
         /// `None` in the last part.
         next_cursor: Option<BackupCursor>,
     },

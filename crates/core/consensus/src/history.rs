@@ -48,6 +48,15 @@ impl TermHistory {
         get_end(self).min(get_end(other))
     }
 
+    pub fn get_term_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns whether this history has the first term of `suffix`, and so all terms before it.
+    pub fn overlaps_suffix(&self, suffix: &TermHistory) -> bool {
+        suffix.0.first().is_some_and(|first| self.0.contains(first))
+    }
+
     /// Returns at most the last `term_count` terms.
     #[must_use]
     pub fn get_suffix(&self, term_count: usize) -> TermHistory {

@@ -10,7 +10,9 @@ use anyhow::ensure;
 use foldhash::HashSet;
 use lakeshared_config::NodeContext;
 use lakeshared_extension_pages::written_lsn::LsnKey;
-use lakeshared_log_client::{Subscription, SubscriptionOptions, spawn_without_signals};
+use lakeshared_log_client::{
+    Subscription, SubscriptionOptions, import_received_terms, spawn_without_signals,
+};
 use lakeshared_pgformat::wal::record_types::transaction;
 use lakeshared_pgformat::wal::{Record, ResourceManager, WalDecoder};
 use lakeshared_pgformat::{ByteReader, Event, TransactionEnd};
@@ -60,6 +62,8 @@ impl Follower {
         let path = (shared.node.data_directory).join(NodeContext::BASE_BACKUP_NAME);
         let state = SystemState::decode_base_backup(&std::fs::read(&path)?)?;
         std::fs::remove_file(path)?;
+        let terms_path = (shared.node.data_directory).join(NodeContext::BASE_BACKUP_TERMS_NAME);
+        import_received_terms(&shared.node.config.cluster_id, &std::fs::read(terms_path)?)?;
         let (lsn, next_xid) = (state.get_lsn(), state.get_counters().next_xid);
         let running_xids: HashSet<Xid> = state.list_running_xids().collect();
         shared.end_lsns.lower_first_xid(next_xid);

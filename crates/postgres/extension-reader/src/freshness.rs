@@ -147,15 +147,6 @@ fn answer_requests_from(shared: &Shared, writer: &NodeConfig) -> Result<(), NetE
         let Some(lsn) = connection.receiver.receive_within(WRITER_TIMEOUT)? else {
             return Ok(());
         };
-        // A base backup has no term, so this is the only evidence that an election discarded its WAL.
-        let start_lsn = positions.start_lsn.get_lsn();
-        if start_lsn > lsn {
-            tracing::error!(
-                "stopping: an election discarded the WAL between {lsn} and {start_lsn}"
-            );
-            // SAFETY: the function has no preconditions. PostgreSQL takes this status for a crash.
-            unsafe { libc::_exit(2) }
-        }
         positions.writer_lsn.set_lsn(lsn);
         requests.answer_requests(request_count);
         positions.progress_notifier.notify_all();

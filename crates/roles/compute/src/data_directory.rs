@@ -101,6 +101,8 @@ fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::
 /// What PostgreSQL needs from storage.
 pub(crate) struct StartState {
     system_state: SystemState,
+    /// For a reader, the terms of the WAL from which storage built `system_state`.
+    encoded_terms: Vec<u8>,
     /// The WAL between the end of the log and `system_state`.
     abort_records: AbortRecords,
     init_forks: Vec<(ForkId, Vec<Page>)>,
@@ -141,7 +143,7 @@ impl StartState {
     pub(crate) fn fetch_latest(config: &ClusterConfig) -> anyhow::Result<StartState> {
         let mut client = StorageClient::new(config);
         client.set_timeout(REQUEST_TIMEOUT);
-        let base_backup = loop {
+        let (base_backup, encoded_terms) = loop {
             match client.fetch_latest_base_backup() {
                 Ok(base_backup) => break base_backup,
                 Err(error) => wait_before_retry(&error),
@@ -149,6 +151,7 @@ impl StartState {
         };
         Ok(StartState {
             system_state: SystemState::decode_base_backup(&base_backup)?,
+            encoded_terms,
             abort_records: AbortRecords::default(),
             init_forks: Vec::new(),
             saved_files: None,
@@ -179,6 +182,7 @@ impl StartState {
             .collect::<Result<_, ClientError>>()?;
         Ok(StartState {
             system_state,
+            encoded_terms: Vec::new(),
             abort_records,
             init_forks,
             saved_files: None,
@@ -212,6 +216,10 @@ impl StartState {
         // A reader tracks prepared transactions like any running one, and needs no locks for them.
         recreate_directory(&path.join("pg_twophase"), 0o700)?;
         std::fs::write(path.join("standby.signal"), "")?;
+        std::fs::write(
+            path.join(NodeContext::BASE_BACKUP_TERMS_NAME),
+            &self.encoded_terms,
+        )?;
         let base_backup = self.system_state.encode_base_backup();
         Ok(std::fs::write(
             path.join(NodeContext::BASE_BACKUP_NAME),

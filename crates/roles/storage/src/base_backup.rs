@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lakeshared_log_client::export_received_terms;
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::{BackupCursor, ReadPosition, Response, StorageError};
 use lakeshared_types::Lsn;
@@ -31,6 +32,7 @@ impl BaseBackups {
     /// that position is in progress.
     pub(crate) fn read_part(
         &self,
+        cluster_id: &str,
         position: ReadPosition,
         cursor: BackupCursor,
         get_state: impl FnOnce() -> Result<SystemState, StorageError>,
@@ -52,6 +54,7 @@ impl BaseBackups {
         Ok(Response::BaseBackup {
             lsn,
             data: data.into(),
+            encoded_terms: export_received_terms(cluster_id, lsn),
             next_cursor,
         })
     }

@@ -22,6 +22,7 @@ const PREFETCH_QUEUE_LENGTH: usize = 64;
 type Prefetch = (StripeId, Lsn);
 
 pub(crate) struct Context {
+    pub(crate) cluster_id: String,
     pub(crate) node_name: String,
     pub(crate) directory: PathBuf,
     pub(crate) shard_map: ShardMap,
@@ -50,6 +51,7 @@ impl Context {
         directory: &Path,
     ) -> anyhow::Result<Context> {
         Ok(Context {
+            cluster_id: config.cluster_id.clone(),
             node_name: node_name.to_owned(),
             directory: directory.to_owned(),
             shard_map: config.shard_map,

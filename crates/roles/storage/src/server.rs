@@ -59,8 +59,8 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
             Ok(Response::Descriptor(descriptor.map(Arc::unwrap_or_clone)))
         }
         Request::BaseBackup { position, cursor } => {
-            let backups = &shard.context.base_backups;
-            return backups.read_part(position, cursor, || copy_state(shard, position));
+            let (backups, cluster_id) = (&shard.context.base_backups, &shard.context.cluster_id);
+            return backups.read_part(cluster_id, position, cursor, || copy_state(shard, position));
         }
         Request::PrefetchStripe { page } => {
             check_shard(shard, page)?;

@@ -30,6 +30,7 @@ fn large_base_backup_has_bounded_parts_of_one_state_while_the_log_advances() {
             lsn,
             data,
             next_cursor,
+            ..
         } = response.unwrap()
         else {
             panic!("the response is not a base backup");

@@ -89,6 +89,7 @@ pub fn build_message_seeds() -> Seeds {
         result: Ok(Response::BaseBackup {
             lsn: start_lsn,
             data: bytes.clone(),
+            encoded_terms: vec![0, 0],
             next_cursor: None,
         }),
     };
