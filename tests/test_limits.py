@@ -17,8 +17,6 @@ SCALE = int(os.environ.get("LIMITS_SCALE", 1))
 def cluster(start_module_cluster):
     return start_module_cluster(
         "--store-latency-ms=0",
-        # The lease can expire while one very large record is replicated.
-        "--config=writer.majority_timeout=120s",
         "--set=shared_buffers=32MB",
         "--set=max_locks_per_transaction=1024",
     )

@@ -1,6 +1,7 @@
 """Sessions on a writer that loses its log majority and regains it."""
 
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -235,13 +236,42 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
         query_when_available(cluster, "SELECT pg_current_xact_id()")
 
 
-@pytest.mark.xfail(reason="heartbeats queue behind a WAL record", strict=False)
 def test_large_record_does_not_expire_the_lease(start_cluster):
     cluster, faults = start_cluster(), LinkFaults(bytes_per_second=4e6)
     cluster.kill_nodes("writer1")
     with run_node_behind_proxies(cluster, "writer1", ["log1", "log2", "log3"], faults):
         query_when_available(cluster, "SELECT pg_current_xact_id()")
         cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 30000000))")
+        # This transfer also outlasts the 12 s after which a log without progress counts as stalled.
+        cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 56000000))")
+
+
+def test_stalled_wal_insertion_does_not_expire_the_lease(start_cluster):
+    cluster = start_cluster("--set=wal_buffers=64kB", "--set=autovacuum=off")
+    with ThreadPoolExecutor(1) as pool, cluster.connect() as writer, cluster.connect() as observer:
+        pid = writer.info.backend_pid
+        get_wait_event = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
+        observer.execute(get_wait_event)
+
+        def read_during_stall():
+            with pause_processes([pid]):
+                # The backend writes WAL only to free a buffer for its insertion.
+                if observer.execute(get_wait_event).fetchone() != ("WalWrite",):
+                    return False
+                # Longer than `log.lease` plus `writer.majority_timeout`.
+                time.sleep(5)
+                return observer.execute("SELECT true").fetchone()[0]
+
+        def stall_insertion():
+            sql = "SELECT pg_logical_emit_message(true, '', repeat('x', 20000000))"
+            request, has_stalled = pool.submit(writer.execute, sql), False
+            while not (has_stalled or request.done()):
+                if observer.execute(get_wait_event).fetchone() == ("WalWrite",):
+                    has_stalled = read_during_stall()
+            request.result()
+            return has_stalled
+
+        wait_until(stall_insertion, "a backend stalls in its insertion")
 
 
 def test_lock_wait_with_frequent_connection_checks_gets_an_error(cluster, open_session):

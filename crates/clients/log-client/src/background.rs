@@ -30,7 +30,7 @@ pub(crate) enum Completion {
 }
 
 pub(crate) struct Background {
-    config: ClusterConfig,
+    pub(crate) config: ClusterConfig,
     /// A copy of [`LogRecord::nodes`].
     pub(crate) nodes: Mutex<Vec<LogNode>>,
     completions: Mutex<Vec<Completion>>,
@@ -98,15 +98,23 @@ impl Background {
     }
 
     fn connect(&self, id: NodeId) -> Result<Connection, NetError> {
+        let connection = self.open_node_session(id, Purpose::Propose)?;
+        connection.set_nonblocking()?;
+        Ok(connection)
+    }
+
+    pub(crate) fn open_node_session(
+        &self,
+        id: NodeId,
+        purpose: Purpose,
+    ) -> Result<Connection, NetError> {
         let find_node = || self.nodes.lock().get(id.0 as usize).cloned();
         let node = find_node().or_else(|| {
             self.access_record(LogRecord::read);
             find_node()
         });
         let node = node.ok_or_else(|| io::Error::other("the node's address is unknown"))?;
-        let connection = open_session(&self.config, &node, Purpose::Propose, CONNECT_TIMEOUT)?;
-        connection.set_nonblocking()?;
-        Ok(connection)
+        open_session(&self.config, &node, purpose, CONNECT_TIMEOUT)
     }
 
     /// The client exists only for the call, so that the writer has no threads while all is well.

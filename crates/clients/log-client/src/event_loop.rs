@@ -14,16 +14,28 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::background::{Background, Completion};
+use crate::lease_renewer::{ExpiryHandler, LeaseRenewer};
 use crate::{LogNode, read_boot_clock};
 
 /// The interval of retries and of timer checks.
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection that is silent for this long is replaced, because TCP's own retransmission can take
 /// minutes to notice that a partition has healed.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A request also gets the time to be written at this rate. Otherwise, one that holds a very large
 /// record would be sent again while the node is still writing it.
 const MIN_WRITE_BYTES_PER_SECOND: f64 = 20e6;
+/// Replaces that rate for a node that grants lease renewals, and so is not partitioned.
+const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 1e6;
+/// Renewals keep the lease for this long after acknowledged appends alone would have lost it.
+/// PostgreSQL's largest record takes 54 s at `MIN_WRITE_BYTES_PER_SECOND`.
+pub(crate) const MAX_REPLICATION_DELAY: Duration = Duration::from_secs(60);
+
+/// Returns how long a reachable log node can take to receive and store `byte_count` bytes.
+pub fn compute_max_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_TRANSFER_BYTES_PER_SECOND)
+        .min(MAX_REPLICATION_DELAY)
+}
 
 pub(crate) fn build_settings(settings: &LogSettings) -> ProposerSettings {
     ProposerSettings {
@@ -44,6 +56,8 @@ struct ReplyTimer {
     wait_start: Option<Duration>,
     /// Until this time, the node may be silent because it is writing a request.
     write_deadline: Duration,
+    /// The same for a node that is known to be reachable.
+    transfer_deadline: Duration,
 }
 
 impl ReplyTimer {
@@ -51,10 +65,13 @@ impl ReplyTimer {
         self.wait_start.get_or_insert(now);
         let write_time = Duration::from_secs_f64(byte_count as f64 / MIN_WRITE_BYTES_PER_SECOND);
         self.write_deadline = self.write_deadline.max(now + write_time);
+        let transfer_time = compute_max_transfer_time(byte_count);
+        self.transfer_deadline = self.transfer_deadline.max(now + transfer_time);
     }
 
-    fn is_expired(&self, now: Duration) -> bool {
+    fn is_expired(&self, now: Duration, is_reachable: impl FnOnce() -> bool) -> bool {
         (self.wait_start).is_some_and(|start| now > self.write_deadline.max(start + REPLY_TIMEOUT))
+            && (now > self.transfer_deadline || !is_reachable())
     }
 }
 
@@ -115,6 +132,7 @@ pub(crate) struct EventLoop {
     /// `None` while a thread connects.
     links: BTreeMap<NodeId, Option<Link>>,
     next_check_time: Duration,
+    renewer: Option<LeaseRenewer>,
 }
 
 impl EventLoop {
@@ -128,9 +146,19 @@ impl EventLoop {
             background: Background::new(config, nodes)?,
             links: BTreeMap::new(),
             next_check_time: Duration::ZERO,
+            renewer: None,
         };
         event_loop.update_links()?;
         Ok(event_loop)
+    }
+
+    pub(crate) fn start_lease_renewal(&mut self, handle_expiry: ExpiryHandler) {
+        self.renewer = Some(LeaseRenewer::new(self.background.clone(), handle_expiry));
+    }
+
+    pub(crate) fn get_lease_expiry(&self) -> Duration {
+        let renewed_expiry = self.renewer.as_ref().map(LeaseRenewer::get_lease_expiry);
+        (self.proposer.get_lease_expiry()).max(renewed_expiry.unwrap_or_default())
     }
 
     pub(crate) fn list_known_nodes(&self) -> Vec<LogNode> {
@@ -152,13 +180,19 @@ impl EventLoop {
         let now = read_boot_clock();
         let mut is_readable = readable.into_iter();
         let has_completions = is_readable.next() == Some(true);
-        self.retain_links(|link, proposer, node| match is_readable.next() {
-            Some(true) => link.receive_replies(proposer, node, now),
-            _ if link.timer.is_expired(now) => Err(NetError::Timeout),
+        let renewer = self.renewer.as_ref();
+        let is_reachable =
+            |node| renewer.is_some_and(|renewer| renewer.is_node_reachable(node, now));
+        retain_links(&mut self.links, |link, node| match is_readable.next() {
+            Some(true) => link.receive_replies(&mut self.proposer, node, now),
+            _ if link.timer.is_expired(now, || is_reachable(node)) => Err(NetError::Timeout),
             _ => Ok(()),
         });
         if has_completions {
             self.handle_completions(now);
+        }
+        if let Some(renewer) = &mut self.renewer {
+            renewer.follow_proposer(&self.proposer)?;
         }
         if let Some(registration) = self.proposer.take_registration() {
             self.background.start_registration(registration)?;
@@ -173,7 +207,9 @@ impl EventLoop {
 
     pub(crate) fn send_requests(&mut self) {
         let now = read_boot_clock();
-        self.retain_links(|link, proposer, node| link.send_requests(proposer, node, now));
+        retain_links(&mut self.links, |link, node| {
+            link.send_requests(&mut self.proposer, node, now)
+        });
     }
 
     /// Returns which descriptors are readable: the background event, each link, then `wake_fd`.
@@ -201,22 +237,6 @@ impl EventLoop {
             events.is_none_or(|events| !(events - PollFlags::POLLOUT).is_empty())
         };
         Ok(descriptors.iter().map(is_readable).collect())
-    }
-
-    /// Runs `action` on each connected link in order, and closes the links on which it fails.
-    fn retain_links(
-        &mut self,
-        mut action: impl FnMut(&mut Link, &mut Proposer, NodeId) -> Result<(), NetError>,
-    ) {
-        self.links.retain(|&node, link| {
-            let result = link
-                .as_mut()
-                .map_or(Ok(()), |link| action(link, &mut self.proposer, node));
-            if let Err(error) = &result {
-                tracing::info!(?node, %error, "lost the connection to a log node");
-            }
-            result.is_ok()
-        });
     }
 
     fn handle_completions(&mut self, now: Duration) {
@@ -250,19 +270,39 @@ impl EventLoop {
     }
 }
 
+/// Runs `action` on each connected link in order, and closes the links on which it fails.
+fn retain_links(
+    links: &mut BTreeMap<NodeId, Option<Link>>,
+    mut action: impl FnMut(&mut Link, NodeId) -> Result<(), NetError>,
+) {
+    links.retain(|&node, link| {
+        let result = link.as_mut().map_or(Ok(()), |link| action(link, node));
+        if let Err(error) = &result {
+            tracing::info!(?node, %error, "lost the connection to a log node");
+        }
+        result.is_ok()
+    });
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn only_a_large_request_extends_the_reply_timeout() {
-        for (byte_count, timeout_seconds) in [(100, 2), (500_000_000, 25)] {
+        for (byte_count, is_reachable, timeout_seconds) in [
+            (100, false, 2),
+            (100, true, 2),
+            (30_000_000, true, 30),
+            (500_000_000, false, 25),
+            (500_000_000, true, 60),
+        ] {
             let mut timer = ReplyTimer::default();
             timer.record_request(byte_count, Duration::ZERO);
             let timeout = Duration::from_secs(timeout_seconds);
             timer.record_request(100, timeout);
-            assert!(!timer.is_expired(timeout));
-            assert!(timer.is_expired(timeout + RETRY_INTERVAL));
+            assert!(!timer.is_expired(timeout, || is_reachable));
+            assert!(timer.is_expired(timeout + RETRY_INTERVAL, || is_reachable));
         }
     }
 }

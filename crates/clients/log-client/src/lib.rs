@@ -14,6 +14,7 @@ mod discovery;
 mod event_loop;
 mod home_node;
 mod leadership;
+mod lease_renewer;
 mod proposer;
 pub mod protocol;
 mod received_log;
@@ -26,6 +27,7 @@ pub use administration::{MembershipError, change_members, fetch_node_status, lis
 pub use background::spawn_without_signals;
 pub use busy_poll::{BusyPoll, get_cpu_count};
 pub use clock::read_boot_clock;
+pub use event_loop::compute_max_transfer_time;
 pub use leadership::{Handover, Leadership};
 pub use proposer::{Proposer, ProposerError, ProposerState};
 pub use protocol::{FilterScope, NodeStatus, WalFilter};

@@ -50,6 +50,15 @@ impl Proposer {
         Ok(Proposer { event_loop })
     }
 
+    /// Makes threads renew the lease while an entry or the caller delays [`Proposer::poll`], for up to
+    /// a minute. They call `handle_expiry` with each result, which can be below an earlier one.
+    pub fn start_lease_renewal(
+        &mut self,
+        handle_expiry: impl Fn(Duration) + Send + Sync + 'static,
+    ) {
+        self.event_loop.start_lease_renewal(Box::new(handle_expiry));
+    }
+
     /// Returns the LSN at which the next entry starts.
     pub fn get_end_lsn(&self) -> Lsn {
         self.event_loop.proposer.get_end_lsn()
@@ -77,8 +86,8 @@ impl Proposer {
 
     /// Sends what is queued (one write for each node), then waits until a log node replies,
     /// `wake_fd` is readable, a signal handler runs, or at most `timeout`, and handles the replies.
-    /// Returns whether `wake_fd` is readable; the caller drains it. The lease is renewed only while
-    /// this is called regularly.
+    /// Returns whether `wake_fd` is readable; the caller drains it. The lease needs regular calls, or
+    /// [`Proposer::start_lease_renewal`].
     pub fn poll(
         &mut self,
         wake_fd: Option<BorrowedFd<'_>>,
@@ -94,7 +103,7 @@ impl Proposer {
 
     /// Returns the value of [`crate::read_boot_clock`] before which no other writer can be elected.
     pub fn get_lease_expiry(&self) -> Duration {
-        self.event_loop.proposer.get_lease_expiry()
+        self.event_loop.get_lease_expiry()
     }
 
     /// Returns how much more a majority of the log nodes can store, as of about 0.2 s ago. It is

@@ -45,6 +45,8 @@ pub enum Purpose {
     Status,
     /// The node rereads the registry from the object store, and sends one [`NodeStatus`].
     ReloadRegistry,
+    /// The node answers each `Ballot` with whether it has extended that ballot's lease.
+    RenewLease,
 }
 
 /// Selects the records that change pages of some shards, and all records that register no page. A

@@ -7,8 +7,8 @@ use lakeshared_types::{Lsn, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AcceptorState, Acknowledgement, Announcement, Append, Ballot, Elected, Incarnation, Membership,
-    Registry, Reply, Request, TermHistory, WriterId,
+    AcceptorState, Acknowledgement, Announcement, Append, Ballot, Elected, Incarnation, Lease,
+    LeaseCell, Membership, Registry, Reply, Request, TermHistory, WriterId,
 };
 
 /// An acceptor's disk. Every change except `append` is durable when it returns.
@@ -92,7 +92,7 @@ struct Following {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Acceptor<S> {
+pub struct Acceptor<S, L = Lease> {
     storage: S,
     ballot: Ballot,
     registered_term: Term,
@@ -102,16 +102,14 @@ pub struct Acceptor<S> {
     is_verified: bool,
     following: Option<Following>,
     announcement: Announcement,
-    lease_duration: Duration,
-    /// `None` for a lease that an earlier incarnation may have granted.
-    lease_holder: Option<WriterId>,
-    lease_expiry: Duration,
+    lease: L,
 }
 
-impl<S: LogStorage> Acceptor<S> {
-    pub fn new(storage: S, start: AcceptorStart) -> Acceptor<S> {
+impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
+    pub fn new(storage: S, start: AcceptorStart) -> Acceptor<S, L> {
         // Before the first term nothing was acknowledged and no lease was granted.
         let is_new_log = start.registry.ballot.term == Term(0);
+        let lease_expiry = start.start_time + start.lease_duration * u32::from(!is_new_log);
         Acceptor {
             storage,
             ballot: start.registry.ballot,
@@ -122,9 +120,7 @@ impl<S: LogStorage> Acceptor<S> {
             is_verified: is_new_log,
             following: None,
             announcement: Announcement::default(),
-            lease_duration: start.lease_duration,
-            lease_holder: None,
-            lease_expiry: start.start_time + start.lease_duration * u32::from(!is_new_log),
+            lease: Lease::new(start.lease_duration, lease_expiry).into(),
         }
     }
 
@@ -135,6 +131,11 @@ impl<S: LogStorage> Acceptor<S> {
     /// For trimming below [`Acceptor::get_commit_lsn`], and other changes that keep the content.
     pub fn get_storage_mut(&mut self) -> &mut S {
         &mut self.storage
+    }
+
+    /// For [`Lease::renew_ballot`].
+    pub fn get_lease_mut(&mut self) -> &mut L {
+        &mut self.lease
     }
 
     pub fn get_ballot(&self) -> Ballot {
@@ -186,35 +187,31 @@ impl<S: LogStorage> Acceptor<S> {
         let writer = match request {
             Request::Probe(writer) => writer,
             Request::Release(writer) => {
-                if self.lease_holder == Some(writer) {
-                    self.lease_expiry = now;
-                }
+                (self.lease).access_lease(|lease| lease.release_for(writer, now));
                 writer
             }
             Request::Hold(writer) => {
-                if self.lease_holder == Some(writer) {
-                    self.lease_expiry = now + self.lease_duration;
-                }
+                self.lease.access_lease(|lease| lease.hold_for(writer, now));
                 writer
             }
             Request::Vote(ballot) => {
-                if self.can_vote(ballot.writer, now) && ballot > self.ballot {
+                // Without a lease, another candidate's term would void this one's takeover.
+                let grant_vote = |lease: &mut Lease| lease.grant_vote(ballot, now);
+                if ballot > self.ballot && self.lease.access_lease(grant_vote) {
                     self.raise_ballot(ballot);
-                    // Another candidate's term would void the takeover that this one must record.
-                    self.grant_lease(now);
                 }
                 ballot.writer
             }
             Request::Elected(elected)
                 if elected.ballot >= self.ballot && elected.incarnation == self.incarnation =>
             {
+                self.grant_lease(elected.ballot, now);
                 self.adopt_history(elected)?;
-                self.grant_lease(now);
                 return Ok(None);
             }
             Request::Append(append) if append.ballot == self.ballot && self.following.is_some() => {
+                self.grant_lease(append.ballot, now);
                 self.accept_append(append);
-                self.grant_lease(now);
                 return Ok(None);
             }
             Request::Elected(Elected { ballot, .. }) | Request::Append(Append { ballot, .. }) => {
@@ -268,13 +265,8 @@ impl<S: LogStorage> Acceptor<S> {
         }
     }
 
-    fn can_vote(&self, writer: WriterId, now: Duration) -> bool {
-        now >= self.lease_expiry || self.lease_holder == Some(writer)
-    }
-
-    fn grant_lease(&mut self, now: Duration) {
-        self.lease_holder = Some(self.ballot.writer);
-        self.lease_expiry = now + self.lease_duration;
+    fn grant_lease(&mut self, ballot: Ballot, now: Duration) {
+        self.lease.access_lease(|lease| lease.grant_to(ballot, now));
     }
 
     fn raise_ballot(&mut self, ballot: Ballot) {
@@ -338,7 +330,7 @@ impl<S: LogStorage> Acceptor<S> {
         Ok(())
     }
 
-    fn build_state(&self, writer: WriterId, now: Duration) -> AcceptorState {
+    fn build_state(&mut self, writer: WriterId, now: Duration) -> AcceptorState {
         AcceptorState {
             ballot: self.ballot,
             membership: self.membership.clone(),
@@ -348,7 +340,7 @@ impl<S: LogStorage> Acceptor<S> {
             required_lsn: self.required_lsn,
             is_verified: self.is_verified,
             is_following: self.following.is_some(),
-            can_vote: self.can_vote(writer, now),
+            can_vote: self.lease.access_lease(|lease| lease.can_vote(writer, now)),
         }
     }
 }

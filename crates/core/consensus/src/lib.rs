@@ -8,6 +8,7 @@ mod acceptor;
 mod buffer;
 mod election;
 mod history;
+mod lease;
 mod membership;
 mod message;
 mod proposer;
@@ -18,6 +19,7 @@ pub use acceptor::{Acceptor, AcceptorError, AcceptorStart, LogExcerpt, LogStorag
 pub use buffer::EntryBuffer;
 pub use election::ElectionObstacle;
 pub use history::{TermHistory, TermStart};
+pub use lease::{Lease, LeaseCell, LeaseGrants, SharedLease};
 pub use membership::{Membership, NodeId};
 pub use message::{
     AcceptorState, Acknowledgement, Announcement, Append, Ballot, Elected, Incarnation, Reply,

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::election::{ElectionObstacle, Round};
 use crate::replication::{Replication, Source};
 use crate::{
-    AcceptorState, Acknowledgement, Announcement, Ballot, EntryBuffer, Membership, NodeId,
-    Registration, Registry, RegistryChange, Reply, Request, TermHistory, TermStart, WriterId,
+    AcceptorState, Acknowledgement, Announcement, Ballot, EntryBuffer, LeaseGrants, Membership,
+    NodeId, Registration, Registry, RegistryChange, Reply, Request, TermHistory, TermStart,
+    WriterId,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -193,6 +194,14 @@ impl Proposer {
     /// Returns the time before which no other writer can win an election.
     pub fn get_lease_expiry(&self) -> Duration {
         self.lease_expiry
+    }
+
+    /// Returns an empty record of renewals for the current term, if that term is committed.
+    pub fn create_lease_grants(&self) -> Option<LeaseGrants> {
+        let term = (self.replication.as_ref()).filter(|_| self.is_established())?;
+        term.compute_commit_lsn()?;
+        let (membership, duration) = (term.membership.clone(), self.settings.lease_duration);
+        Some(LeaseGrants::new(term.ballot, membership, duration))
     }
 
     /// Returns how much more a quorum of disks can hold, or `u64::MAX` while that is unknown.

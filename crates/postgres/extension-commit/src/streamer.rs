@@ -1,12 +1,14 @@
 //! The background worker that sends WAL to the log nodes and publishes what they acknowledge.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::WriterSettings;
 use lakeshared_log_client::{
-    BusyPoll, Proposer, ProposerError, ProposerState, get_cpu_count, read_boot_clock,
+    BusyPoll, Proposer, ProposerError, ProposerState, compute_max_transfer_time, get_cpu_count,
+    read_boot_clock,
 };
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
@@ -29,6 +31,8 @@ const BATCH_INTERVAL: Duration = Duration::from_micros(100);
 const MAX_BATCHES_IN_FLIGHT: usize = 256;
 /// The log is stalled once it has accepted no WAL for this long in addition to `log.lease`.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// More time between two ticks was spent in the streamer, and does not count as a stall of the log.
+const MAX_TICK_DURATION: Duration = Duration::from_secs(1);
 
 /// The server cannot continue without this worker, and a term cannot be resumed twice. So every
 /// exit before the end of a shutdown is reported as a crash, after which the launcher campaigns again.
@@ -69,8 +73,10 @@ struct Streamer {
     has_backlog: bool,
     oldest_snapshot_lsn: u64,
     tick_time: Instant,
-    /// The visible LSN at the last tick, and the last tick at which the log was not stalling.
-    last_progress: (Lsn, Instant),
+    /// The visible LSN at the last tick, and for how long the log has been stalling there.
+    last_progress: (Lsn, Duration),
+    /// Until this time, the log nodes may still be receiving a large entry.
+    transfer_deadline: Instant,
     has_reported_extension: bool,
     shutdown_wait: MajorityWait,
 }
@@ -80,9 +86,12 @@ impl Streamer {
         huge_pages::start_collapsing()?;
         wal_writeback::start_writeback(shared)?;
         prewarm::start_prewarming(shared)?;
+        let mut proposer = Proposer::resume(shared.config, shared.handover.clone())?;
+        let lease_expiry = &shared.positions.lease_expiry;
+        proposer.start_lease_renewal(|expiry| publish_lease_expiry(lease_expiry, expiry));
         Ok(Streamer {
             shared,
-            proposer: Proposer::resume(shared.config, shared.handover.clone())?,
+            proposer,
             proposer_state: ProposerState::Leading,
             publisher: Publisher::default(),
             write_limits: WriteLimits::start(shared)?,
@@ -93,7 +102,8 @@ impl Streamer {
             has_backlog: true,
             oldest_snapshot_lsn: shared.get_visible_lsn(),
             tick_time: Instant::now(),
-            last_progress: (Lsn::INVALID, Instant::now()),
+            last_progress: (Lsn::INVALID, Duration::ZERO),
+            transfer_deadline: Instant::now(),
             has_reported_extension: false,
             shutdown_wait: MajorityWait::default(),
         })
@@ -145,11 +155,12 @@ impl Streamer {
     }
 
     fn run_periodic_work(&mut self) {
+        let tick_duration = self.tick_time.elapsed().min(MAX_TICK_DURATION);
         self.tick_time = Instant::now();
         exit_if_postmaster_died();
         config_reload::process_pending_reload();
         self.write_limits.update(self.proposer.get_free_bytes());
-        self.detect_stall();
+        self.detect_stall(tick_duration);
         self.commit_counter.publish_frequency(self.shared);
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
@@ -160,16 +171,17 @@ impl Streamer {
 
     /// A log node that cannot catch up renews the lease without accepting WAL. A committer that
     /// cannot update the CLOG has the same effect.
-    fn detect_stall(&mut self) {
+    fn detect_stall(&mut self, tick_duration: Duration) {
+        self.last_progress.1 += tick_duration;
         let visible_lsn = Lsn(self.shared.get_visible_lsn());
         if visible_lsn != self.last_progress.0
             || visible_lsn >= self.proposer.get_end_lsn()
             || self.proposer_state != ProposerState::Leading
         {
-            self.last_progress = (visible_lsn, self.tick_time);
+            self.last_progress = (visible_lsn, Duration::ZERO);
         }
         let timeout = self.shared.config.log.lease + STALL_TIMEOUT;
-        let is_stalled = self.tick_time > self.last_progress.1 + timeout;
+        let is_stalled = self.last_progress.1 > timeout && self.tick_time > self.transfer_deadline;
         (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
     }
 
@@ -187,10 +199,11 @@ impl Streamer {
     fn append_batch(&mut self) -> anyhow::Result<bool> {
         let start_lsn = self.proposer.get_end_lsn();
         let inserted_lsn = wal_reader::wait_for_inserted_lsn();
-        let mut end_lsn = start_lsn;
+        let (mut end_lsn, mut max_entry_bytes) = (start_lsn, 0);
         while end_lsn < inserted_lsn && self.proposer.can_append() {
-            self.proposer
-                .append(wal_reader::read_entry(end_lsn, inserted_lsn)?.into());
+            let entry = wal_reader::read_entry(end_lsn, inserted_lsn)?;
+            max_entry_bytes = entry.len().max(max_entry_bytes);
+            self.proposer.append(entry.into());
             end_lsn = self.proposer.get_end_lsn();
         }
         self.has_backlog = end_lsn < inserted_lsn;
@@ -198,6 +211,8 @@ impl Streamer {
             self.shared.positions.streamed_lsn.store(end_lsn.0, SeqCst);
             self.batch_ends.push_back(end_lsn);
             self.batch_time = Instant::now();
+            let deadline = self.batch_time + compute_max_transfer_time(max_entry_bytes);
+            self.transfer_deadline = self.transfer_deadline.max(deadline);
             self.busy_poll.record_event(self.batch_time);
         }
         Ok(end_lsn > start_lsn)
@@ -229,11 +244,8 @@ impl Streamer {
         {
             self.shared.reset_wake_event();
         }
-        // Timeouts count from the expiry, so a renewal that arrives too late must not move it.
-        let lease_expiry = self.proposer.get_lease_expiry();
-        if lease_expiry > read_boot_clock() {
-            (self.shared.positions.lease_expiry).store(lease_expiry.as_nanos() as u64, SeqCst);
-        }
+        let expiry = self.proposer.get_lease_expiry();
+        publish_lease_expiry(&self.shared.positions.lease_expiry, expiry);
         let state = self.proposer.get_state();
         if std::mem::replace(&mut self.proposer_state, state) != state {
             match state {
@@ -243,5 +255,12 @@ impl Streamer {
             }
         }
         Ok(())
+    }
+}
+
+/// Timeouts count from the expiry, so a renewal that arrives too late must not move it.
+fn publish_lease_expiry(published_expiry: &AtomicU64, expiry: Duration) {
+    if expiry > read_boot_clock() {
+        published_expiry.fetch_max(expiry.as_nanos() as u64, SeqCst);
     }
 }

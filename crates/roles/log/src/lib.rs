@@ -21,7 +21,7 @@ use anyhow::Context;
 use crossbeam_channel::Sender;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeContext};
-use lakeshared_consensus::{Acceptor, AcceptorStart, Incarnation};
+use lakeshared_consensus::{Acceptor, AcceptorStart, Incarnation, SharedLease};
 use lakeshared_log_client::protocol::LOG_SERVICE;
 use lakeshared_log_client::{LogRecord, read_boot_clock};
 use lakeshared_types::Lsn;
@@ -89,13 +89,16 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         lease_duration: config.log.lease,
         start_time,
     };
+    let view = disk.get_view().clone();
+    let mut acceptor = Acceptor::<_, SharedLease>::new(disk, start);
     Ok(Node {
         name: context.name.clone(),
         directory: directory.clone(),
         config: config.clone(),
         bucket,
-        view: disk.get_view().clone(),
-        acceptor: Acceptor::new(disk, start).into(),
+        view,
+        lease: acceptor.get_lease_mut().clone(),
+        acceptor: acceptor.into(),
         record_index: RecordIndex::new(config.shard_map, MAX_SHARED_SUMMARY_COUNT).into(),
         subscription_limit: SubscriptionLimit::new(config.shard_map),
         status_lock: ().into(),

@@ -9,7 +9,7 @@ use anyhow::Context;
 use crossbeam_channel::Sender;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
-use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage};
+use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage, SharedLease};
 use lakeshared_log_client::{LogNode, LogRecord, NodeStatus};
 use lakeshared_types::Lsn;
 use parking_lot::{Condvar, Mutex};
@@ -28,7 +28,9 @@ pub(crate) struct Node {
     pub(crate) config: ClusterConfig,
     pub(crate) bucket: Bucket,
     /// Held across disk writes.
-    pub(crate) acceptor: Mutex<Acceptor<DiskLog>>,
+    pub(crate) acceptor: Mutex<Acceptor<DiskLog, SharedLease>>,
+    /// The acceptor's lease. Renewals take no other lock.
+    pub(crate) lease: SharedLease,
     /// Signalled when the acceptor needs to catch up.
     pub(crate) gap_detected: Condvar,
     pub(crate) view: Arc<LogView>,
@@ -50,7 +52,11 @@ pub(crate) struct Node {
 
 impl Node {
     /// Passes the acceptor's commit LSN and announcement to subscribers.
-    pub(crate) fn publish_progress(&self, acceptor: &Acceptor<DiskLog>, is_from_writer: bool) {
+    pub(crate) fn publish_progress(
+        &self,
+        acceptor: &Acceptor<DiskLog, SharedLease>,
+        is_from_writer: bool,
+    ) {
         let progress = (acceptor.get_commit_lsn(), acceptor.get_announcement());
         let mut state = self.view.state.lock();
         let has_advanced = progress != (state.commit_lsn, state.announcement);

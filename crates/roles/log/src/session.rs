@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_consensus::{LogExcerpt, Reply, Request};
+use lakeshared_consensus::{LeaseCell, LogExcerpt, Reply, Request};
 use lakeshared_log_client::protocol::{Hello, Purpose};
 use lakeshared_log_client::{BusyPoll, get_cpu_count, read_boot_clock};
 use lakeshared_net::{Connection, NetError};
@@ -40,6 +40,7 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
             min_interval,
             filter,
         } => serve_subscription(node, connection, start_lsn, min_interval, filter),
+        Purpose::RenewLease => serve_renewals(node, connection),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
         Purpose::ReloadRegistry => {
@@ -130,6 +131,15 @@ fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, Nod
         replies.extend(acceptor.acknowledge()?);
     }
     Ok(replies)
+}
+
+fn serve_renewals(node: &Node, mut connection: Connection) -> Result<(), NetError> {
+    let mut lease = node.lease.clone();
+    loop {
+        let ballot = connection.receiver.receive_within(CLIENT_TIMEOUT)?;
+        let is_granted = lease.access_lease(|lease| lease.renew_ballot(ballot, read_boot_clock()));
+        connection.sender.send(&is_granted)?;
+    }
 }
 
 fn serve_fetches(node: &Node, mut connection: Connection) -> Result<(), NetError> {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lakeshared_consensus::{
-    Announcement, LogExcerpt, LogStorage, NodeId, ProposerSettings, Registry, RegistryChange,
-    Reply, Request,
+    Announcement, Ballot, LeaseGrants, LogExcerpt, LogStorage, NodeId, ProposerSettings, Registry,
+    RegistryChange, Reply, Request,
 };
 use lakeshared_types::Lsn;
 use rand::rngs::StdRng;
@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::get_test_scale;
 use crate::storage::MemoryStorage;
-use crate::world::{Bug, Violation, World};
+use crate::world::{Bug, Process, Violation, World};
 
 const SEED_COUNT: u64 = 1000;
 pub const TICK: Duration = Duration::from_millis(5);
@@ -37,6 +37,9 @@ enum Event {
     Request(usize, usize, Request),
     Reply(usize, usize, Reply),
     Excerpt(usize, LogExcerpt),
+    /// The process, the node, the ballot and the send time of a lease renewal.
+    Renewal(usize, usize, Ballot, Duration),
+    Grant(usize, usize, Ballot, Duration),
     /// A conditional PUT arrives: the process, the value that it read, and its change.
     Put(usize, Registry, RegistryChange),
     PutResult(usize, Option<Registry>),
@@ -66,6 +69,8 @@ struct Simulation {
     partitions: BTreeMap<(usize, usize, bool), u32>,
     /// As if the manifests covered the log through this LSN.
     covered_lsn: Lsn,
+    /// Whether processes also renew their leases apart from the log, even while they are paused.
+    has_renewals: bool,
 }
 
 impl Simulation {
@@ -89,6 +94,14 @@ impl Simulation {
             successors: BTreeMap::new(),
             partitions: BTreeMap::new(),
             covered_lsn: Lsn::INVALID,
+            has_renewals: false,
+        }
+    }
+
+    fn with_renewals(seed: u64, bug: Option<Bug>) -> Simulation {
+        Simulation {
+            has_renewals: true,
+            ..Simulation::new(seed, bug)
         }
     }
 
@@ -188,6 +201,19 @@ impl Simulation {
             if resume_tick <= self.tick {
                 self.run_process(process);
             }
+            self.send_renewals(process);
+        }
+    }
+
+    fn send_renewals(&mut self, process: usize) {
+        let Some(grants) = &self.world.processes[process].lease_grants else {
+            return;
+        };
+        let ballot = grants.get_ballot();
+        for node in 0..self.machines.len() {
+            if self.random.random_ratio(1, 4) && !self.is_partitioned((process, node, true)) {
+                self.send(Event::Renewal(process, node, ballot, TICK * self.tick));
+            }
         }
     }
 
@@ -235,7 +261,16 @@ impl Simulation {
         {
             self.processes.remove(&process);
         }
-        let proposer = &mut self.world.processes[process].proposer;
+        let Process {
+            proposer,
+            lease_grants,
+            ..
+        } = &mut self.world.processes[process];
+        if self.has_renewals
+            && lease_grants.as_ref().map(LeaseGrants::get_ballot) != proposer.get_ballot()
+        {
+            *lease_grants = proposer.create_lease_grants().or(lease_grants.take());
+        }
         proposer.check_timeout(now);
         proposer.announce(Announcement {
             visible_lsn: proposer.get_commit_lsn(),
@@ -294,7 +329,20 @@ impl Simulation {
                 let proposer = &mut self.world.processes[process].proposer;
                 proposer.finish_registration(result, now);
             }
-            Event::Request(..) | Event::Excerpt(..) => {}
+            Event::Renewal(process, node, ballot, send_time) if self.is_up(node) => {
+                let now = self.read_node_clock(node);
+                if self.world.deliver_renewal(node, ballot, now)
+                    && !self.is_partitioned((process, node, false))
+                {
+                    self.send(Event::Grant(process, node, ballot, send_time));
+                }
+            }
+            Event::Grant(process, node, ballot, send_time) => {
+                let grants = self.world.processes[process].lease_grants.as_mut().unwrap();
+                grants.record_grant(NodeId(node as u32), ballot, send_time);
+                self.world.check_writers(now);
+            }
+            Event::Request(..) | Event::Excerpt(..) | Event::Renewal(..) => {}
         }
     }
 
@@ -353,6 +401,25 @@ fn simulated_faults_violate_no_invariant() {
     }
     println!("{seed_count} seeds, {term_count} terms, {generation_count} generations");
     assert!(term_count > 10 * seed_count && generation_count > 3 * seed_count);
+}
+
+#[test]
+fn lease_renewals_violate_no_invariant() {
+    for seed in 0..SEED_COUNT * get_test_scale() {
+        let world = Simulation::with_renewals(seed, None).run();
+        assert_eq!(world.violation, None, "seed {seed}");
+    }
+}
+
+#[test]
+fn simulation_catches_each_seeded_renewal_bug() {
+    for bug in [Bug::RenewOutdatedBallot, Bug::ForgetRenewal] {
+        let is_caught = (0..SEED_COUNT).any(|seed| {
+            let world = Simulation::with_renewals(seed, Some(bug)).run();
+            world.violation == Some(Violation::OverlappingLease)
+        });
+        assert!(is_caught, "no seed catches {bug:?}");
+    }
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lakeshared_consensus::{
-    Acceptor, AcceptorStart, Incarnation, LogExcerpt, LogStorage, NodeId, Proposer,
-    ProposerSettings, Registry, RegistryChange, Reply, Request, WriterId,
+    Acceptor, AcceptorStart, Ballot, Incarnation, LeaseGrants, LogExcerpt, LogStorage, NodeId,
+    Proposer, ProposerSettings, Registry, RegistryChange, Reply, Request, WriterId,
 };
 use lakeshared_types::{Lsn, Term};
 
@@ -27,6 +27,10 @@ pub enum Bug {
     TrustAmbiguousPut,
     /// The registry keeps naming the first writer, which therefore trusts unverified nodes.
     SkipTakeoverRecord,
+    /// A node confirms a renewal although it has accepted a later ballot.
+    RenewOutdatedBallot,
+    /// A node confirms a renewal without extending its lease.
+    ForgetRenewal,
 }
 
 pub fn apply_registry_change(registry: &mut Registry, change: RegistryChange, bug: Option<Bug>) {
@@ -65,6 +69,7 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Process {
     pub proposer: Proposer,
+    pub lease_grants: Option<LeaseGrants>,
     tag: u8,
     /// Its appends below this LSN are recorded as committed. `None` before its first append.
     checked_lsn: Option<Lsn>,
@@ -168,6 +173,15 @@ impl World {
         reply
     }
 
+    /// Returns whether `node` grants the renewal.
+    pub fn deliver_renewal(&mut self, node: usize, ballot: Ballot, now: Duration) -> bool {
+        let lease = self.nodes[node].acceptor.get_lease_mut();
+        match self.bug {
+            Some(Bug::ForgetRenewal) => lease.clone().renew_ballot(ballot, now),
+            bug => lease.renew_ballot(ballot, now) || bug == Some(Bug::RenewOutdatedBallot),
+        }
+    }
+
     pub fn acknowledge(&mut self, node: usize) -> Option<Reply> {
         let reply = self.nodes[node].acceptor.acknowledge().unwrap();
         self.check_node(node);
@@ -200,6 +214,7 @@ impl World {
         let index = self.processes.len();
         self.processes.push(Process {
             proposer,
+            lease_grants: None,
             tag: writer.0.try_into().unwrap(),
             checked_lsn: None,
         });
@@ -268,16 +283,20 @@ impl World {
         }
     }
 
-    fn check_writers(&mut self, now: Duration) {
+    pub fn check_writers(&mut self, now: Duration) {
         let proposers = self.processes.iter().map(|process| &process.proposer);
         let winners = proposers.filter_map(|proposer| Some((proposer.get_ballot()?, proposer)));
         let has_lost_commit = winners.clone().any(|(ballot, proposer)| {
             let mut earlier_commits = self.commit_lsns.range(..ballot.term);
             earlier_commits.any(|(_, &lsn)| proposer.get_end_lsn() < lsn)
         });
-        let lease_holders = winners.clone();
-        let has_overlap = lease_holders
-            .filter(|(_, proposer)| now < proposer.get_lease_expiry())
+        let renewed_leases = (self.processes.iter())
+            .filter_map(|process| process.lease_grants.as_ref())
+            .map(|grants| (grants.get_ballot(), grants.compute_lease_expiry()));
+        let has_overlap = (winners.clone())
+            .map(|(ballot, proposer)| (ballot, proposer.get_lease_expiry()))
+            .chain(renewed_leases)
+            .filter(|(_, expiry)| now < *expiry)
             .any(|(holder, _)| {
                 let mut others = winners.clone();
                 others.any(|(other, _)| other.term > holder.term && other.writer != holder.writer)

@@ -2,10 +2,10 @@
 
 use lakeshared_config::Role;
 use lakeshared_log_client::{
-    Leadership, MembershipError, Subscription, change_members, list_members,
+    Leadership, MembershipError, Subscription, change_members, list_members, read_boot_clock,
 };
 
-use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content};
+use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content, wait_until};
 
 #[test]
 fn all_nodes_are_replaced_while_commits_continue() {
@@ -109,4 +109,30 @@ fn stopped_writer_holds_the_lease_on_members_that_joined_in_its_term() {
             .has_successor(&cluster.open_bucket())
             .unwrap()
     );
+}
+
+#[test]
+fn blocked_writer_renews_its_lease_on_the_current_members() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    writer.proposer.start_lease_renewal(|_| {});
+    for _ in 0..2 {
+        let node = cluster.add_node(Role::Log);
+        cluster.start_node(node);
+    }
+    let config = cluster.config.clone();
+    let change =
+        std::thread::spawn(move || change_members(&config, &["log2", "log3", "log4"], TIMEOUT));
+    writer.run_until("the change ends", |_| change.is_finished());
+    change.join().unwrap().unwrap();
+    (0..3).for_each(|node| cluster.kill_node(node));
+    writer.commit(10_000);
+
+    let min_expiry = read_boot_clock() + cluster.config.log.lease * 3;
+    wait_until("the lease is renewed without a poll", || {
+        writer.proposer.get_lease_expiry() > min_expiry
+    });
+    cluster.kill_node(3);
+    std::thread::sleep(cluster.config.log.lease);
+    assert!(writer.proposer.get_lease_expiry() < read_boot_clock());
 }

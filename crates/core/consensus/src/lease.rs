@@ -1,0 +1,148 @@
+//! An acceptor's lease, and its renewal apart from the log.
+//!
+//! An acknowledged append renews the lease too, but waits behind earlier entries in the proposer, on
+//! the connection and on the disk. A renewal needs only the [`Lease`].
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use crate::{Ballot, Membership, NodeId, WriterId};
+
+/// An acceptor's promise to vote for no other writer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Lease {
+    duration: Duration,
+    /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted.
+    holder: Option<Ballot>,
+    expiry: Duration,
+}
+
+impl Lease {
+    pub(crate) fn new(duration: Duration, expiry: Duration) -> Lease {
+        Lease {
+            duration,
+            holder: None,
+            expiry,
+        }
+    }
+
+    /// Extends the lease, and returns `true`, if the acceptor has accepted nothing after `ballot`.
+    pub fn renew_ballot(&mut self, ballot: Ballot, now: Duration) -> bool {
+        let is_holder = self.holder == Some(ballot);
+        if is_holder {
+            self.grant_to(ballot, now);
+        }
+        is_holder
+    }
+
+    /// `now` can be older than that of a concurrent renewal.
+    pub(crate) fn grant_to(&mut self, ballot: Ballot, now: Duration) {
+        self.holder = Some(ballot);
+        self.expiry = self.expiry.max(now + self.duration);
+    }
+
+    /// Grants the lease to `ballot`, and returns `true`, unless another writer's lease is live.
+    pub(crate) fn grant_vote(&mut self, ballot: Ballot, now: Duration) -> bool {
+        let can_vote = self.can_vote(ballot.writer, now);
+        if can_vote {
+            self.grant_to(ballot, now);
+        }
+        can_vote
+    }
+
+    pub(crate) fn hold_for(&mut self, writer: WriterId, now: Duration) {
+        if let Some(ballot) = self.find_ballot(writer) {
+            self.grant_to(ballot, now);
+        }
+    }
+
+    pub(crate) fn release_for(&mut self, writer: WriterId, now: Duration) {
+        if self.find_ballot(writer).is_some() {
+            self.expiry = now;
+        }
+    }
+
+    pub(crate) fn can_vote(&self, writer: WriterId, now: Duration) -> bool {
+        now >= self.expiry || self.find_ballot(writer).is_some()
+    }
+
+    fn find_ballot(&self, writer: WriterId) -> Option<Ballot> {
+        self.holder.filter(|ballot| ballot.writer == writer)
+    }
+}
+
+/// Where an acceptor keeps its lease.
+pub trait LeaseCell: From<Lease> {
+    /// Runs `action` atomically.
+    fn access_lease<T>(&mut self, action: impl FnOnce(&mut Lease) -> T) -> T;
+}
+
+impl LeaseCell for Lease {
+    fn access_lease<T>(&mut self, action: impl FnOnce(&mut Lease) -> T) -> T {
+        action(self)
+    }
+}
+
+/// Lets other threads renew the lease while the acceptor writes to its disk.
+#[derive(Clone, Debug)]
+pub struct SharedLease(Arc<Mutex<Lease>>);
+
+impl From<Lease> for SharedLease {
+    fn from(lease: Lease) -> SharedLease {
+        SharedLease(Arc::new(lease.into()))
+    }
+}
+
+impl LeaseCell for SharedLease {
+    fn access_lease<T>(&mut self, action: impl FnOnce(&mut Lease) -> T) -> T {
+        action(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
+/// The renewals that acceptors have granted in one committed term.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct LeaseGrants {
+    ballot: Ballot,
+    membership: Membership,
+    lease_duration: Duration,
+    send_times: BTreeMap<NodeId, Duration>,
+}
+
+impl LeaseGrants {
+    pub(crate) fn new(ballot: Ballot, membership: Membership, lease_duration: Duration) -> Self {
+        LeaseGrants {
+            ballot,
+            membership,
+            lease_duration,
+            send_times: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    pub fn get_membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Records that [`Lease::renew_ballot`] succeeded on `node` for a request from `send_time`.
+    pub fn record_grant(&mut self, node: NodeId, ballot: Ballot, send_time: Duration) {
+        if ballot == self.ballot {
+            let latest_time = self.send_times.entry(node).or_default();
+            *latest_time = send_time.max(*latest_time);
+        }
+    }
+
+    /// Returns a time before which no other writer can win an election.
+    pub fn compute_lease_expiry(&self) -> Duration {
+        let get_send_time = |node| self.send_times.get(&node).copied();
+        let start_time = self.membership.compute_quorum_value(get_send_time);
+        start_time.map_or(Duration::ZERO, |time| time + self.lease_duration)
+    }
+
+    pub fn has_live_grant(&self, node: NodeId, now: Duration) -> bool {
+        (self.send_times.get(&node)).is_some_and(|&time| now < time + self.lease_duration)
+    }
+}
