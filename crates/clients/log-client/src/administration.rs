@@ -21,6 +21,8 @@ pub enum MembershipError {
     InvalidMembers,
     #[error("log node {name} must be running before it is added: {cause}")]
     Unreachable { name: String, cause: NetError },
+    #[error("a majority of the new members must be running: no answer from {}", .0.join(", "))]
+    NoMajority(Vec<String>),
     #[error(
         "log node {name} is a member, but no writer reaches it; if its address has changed, \
          restart the other nodes with the new configuration, or give it a new name"
@@ -112,13 +114,19 @@ fn validate_members(
     }
     let members: Vec<LogNode> = nodes.into_iter().map(LogNode::from).collect();
     let previous_members = record.list_members();
+    let mut unreachable_names = Vec::new();
     for node in &members {
-        if !previous_members.iter().any(|known| known.name == node.name) {
-            fetch_node_status(config, node).map_err(|cause| MembershipError::Unreachable {
-                name: node.name.clone(),
-                cause,
-            })?;
+        if let Err(cause) = fetch_node_status(config, node) {
+            let name = node.name.clone();
+            if !previous_members.iter().any(|known| known.name == name) {
+                return Err(MembershipError::Unreachable { name, cause });
+            }
+            unreachable_names.push(name);
         }
+    }
+    // The joint membership would prevent every election.
+    if unreachable_names.len() * 2 >= members.len() {
+        return Err(MembershipError::NoMajority(unreachable_names));
     }
     Ok(members)
 }

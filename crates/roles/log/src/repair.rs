@@ -31,6 +31,10 @@ pub(crate) fn run_repair(node: &Node) -> ! {
         if let Err(error) = repair_log_start(node) {
             tracing::warn!("cannot fetch the start of the log: {error:#}");
         }
+        // A failed repair leaves this file, and so does a crash.
+        if let Err(error) = remove_file_if_present(&node.directory.join(TEMPORARY_FILE_NAME)) {
+            tracing::warn!(%error, "cannot remove {TEMPORARY_FILE_NAME}");
+        }
         std::thread::sleep(REPAIR_INTERVAL);
     }
 }

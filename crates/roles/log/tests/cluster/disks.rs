@@ -191,3 +191,47 @@ fn oldest_segment_is_repaired_although_the_peers_have_trimmed_its_start() {
     (1..3).for_each(|node| cluster.kill_node(node));
     writer.assert_content(&cluster.config, covered_lsn..end_lsn, 1);
 }
+
+#[test]
+fn wal_of_a_slot_is_refetched_after_a_catch_up_from_an_incomplete_peer() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    cluster.kill_node(0);
+    let end_lsn = writer.commit(2_000_000);
+    cluster.publish_manifest_with_slot(end_lsn, Some(ORIGIN_LSN));
+    (1..3).for_each(|node| cluster.kill_node(node));
+    std::fs::remove_file(&list_used_segments(&cluster.get_directory(1))[0]).unwrap();
+    (0..2).for_each(|node| cluster.start_node(node));
+    wait_for_catch_up(&cluster, &mut writer, 0, end_lsn);
+    assert!(cluster.fetch_status(0).unwrap().start_lsn > ORIGIN_LSN);
+
+    cluster.start_node(2);
+    writer.run_until("the log starts at its origin", |_| {
+        (cluster.fetch_status(0)).is_some_and(|status| status.start_lsn == ORIGIN_LSN)
+    });
+    assert_complete_copy(&mut cluster, &mut writer, 0);
+}
+
+#[test]
+fn failed_repair_leaves_no_temporary_file() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    cluster.kill_node(2);
+    let end_lsn = writer.commit(1_000_000);
+    (0..2).for_each(|node| cluster.kill_node(node));
+    for node in 0..2 {
+        flip_bit(
+            &list_used_segments(&cluster.get_directory(node))[0],
+            100_000,
+        );
+        cluster.start_node(node);
+    }
+    writer.run_until("a repair fails", |_| {
+        cluster.read_output(0).contains("cannot repair a segment")
+    });
+    cluster.publish_manifest(end_lsn);
+    writer.run_until("the segment and the temporary file are removed", |_| {
+        (cluster.fetch_status(0)).is_some_and(|status| status.corrupt_segment_count == 0)
+            && !cluster.get_directory(0).join("repair.tmp").exists()
+    });
+}

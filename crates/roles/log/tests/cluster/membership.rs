@@ -1,5 +1,7 @@
 //! Replacing log nodes while the writer commits.
 
+use std::time::Duration;
+
 use lakeshared_config::Role;
 use lakeshared_log_client::{
     Leadership, MembershipError, Subscription, change_members, list_members, read_boot_clock,
@@ -135,4 +137,16 @@ fn blocked_writer_renews_its_lease_on_the_current_members() {
     cluster.kill_node(3);
     std::thread::sleep(cluster.config.log.lease);
     assert!(writer.proposer.get_lease_expiry() < read_boot_clock());
+}
+
+#[test]
+fn change_to_a_stopped_majority_is_refused() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    cluster.kill_node(0);
+    for member_names in [&["log0"][..], &["log0", "log1"]] {
+        let error = change_members(&cluster.config, member_names, Duration::ZERO).unwrap_err();
+        assert!(error.to_string().contains("no answer from log0"), "{error}");
+    }
+    writer.commit(10_000);
 }

@@ -135,9 +135,14 @@ impl Cluster {
     }
 
     pub fn publish_manifest(&self, covered_lsn: Lsn) {
+        self.publish_manifest_with_slot(covered_lsn, None);
+    }
+
+    pub fn publish_manifest_with_slot(&self, covered_lsn: Lsn, slot_lsn: Option<Lsn>) {
         let mut owner = ShardOwner::acquire(&self.open_bucket(), ShardId(0), "test").unwrap();
         let mut manifest = Manifest::clone(owner.get_manifest());
         manifest.covered_lsn = covered_lsn;
+        manifest.slot_lsn = slot_lsn;
         owner.publish(&manifest).unwrap();
     }
 
