@@ -179,7 +179,6 @@ def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cl
         connection.execute(f"{WRITE_WAL} FROM generate_series(1, 16)")
 
 
-@pytest.mark.xfail(reason="the start timeout does not cover the base backup", strict=False)
 def test_standby_replaces_a_starting_writer_that_reaches_no_storage_node(start_cluster):
     cluster = start_event_cluster(start_cluster, "--standby-writers=1")
     cluster.kill_nodes("writer1", "writer2")
@@ -192,7 +191,7 @@ def test_standby_replaces_a_starting_writer_that_reaches_no_storage_node(start_c
     with run_node_behind_proxies(cluster, "writer1", ["storage1", "storage2"], faults):
         wait_until(lambda: is_elected("writer1"), "writer1 wins")
         cluster.start_node("writer2")
-        wait_until(lambda: is_elected("writer2"), "writer2 wins", 40)
+        wait_until(lambda: is_elected("writer2"), "writer2 wins", 60)
         insert_when_available(cluster, 1)
 
 

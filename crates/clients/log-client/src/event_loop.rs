@@ -18,7 +18,7 @@ use crate::lease_renewer::{ExpiryHandler, LeaseRenewer};
 use crate::{LogNode, read_boot_clock};
 
 /// The interval of retries and of timer checks.
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A connection that is silent for this long is replaced, because TCP's own retransmission can take
 /// minutes to notice that a partition has healed.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);

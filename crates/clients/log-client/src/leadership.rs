@@ -11,16 +11,19 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
 use lakeshared_net::NetError;
 use lakeshared_types::{Lsn, Term};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::background::spawn_without_signals;
 use crate::discovery::{get_discovered_members, refresh_members, wait_for_members};
-use crate::event_loop::{EventLoop, build_settings};
+use crate::event_loop::{EventLoop, RETRY_INTERVAL, build_settings};
 use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, ProposerError};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
 const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a standby has to register a term and collect votes, after a lease has expired.
+const ELECTION_DURATION: Duration = Duration::from_secs(5);
 
 /// What [`crate::Proposer::resume`] needs to continue a term. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,8 +49,27 @@ pub struct Leadership {
     handover: Handover,
     config: ClusterConfig,
     /// The thread stops when this is dropped.
-    is_deposed: Arc<AtomicBool>,
+    renewal: Arc<Renewal>,
     lease_thread: JoinHandle<()>,
+}
+
+/// What the launcher shares with the thread that renews its lease.
+struct Renewal {
+    is_deposed: AtomicBool,
+    election_time: Instant,
+    /// See [`Leadership::limit_lease`].
+    timeout: Mutex<Duration>,
+    suspension_duration: Duration,
+}
+
+impl Renewal {
+    fn is_suspended(&self) -> bool {
+        let overdue_time = self
+            .election_time
+            .elapsed()
+            .checked_sub(*self.timeout.lock());
+        overdue_time.is_some_and(|time| time.div_duration_f64(self.suspension_duration) % 2.0 < 1.0)
+    }
 }
 
 impl Leadership {
@@ -68,14 +90,19 @@ impl Leadership {
         tracing::info!(term = %term.ballot.term, log_end = %term.log_end, "won an election");
 
         let nodes = event_loop.list_known_nodes();
-        let is_deposed = Arc::new(AtomicBool::new(false));
-        let flag = Arc::downgrade(&is_deposed);
+        let renewal = Arc::new(Renewal {
+            is_deposed: false.into(),
+            election_time: Instant::now(),
+            timeout: Duration::MAX.into(),
+            suspension_duration: config.log.lease + ELECTION_DURATION,
+        });
+        let weak_renewal = Arc::downgrade(&renewal);
         let lease_thread =
-            spawn_without_signals("log-lease", move || renew_lease(event_loop, &flag))?;
+            spawn_without_signals("log-lease", move || renew_lease(event_loop, &weak_renewal))?;
         Ok(Leadership {
             handover: Handover { term, nodes },
             config: config.clone(),
-            is_deposed,
+            renewal,
             lease_thread,
         })
     }
@@ -84,9 +111,16 @@ impl Leadership {
         self.handover.clone()
     }
 
+    /// From `timeout` after the election until the term is resumed, lets the lease expire periodically
+    /// so that a standby can win. Without one, the term stays valid. The lowest `timeout` applies.
+    pub fn limit_lease(&self, timeout: Duration) {
+        let mut current_timeout = self.renewal.timeout.lock();
+        *current_timeout = timeout.min(*current_timeout);
+    }
+
     /// Returns whether the term was lost before it was resumed.
     pub fn is_deposed(&self) -> bool {
-        self.is_deposed.load(Ordering::Relaxed)
+        self.renewal.is_deposed.load(Ordering::Relaxed)
     }
 
     /// Returns whether a [`crate::Proposer`] is known to have resumed the term.
@@ -110,7 +144,7 @@ impl Leadership {
     /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
     /// within 0.2 s keeps its lease until it expires.
     pub fn release(self) {
-        drop(self.is_deposed);
+        drop(self.renewal);
         // A heartbeat after the release would renew the lease. A panic has been reported already.
         let _ = self.lease_thread.join();
         send_to_all_nodes(&self.config, &self.handover, Request::Release);
@@ -196,15 +230,19 @@ fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, Proposer
     }
 }
 
-fn renew_lease(mut event_loop: EventLoop, is_deposed: &Weak<AtomicBool>) {
-    while is_deposed.strong_count() > 0 && !event_loop.proposer.is_finished() {
-        if let Err(error) = event_loop.poll(None, Duration::MAX) {
+fn renew_lease(mut event_loop: EventLoop, renewal: &Weak<Renewal>) {
+    while let Some(renewal) = renewal.upgrade()
+        && !event_loop.proposer.is_finished()
+    {
+        if renewal.is_suspended() {
+            std::thread::sleep(RETRY_INTERVAL);
+        } else if let Err(error) = event_loop.poll(None, Duration::MAX) {
             tracing::error!(%error, "cannot renew the lease");
             break;
         }
     }
     let was_resumed = event_loop.proposer.is_finished() && !event_loop.proposer.is_deposed();
-    if let Some(is_deposed) = is_deposed.upgrade() {
-        is_deposed.store(!was_resumed, Ordering::Relaxed);
+    if let Some(renewal) = renewal.upgrade() {
+        renewal.is_deposed.store(!was_resumed, Ordering::Relaxed);
     }
 }

@@ -112,10 +112,12 @@ pub(crate) struct StartState {
 
 impl StartState {
     /// Fetches the state at the end of the log, and retries while storage is unavailable. Returns
-    /// `None` if another writer wins an election meanwhile.
+    /// `None` if another writer wins an election meanwhile, which a failure allows `retry_timeout`
+    /// after the election.
     pub(crate) fn fetch(
         node: &NodeContext,
         leadership: &Leadership,
+        retry_timeout: Duration,
     ) -> anyhow::Result<Option<StartState>> {
         let config = &node.config;
         let bucket = Bucket::connect(&config.object_store)?;
@@ -132,7 +134,11 @@ impl StartState {
                 Ok(state)
             });
             match result {
-                Err(error) if is_transient_error(&error) => wait_before_retry(error.root_cause()),
+                Err(error) if is_transient_error(&error) => {
+                    leadership.limit_lease(retry_timeout);
+                    wait_before_retry(error.root_cause());
+                }
+                Ok(_) if leadership.is_deposed() => {}
                 result => return result.map(Some),
             }
         }

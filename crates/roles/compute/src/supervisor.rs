@@ -44,6 +44,11 @@ const MAX_FAILED_START_COUNT: u32 = 5;
 const MAX_FAILED_START_TIME: Duration = Duration::from_secs(10);
 /// A writer gives its lease up if PostgreSQL takes longer than this to resume the term.
 const INITIAL_START_TIMEOUT: Duration = Duration::from_secs(30);
+/// A standby can replace a writer whose requests for its start state still fail after this long.
+const INITIAL_FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A writer that reports no failure, such as one with a blocked disk, gets this many times as long.
+const SLOW_START_FACTOR: u32 = 10;
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
 /// thread before any other starts, because later threads inherit its signal mask.
@@ -318,13 +323,21 @@ impl Supervisor<'_> {
 
 /// A standby stays in this function for as long as another writer holds the lease.
 fn win_term(node: &NodeContext) -> anyhow::Result<(Leadership, StartState)> {
+    let (mut timeout, mut previous_log_end) = (INITIAL_FETCH_TIMEOUT, None);
     loop {
         tracing::info!("campaigning");
         let leadership = Leadership::campaign(&node.config)?;
         let handover = leadership.get_handover();
         tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
         announce_term(&handover);
-        if let Some(start_state) = StartState::fetch(node, &leadership)? {
+        // While no writer starts, elections become rare, and a slow start finally succeeds.
+        let log_end = handover.get_log_end();
+        timeout = match previous_log_end.replace(log_end) == Some(log_end) {
+            true => MAX_FETCH_TIMEOUT.min(timeout * 2),
+            false => INITIAL_FETCH_TIMEOUT,
+        };
+        leadership.limit_lease(timeout * SLOW_START_FACTOR);
+        if let Some(start_state) = StartState::fetch(node, &leadership, timeout)? {
             return Ok((leadership, start_state));
         }
     }

@@ -237,3 +237,19 @@ fn free_space_of_a_stopped_node_does_not_count() {
         proposer.get_free_bytes() < 1_000_000
     });
 }
+
+#[test]
+fn limited_lease_passes_to_a_standby_and_otherwise_keeps_its_term() {
+    let cluster = Cluster::start();
+    let first = Leadership::campaign(&cluster.config).unwrap();
+    first.limit_lease(Duration::ZERO);
+    let standby = start_standby(&cluster.config);
+    wait_until("the first writer is deposed", || first.is_deposed());
+
+    let second = standby.join().unwrap().0;
+    let term = read_registered_term(&cluster.config);
+    second.limit_lease(Duration::ZERO);
+    std::thread::sleep(cluster.config.log.lease * 2);
+    Writer::resume(&cluster.config, second, 2).commit(10_000);
+    assert_eq!(read_registered_term(&cluster.config), term);
+}
