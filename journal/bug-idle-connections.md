@@ -15,7 +15,7 @@ Neither the metrics port nor a node's own port limited unauthenticated connectio
 
 ## Fix
 
-The metrics server keeps 128 connections and closes the oldest. A node's port has 128 handshakes at a time,
+The metrics server keeps 128 connections and closes the oldest. A node's port has [a limit on handshakes](bug-idle-handshakes.md),
 and at that limit closes the oldest one after 2 s. Refusing new connections instead would let idle ones lock
 out health checks and nodes.
 

@@ -1,4 +1,4 @@
-# Idle sessions delay new connections to a storage node
+# Idle sessions delayed new connections to a storage node
 
 ## Found by
 
@@ -11,17 +11,21 @@ was killed. A read took 2 to 6 s, against 0.1 s with 50 sessions or with 0.1.0.
 
 ## Cause
 
-From reading: idle backends leave their handshakes unfinished. The accept loop admits 128 handshakes, and ends
+Idle backends leave their handshakes unfinished. The accept loop admitted 128 handshakes, and ended
 one only after 2 s.
 
 ## Fix
 
-Open. The limit protects the node's file descriptors, and a shorter timeout could end slow clients' handshakes.
+The limit protects the node's file descriptors, so it now follows from them: one handshake for every 16, and at
+most 2,048. A shorter timeout was rejected, because it could end slow clients' handshakes. A backend cannot close
+an unfinished handshake after each read, because it would then never connect to the slower follower.
 
 ## Cost
 
-None.
+Unauthenticated connections can hold 2,048 threads and an eighth of the descriptors. More idle sessions than
+the limit still delay new connections by 2 s.
 
 ## Test
 
-None: only latency shows it.
+`test_unfinished_handshakes_of_a_connection_pool_delay_no_connection` in `tests/test_monitoring.py`. The test of
+the descriptors now gives the node a limit of 2,048, with the same assertion.

@@ -2,9 +2,10 @@
 
 import json
 import re
+import resource
 import socket
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -162,6 +163,16 @@ def test_views_show_nodes_shards_tables_and_scans(cluster, server):
         )
 
 
+@contextmanager
+def limit_descriptors(pid, descriptor_limit):
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (descriptor_limit, limits[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, limits)
+
+
 @pytest.mark.parametrize("port_name", ["metrics_address", "address"])
 def test_unauthenticated_connections_take_few_file_descriptors(cluster, port_name):
     node = cluster.get_node("scan1")
@@ -171,11 +182,24 @@ def test_unauthenticated_connections_take_few_file_descriptors(cluster, port_nam
         return len(list(Path(f"/proc/{node.pid}/fd").iterdir()))
 
     initial_count = count_descriptors()
-    with ExitStack() as stack:
+    with limit_descriptors(node.pid, 2048), ExitStack() as stack:
         for _ in range(700):
             stack.enter_context(socket.create_connection((host, int(port))))
         assert count_descriptors() - initial_count < 480
         fetch_metrics(node)
+
+
+def test_unfinished_handshakes_of_a_connection_pool_delay_no_connection(cluster):
+    node = cluster.get_node("storage1")
+    host, _, port = node.address.rpartition(":")
+    with limit_descriptors(node.pid, 4096), ExitStack() as stack:
+        connections = []
+        for _ in range(200):
+            connections.append(stack.enter_context(socket.create_connection((host, int(port)))))
+            assert connections[-1].recv(1) == b"S"
+        # At the limit, a greeting would have waited until the node closed the oldest connection.
+        with pytest.raises(BlockingIOError):
+            connections[0].recv(1, socket.MSG_DONTWAIT)
 
 
 def test_views_need_pg_monitor(cluster):

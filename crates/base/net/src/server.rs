@@ -6,11 +6,16 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use nix::sys::resource::{Resource, getrlimit};
+
 use crate::{Connection, NetError, NodeCredentials, Service};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Each unauthenticated connection takes a thread and file descriptors, which the node needs.
-const MAX_HANDSHAKE_COUNT: usize = 128;
+/// Each unauthenticated connection takes a thread. An idle backend can leave one unfinished, so the
+/// limit must exceed a connection pool.
+const MAX_HANDSHAKE_COUNT: u64 = 2048;
+/// It also takes two file descriptors, so that together they take an eighth of the process's limit.
+const DESCRIPTOR_LIMIT_PER_HANDSHAKE: u64 = 16;
 /// At the limit, a new connection replaces the oldest handshake once that has taken this long.
 const CONTENDED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -22,9 +27,12 @@ struct Handshakes(VecDeque<(Instant, Weak<TcpStream>)>);
 impl Handshakes {
     /// Waits until the count is below the limit. The handshake counts until the result is dropped.
     fn admit_stream(&mut self, stream: &TcpStream) -> io::Result<Arc<TcpStream>> {
+        let (descriptor_limit, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        let max_count =
+            (descriptor_limit / DESCRIPTOR_LIMIT_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKE_COUNT);
         loop {
             self.0.retain(|(_, socket)| socket.strong_count() > 0);
-            if self.0.len() < MAX_HANDSHAKE_COUNT {
+            if self.0.len() < max_count as usize {
                 let socket = Arc::new(stream.try_clone()?);
                 self.0.push_back((Instant::now(), Arc::downgrade(&socket)));
                 return Ok(socket);
