@@ -17,5 +17,6 @@ Stored data did not change, so a cluster that is already stuck starts.
 **Cost.** One round trip for each 4 MiB. The request is part of the unreleased version 2 of the storage protocol. Nodes still hold the whole state in memory.
 
 **Tests.** `large_base_backup_has_bounded_parts_of_one_state_while_the_log_advances` in the storage crate, and
-`test_writer_and_reader_start_from_a_base_backup_of_many_parts` in `tests/test_writer_restart.py`. The second stays far below the old
-limit, so it passes without the fix; reaching the limit takes 10 GiB of memory.
+`test_writer_and_reader_start_from_a_base_backup_of_many_parts` in `tests/test_writer_restart.py`. The second uses a slow link, and fails
+on 0.1.0 through the single timeout. Reaching the size limit takes 10 GiB of memory, so that was checked once: 0.1.0 could not start with
+2,207 MiB of members, and the same cluster answered 23 s after `local up` of the new version.

@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,6 +20,7 @@ from harness.cluster import (
     reserve_port_range,
     wait_until,
 )
+from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.writer import (
     find_streamer_pid,
     list_postgres_pids,
@@ -102,6 +104,16 @@ def test_writer_and_reader_start_from_a_base_backup_of_many_parts(start_cluster)
     assert cluster.query("SELECT id FROM dealers FOR UPDATE SKIP LOCKED") == []
     with cluster.connect_to_reader() as reader:
         assert reader.execute("SELECT count(*) FROM dealers").fetchall() == [(500,)]
+
+    # Each part arrives within the request timeout of 30 s, but the whole base backup does not.
+    cluster.kill_nodes("writer1")
+    faults, log_length = LinkFaults(bytes_per_second=2.5e5), len(cluster.read_log("writer1"))
+    with run_node_behind_proxies(cluster, "writer1", ["storage1", "storage2"], faults):
+        time.sleep(36)
+        assert "starting PostgreSQL" not in cluster.read_log("writer1")[log_length:]
+        faults.bytes_per_second = float("inf")
+        assert query_when_available(cluster, lock_sql) == [(500,)]
+    assert "cannot fetch the base backup" not in cluster.read_log("writer1")[log_length:]
 
 
 def test_databases_tablespaces_relation_maps_and_unlogged_tables_survive(cluster):
