@@ -42,6 +42,7 @@ writing the smallest test against each, or from the tests at PostgreSQL's limits
   it. At a load average of 130, a 100 MB record committed in 2.3 s, and records of 250 and 500 MB
   outlasted the lease and `writer.majority_timeout`. Nothing is lost. Splitting a record would let a
   log end inside one, which elections and the writer's start assume never happens.
+  [Separate renewals](bug-large-record-lease.md) fixed it later.
 - **Statistics do not survive a restart,** as after a crash of stock PostgreSQL. Autovacuum misses at
   most one threshold's worth of dead rows for each restart, until the table's next vacuum. `ANALYZE`
   restores the count. Running it at each start would read every stripe while the caches are cold.

@@ -91,6 +91,7 @@ def test_regression_suite_with_columnar_scans(start_cluster, layout):
     cluster = start_cluster(
         "--set=max_prepared_transactions=10",
         "--set=lakeshared.columnar=prefer",
+        # A loaded machine can stall all nodes for longer than the default.
         "--config=log.lease=20s",
         *CLUSTER_OPTIONS[layout],
     )

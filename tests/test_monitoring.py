@@ -3,8 +3,10 @@
 import json
 import re
 import resource
+import select
 import socket
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
@@ -23,6 +25,7 @@ ROW_COUNT = 300_000
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
+    # A loaded machine can stall all nodes for longer than the default lease.
     cluster = start_module_cluster("--readers=1", "--standby-writers=1", "--config=log.lease=20s")
     cluster.query(
         f"CREATE TABLE items AS SELECT id, repeat(id::text, 40) AS body "
@@ -193,13 +196,14 @@ def test_unfinished_handshakes_of_a_connection_pool_delay_no_connection(cluster)
     node = cluster.get_node("storage1")
     host, _, port = node.address.rpartition(":")
     with limit_descriptors(node.pid, 4096), ExitStack() as stack:
-        connections = []
+        connections, start_time = [], time.monotonic()
         for _ in range(200):
             connections.append(stack.enter_context(socket.create_connection((host, int(port)))))
             assert connections[-1].recv(1) == b"S"
         # At the limit, a greeting would have waited until the node closed the oldest connection.
-        with pytest.raises(BlockingIOError):
-            connections[0].recv(1, socket.MSG_DONTWAIT)
+        # Below it, only the handshake's timeout of 10 s closes one.
+        closed_connections = select.select(connections[:1], [], [], 0)[0]
+        assert not closed_connections or time.monotonic() - start_time >= 10
 
 
 def test_views_need_pg_monitor(cluster):

@@ -33,6 +33,7 @@ MAX_LARGE_QUERY_COUNT = 100
 OUT_OF_MEMORY = "53000"
 # Only `fan_out` makes nodes exchange the rows of small tables.
 CLUSTER_OPTIONS = [
+    # A loaded machine can stall all nodes for longer than the default lease.
     ["--config=log.lease=20s", f"--config=scan.placement={placement}"]
     for placement in ["fan_out", "adaptive", "fan_out"]
 ]

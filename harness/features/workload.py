@@ -30,6 +30,7 @@ CLUSTER_OPTIONS = [
     "--config=shard_map.blocks_per_stripe=16",
     "--config=storage.flush_interval=700ms",
     "--config=storage.reimage_percent=10",
+    # A loaded machine can stall all nodes for longer than the default.
     "--config=writer.majority_timeout=120s",
     "--set=shared_buffers=4MB",
     "--set=lakeshared.relation_cache_entries=100",
