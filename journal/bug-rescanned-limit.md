@@ -7,18 +7,23 @@
 **Cause.** The plan was a nested loop without `Materialize`, because it expected one outer row. Each rescan sent a new request, whose
 rows came in another order. A sequential scan repeats its order.
 
-**Fix.** A scan in a subquery keeps its rows in a tuplestore, and replays them if its parameters are unchanged. It does so if the
-executor announces rewinds, if the subquery is inside a correlated one, or below a `LIMIT` of up to 1,000.
+**Failed attempts.** Three patches guessed from the executor's flags and from the query which scans must keep their rows. Testers (models)
+found a gap in each. Keeping them below any `LIMIT` wrote needless temporary files and missed `OFFSET` and windows. Keeping them below small
+limits missed `LIMIT $1`. And the inner side of a nested loop with parameters is never told that it will be rewound.
 
-**A failed attempt.** At first any `LIMIT` kept the rows, and a correlated subquery did not. A tester (a model) of scans showed that
-`INSERT ... SELECT ... LIMIT 1000000` wrote a needless temporary file, and that `OFFSET` and windows inside `EXISTS` still varied.
+**Fix.** After `ExecutorStart`, one pass over the plan finds which nodes are repeated, which parameters vary, and which nodes choose among rows.
 
-**Not covered.** The executor announces no rewind to the inner side of a nested loop with parameters. A subquery without a small limit
-that is joined there is still read again. No query was tried for that.
+- A repeated scan below or around such a choice replays its rows, if it has no varying parameter.
+- Otherwise it takes the row path. That also covers a correlated `LIMIT`, which chose other rows for equal outer values, and the second
+  executor that EvalPlanQual starts. In `auto`, the planner offers no such scan, so that a join or an index can win.
+- A new test showed that each partition or `UNION ALL` branch evaluated its own copy of `NOT IN (... LIMIT 30)`. Such a subquery now stays one subplan.
 
-**Cost.** Up to `work_mem` for each such scan, and then a temporary file. Not measured.
+**Rejected.** Storing rows for each parameter value needs one open request for each unfinished value. Adding tie-breakers to a top-N
+does not help if a later rescan falls back to pages.
 
-**Test.** `test_a_rescanned_subquery_returns_the_rows_of_its_first_request` in `tests/test_pushdown_equivalence.py`.
+**Did not reproduce.** The two joins for `IN` with NULL, and grouping sets, contain their input twice. Scan nodes run equal subplans of one request once.
 
-**Sibling.** An independent tester (a model) found that a prepared `DELETE` with `LIMIT $1` still removed 26 to 34 rows
-instead of 30. A limit that is not a constant now counts as small.
+**Cost.** Up to `work_mem` for each replayed scan, and then a temporary file. A correlated subquery without a unique order, which does not
+become a join, reads pages. Neither was measured.
+
+**Tests.** `tests/test_pushdown_rescans.py`, and `test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows`.

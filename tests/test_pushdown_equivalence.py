@@ -297,7 +297,7 @@ def test_a_subquery_can_read_a_maximum_from_an_index(columnar):
         ("number IN ({})", "LIMIT 30000"),
         (
             "number < 0 OR EXISTS (SELECT FROM ({}) s WHERE loan_id BETWEEN number AND number)",
-            "OFFSET 0",
+            "OFFSET (SELECT 0)",
         ),
     ],
     ids=["nested_loop", "subplan"],
@@ -335,7 +335,7 @@ def test_an_input_that_no_row_is_joined_to_raises_no_error(columnar, pages):
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
 
 
-def test_a_parameterized_nested_loop_replays_a_subquery_with_a_variable_limit(cluster):
+def test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows(cluster):
     # The planner estimates 1 row for these correlated conditions, which 200 rows satisfy.
     condition = "status = 'new' AND priority = 1"
     with cluster.connect() as connection:
@@ -345,10 +345,18 @@ def test_a_parameterized_nested_loop_replays_a_subquery_with_a_variable_limit(cl
                 (id % 2000 = 0)::int AS priority FROM generate_series(1, 400000) id;
             ALTER TABLE jobs ADD PRIMARY KEY (id);
             CREATE TABLE job_orders AS TABLE jobs; ANALYZE jobs, job_orders""")
-        connection.execute(f"""SET plan_cache_mode = force_generic_plan;
-            PREPARE delete_batch(bigint) AS DELETE FROM job_orders WHERE {condition} AND id IN (
-                SELECT id FROM (SELECT reference FROM jobs WHERE {condition} LIMIT $1) batch
-                JOIN jobs USING (reference))""")
-        for _ in range(5):
-            with connection.transaction(force_rollback=True):
-                assert connection.execute("EXECUTE delete_batch(30)", prepare=False).rowcount == 30
+        connection.execute("SET plan_cache_mode = force_generic_plan")
+        for selection in [
+            f"jobs WHERE {condition} LIMIT $1",
+            f"jobs WHERE {condition} OFFSET 200 - $1",
+            f"""(SELECT reference, row_number() OVER () FROM jobs WHERE {condition}) numbered
+                WHERE row_number <= $1""",
+        ]:
+            connection.execute(f"""DEALLOCATE ALL;
+                PREPARE delete_batch(bigint) AS DELETE FROM job_orders WHERE {condition} AND id IN (
+                    SELECT id FROM (SELECT reference FROM {selection}) batch
+                    JOIN jobs USING (reference))""")
+            for _ in range(5):
+                with connection.transaction(force_rollback=True):
+                    deletion = connection.execute("EXECUTE delete_batch(30)", prepare=False)
+                    assert deletion.rowcount == 30, selection

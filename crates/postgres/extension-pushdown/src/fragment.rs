@@ -78,11 +78,6 @@ pub struct Fragment {
     pub default_outputs: Vec<Expr>,
     /// Whether PostgreSQL would return the rows of this subquery in an order that the query names.
     pub is_ordered: bool,
-    /// Whether the plan node is part of a subquery, whose result can depend on the order of the rows.
-    pub is_in_subquery: bool,
-    /// Whether the node keeps its rows although the executor announces no rewind. That is so if they are
-    /// few, or if its subquery is inside a correlated one.
-    pub always_keeps_rows: bool,
     /// Set if this is the query of a CTE that has several references.
     pub shared_cte: Option<SharedCte>,
     pub top_n: Option<TopN>,
@@ -104,8 +99,6 @@ impl Fragment {
             source,
             grouping: None,
             outputs,
-            is_in_subquery: false,
-            always_keeps_rows: false,
             shared_cte: None,
             top_n: None,
             sort_clauses: Vec::new(),

@@ -30,6 +30,11 @@ pub struct LocalInputs {
     byte_count: usize,
 }
 
+pub fn get_subplan_state(executor: Pointer<EState>, plan_id: i32) -> Pointer<PlanState> {
+    // SAFETY: The executor has a state for each subplan of the statement.
+    unsafe { Pointer::new(pg_sys::list_nth(executor.read().es_subplanstates, plan_id - 1).cast()) }
+}
+
 impl LocalInputs {
     pub fn new(source: &Source, executor: Pointer<EState>) -> LocalInputs {
         let mut inputs = source.list_local_inputs();
@@ -37,10 +42,7 @@ impl LocalInputs {
         inputs.dedup_by_key(|input| input.plan_id.get());
         let pending_subplans = inputs.iter().map(|input| {
             let id = input.plan_id.get();
-            // SAFETY: The executor has a state for each subplan of the statement.
-            let state = unsafe {
-                Pointer::new(pg_sys::list_nth(executor.read().es_subplanstates, id - 1).cast())
-            };
+            let state = get_subplan_state(executor, id);
             let type_oids = input
                 .columns
                 .iter()

@@ -8,6 +8,7 @@ mod explain;
 mod hidden_rows;
 mod local_input;
 mod replay;
+mod rescans;
 pub mod rows;
 mod scan;
 mod snapshot;
@@ -180,7 +181,11 @@ unsafe extern "C-unwind" fn begin_scan(
         let row_plan = run_guarded(|| read_list(children)[0].as_ptr());
         let row_plan = unguarded::ExecInitNode(row_plan, executor, flags);
         run_guarded(|| {
-            let scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan), flags);
+            let mut scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan));
+            rescans::SCAN_COUNT.set(rescans::SCAN_COUNT.get() + 1);
+            if let Some(strategy) = rescans::find_original_strategy(Pointer::new(node.cast())) {
+                scan.require_rescan_strategy(strategy);
+            }
             let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
             (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
         });

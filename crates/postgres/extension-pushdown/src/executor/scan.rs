@@ -17,6 +17,7 @@ use super::constants::RuntimeConstant;
 use super::hidden_rows::{has_row_security, may_test_toasted_value};
 use super::local_input::LocalInputs;
 use super::replay::ReplayBuffer;
+use super::rescans::RescanStrategy;
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::snapshot::get_scan_lsn;
 use super::{fetch_next_row, raise_required_error, raise_scan_error};
@@ -79,6 +80,7 @@ pub struct ColumnarScan {
     pub row_plan: Pointer<PlanState>,
     runtime_constants: Vec<RuntimeConstant>,
     local_inputs: LocalInputs,
+    pub rescan_strategy: RescanStrategy,
     replay_buffer: Option<ReplayBuffer>,
     /// The number of starts that have returned. Each but the first is a rescan.
     pub start_count: u64,
@@ -94,11 +96,7 @@ pub struct ColumnarScan {
 }
 
 impl ColumnarScan {
-    pub fn new(
-        node: Pointer<CustomScanState>,
-        row_plan: Pointer<PlanState>,
-        flags: i32,
-    ) -> ColumnarScan {
+    pub fn new(node: Pointer<CustomScanState>, row_plan: Pointer<PlanState>) -> ColumnarScan {
         // SAFETY: The node is initialized up to its begin callback, and `create_scan_plan` made its plan.
         unsafe {
             let (plan, executor) = (
@@ -129,12 +127,10 @@ impl ColumnarScan {
             let runtime_constants = (read_list(constants).into_iter())
                 .map(|state| RuntimeConstant::new(state, context))
                 .collect();
-            let expects_rewind = flags & pg_sys::EXEC_FLAG_REWIND as i32 != 0;
-            let keeps_rows =
-                fragment.is_in_subquery && (expects_rewind || fragment.always_keeps_rows);
             ColumnarScan {
                 node,
-                replay_buffer: keeps_rows.then(|| ReplayBuffer::new(node.read().ss)),
+                rescan_strategy: RescanStrategy::NewRequest,
+                replay_buffer: None,
                 fragment,
                 row_plan,
                 runtime_constants,
@@ -147,6 +143,11 @@ impl ColumnarScan {
                 statistics: None,
             }
         }
+    }
+
+    /// Keeps the stricter one of `strategy` and the current strategy. The node must not have started.
+    pub fn require_rescan_strategy(&mut self, strategy: RescanStrategy) {
+        self.rescan_strategy = self.rescan_strategy.max(strategy);
     }
 
     /// Returns the LSN if the node has sent its query to a scan node.
@@ -171,9 +172,17 @@ impl ColumnarScan {
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
     pub unsafe fn start(&mut self) {
-        // SAFETY: The caller guarantees the absence of destructors.
+        if self.rescan_strategy == RescanStrategy::RowPath {
+            let reason = "a repeated subquery chooses among rows without a unique order".to_owned();
+            self.phase = Phase::RowPath { reason };
+            return;
+        }
+        // SAFETY: The caller guarantees the absence of destructors. A node runs in its executor's memory.
         unsafe {
             run_guarded(|| {
+                if self.rescan_strategy == RescanStrategy::Replay && self.replay_buffer.is_none() {
+                    self.replay_buffer = Some(ReplayBuffer::new(self.node.read().ss));
+                }
                 self.check_catalog();
                 let executor = Pointer::new(self.node.read().ss.ps.state);
                 self.local_inputs = LocalInputs::new(&self.fragment.source, executor);

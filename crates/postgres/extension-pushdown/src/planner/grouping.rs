@@ -31,7 +31,7 @@ pub fn add_grouping_path(root: Root, input_rel: Rel, rel: Rel, having: Option<Ve
     match specify_grouping(root, input_rel, rel, row_path, having) {
         Ok(specification) => {
             let row_count = specification.transferred_row_count;
-            if let Some(path) = build_columnar_path(rel, row_path, row_count, specification) {
+            if let Some(path) = build_columnar_path(root, rel, row_path, row_count, specification) {
                 offer_path(rel, path, row_path);
             }
         }

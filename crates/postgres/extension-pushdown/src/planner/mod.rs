@@ -36,6 +36,9 @@ use pgrx::pg_sys::{
 
 use self::cursor::is_updatable_cursor;
 use self::describe::JoinInputs;
+pub use self::describe::{
+    OrderDependence, classify_aggregate, classify_fragment, has_unique_order,
+};
 pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, plan_on_scan_nodes};

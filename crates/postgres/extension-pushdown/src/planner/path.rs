@@ -6,8 +6,10 @@ use std::rc::Rc;
 use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInfo};
 use pgrx::prelude::*;
 
-use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
-use super::init_plans::can_adopt_init_plans;
+use super::describe::{
+    Description, OrderDependence, classify_fragment, describe_relation, has_unique_order,
+    is_placeholder, replace_placeholders,
+};
 use super::join_order::{estimate_scan_cost, optimize_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::path_tree::{contains_custom_path, copy_path};
@@ -125,6 +127,28 @@ fn has_large_table(fragment: &Fragment) -> bool {
     (fragment.source.list_tables().iter()).any(|table| table.block_count >= min_block_count)
 }
 
+/// Returns whether `fragment` reads an outer row, and it or `root` chooses among its rows. The executor
+/// would select the row path for such a scan, so the planner must not count on its cost.
+fn chooses_for_each_outer_row(root: Root, fragment: &Fragment) -> bool {
+    // SAFETY: The lists hold the outer references of the subquery that is being planned.
+    let outer_ids: Vec<_> = (list_enclosing_levels(root).skip(1))
+        .flat_map(|level| unsafe {
+            read_list::<pg_sys::PlannerParamItem>(level.read().plan_params)
+        })
+        .map(|item| item.read().paramId)
+        .collect();
+    let query = root.read().parse;
+    // SAFETY: `parse` is the query.
+    let has_choosing_clause = || unsafe {
+        pg_sys::limit_needed(query) || (*query).hasDistinctOn || (*query).hasWindowFuncs
+    };
+    (fragment.runtime_constants.iter()).any(|node| node.contains_parameter(&outer_ids))
+        && (classify_fragment(fragment) == OrderDependence::Choice
+            || (fragment.windows.is_empty()
+                && has_choosing_clause()
+                && !has_unique_order(fragment)))
+}
+
 pub fn list_paths(paths: *mut List) -> Vec<Pointer<Path>> {
     // SAFETY: The callers pass path lists of relations.
     unsafe { read_list(paths) }
@@ -173,15 +197,23 @@ pub fn allocate_custom_path(path: CustomPath) -> Pointer<Path> {
 }
 
 /// Offers a ColumnarScan for `rel` that falls back to `row_path`.
-pub fn add_columnar_path(rel: Rel, row_path: Pointer<Path>, specification: ScanSpecification) {
-    if let Some(path) = build_columnar_path(rel, row_path, row_path.read().rows, specification) {
+pub fn add_columnar_path(
+    root: Root,
+    rel: Rel,
+    row_path: Pointer<Path>,
+    specification: ScanSpecification,
+) {
+    if let Some(path) =
+        build_columnar_path(root, rel, row_path, row_path.read().rows, specification)
+    {
         offer_path(rel, path, get_cheapest_path(rel).unwrap_or(row_path));
     }
 }
 
 /// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows, unless its tables
-/// are too small.
+/// are too small or it would not be used.
 pub fn build_columnar_path(
+    root: Root,
     rel: Rel,
     row_path: Pointer<Path>,
     row_count: f64,
@@ -192,6 +224,7 @@ pub fn build_columnar_path(
     let replaces_loop = is_columnar_forced() && fragment.count_relations() > 1;
     if fragment.source.list_tables().is_empty()
         || !(is_columnar_preferred() || has_large_table(fragment) || replaces_loop)
+        || (!is_columnar_preferred() && chooses_for_each_outer_row(root, fragment))
     {
         return None;
     }
@@ -350,24 +383,6 @@ fn list_enclosing_relations(root: Root, rel: Rel) -> Vec<Rel> {
     }
 }
 
-/// Returns whether a `LIMIT` lets PostgreSQL read only a few rows from the scan.
-fn has_small_limit(root: Root, specification: &ScanSpecification) -> bool {
-    const MAX_ROW_COUNT: f64 = 1000.0;
-    // SAFETY: `parse` is the query.
-    let (query, fragment) = (unsafe { &*root.read().parse }, &specification.fragment);
-    // A subquery's limit that is not a constant can be small in any execution.
-    let is_variable = !root.read().parent_root.is_null()
-        // SAFETY: `limitCount` is null or an expression.
-        && unsafe { query.limitCount.as_ref() }.is_some_and(|node| node.type_ != NodeTag::T_Const)
-        && !(query.hasAggs || query.hasWindowFuncs)
-        && query.groupClause.is_null()
-        && query.distinctClause.is_null();
-    // `limit_tuples` is negative above an aggregation or a window.
-    (is_variable || (1.0..=MAX_ROW_COUNT).contains(&root.read().limit_tuples))
-        && (fragment.top_n.is_some() || query.sortClause.is_null())
-        && specification.residual_conditions.is_empty()
-}
-
 #[pg_guard]
 unsafe extern "C-unwind" fn create_scan_plan(
     root: *mut PlannerInfo,
@@ -388,9 +403,6 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = read_state(rel, |state| state.specifications[index as usize].clone());
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
-    fragment.is_in_subquery = !root.read().parent_root.is_null();
-    fragment.always_keeps_rows = has_small_limit(root, &specification)
-        || (list_enclosing_levels(root).skip(1)).any(|level| !can_adopt_init_plans(level));
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     create_local_plans(root, &fragment.source);

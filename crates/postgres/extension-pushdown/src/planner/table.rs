@@ -43,7 +43,7 @@ pub fn add_table_path(root: Root, rel: Rel) {
         Ok(_) if is_updatable_cursor(root) => {}
         Ok(specification) if replaces_sequential_scan => {
             remove_sequential_paths(rel);
-            add_columnar_path(rel, build_sequential_path(root, rel), specification);
+            add_columnar_path(root, rel, build_sequential_path(root, rel), specification);
         }
         Ok(specification) => {
             if !super::is_reader() {
@@ -55,7 +55,7 @@ pub fn add_table_path(root: Root, rel: Rel) {
             if has_subplans {
                 add_path_without_subplans(root, rel, row_path);
             }
-            add_columnar_path(rel, row_path, specification);
+            add_columnar_path(root, rel, row_path, specification);
         }
         Err(_) if replaces_sequential_scan && is_columnar_required() => {
             remove_sequential_paths(rel);
@@ -116,7 +116,7 @@ fn add_path_without_subplans(root: Root, rel: Rel, row_path: Pointer<Path>) {
     let description = describe_table(root, rel, false);
     if let Ok(specification) = description.and_then(|table| specify_description(root, rel, &table))
     {
-        add_columnar_path(rel, row_path, specification);
+        add_columnar_path(root, rel, row_path, specification);
     }
 }
 

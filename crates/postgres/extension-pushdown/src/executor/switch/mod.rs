@@ -23,6 +23,7 @@ use pgrx::pg_sys::{
 };
 
 use self::row_buffer::RowBuffer;
+use super::rescans::{SCAN_COUNT, choose_rescan_strategies};
 use super::snapshot::get_scan_lsn;
 use crate::nodes::{Pointer, read_list};
 use crate::planner::{find_attached_query, plan_on_scan_nodes};
@@ -96,7 +97,11 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
     let hook = PREVIOUS_HOOKS.get().and_then(|hooks| hooks.0);
     // SAFETY: The arguments are those of the hook.
     unsafe {
+        let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
+        if SCAN_COUNT.get() != earlier_scan_count {
+            run_guarded(|| choose_rescan_strategies(Pointer::new((*execution).planstate)));
+        }
         if has_attached_query(Pointer::new(execution)) {
             // A portal keeps the descriptor, so it must outlive the first executor state.
             (*execution).tupDesc =

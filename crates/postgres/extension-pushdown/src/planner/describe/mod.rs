@@ -38,7 +38,9 @@ pub use self::query::{
     check_input_order, describe_query_source, describe_sort_clauses, describe_top_n,
     describe_windows, list_init_plan_parameters,
 };
-pub use self::repeatability::is_repeatable;
+pub use self::repeatability::{
+    OrderDependence, classify_aggregate, classify_fragment, has_unique_order, is_repeatable,
+};
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
 pub use self::subquery::build_subquery_source;
 pub use self::table::{describe_table, find_queried_table, is_user_table};

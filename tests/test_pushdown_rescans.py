@@ -1,0 +1,145 @@
+"""A subquery that chooses among rows makes the same choice each time a statement evaluates it."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.differential.compare import list_columnar_scans
+
+JOB_COUNT = 400_000
+SETUP_SQL = f"""
+    CREATE TABLE jobs AS SELECT id, id / 2000 % 2 AS queue, id % 2000 = 0 AS is_new,
+        id % 2000 AS priority FROM generate_series(1, {JOB_COUNT}) id;
+    ALTER TABLE jobs ADD PRIMARY KEY (id);
+    CREATE TABLE orders (id int PRIMARY KEY, queue int);
+    INSERT INTO orders SELECT id, queue FROM jobs WHERE is_new;
+    CREATE TABLE archive (LIKE orders) PARTITION BY LIST (queue);
+    CREATE TABLE archive0 PARTITION OF archive FOR VALUES IN (0);
+    CREATE UNLOGGED TABLE archive1 PARTITION OF archive FOR VALUES IN (1);
+    INSERT INTO archive TABLE orders;
+    CREATE UNLOGGED TABLE requests (LIKE orders INCLUDING INDEXES);
+    INSERT INTO requests TABLE orders;
+    ANALYZE
+"""
+# Each returns the `id` of any 30 of the 200 new jobs that satisfy a condition.
+SELECTIONS = {
+    "limit": "SELECT id FROM jobs WHERE is_new AND {} LIMIT 30",
+    "top_n": "SELECT id FROM jobs WHERE {} ORDER BY priority LIMIT 30",
+    "residual_filter": """SELECT id FROM jobs
+        WHERE is_new AND {} AND pg_get_userbyid(id) <> '' LIMIT 30""",
+    "window": """SELECT id FROM (SELECT id, row_number() OVER () FROM jobs WHERE is_new AND {}) s
+        WHERE row_number <= 30""",
+    "aggregate": "SELECT unnest((array_agg(id))[:30]) AS id FROM jobs WHERE is_new AND {}",
+    "array": "SELECT unnest((ARRAY(SELECT id FROM jobs WHERE is_new AND {}))[:30]) AS id",
+}
+REPETITION_COUNT = 3
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster("--readers=0")
+    cluster.query(SETUP_SQL)
+    return cluster
+
+
+@pytest.fixture
+def columnar(cluster):
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("""SET lakeshared.columnar_startup_cost = 0; SET jit = off;
+            SET max_parallel_workers_per_gather = 0""")
+        yield connection
+
+
+def assert_count(connection, sql, expected_count):
+    for _ in range(REPETITION_COUNT):
+        assert connection.execute(sql).fetchall() == [(expected_count,)]
+
+
+def list_job_scans(connection, sql):
+    scans = list_columnar_scans(connection, sql)
+    return [scan for scan in scans if "jobs" in scan["Relations"] and scan["Actual Loops"]]
+
+
+@pytest.mark.parametrize("name", ["limit", "residual_filter", "window", "aggregate"])
+def test_a_lateral_subquery_replays_its_uncorrelated_input(columnar, name):
+    columnar.execute("SET enable_material = off; SET enable_memoize = off")
+    sql = f"""SELECT count(*) FROM requests r, LATERAL (
+        SELECT FROM ({SELECTIONS[name].format("true")}) batch WHERE batch.id = r.id OFFSET 0) s"""
+    assert_count(columnar, sql, 30)
+    scan = list_job_scans(columnar, sql)[-1]
+    assert scan["Actual Loops"] == 200 and "Row Path Reason" not in scan
+
+
+@pytest.mark.parametrize("mode", ["auto", "require"])
+@pytest.mark.parametrize("name", SELECTIONS)
+def test_a_correlated_subquery_chooses_the_same_rows_for_equal_values(columnar, name, mode):
+    columnar.execute(f"SET lakeshared.columnar = {mode}")
+    selection = SELECTIONS[name].format("queue >= number % 2")
+    sql = f"""SELECT count(DISTINCT (number % 2, (SELECT sum(id) FROM ({selection}) batch)))
+        FROM generate_series(1, 12) number"""
+    assert_count(columnar, sql, 2)
+
+
+@pytest.mark.parametrize(
+    "subquery",
+    [
+        "SELECT priority FROM jobs WHERE queue <= number ORDER BY queue, id LIMIT 1",
+        "SELECT priority FROM jobs WHERE queue <= number ORDER BY priority LIMIT 1",
+        "SELECT avg(priority::float8) FROM jobs WHERE queue <= number",
+    ],
+)
+def test_a_correlated_subquery_without_a_choice_runs_on_scan_nodes(columnar, subquery):
+    columnar.execute("SET lakeshared.columnar = auto; SET lakeshared.plan_switch_delay = -1")
+    [scan] = list_job_scans(columnar, f"SELECT ({subquery}) FROM generate_series(0, 2) number")
+    assert scan["Actual Loops"] == 3 and "Row Path Reason" not in scan
+
+
+@pytest.mark.parametrize("name", ["limit", "top_n", "window"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "archive WHERE id NOT IN ({})",
+        "(TABLE archive0 UNION ALL TABLE archive1) a WHERE id NOT IN ({})",
+        """orders o JOIN requests r USING (id)
+            WHERE (o.id NOT IN ({}) AND r.queue >= 0) OR (o.queue < 0 AND r.queue < 0)""",
+    ],
+    ids=["partitions", "union", "derived_condition"],
+)
+def test_all_copies_of_a_condition_use_the_same_rows(columnar, template, name):
+    sql = "SELECT count(*) FROM " + template.format(SELECTIONS[name].format("true"))
+    for _ in range(5):
+        assert_count(columnar, sql, 170)
+
+
+@pytest.mark.parametrize("name", ["limit", "top_n"])
+def test_both_joins_of_a_quantifier_use_the_same_rows(columnar, name):
+    # Each chosen job makes the comparison either true or NULL for its own order.
+    sql = f"""SELECT count(*) FROM orders WHERE ((id, 0) IN (
+        SELECT id, nullif(id / 2000 % 2, 1) FROM ({SELECTIONS[name].format("true")}) batch
+    )) IS NOT FALSE"""
+    for _ in range(5):
+        assert_count(columnar, sql, 30)
+
+
+@pytest.mark.parametrize("name", ["limit", "top_n"])
+def test_all_grouping_sets_use_the_same_rows(columnar, name):
+    sql = f"""SELECT sum(CASE WHEN id IS NULL THEN -total ELSE total END) FROM (
+        SELECT id, sum(DISTINCT id) AS total FROM ({SELECTIONS[name].format("true")}) batch
+        GROUP BY ROLLUP (id)) totals"""
+    for _ in range(5):
+        assert_count(columnar, sql, 0)
+
+
+def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, columnar):
+    columnar.execute("CREATE TABLE tickets AS TABLE orders")
+    sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS['limit'].format('true')})"
+    blockers_sql = f"SELECT unnest(pg_blocking_pids({columnar.info.backend_pid}))"
+    with ThreadPoolExecutor() as executor, cluster.connect() as other:
+        for _ in range(5):
+            with columnar.transaction(force_rollback=True):
+                with other.transaction():
+                    other.execute("UPDATE tickets SET queue = queue")
+                    deletion = executor.submit(columnar.execute, sql)
+                    wait_until(lambda: cluster.query(blockers_sql), "DELETE waits for a row lock")
+                assert deletion.result().rowcount == 170
