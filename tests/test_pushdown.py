@@ -371,7 +371,9 @@ def test_a_limit_is_evaluated_for_each_scan(columnar, pages):
     for arguments in ("5, 10", "NULL, 995", "3, NULL", f"{2**63 - 1}, 7", "-1, 0", "1, -1"):
         assert_same_outcome(columnar, pages, f"EXECUTE page ({arguments})")
     assert list_columnar_scans(columnar, "EXECUTE page (5, 10)")[0]["Actual Rows"] == 15
-    sql = "SELECT * FROM generate_series(1, 4) n, LATERAL (TABLE items ORDER BY id LIMIT n) i"
+    sql = (
+        "SELECT * FROM generate_series(1, 4) n, LATERAL (SELECT id FROM items ORDER BY 1 LIMIT n) i"
+    )
     assert "Pushed Limit" in assert_same_rows(columnar, pages, sql)
 
 

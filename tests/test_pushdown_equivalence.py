@@ -169,6 +169,13 @@ def test_a_cte_that_chooses_among_ties_is_evaluated_once(columnar, definition, q
             SELECT (array_agg(loan_id))[1], max(region)
             FROM (TABLE loans ORDER BY dealer_id, balance DESC, loan_id) sorted
             LEFT JOIN dealers USING (dealer_id) GROUP BY dealer_id ORDER BY dealer_id""",
+        """SET enable_hashjoin = off; SET enable_mergejoin = off;
+            SELECT number, status FROM (SELECT generate_series(1, 99) ORDER BY 1 DESC) s (number)
+            LEFT JOIN loans ON loan_id + 0 = number""",
+        """SET enable_hashjoin = off; SET enable_mergejoin = off;
+            WITH largest AS MATERIALIZED (TABLE loans ORDER BY balance DESC, -loan_id LIMIT 99)
+            SELECT largest.loan_id, l.status
+            FROM largest LEFT JOIN loans l ON l.loan_id + 0 = largest.loan_id""",
     ],
 )
 def test_rows_keep_the_order_that_the_query_names(columnar, pages, sql):
@@ -327,7 +334,6 @@ def test_a_large_limit_in_a_subquery_needs_no_temporary_file(columnar):
     assert columnar.execute(sql).fetchall() == [(20000,)]
 
 
-@pytest.mark.xfail(reason="a local input is computed before any row needs it", strict=False)
 def test_an_input_that_no_row_is_joined_to_raises_no_error(columnar, pages):
     sql = """SELECT count(divisor) FROM loans
         LEFT JOIN generate_series(0, 9) divisor ON divisor = dealer_id AND 100 / divisor > 1
@@ -360,3 +366,17 @@ def test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows(cluste
                 with connection.transaction(force_rollback=True):
                     deletion = connection.execute("EXECUTE delete_batch(30)", prepare=False)
                     assert deletion.rowcount == 30, selection
+
+
+def test_a_cte_over_a_foreign_partition_is_evaluated_once(columnar):
+    with columnar.transaction(force_rollback=True):
+        # Each read of the partition returns another number.
+        columnar.execute("""
+            CREATE EXTENSION file_fdw; CREATE SERVER programs FOREIGN DATA WRAPPER file_fdw;
+            CREATE TABLE readings (value bigint) PARTITION BY RANGE (value);
+            CREATE FOREIGN TABLE clock PARTITION OF readings DEFAULT
+                SERVER programs OPTIONS (program 'date +%s%N')""")
+        sql = """WITH sample AS MATERIALIZED (
+                SELECT value, loan_id FROM readings JOIN loans ON days_late <= value)
+            SELECT (SELECT max(value) FROM sample) - max(value) FROM sample"""
+        assert columnar.execute(sql).fetchall() == [(0,)]

@@ -8,7 +8,7 @@ use pgrx::{FromDatum, IntoDatum};
 use serde::{Deserialize, Serialize};
 
 use crate::nodes::{Expr, build_list, read_list};
-use crate::source::Source;
+use crate::source::{Input, Source};
 use crate::window::Window;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -94,8 +94,12 @@ pub struct Fragment {
 
 impl Fragment {
     pub fn new(source: Source, outputs: Vec<Expr>) -> Fragment {
+        let mut is_ordered = (source.list_branches().iter()).any(|branch| branch.is_ordered);
+        source.walk(&mut |source| {
+            is_ordered |= matches!(&source.input, Input::Local(input) if input.is_ordered());
+        });
         Fragment {
-            is_ordered: (source.list_branches().iter()).any(|branch| branch.is_ordered),
+            is_ordered,
             source,
             grouping: None,
             outputs,

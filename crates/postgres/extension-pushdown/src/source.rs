@@ -128,6 +128,12 @@ pub struct LocalSource {
     pub origin: Option<LocalOrigin>,
 }
 
+impl LocalSource {
+    pub fn is_ordered(&self) -> bool {
+        self.origin.as_ref().is_some_and(|origin| origin.is_ordered)
+    }
+}
+
 /// The result of `unnest`. It is one side of a join whose only condition is the array.
 #[derive(Serialize, Deserialize)]
 pub struct ElementSource {

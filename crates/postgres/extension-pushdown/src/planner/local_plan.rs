@@ -41,6 +41,8 @@ pub struct LocalOrigin {
     /// Whether it can depend on an outer row or on the result of a subquery.
     pub may_read_parameters: bool,
     pub can_raise_error: bool,
+    /// Whether its rows come in an order that the query names.
+    pub is_ordered: bool,
     /// Whether two evaluations are known to return identical rows.
     pub is_repeatable: bool,
     /// The query level of the newest subplan for the input.

@@ -1,18 +1,20 @@
 //! Local inputs: small relations that only PostgreSQL can evaluate, in a join on scan nodes.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::rc::Rc;
 
 use pgrx::pg_sys::{self, RTEKind, RangeTblEntry};
 
 use super::condition::get_clause;
-use super::subplan::allocate_range_index;
-use super::table::get_alias;
+use super::subplan::{allocate_range_index, get_subplan_root};
+use super::subquery::find_cte;
+use super::table::{get_alias, list_children};
 use super::{describe_input, get_range_entry};
 use crate::fragment::Fragment;
 use crate::node_builders::build_var;
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
-use crate::planner::local_plan::{LocalOrigin, can_plan_twice};
+use crate::planner::local_plan::{LocalOrigin, can_plan_twice, get_subquery_root};
 use crate::planner::path_tree::get_custom_path_depth;
 use crate::planner::volatility::{has_volatile_subplan, is_volatile};
 use crate::planner::{Rel, Root, list_base_relations};
@@ -79,6 +81,7 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             can_raise_error: !is_self_contained
                 || entry.rtekind == RTEKind::RTE_CTE
                 || expressions.iter().any(|node| node.contains(is_call)),
+            is_ordered: members.iter().any(|&member| has_sorted_query(root, member)),
             is_repeatable: members
                 .iter()
                 .all(|&member| has_repeatable_rows(root, member))
@@ -109,6 +112,33 @@ fn has_repeatable_rows(root: Root, rel: Rel) -> bool {
     entry.rtekind != RTEKind::RTE_SUBQUERY
         && entry.tablesample.is_null()
         && entry.relkind as u8 != pg_sys::RELKIND_FOREIGN_TABLE
+        && (list_children(root, rel).into_iter()).all(|(child, _)| has_repeatable_rows(root, child))
+}
+
+/// Returns whether `rel` is a subquery or a CTE that has `ORDER BY`, or that reads such a relation.
+fn has_sorted_query(root: Root, rel: Rel) -> bool {
+    let (mut stack, mut visited_levels) = (vec![(root, rel)], HashSet::new());
+    while let Some((root, rel)) = stack.pop() {
+        let entry = get_range_entry(root, rel);
+        let level = match entry.read().rtekind {
+            RTEKind::RTE_CTE if !entry.read().self_reference => {
+                Some(get_subplan_root(root, find_cte(root, entry).1))
+            }
+            _ => get_subquery_root(rel),
+        };
+        if let Some(level) = level.filter(|level| visited_levels.insert(level.as_ptr())) {
+            // SAFETY: `parse` is the query.
+            if unsafe { !(*level.read().parse).sortClause.is_null() } {
+                return true;
+            }
+            stack.extend(
+                list_base_relations(level)
+                    .into_iter()
+                    .map(|rel| (level, rel)),
+            );
+        }
+    }
+    false
 }
 
 /// Describes the result of the planned, uncorrelated subplan `root` as a local input.
@@ -141,6 +171,7 @@ pub fn describe_local_query(root: Root) -> Option<Fragment> {
         rel,
         may_read_parameters: true,
         can_raise_error: true,
+        is_ordered: false,
         is_repeatable: false,
         owner: Cell::new(None),
     };

@@ -15,7 +15,7 @@ use crate::planner::init_plans::can_adopt_init_plans;
 use crate::planner::join_order::optimize_fragment;
 use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{Rel, Root};
-use crate::source::{Input, Source};
+use crate::source::{Input, Source, is_subset};
 use crate::translate::{Unsupported, check_fragment};
 use crate::window::Window;
 
@@ -131,9 +131,12 @@ pub fn check_input_order(root: Root, source: &Source) -> Result<(), Unsupported>
     });
     let mut has_sorted_input = false;
     source.walk(&mut |source| {
-        has_sorted_input |= matches!(&source.input, Input::Subquery(subquery)
-            if range_indexes.contains(&subquery.range_index)
-                && subquery.branches.iter().any(|branch| branch.is_ordered));
+        let is_ordered = match &source.input {
+            Input::Subquery(subquery) => subquery.branches.iter().any(|branch| branch.is_ordered),
+            Input::Local(input) => input.is_ordered(),
+            _ => false,
+        };
+        has_sorted_input |= is_ordered && is_subset(&source.list_range_indexes(), &range_indexes);
     });
     match has_sorted_input {
         true => Err(Unsupported::new("keeping the order of a sorted subquery")),

@@ -84,13 +84,13 @@ fn is_small_summary(fragment: &Fragment, rel: Rel) -> bool {
     estimate_fragment_cost(fragment, rel.read().tuples) > rel.read().tuples * LOCAL_ROW_COST
 }
 
-fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
-    let entry = get_range_entry(root, rel);
-    if entry.read().self_reference {
-        return Err(Unsupported::new("recursive CTEs"));
-    }
+/// Returns the definition and the plan ID of the CTE of `entry`, which is not a self-reference.
+pub fn find_cte(
+    root: Root,
+    entry: Pointer<pg_sys::RangeTblEntry>,
+) -> (Pointer<CommonTableExpr>, i32) {
     // SAFETY: This is the lookup of `set_cte_pathlist`, which has succeeded.
-    let (definition, plan_id) = unsafe {
+    unsafe {
         let owner = (0..entry.read().ctelevelsup)
             .fold(root, |level, _| Pointer::new(level.read().parent_root));
         (read_list::<CommonTableExpr>((*owner.read().parse).cteList).into_iter())
@@ -99,7 +99,15 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
                 CStr::from_ptr(cte.read().ctename) == CStr::from_ptr(entry.read().ctename)
             })
             .expect("the CTE has a plan")
-    };
+    }
+}
+
+fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
+    let entry = get_range_entry(root, rel);
+    if entry.read().self_reference {
+        return Err(Unsupported::new("recursive CTEs"));
+    }
+    let (definition, plan_id) = find_cte(root, entry);
     let mut fragment = describe_query(get_subplan_root(root, plan_id))?;
     fragment.shared_cte = (definition.read().cterefcount > 1).then(|| SharedCte {
         plan_id,
