@@ -130,11 +130,50 @@ def test_an_unconditional_subquery_with_a_catalog_function_is_a_join(cluster, co
     assert "subplan_" in list_columnar_scans(columnar, sql)[0]["Relations"]
 
 
-@pytest.mark.xfail(reason="a join needs its constants before it has an outer row", strict=False)
 def test_an_earlier_condition_guards_a_function_in_a_subquery(cluster, columnar):
     sql = """SELECT count(*) FROM kinds WHERE kind IS NULL
         AND kind NOT IN (SELECT id FROM events WHERE raise_custom_error()::bool)"""
     assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "events e JOIN staged_events s ON s.id = e.id AND 1 / s.kind > 0 WHERE {}",
+        "events e LEFT JOIN raise_custom_error() id USING (id) WHERE {}",
+        "events e LEFT JOIN events o ON o.id = e.id AND o.kind > (TABLE kinds) WHERE {}",
+        "events e LEFT JOIN kinds k ON k.kind = id AND k.kind + raise_custom_error() > 0 WHERE {}",
+        """(SELECT * FROM events e WHERE {} OFFSET 0) e
+            WHERE id NOT IN (SELECT 1 / kind FROM staged_events)""",
+        """events e WHERE {} AND id > (SELECT sum(id) FROM events o
+            WHERE o.kind = e.kind AND pg_has_role('missing', 'member'))""",
+    ],
+)
+def test_an_empty_join_input_guards_the_other_one(cluster, columnar, template):
+    sql = "SELECT count(*), max(e.name) FROM " + template
+    assert assert_same_outcome(cluster, columnar, sql.format("e.id + 0 < 0")).sqlstate is None
+    scan = list_columnar_scans(columnar, sql.format("e.id + 0 < 0"))[0]
+    assert "JOIN" in scan["Relations"] and "Row Path Reason" not in scan
+    assert assert_same_outcome(cluster, columnar, sql.format("e.id + 0 < 9")).sqlstate
+
+
+def test_a_constant_of_an_unreached_join_input_keeps_its_value_elsewhere(cluster, columnar):
+    condition = "kind >= pg_has_role('pg_monitor', 'member')::int"
+    sql = f"""SELECT count(*), count(o.id) FROM kinds k LEFT JOIN (
+            (SELECT id FROM events WHERE id + 0 < 0) e JOIN events o USING (id)
+        ) ON o.id = k.kind AND o.{condition}
+        LEFT JOIN events l ON l.id = k.kind AND l.{condition} GROUP BY l.id"""
+    assert assert_same_outcome(cluster, columnar, sql).rows.total() == 3
+
+
+@pytest.mark.parametrize("mode", ["prefer", "require"])
+def test_a_limit_guards_the_rows_after_it(cluster, columnar, mode):
+    cluster.query("""CREATE TABLE IF NOT EXISTS readings WITH (parallel_workers = 0)
+        AS SELECT generate_series(1, 600000) AS id""")
+    columnar.execute(f"SET lakeshared.columnar = {mode}")
+    sql = "SELECT id FROM readings WHERE (id + 1 / (id - 599999)) % 50000 = 7 LIMIT 12"
+    for _ in range(5):
+        assert assert_same_outcome(cluster, columnar, sql).rows.total() == 12
 
 
 def assert_parallel_columnar_plan(connection, sql):

@@ -88,6 +88,8 @@ pub struct Fragment {
     /// `custom_exprs` lists their executable forms in the same order.
     pub runtime_constants: Vec<Expr>,
     pub can_raise_error: bool,
+    /// The rows that the query is expected to read: 0 for all, a fraction below 1, or else a count.
+    pub tuple_fraction: f64,
     /// What was not pushed down, and why.
     pub notes: Vec<String>,
 }
@@ -111,6 +113,7 @@ impl Fragment {
             default_outputs: Vec::new(),
             runtime_constants: Vec::new(),
             can_raise_error: false,
+            tuple_fraction: 0.0,
             notes: Vec::new(),
         }
     }

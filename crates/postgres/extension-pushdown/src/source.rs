@@ -123,6 +123,8 @@ pub struct LocalSource {
     pub columns: Vec<Expr>,
     /// The subplan that computes the rows. The planner sets it just before it encodes a fragment.
     pub plan_id: Cell<i32>,
+    /// Whether an error is likely enough to test first whether any row is joined to the input.
+    pub needs_guard: bool,
     /// It is `None` in the executor.
     #[serde(skip)]
     pub origin: Option<LocalOrigin>,
@@ -246,6 +248,13 @@ impl Source {
             }
         });
         conditions
+    }
+
+    /// Returns whether a condition or a subquery contains the run-time constant `constant`.
+    pub fn has_constant(&self, constant: Expr) -> bool {
+        (self.list_branches().iter()).any(|branch| branch.runtime_constants.contains(&constant))
+            || (self.list_conditions().iter())
+                .any(|condition| condition.clause.contains(|node| node == constant))
     }
 
     /// Returns each reference to a CTE with several references, except those within such a CTE.

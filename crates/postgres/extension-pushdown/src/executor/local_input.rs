@@ -9,7 +9,7 @@ use pgrx::pg_sys::{self, EState, Oid, PlanState, TupleTableSlot};
 use super::fetch_next_row;
 use crate::nodes::Pointer;
 use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
-use crate::source::Source;
+use crate::source::{LocalSource, Source};
 use crate::translate::{LocalRows, copy_constant};
 use crate::unguarded::{self, run_guarded};
 
@@ -58,6 +58,12 @@ impl LocalInputs {
             pending_subplans: pending_subplans.collect(),
             ..LocalInputs::default()
         }
+    }
+
+    /// Leaves all other inputs without rows.
+    pub fn retain_subplans(&mut self, inputs: &[&LocalSource]) {
+        (self.pending_subplans)
+            .retain(|subplan| inputs.iter().any(|input| input.plan_id.get() == subplan.id));
     }
 
     pub fn has_pending_subplans(&self) -> bool {

@@ -3,9 +3,7 @@
 use std::cell::Cell;
 use std::ptr;
 
-use lakeshared_plan::{
-    MISSING_VALUE_SQLSTATE, Plan, Query, ResultBatch, ScanError, ScanStatistics,
-};
+use lakeshared_plan::{MISSING_VALUE_SQLSTATE, Plan, Query, ScanError, ScanStatistics};
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::{CustomScanState, NodeTag, PlanState, TupleTableSlot};
 use pgrx::prelude::*;
@@ -15,18 +13,21 @@ use super::activity::count_table_reads;
 use super::catalog::{check_catalog_facts, get_catalog_version};
 use super::constants::RuntimeConstant;
 use super::hidden_rows::{has_row_security, may_test_toasted_value};
+use super::join_guards::JoinGuards;
 use super::local_input::LocalInputs;
 use super::replay::ReplayBuffer;
 use super::rescans::RescanStrategy;
-use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
+use super::row_stream::RowStream;
+use super::rows::OutputLayout;
 use super::snapshot::get_scan_lsn;
 use super::{fetch_next_row, raise_required_error, raise_scan_error};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, has_security_barrier, read_list};
+use crate::planner::{OrderDependence, classify_fragment};
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE, record_freshness_wait};
-use crate::source::Input;
-use crate::translate::{ConstantValue, Translation, translate_fragment};
+use crate::source::{Input, Source};
+use crate::translate::{ConstantValue, Translation, Unsupported, translate_fragment};
 use crate::unguarded::{self, run_guarded};
 
 /// After this many starts, a false condition without columns selects the row path, which tests it
@@ -37,24 +38,6 @@ thread_local! {
     /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
     /// including those inside row paths, do not wait for the same timeout again.
     static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
-}
-
-struct RowStream {
-    remote_scan: RemoteScan,
-    batch: DecodedBatch,
-    next_row_index: usize,
-}
-
-impl RowStream {
-    fn start_batch(
-        &mut self,
-        batch: ResultBatch,
-        layouts: &[OutputLayout],
-    ) -> Result<(), ScanError> {
-        self.next_row_index = 0;
-        (self.batch.decode(batch, layouts))
-            .map_err(|MalformedBatch| ScanError::Internal("a result batch is malformed".to_owned()))
-    }
 }
 
 enum Phase {
@@ -80,6 +63,7 @@ pub struct ColumnarScan {
     pub row_plan: Pointer<PlanState>,
     runtime_constants: Vec<RuntimeConstant>,
     local_inputs: LocalInputs,
+    join_guards: JoinGuards,
     pub rescan_strategy: RescanStrategy,
     replay_buffer: Option<ReplayBuffer>,
     /// The number of starts that have returned. Each but the first is a rescan.
@@ -135,6 +119,7 @@ impl ColumnarScan {
                 row_plan,
                 runtime_constants,
                 local_inputs: LocalInputs::default(),
+                join_guards: JoinGuards::default(),
                 start_count: 0,
                 output_layouts,
                 lsn,
@@ -184,6 +169,7 @@ impl ColumnarScan {
                     self.replay_buffer = Some(ReplayBuffer::new(self.node.read().ss));
                 }
                 self.check_catalog();
+                self.join_guards = JoinGuards::default();
                 let executor = Pointer::new(self.node.read().ss.ps.state);
                 self.local_inputs = LocalInputs::new(&self.fragment.source, executor);
             });
@@ -233,15 +219,15 @@ impl ColumnarScan {
             return true;
         }
         while let Phase::Streaming(stream) = &mut self.phase {
-            if stream.next_row_index < stream.batch.get_row_count() {
-                store_row(self.node, stream, self.output_layouts.len());
+            // SAFETY: The scan slot is virtual, and has a column for each layout.
+            if unsafe { stream.store_row(slot, self.output_layouts.len()) } {
                 if let Some(buffer) = &mut self.replay_buffer {
                     // SAFETY: The scan slot now holds a row.
                     unsafe { buffer.append_row(slot) };
                 }
                 return true;
             }
-            match stream.remote_scan.receive_event() {
+            match stream.receive_event() {
                 Ok(ScanEvent::Batch(batch)) => (stream.start_batch(batch, &self.output_layouts))
                     .unwrap_or_else(|error| raise_scan_error(error)),
                 Ok(ScanEvent::Done(statistics)) => self.finish_scan(statistics),
@@ -270,12 +256,8 @@ impl ColumnarScan {
             self.phase = Phase::RowPath { reason };
             return None;
         }
-        match self.send_next_plan() {
+        match self.send_guarded_plan() {
             Ok(prerequisite) => return prerequisite,
-            Err(ScanError::Sql { sqlstate, message }) if sqlstate == MISSING_VALUE_SQLSTATE => {
-                let index = message.parse().expect("the message is a constant's index");
-                return Some(Prerequisite::Constant { index });
-            }
             // The message, and in `require` mode the failure itself, can depend on a hidden row.
             Err(ScanError::Refused(_) | ScanError::Sql { .. })
                 if self.lsn.is_ok() && self.has_hidden_rows() =>
@@ -310,22 +292,97 @@ impl ColumnarScan {
             return None;
         }
         let constants = &self.fragment.runtime_constants;
-        (self.fragment.source.list_conditions().iter())
-            .filter_map(|condition| constants.iter().position(|&node| node == condition.clause))
-            .find(|&index| {
-                let value = self.runtime_constants[index].value;
-                !matches!(value, ConstantValue::Known(Some(datum)) if datum.value() != 0)
+        (self
+            .join_guards
+            .list_reached_parts(&self.fragment.source, Source::list_conditions)
+            .iter())
+        .filter_map(|condition| constants.iter().position(|&node| node == condition.clause))
+        .find(|&index| {
+            let value = self.runtime_constants[index].value;
+            !matches!(value, ConstantValue::Known(Some(datum)) if datum.value() != 0)
+        })
+    }
+
+    /// Like [`ColumnarScan::send_next_plan`], but omits what only unreached join inputs need.
+    fn send_guarded_plan(&mut self) -> Result<Option<Prerequisite>, ScanError> {
+        let prerequisite = match self.send_next_plan() {
+            Err(ScanError::Sql { sqlstate, message }) if sqlstate == MISSING_VALUE_SQLSTATE => {
+                let index = message.parse().expect("the message is a constant's index");
+                Prerequisite::Constant { index }
+            }
+            Ok(Some(prerequisite)) => prerequisite,
+            result => return result,
+        };
+        let is_fallible = |input: &Source| match prerequisite {
+            Prerequisite::Constant { index } => {
+                input.has_constant(self.fragment.runtime_constants[index])
+            }
+            Prerequisite::LocalInputs => {
+                (input.list_local_inputs().iter()).any(|input| input.needs_guard)
+            }
+        };
+        let (source, mut guards) = (&self.fragment.source, std::mem::take(&mut self.join_guards));
+        let has_empty_guard =
+            guards.find_empty_guard(source, is_fallible, |guard| self.is_known_empty(guard))?;
+        (self.local_inputs)
+            .retain_subplans(&guards.list_reached_parts(source, Source::list_local_inputs));
+        self.join_guards = guards;
+        Ok((!has_empty_guard).then_some(prerequisite))
+    }
+
+    /// Asks the scan nodes for a row of `source`, unless that has a prerequisite itself.
+    fn is_known_empty(&self, source: Source) -> Result<bool, ScanError> {
+        if self.local_inputs.has_pending_subplans() && !source.list_local_inputs().is_empty() {
+            return Ok(false);
+        }
+        let fragment = Fragment {
+            runtime_constants: self.fragment.runtime_constants.clone(),
+            ..Fragment::new(source, Vec::new())
+        };
+        // The query's own request must get the same answer, which must not reveal a hidden row.
+        if classify_fragment(&fragment) != OrderDependence::None || self.has_hidden_rows() {
+            return Ok(false);
+        }
+        let (Ok(Translation::Complete(plan)), &Ok(lsn)) =
+            (self.translate_fragment(&fragment), &self.lsn)
+        else {
+            return Ok(false);
+        };
+        match start_remote_scan(lsn, plan).and_then(|scan| RowStream::prefetch_rows(scan, 1)) {
+            Ok(stream) => Ok(!stream.has_prefetched_rows()),
+            // The join can skip the rows that cause these.
+            Err(ScanError::Sql { .. } | ScanError::Refused(_) | ScanError::Overloaded(_)) => {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// `fragment` must have the run-time constants of the scan's own fragment.
+    fn translate_fragment(&self, fragment: &Fragment) -> Result<Translation, Unsupported> {
+        let values = self.runtime_constants.iter().map(|constant| constant.value);
+        let (rows, unreached_inputs) =
+            (&self.local_inputs.rows, &self.join_guards.unreached_inputs);
+        // SAFETY: These are the values of the fragment's constants, and the context is the node's.
+        unsafe {
+            let context = self.node.read().ss.ps.ps_ExprContext;
+            let mut row_memory = PgMemoryContexts::For((*context).ecxt_per_tuple_memory);
+            row_memory.switch_to(|_| {
+                translate_fragment(
+                    fragment,
+                    values.collect(),
+                    rows.clone(),
+                    unreached_inputs.clone(),
+                )
             })
+        }
     }
 
     /// The result is that of [`ColumnarScan::attempt_scan`].
     fn send_next_plan(&mut self) -> Result<Option<Prerequisite>, ScanError> {
         let lsn = self.lsn.clone().map_err(ScanError::Refused)?;
-        let values: Vec<_> = (self.runtime_constants.iter())
-            .map(|constant| constant.value)
-            .collect();
         if let Some(index) = self.find_unpassed_gate() {
-            if let ConstantValue::Missing = values[index] {
+            if let ConstantValue::Missing = self.runtime_constants[index].value {
                 return Ok(Some(Prerequisite::Constant { index }));
             }
             let reason = "a condition without columns is not true".to_owned();
@@ -335,14 +392,7 @@ impl ColumnarScan {
         if self.local_inputs.has_pending_subplans() {
             return Ok(Some(Prerequisite::LocalInputs));
         }
-        // SAFETY: These are the values of the fragment's constants, and the context is the node's.
-        let translation = unsafe {
-            let context = self.node.read().ss.ps.ps_ExprContext;
-            let mut row_memory = PgMemoryContexts::For((*context).ecxt_per_tuple_memory);
-            row_memory.switch_to(|_| {
-                translate_fragment(&self.fragment, values, self.local_inputs.rows.clone())
-            })
-        };
+        let translation = self.translate_fragment(&self.fragment);
         match translation.map_err(|reason| ScanError::Refused(reason.to_string()))? {
             Translation::ValueRequired { index } => {
                 return Ok(Some(Prerequisite::Constant { index }));
@@ -364,29 +414,22 @@ impl ColumnarScan {
         Ok(None)
     }
 
-    fn send_query(&mut self, lsn: Lsn, plan: Plan) -> Result<(), ScanError> {
-        let (mut remote_scan, mut event) = start_remote_scan(lsn, plan)?;
-        loop {
-            match event {
-                ScanEvent::Batch(batch) if batch.row_count == 0 => {
-                    event = remote_scan.receive_event()?
-                }
-                ScanEvent::Batch(batch) => {
-                    let mut stream = Box::new(RowStream {
-                        remote_scan,
-                        batch: DecodedBatch::default(),
-                        next_row_index: 0,
-                    });
-                    stream.start_batch(batch, &self.output_layouts)?;
-                    self.phase = Phase::Streaming(stream);
-                    return Ok(());
-                }
-                ScanEvent::Done(statistics) => {
-                    self.finish_scan(statistics);
-                    return Ok(());
-                }
-            }
+    /// Returns how many rows are held back. The row path can still decide about an error among them.
+    fn get_prefetch_row_count(&self) -> usize {
+        const MAX_ROW_COUNT: usize = 10_000;
+        const DEFAULT_ROW_COUNT: usize = 100;
+        match self.fragment.tuple_fraction {
+            _ if !self.fragment.can_raise_error => 1,
+            row_count @ 1.0.. => MAX_ROW_COUNT.min(row_count as usize),
+            _ => DEFAULT_ROW_COUNT,
         }
+    }
+
+    fn send_query(&mut self, lsn: Lsn, plan: Plan) -> Result<(), ScanError> {
+        let stream =
+            RowStream::prefetch_rows(start_remote_scan(lsn, plan)?, self.get_prefetch_row_count())?;
+        self.phase = Phase::Streaming(Box::new(stream));
+        Ok(())
     }
 
     fn finish_scan(&mut self, statistics: ScanStatistics) {
@@ -426,7 +469,9 @@ impl ColumnarScan {
 
     /// Returns whether scan nodes evaluate exactly the expressions that the row path does.
     fn is_plain_table_scan(&self) -> bool {
-        self.is_row_path_sequential() && matches!(self.fragment.source.input, Input::Table(_))
+        self.fragment.tuple_fraction <= 0.0
+            && self.is_row_path_sequential()
+            && matches!(self.fragment.source.input, Input::Table(_))
     }
 
     pub fn use_row_path(&mut self, reason: String) {
@@ -514,26 +559,5 @@ unsafe fn copy_values(
             .tts_isnull
             .copy_from(source.read().tts_isnull, column_count as usize);
         pg_sys::ExecStoreVirtualTuple(target)
-    }
-}
-
-/// Stores the next row of `stream` in the scan slot, without the `sigsetjmp` of a call into
-/// PostgreSQL.
-fn store_row(node: Pointer<CustomScanState>, stream: &mut RowStream, column_count: usize) {
-    let (values, null_flags) = stream.batch.get_row(stream.next_row_index, column_count);
-    stream.next_row_index += 1;
-    // SAFETY: The slot is virtual, and has `column_count` columns.
-    unsafe {
-        let slot = node.read().ss.ss_ScanTupleSlot;
-        // Without a projection, the parent node gets this slot and can materialize it.
-        if u32::from((*slot).tts_flags) & pg_sys::TTS_FLAG_SHOULDFREE != 0 {
-            pg_sys::ExecClearTuple(slot);
-        }
-        (*slot).tts_values.copy_from(values.as_ptr(), column_count);
-        (*slot)
-            .tts_isnull
-            .copy_from(null_flags.as_ptr(), column_count);
-        (*slot).tts_flags &= !(pg_sys::TTS_FLAG_EMPTY as u16);
-        (*slot).tts_nvalid = column_count as pg_sys::AttrNumber;
     }
 }

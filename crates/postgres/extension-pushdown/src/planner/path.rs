@@ -403,6 +403,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     let specification = read_state(rel, |state| state.specifications[index as usize].clone());
     let specification = specification.expect("a columnar path has a specification");
     let mut fragment = specification.fragment.clone();
+    fragment.tuple_fraction = root.read().tuple_fraction;
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
     create_local_plans(root, &fragment.source);

@@ -16,6 +16,7 @@ use super::{Translator, Unsupported};
 use crate::fragment::Fragment;
 use crate::node_builders::build_constant;
 use crate::nodes::{Expr, insert_unique};
+use crate::source::Source;
 
 /// The rows of each local input, by the ID of its subplan.
 pub type LocalRows = HashMap<i32, Vec<Vec<lakeshared_types::Datum>>>;
@@ -119,6 +120,7 @@ impl Translator {
         };
         match values.get(index) {
             Some(&ConstantValue::Known(value)) => Ok(value),
+            Some(_) if self.is_unreached => Ok(None),
             Some(_) => {
                 self.missing_values.failed_index = Some(index);
                 Err(Unsupported::new("a constant without a value"))
@@ -171,12 +173,14 @@ pub unsafe fn translate_fragment(
     fragment: &Fragment,
     runtime_values: Vec<ConstantValue>,
     local_rows: Rc<LocalRows>,
+    unreached_inputs: Vec<*const Source>,
 ) -> Result<Translation, Unsupported> {
     let mut translator = Translator {
         shared_ctes: super::SharedCtes::from_fragment(fragment),
         runtime_constants: fragment.runtime_constants.clone(),
         runtime_values: Some(runtime_values),
         local_rows,
+        unreached_inputs,
         ..Translator::default()
     };
     let result = translator.translate_fragment(fragment, &fragment.outputs);

@@ -83,6 +83,10 @@ struct Translator {
     /// The values of `runtime_constants`, or `None` during planning.
     runtime_values: Option<Vec<ConstantValue>>,
     missing_values: MissingValues,
+    /// The join inputs whose rows cannot affect the result.
+    unreached_inputs: Vec<*const crate::source::Source>,
+    /// Whether one of those is being translated. A missing value is then NULL.
+    is_unreached: bool,
     /// It is empty during planning.
     local_rows: std::rc::Rc<LocalRows>,
     /// The input columns of the operator whose expressions are being translated.

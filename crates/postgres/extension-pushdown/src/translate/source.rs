@@ -52,10 +52,13 @@ impl Translator {
         source: &Source,
         required_columns: &[ColumnId],
     ) -> Result<Plan, Unsupported> {
+        let was_unreached = self.is_unreached;
+        self.is_unreached |= self.unreached_inputs.contains(&std::ptr::from_ref(source));
         let plan = match source.partial_group_key {
             Some(key) => self.translate_partial_aggregation(source, key)?,
             None => self.translate_filtered_input(source, required_columns)?,
         };
+        self.is_unreached = was_unreached;
         self.record_probe(|| build_row_count(plan.clone()));
         Ok(plan)
     }

@@ -20,7 +20,7 @@ use crate::planner::volatility::{has_volatile_subplan, is_volatile};
 use crate::planner::{Rel, Root, list_base_relations};
 use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
 use crate::source::{Input, LocalSource, RelationNames, Source};
-use crate::translate::{Unsupported, is_user_function_call};
+use crate::translate::{Unsupported, check_predicate, is_user_function_call};
 
 /// The subplan repeats a part of the row path, so each level of nesting can double the plan's size.
 const MAX_NESTED_SCAN_DEPTH: usize = 5;
@@ -97,8 +97,17 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
         };
         // SAFETY: Every relation has a target, which lists expressions.
         let columns = unsafe { read_expressions((*rel.read().reltarget).exprs) };
+        // Lists, series and simple filters are too common to pay for another request.
+        let is_fallible = |node: Expr| match node.get_tag() {
+            pg_sys::NodeTag::T_List => node.contains(|node| {
+                is_user_function_call(node) || node.get_tag() == pg_sys::NodeTag::T_CoerceViaIO
+            }),
+            _ => node.contains(is_call) && check_predicate(node).unwrap_or(true),
+        };
+        let needs_guard = may_read_cte || expressions.into_iter().any(is_fallible);
         build_local_source(
             origin,
+            needs_guard,
             members.iter().map(describe_member).collect(),
             columns,
         )
@@ -175,13 +184,14 @@ pub fn describe_local_query(root: Root) -> Option<Fragment> {
         is_repeatable: false,
         owner: Cell::new(None),
     };
-    let source = build_local_source(origin, vec![names], columns.clone())
+    let source = build_local_source(origin, true, vec![names], columns.clone())
         .filter(|_| !has_volatile_subplan(root))?;
     Some(Fragment::new(source, columns))
 }
 
 fn build_local_source(
     origin: LocalOrigin,
+    needs_guard: bool,
     relations: Vec<RelationNames>,
     columns: Vec<Expr>,
 ) -> Option<Source> {
@@ -200,6 +210,7 @@ fn build_local_source(
             relations,
             columns,
             plan_id: Cell::new(0),
+            needs_guard,
             origin: Some(origin),
         })),
         predicates: Vec::new(),
