@@ -9,7 +9,12 @@ after the snapshot, a read waited for 180 s and failed with `58030`.
 An earlier change only made the test wait for storage.
 
 **Fix.** A `REPEATABLE READ` snapshot, a cursor and a named portal wait until one follower of each shard has applied their LSN. The test's
-own wait is gone. It now turns autovacuum off, whose commit just before the pause gave a *new* statement `58030` instead of `57P03`.
+own wait is gone.
+
+**A weakened test.** The first version turned autovacuum off in the test, and raised its timeout. An independent reviewer (a model) objected,
+and both changes are undone. The first hid a bug: a *new* statement that got its LSN before the lease expired waited 180 s for a page, and failed
+with `58030` instead of `57P03`. A long page wait now checks freshness again. The second hid that the snapshot waited only a tenth of
+`lakeshared.freshness_timeout`; it now waits all of it.
 
 **What no fix can give.**
 
@@ -18,6 +23,7 @@ own wait is gone. It now turns autovacuum off, whose commit just before the paus
 - A revocation must apply to an open transaction, and a reader without a writer cannot know that there was none. So only a superuser's
   transaction starts new statements during the outage. `FETCH` works for every role.
 
-**Cost.** One round trip to each shard for each such snapshot, and up to 1 s by default while a shard lags. Not measured.
+**Cost.** One round trip to each shard for each such snapshot, and up to 10 s by default while a shard lags. Not measured.
 
-**Test.** `test_snapshot_is_readable_if_the_log_stops_right_after_it`.
+**Tests.** `test_snapshot_is_readable_if_the_log_stops_right_after_it`, `test_snapshot_waits_for_storage_that_lags_for_seconds` and
+`test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires`.

@@ -129,19 +129,6 @@ def test_session_survives_failures_of_storage_and_log_nodes(cluster, reader):
         )
 
 
-@pytest.fixture
-def disable_autovacuum(cluster):
-    """A commit of its own just before a log outage would give a new statement `58030`."""
-    cluster.query("ALTER SYSTEM SET autovacuum = off")
-    cluster.query("SELECT pg_reload_conf()")
-    sql = """SELECT current_setting('autovacuum'), count(*) FROM pg_stat_activity
-             WHERE backend_type = 'autovacuum launcher' OR backend_type = 'autovacuum worker'"""
-    wait_until(lambda: cluster.query(sql) == [("off", 0)], "autovacuum has stopped")
-    yield
-    cluster.query("ALTER SYSTEM RESET autovacuum")
-    cluster.query("SELECT pg_reload_conf()")
-
-
 @pytest.mark.parametrize(
     ("begin", "read"),
     [
@@ -164,13 +151,11 @@ def test_snapshot_is_readable_if_the_log_stops_right_after_it(cluster, reader, b
     query_when_available(cluster, "SELECT 1")
 
 
-@pytest.mark.usefixtures("disable_autovacuum")
 @pytest.mark.parametrize("role", ["writer", "log"])
 def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
     cluster.query("INSERT INTO events VALUES ('old')")
     reader.execute("SET lakeshared.freshness_timeout = '3s'")
     held = cluster.connect_to_reader(columnar="off")
-    held.execute("SET lakeshared.freshness_timeout = '20min'")
     held.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 
     def is_refused():
@@ -189,6 +174,27 @@ def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
     query_when_available(cluster, "SELECT 1")
     wait_until(lambda: not is_refused(), "the reader answers again")
     held.close()
+
+
+def test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires(cluster, reader):
+    reader.execute("SET lakeshared.freshness_timeout = '3s'; SET statement_timeout = '60s'")
+    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
+    with cluster.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO events VALUES ('old')")
+        with pause_processes(list_node_pids(cluster, "storage1", "storage2")):
+            writer.execute("COMMIT")
+            with pause_processes(log_pids), pytest.raises(errors.CannotConnectNow):
+                reader.execute(LIST_EVENTS)
+    query_when_available(cluster, "SELECT 1")
+
+
+def test_snapshot_waits_for_storage_that_lags_for_seconds(cluster, reader):
+    reader.execute("SELECT 1; RESET lakeshared.freshness_timeout; SET statement_timeout = '2s'")
+    with (
+        pause_processes(list_node_pids(cluster, "storage1", "storage2")),
+        pytest.raises(errors.QueryCanceled),
+    ):
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 
 
 def test_read_fails_while_storage_lacks_its_wal(start_cluster):

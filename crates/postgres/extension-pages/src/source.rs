@@ -1,5 +1,7 @@
 //! The choice of page versions, which differs between the writer and readers.
 
+use std::time::Duration;
+
 use lakeshared_storage_client::ReadPosition;
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PageId};
 use pgrx::pg_sys;
@@ -23,6 +25,9 @@ pub trait PageSource: Sync {
     fn is_writer(&self) -> bool {
         false
     }
+
+    /// Called repeatedly while a response from storage is late. It may raise an error.
+    fn check_wait(&self, _wait_duration: Duration) {}
 
     /// Turns a page's plain tag into the one under which shared buffers hold it.
     fn set_buffer_version(&self, _tag: &mut pg_sys::BufferTag) {}

@@ -95,7 +95,9 @@ pub fn wait_for_response(ticket: Ticket, round_trip: i32) -> Result<Response, Cl
         let was_waiting = IS_WAITING.replace(true);
         let _restore_flag = WaitFlagGuard { was_waiting };
         pg_sys::check_for_interrupts!();
-        if first_check_time.get_or_insert_with(Instant::now).elapsed() >= MIN_LOCKED_WAIT {
+        let wait_duration = first_check_time.get_or_insert_with(Instant::now).elapsed();
+        get_page_source().check_wait(wait_duration);
+        if wait_duration >= MIN_LOCKED_WAIT {
             raise_held_cancellation();
         }
     }

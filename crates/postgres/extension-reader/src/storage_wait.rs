@@ -11,19 +11,20 @@ use lakeshared_storage_client::{ReadPosition, Request, Ticket};
 use lakeshared_types::{Lsn, RelationId};
 use pgrx::prelude::*;
 
-use crate::settings;
+use crate::{freshness, settings, versions};
 
-/// The wait ends without an error after `lakeshared.freshness_timeout` divided by this, because
-/// the snapshot may never need a page of the shard that lags.
-const TIMEOUT_DIVISOR: u32 = 10;
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// Every shard is known to have applied this LSN.
+    static APPLIED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
     /// The unanswered requests. A cancellation leaves them to the next call.
     static TICKETS: RefCell<Vec<Ticket>> = const { RefCell::new(Vec::new()) };
 }
 
+/// It ends without an error after `lakeshared.freshness_timeout`, because the snapshot may never
+/// need a page of the shard that lags.
 pub(crate) fn wait_for_storage(lsn: Lsn) {
     if lsn <= AWAITED_LSN.get() {
         return;
@@ -44,7 +45,7 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
             .map(|shard| client.enqueue_request(shard, request.clone()))
             .collect()
     }));
-    let deadline = Instant::now() + settings::get_freshness_timeout() / TIMEOUT_DIVISOR;
+    let deadline = Instant::now() + settings::get_freshness_timeout();
     while let Some(ticket) = TICKETS.with_borrow(|tickets| tickets.last().copied())
         && Instant::now() < deadline
     {
@@ -53,8 +54,25 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
         }
         check_for_interrupts!();
     }
+    if TICKETS.with_borrow(Vec::is_empty) {
+        APPLIED_LSN.set(lsn);
+    }
     cancel_requests();
     AWAITED_LSN.set(lsn);
+}
+
+/// A statement can get its LSN between the start of a log outage and the end of the writer's lease.
+/// If it then waits for WAL that storage lacks, it fails like the statements that arrive later.
+pub(crate) fn check_page_wait(wait_duration: Duration) {
+    /// Ordinary reads from the object store must not depend on the writer.
+    const MIN_WAIT_DURATION: Duration = Duration::from_secs(3);
+    if wait_duration >= settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
+        // SAFETY: this reads the backend's own state.
+        && unsafe { pg_sys::IsTransactionState() }
+        && versions::get_read_lsn() > APPLIED_LSN.get()
+    {
+        freshness::wait_for_fresh_lsn();
+    }
 }
 
 fn cancel_requests() {

@@ -6,6 +6,7 @@
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -17,7 +18,7 @@ use lakeshared_types::{BlockNumber, ForkId, Lsn, PageId};
 use pgrx::prelude::*;
 
 use crate::shared::get_shared;
-use crate::view;
+use crate::{storage_wait, view};
 
 const MAX_CACHED_SIZE_COUNT: usize = 1 << 16;
 
@@ -85,6 +86,10 @@ impl PageSource for SnapshotPages {
             sizes.insert(fork, (version, block_count));
         });
         block_count
+    }
+
+    fn check_wait(&self, wait_duration: Duration) {
+        storage_wait::check_page_wait(wait_duration);
     }
 
     /// The tag has no field for the version, so the tablespace and the database hold its sum with
