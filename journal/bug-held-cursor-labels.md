@@ -1,13 +1,14 @@
-# A current held cursor uses the enum labels of `as_of` (open)
+# A current held cursor used the enum labels of `as_of`
 
-**Found by.** An independent tester (a model) of recent fixes.
+**Found by** an independent tester (a model) of recent fixes.
 
-**Symptom.** `FETCH` in an `as_of` transaction returns a label from before its rename, or `22P03`.
+**Symptom.** `FETCH` in an `as_of` transaction returned a label from before its rename, or `22P03`.
 
-**Cause.** From reading: the reader records an LSN only for cursors that were declared under `as_of`.
+**Cause.** Stored rows are formatted in the session's view, and only cursors that were declared under `as_of` moved it.
 
-**Fix.** None attempted yet.
+**Fix.** Any other held cursor with such types leaves an earlier view for the duration of its fetch. An Execute message does the same,
+for the cursor itself and for a `FETCH` that was bound before other statements.
 
-**Cost.** None yet.
+**Cost.** Two moves of the view for each such fetch. Not measured.
 
-**Test.** The expected failure `test_current_held_cursor_keeps_its_enum_labels_under_as_of`.
+**Tests.** `test_current_held_cursor_keeps_its_enum_labels_under_as_of` and `test_execute_message_gets_the_current_labels_of_a_held_cursor`.

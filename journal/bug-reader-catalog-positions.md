@@ -15,7 +15,8 @@
 | `25001` for `FETCH` right after `SET lakeshared.as_of` | It counted as a change inside the statement | `FETCH` accepts the setting, and keeps its LSN | `test_function_in_cursor_ignores_a_later_as_of` |
 | A renamed role kept its old name's rows under a policy | The name was not among the compared facts | It is | `test_open_transaction_loses_the_name_of_its_role` |
 
-After `DROP TABLE`, those stored TOAST pointers still fail with `XX000` instead of `40001`, because PostgreSQL opens the TOAST table before the hook.
+After `DROP TABLE`, those stored TOAST pointers at first still failed with `XX000`, because PostgreSQL opens the TOAST table before the hook.
+A second hook now precedes that, and the same test covers it.
 
 **Regression.** An independent tester (a model) found that the first fix left a transaction with a snapshot in the held cursor's view.
 Another held cursor then returned an old enum label, `COMMIT` failed with `25001`, and catalog queries with `40001`. No release has this bug.

@@ -338,7 +338,6 @@ def test_transaction_at_the_end_of_retention_keeps_its_position(start_cluster):
             update_counter(3)
 
 
-@pytest.mark.xfail(reason="only a cursor that was declared under as_of has an LSN", strict=False)
 def test_current_held_cursor_keeps_its_enum_labels_under_as_of(writer, reader):
     writer.execute("CREATE TYPE held_phase AS ENUM ('old')")
     [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()")
@@ -347,3 +346,17 @@ def test_current_held_cursor_keeps_its_enum_labels_under_as_of(writer, reader):
     reader.execute(f"SET lakeshared.as_of = '{lsn}'")
     reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
     assert reader.execute("FETCH phases").fetchall() == [("new",)]
+    assert reader.execute("SELECT enum_first(NULL::held_phase)").fetchall() == [("old",)]
+
+
+def test_domain_check_uses_the_function_of_the_current_view(writer, reader):
+    function_sql = "CREATE OR REPLACE FUNCTION is_fee(value int) RETURNS bool RETURN value < {}"
+    lsn = commit_change(
+        writer, f"{function_sql.format(100)}; CREATE DOMAIN fee_amount int CHECK (is_fee(VALUE))"
+    )
+    writer.execute(function_sql.format(10))
+    for _ in range(2):
+        assert query_as_of(reader, lsn, "SELECT 50::fee_amount") == [(50,)]
+        reader.execute("RESET lakeshared.as_of")
+        with pytest.raises(errors.CheckViolation):
+            reader.execute("SELECT 50::fee_amount")

@@ -167,13 +167,7 @@ def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader)
         reader.execute("SELECT 1; FETCH objects")
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        "TRUNCATE",
-        pytest.param("DROP TABLE", marks=pytest.mark.xfail(reason="it raises XX000", strict=False)),
-    ],
-)
+@pytest.mark.parametrize("command", ["TRUNCATE", "DROP TABLE"])
 def test_cursor_fails_on_truncated_toast_values_from_a_function(writer, reader, command):
     writer.execute("""
         DROP TABLE IF EXISTS memos;
@@ -186,6 +180,33 @@ def test_cursor_fails_on_truncated_toast_values_from_a_function(writer, reader, 
     writer.execute(f"{command} memos")
     with pytest.raises(errors.SerializationFailure, match="changed after the snapshot"):
         reader.execute("SELECT 1; FETCH bodies")
+
+
+@pytest.mark.parametrize("portal_name", [b"stages", b"fetching"])
+def test_execute_message_gets_the_current_labels_of_a_held_cursor(writer, reader, portal_name):
+    writer.execute("DROP TYPE IF EXISTS stage; CREATE TYPE stage AS ENUM ('old')")
+    [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()::text")
+    writer.execute("ALTER TYPE stage RENAME VALUE 'old' TO 'new'")
+    reader.execute("DECLARE stages CURSOR WITH HOLD FOR SELECT 'new'::stage; COMMIT; BEGIN")
+    with socket.socket(fileno=os.dup(reader.fileno())) as stream:
+        stream.settimeout(60)
+        parse = (b"P", b"\0FETCH stages" + bytes(3))
+        exchange_messages(stream, parse, (b"B", b"fetching\0" + bytes(7)))
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT 1")
+        reply = exchange_messages(stream, (b"E", portal_name + bytes(5)))
+    assert reply[b"D"].endswith(b"new")
+
+
+def test_immutable_function_in_cursor_reads_the_rows_of_its_snapshot(writer, reader):
+    writer.execute("""
+        ALTER FUNCTION count_targets IMMUTABLE;
+        CREATE FUNCTION get_target_count() RETURNS bigint STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT count_targets() FROM other); END'
+    """)
+    reader.execute("DECLARE counts CURSOR FOR SELECT get_target_count()")
+    writer.execute("DELETE FROM targets")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH counts").fetchall() == [(ROW_COUNT,)]
 
 
 def test_function_in_cursor_ignores_a_later_as_of(writer, reader):

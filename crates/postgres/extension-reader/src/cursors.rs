@@ -346,11 +346,11 @@ unsafe extern "C-unwind" fn plan_query(
     // SAFETY: the arguments are passed on unchanged. After an error, the abort pops the snapshot.
     unsafe {
         let is_pushed = run_guarded(|| {
-            let needs_snapshot = versions::get_read_lsn() != view::get_view_lsn();
-            if needs_snapshot {
-                pg_sys::PushCopiedSnapshot(pg_sys::GetCatalogSnapshot(pg_sys::RelationRelationId));
+            let (snapshot_lsn, view_lsn) = (versions::get_read_lsn(), view::get_view_lsn());
+            if snapshot_lsn != view_lsn {
+                (*view::push_snapshot(view_lsn)).whenTaken = snapshot_lsn.0.cast_signed();
             }
-            needs_snapshot
+            snapshot_lsn != view_lsn
         });
         let hook = PREVIOUS_PLANNER_HOOK.get().copied().flatten();
         let plan = hook.unwrap_or(unguarded::standard_planner)(query, text, options, parameters);
@@ -359,6 +359,19 @@ unsafe extern "C-unwind" fn plan_query(
         }
         plan
     }
+}
+
+/// A function that the planner calls must see the rows of the query's snapshot. [`plan_query`] keeps
+/// that LSN in `whenTaken`, which PostgreSQL sets to 0 and never interprets.
+#[pg_guard]
+pub(crate) extern "C-unwind" fn push_evaluation_snapshot() -> bool {
+    // SAFETY: the active snapshot is read only if there is one.
+    let snapshot_lsn = unsafe {
+        pg_sys::ActiveSnapshotSet()
+            .then(|| Lsn((*pg_sys::GetActiveSnapshot()).whenTaken.cast_unsigned()))
+    };
+    let snapshot_lsn = snapshot_lsn.filter(|&lsn| lsn != Lsn::INVALID);
+    snapshot_lsn.map(view::push_snapshot).is_some()
 }
 
 pub(crate) fn install_hooks() {

@@ -29,6 +29,8 @@ pub(crate) struct ReaderHooks {
     pub(crate) get_catalog_version: extern "C" fn() -> u64,
     pub(crate) get_rewind_count: extern "C" fn() -> u64,
     pub(crate) check_catalog_scan: unsafe extern "C-unwind" fn(Relation, XLogRecPtr),
+    pub(crate) push_evaluation_snapshot: extern "C-unwind" fn() -> bool,
+    pub(crate) check_toast_table: extern "C-unwind" fn(pg_sys::Oid),
     pub(crate) push_toast_snapshot:
         unsafe extern "C-unwind" fn(Relation, Relation, pg_sys::Oid) -> bool,
     pub(crate) is_running_at: extern "C" fn(TransactionId, XLogRecPtr) -> bool,
@@ -51,6 +53,8 @@ assert_layout!(
         get_catalog_version,
         get_rewind_count,
         check_catalog_scan,
+        push_evaluation_snapshot,
+        check_toast_table,
         push_toast_snapshot,
         is_running_at,
         set_buffer_version,

@@ -1,5 +1,5 @@
-//! `WITH HOLD` cursors of an earlier LSN. Their stored rows have no snapshot, but output functions
-//! still look up enum labels and row types in the view.
+//! `WITH HOLD` cursors. Their stored rows have no snapshot, but output functions still
+//! look up enum labels and row types in the view.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString};
@@ -19,9 +19,16 @@ const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 4] = [
     pg_sys::REGTYPEOID,
 ];
 
+#[derive(Clone, Copy)]
+pub(crate) struct HeldCursor {
+    creation_time: pg_sys::TimestampTz,
+    pub(crate) lsn: Lsn,
+    /// Whether `lakeshared.as_of` selected `lsn`.
+    pub(crate) is_earlier: bool,
+}
+
 thread_local! {
-    /// The creation time and the LSN of each cursor, by name.
-    static CURSORS: RefCell<HashMap<CString, (pg_sys::TimestampTz, Lsn)>> = RefCell::default();
+    static CURSORS: RefCell<HashMap<CString, HeldCursor>> = RefCell::default();
 }
 
 /// # Safety
@@ -43,21 +50,26 @@ pub(crate) unsafe fn record_cursor(query: *mut pg_sys::QueryDesc) {
                 **other != *name && !pg_sys::GetPortalByName(other.as_ptr()).is_null()
             });
             let columns = PgTupleDesc::from_pg_unchecked((*query).tupDesc);
-            if privileges::is_selected_lsn(lsn) && columns.iter().any(is_dependent) {
-                cursors.insert(name.to_owned(), (portal.creation_time, lsn));
+            if columns.iter().any(is_dependent) {
+                let cursor = HeldCursor {
+                    creation_time: portal.creation_time,
+                    lsn,
+                    is_earlier: privileges::is_selected_lsn(lsn),
+                };
+                cursors.insert(name.to_owned(), cursor);
             }
             CURSORS.set(cursors);
         }
     }
 }
 
-/// Returns the LSN whose catalogs the stored rows of `portal` need.
+/// Returns `None` unless `portal` is a held cursor whose rows need the catalogs.
 ///
 /// # Safety
 /// `portal` must be null or an existing portal.
-pub(crate) unsafe fn find_cursor_lsn(portal: pg_sys::Portal) -> Option<Lsn> {
+pub(crate) unsafe fn find_cursor(portal: pg_sys::Portal) -> Option<HeldCursor> {
     // SAFETY: the caller's guarantee. A portal has a name.
     let (portal, name) = unsafe { (portal.as_ref()?, CStr::from_ptr((*portal).name)) };
-    let (creation_time, lsn) = CURSORS.with_borrow(|cursors| cursors.get(name).copied())?;
-    (creation_time == portal.creation_time).then_some(lsn)
+    let cursor = CURSORS.with_borrow(|cursors| cursors.get(name).copied())?;
+    (cursor.creation_time == portal.creation_time).then_some(cursor)
 }

@@ -55,6 +55,8 @@ static READER_HOOKS: ReaderHooks = ReaderHooks {
     get_catalog_version: view::get_catalog_version,
     get_rewind_count: view::get_rewind_count,
     check_catalog_scan: cursors::check_catalog_scan,
+    push_evaluation_snapshot: cursors::push_evaluation_snapshot,
+    check_toast_table: toast::check_toast_table,
     push_toast_snapshot: toast::push_toast_snapshot,
     is_running_at: statement::is_running_at,
     set_buffer_version: versions::set_buffer_version,

@@ -10,6 +10,7 @@ use lakeshared_types::{Lsn, Xid};
 use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
+use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
 use crate::storage_wait::wait_for_storage;
 use crate::unguarded::{self, run_guarded};
@@ -170,11 +171,11 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
     // SAFETY: `name` is a C string.
-    let (portal_lsn, held_lsn) = unsafe {
+    let (portal_lsn, held_cursor) = unsafe {
         let portal = pg_sys::GetPortalByName(name);
         (
             cursors::get_portal_lsn(portal),
-            held_cursors::find_cursor_lsn(portal),
+            held_cursors::find_cursor(find_fetched_portal(portal).unwrap_or(portal)),
         )
     };
     // A fetch must work without a writer, so it checks privileges at the replay LSN.
@@ -208,11 +209,40 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         if unsafe { *name } != 0 {
             wait_for_storage(lsn);
         }
-    } else if let Some(lsn) = held_lsn {
-        SAVED_VIEW_LSN.set(Some(
-            SAVED_VIEW_LSN.get().unwrap_or_else(view::get_view_lsn),
-        ));
-        privileges::move_to_earlier_view(lsn, replay_lsn);
+    } else if let Some(cursor) = held_cursor {
+        use_held_cursor_view(cursor, replay_lsn);
+    }
+}
+
+/// Returns the cursor, or null, if `portal` is a bound `FETCH`. Other statements can have followed Bind.
+///
+/// # Safety
+/// `portal` must be null or an existing portal.
+unsafe fn find_fetched_portal(portal: pg_sys::Portal) -> Option<pg_sys::Portal> {
+    // SAFETY: the caller's guarantee. The list is not freed, and the tag identifies the node's type.
+    unsafe {
+        let statements = pgrx::PgList::<pg_sys::PlannedStmt>::from_pg(portal.as_ref()?.stmts);
+        let command = (*statements.head()?).utilityStmt;
+        pgrx::is_a(command, NodeTag::T_FetchStmt)
+            .then(|| pg_sys::GetPortalByName((*command.cast::<pg_sys::FetchStmt>()).portalname))
+    }
+}
+
+/// A cursor of `lakeshared.as_of` has the catalogs of its LSN. Any other one must not use earlier ones.
+fn use_held_cursor_view(cursor: HeldCursor, replay_lsn: Lsn) {
+    // No `begin_statement` precedes an Execute message for the cursor itself.
+    restore_saved_view();
+    if !view::has_hold() {
+        use_current_view(replay_lsn);
+    }
+    let view_lsn = view::get_view_lsn();
+    if cursor.is_earlier {
+        SAVED_VIEW_LSN.set(Some(view_lsn));
+        privileges::move_to_earlier_view(cursor.lsn, replay_lsn);
+    } else if view_lsn < cursor.lsn || privileges::is_selected_lsn(view_lsn) {
+        SAVED_VIEW_LSN.set(Some(view_lsn));
+        privileges::check_identity(replay_lsn);
+        view::move_view(replay_lsn);
     }
 }
 

@@ -29,6 +29,19 @@ pub(crate) fn clear_source_lsns() {
     SOURCE_LSNS.take();
 }
 
+/// A cursor can have stored pointers into a table that it no longer has open.
+#[pg_guard]
+pub(crate) extern "C-unwind" fn check_toast_table(table: Oid) {
+    let has_mixed_lsns = SOURCE_LSNS.with_borrow(|sources| !sources.is_empty());
+    if has_mixed_lsns && cursors::open_relation(table).is_none() {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+            "the table of a large value was dropped or changed after the snapshot of an open cursor"
+        );
+    }
+}
+
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn push_toast_snapshot(
     table: Relation,

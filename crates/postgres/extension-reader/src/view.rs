@@ -302,6 +302,10 @@ pub(crate) fn move_view(lsn: Lsn) {
         if needs_new_plans {
             pg_sys::ResetPlanCache();
         }
+        if is_rewind {
+            // A domain's cached checks have inlined functions, which no message invalidates.
+            pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::CONSTROID as i32, 0);
+        }
         match messages {
             Some(mut messages) => (messages.iter_mut())
                 .for_each(|message| pg_sys::LocalExecuteInvalidationMessage(message)),
