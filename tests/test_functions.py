@@ -15,6 +15,7 @@ from harness.differential.compare import get_outcome
 from harness.differential.runner import create_database
 from harness.differential.schema import DATABASE_LOCALES
 from harness.function_sweep import VALUE_EXPRESSIONS, find_fallback_reason, list_calls
+from harness.writer import pause_processes
 
 INFINITIES = ["infinity", "-infinity"]
 SPECIAL_VALUES = {
@@ -395,9 +396,7 @@ def test_a_cancelled_query_stops_waiting_for_toast_pages(start_cluster):
         observer.execute("INSERT INTO notes VALUES (repeat('c', 9000))")
         with ExitStack() as stack:
             executor = stack.enter_context(ThreadPoolExecutor(1))
-            for node in cluster.list_nodes("storage"):
-                stack.callback(os.kill, node.pid, signal.SIGCONT)
-                os.kill(node.pid, signal.SIGSTOP)
+            stack.enter_context(pause_processes(node.pid for node in cluster.list_nodes("storage")))
             future = executor.submit(columnar.execute, sql)
             wait_until(lambda: count_scans() > 0, "the second scan has started")
             columnar.cancel()
