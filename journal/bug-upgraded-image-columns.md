@@ -10,8 +10,7 @@ no Parquet image had the column.
 **Fix.** Every table of a version 1 state counts as altered at its covered LSN. An earlier attempt had rejected that as too
 expensive, but storage nodes already rewrite every image of over 16 pages after the upgrade.
 
-**Cost.** The first `flush --image` waits for that rewrite. A restore from a source whose images 0.1.0 wrote encodes them again
-instead of copying them. Neither was timed.
+**Cost.** The first `flush --image` waits for that rewrite. Not measured.
 
 **Test.** `test_flush_images_a_column_that_was_added_before_the_upgrade` in `tests/test_format_fixtures.py`. Its archive was
 written by 0.1.0, with `harness.format_fixture --added-column`.

@@ -5,6 +5,7 @@ import time
 import tomllib
 
 import pytest
+from pyarrow.parquet import read_table
 
 from harness.cluster import parse_lsn, wait_until
 from harness.hosts import prepare_deployment
@@ -245,3 +246,15 @@ def test_restore_to_a_time_sees_commits_that_the_slowest_shard_has_no_part_in(st
     )
     restored.query("BEGIN; SELECT pg_current_xact_id(); ROLLBACK")
     assert restored.query("SELECT pg_xact_status(%s)", [later_xid]) != [("committed",)]
+
+
+def test_restored_image_of_a_dropped_table_has_its_last_columns(start_cluster):
+    source = start_cluster(FAST_STORE, "--retention=1h", "--set=autovacuum=off")
+    source.query("CREATE TABLE loans AS SELECT 1 AS id, 1 AS fee")
+    source.flush(image_all_stripes=True)
+    source.query("ALTER TABLE loans DROP fee, ADD fee int DEFAULT 5")
+    lsn = source.query("SELECT lakeshared.snapshot_lsn()")[0][0]
+    source.query("DROP TABLE loans")
+    restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
+    path = min(restored.list_parquet_files("loans"))
+    assert read_table(path, columns=["fee"]).to_pylist() == [{"fee": 5}]

@@ -11,6 +11,7 @@ use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{HistoryPin, ImageEntry, ImageKind, Manifest};
+use lakeshared_parquet_image::ImageReader;
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{BlockNumber, Lsn, ShardMap, StripeId};
 
@@ -96,10 +97,7 @@ impl<'a> SourceCluster<'a> {
     /// Returns whether `image` is a Parquet file that needs nothing from the source's log files.
     fn is_image_current(&self, version: &Version, stripe: StripeId, image: &ImageEntry) -> bool {
         let fork = self.state.get_fork(stripe.fork);
-        let alteration_lsn =
-            (version.catalog.storage_state.alteration_lsns).get(&stripe.fork.relation);
         matches!(&image.kind, ImageKind::Parquet { pending_xids } if pending_xids.is_empty())
-            && alteration_lsn.is_none_or(|&lsn| lsn <= image.lsn)
             && fork.is_some_and(|fork| fork.creation_lsn <= image.lsn)
             && (version.find_log_files(stripe, image.lsn, self.state.get_lsn())).is_empty()
     }
@@ -119,7 +117,13 @@ impl StripeSource for SourceCluster<'_> {
             && self.is_image_current(version, stripe, image)
         {
             let content = image.file.download_content(&caches.bucket)?;
-            return Ok(StripeContent::Image(image.clone(), content));
+            let reader = ImageReader::open(content.clone())?;
+            let descriptor = self.state.get_descriptor(stripe.fork.relation);
+            if descriptor
+                .is_some_and(|item| item.columns == reader.get_metadata().descriptor.columns)
+            {
+                return Ok(StripeContent::Image(image.clone(), content));
+            }
         }
         let mut builder = PageBuilder::new(stripe, blocks, lsn);
         builder.apply_version(self.context, version, &[], self.context.get_download_mode())?;
