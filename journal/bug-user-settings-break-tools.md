@@ -20,9 +20,7 @@ kept `VALID UNTIL`.
 Startup options override the defaults that the tools depend on. `verify` builds its queries on the server,
 goes on after a failed database, and reads the registry. Import removes the expiry.
 
-Still open: the tools log in with `writer.superuser_password`, so that key must follow `ALTER ROLE postgres
-PASSWORD`. `local up` now says so at once. A database whose own name is not UTF-8 is reported as a problem,
-and not compared.
+A changed password and a database name that is not UTF-8 needed [another fix](bug-tool-login.md).
 
 ## Cost
 

@@ -244,3 +244,21 @@ def test_stalled_upload_ends_at_the_shutdown_timeout(start_cluster):
         )
         writer.terminate()
         writer.wait(timeout=35)
+
+
+def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    for setting, message in [
+        ("listen_addresses = '127.0.0.2'", "must be"),
+        ("unix_socket_directories = '/nonexistent'", "must be"),
+        ("hba_file = '/nonexistent'", "must be"),
+        ("ident_file = '/nonexistent'", "must be"),
+        ("port = 1", "must be"),
+        ("shared_preload_libraries = auto_explain, absent", '"absent" is not installed'),
+    ]:
+        with pytest.raises(psycopg.OperationalError, match=message):
+            cluster.query(f"ALTER SYSTEM SET {setting}")
+    cluster.query("ALTER SYSTEM SET shared_preload_libraries = ''")
+    cluster.query("ALTER SYSTEM SET shared_preload_libraries = '$libdir/auto_explain.so'")
+    crash_writers(cluster)
+    assert cluster.query("SHOW auto_explain.log_analyze") == [("off",)]

@@ -1,13 +1,14 @@
 """`lakeshared restore` and `local up --restore`."""
 
 import re
+import subprocess
 import time
 import tomllib
 
 import pytest
 from pyarrow.parquet import read_table
 
-from harness.cluster import parse_lsn, wait_until
+from harness.cluster import get_program, parse_lsn, wait_until
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
@@ -253,8 +254,28 @@ def test_restored_image_of_a_dropped_table_has_its_last_columns(start_cluster):
     source.query("CREATE TABLE loans AS SELECT 1 AS id, 1 AS fee")
     source.flush(image_all_stripes=True)
     source.query("ALTER TABLE loans DROP fee, ADD fee int DEFAULT 5")
-    lsn = source.query("SELECT lakeshared.snapshot_lsn()")[0][0]
+    [(lsn,)] = source.query("SELECT lakeshared.snapshot_lsn()")
+    source.flush()
     source.query("DROP TABLE loans")
     restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
     path = min(restored.list_parquet_files("loans"))
     assert read_table(path, columns=["fee"]).to_pylist() == [{"fee": 5}]
+
+
+def test_restore_warns_of_a_source_that_refuses_its_login(source, tmp_path):
+    """A writer of release 0.1.0 refuses it in the same way."""
+    text = source.config_path.read_text()
+    source_config, source_path = tomllib.loads(text), tmp_path / "source.toml"
+    source_path.write_text(text.replace(source_config["cluster_secret"], "x" * 32))
+    with prepare_deployment() as deployment:
+        deployment.write_config(
+            f"--test-store={deployment.allocate_address()}",
+            "--option=shard_map.blocks_per_stripe=256",
+            f"--option=writer.superuser_password={source_config['writer']['superuser_password']}",
+        )
+        deployment.start_node("store")
+        options = [f"--from={source_path}", f"--config={deployment.config_path}"]
+        command = [get_program("lakeshared"), "restore", *options]
+        result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert "its writer runs another release" in result.stderr

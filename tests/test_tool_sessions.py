@@ -5,6 +5,7 @@ import pytest
 
 from harness.cluster import wait_until
 
+TOOL_APPLICATION_NAME = "lakeshared-internal:"
 # The function fails if it runs as a superuser, or can become one.
 CREATE_THRESHOLD = """
     CREATE FUNCTION get_threshold() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$
@@ -107,17 +108,30 @@ def test_verify_compares_a_database_without_plpgsql(cluster):
     assert "No problem found" in cluster.run_admin_command("verify")
 
 
-@pytest.mark.xfail(reason="the tools log in with writer.superuser_password", strict=False)
 def test_commands_work_after_the_superuser_changes_its_password(cluster, writer):
     [(verifier,)] = writer.execute("SELECT rolpassword FROM pg_authid WHERE rolname = 'postgres'")
     writer.execute("ALTER ROLE postgres PASSWORD 'changed'")
     try:
         assert cluster.flush() > 0
+        cluster.start()
+        wait_for_healthy_servers(cluster)
+        assert "No problem found" in cluster.run_admin_command("verify")
+        psycopg.connect(cluster.dsn, password="changed").close()
+        for name in ["psql", TOOL_APPLICATION_NAME]:
+            with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+                psycopg.connect(cluster.dsn, application_name=name)
     finally:
         writer.execute(f"ALTER ROLE postgres PASSWORD '{verifier}'")
 
 
-@pytest.mark.xfail(reason="the client library takes only UTF-8 database names", strict=False)
+def test_application_name_of_the_tools_gives_another_role_nothing(cluster):
+    name = f"{TOOL_APPLICATION_NAME}1"
+    with psycopg.connect(
+        cluster.dsn, user="app", password="secret", application_name=name
+    ) as session:
+        assert session.execute("SELECT user, current_database()").fetchone() == ("app", "postgres")
+
+
 def test_verify_compares_a_database_whose_name_is_not_utf8(cluster):
     options = "ENCODING SQL_ASCII TEMPLATE template0 LOCALE_PROVIDER libc"
     cluster.query(f"CREATE DATABASE unencoded {options}")

@@ -14,6 +14,7 @@ mod handshake;
 mod recent_terms;
 mod server;
 mod tls;
+mod tool_login;
 
 pub use certificate::{CertificateAuthority, Identity};
 pub use connection::{Connection, Receiver, Sender};
@@ -25,6 +26,7 @@ pub use recent_terms::{
 };
 pub use server::{bind_listener, serve_connections};
 pub use tls::{build_crypto_provider, is_tls_host};
+pub use tool_login::{TOOL_APPLICATION_NAME, TOOL_ROLE, derive_tool_password};
 
 #[derive(Debug, thiserror::Error)]
 pub enum NetError {

@@ -5,7 +5,10 @@ mod dsn;
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
-use lakeshared_net::{CertificateAuthority, NetError, build_crypto_provider};
+use lakeshared_net::{
+    CertificateAuthority, NetError, TOOL_APPLICATION_NAME, build_crypto_provider,
+    derive_tool_password,
+};
 use tokio_postgres::config::ChannelBinding;
 use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -70,11 +73,16 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
 }
 
 /// Connects with `options`, which the caller parses from one of this crate's connection strings.
+/// `database_oid` replaces the database that they name.
 pub fn connect_with_options(
     config: &ClusterConfig,
     options: &postgres::Config,
+    database_oid: Option<u32>,
 ) -> Result<postgres::Client, SqlError> {
     let mut options = options.clone();
+    let suffix = database_oid.map(|oid| oid.to_string()).unwrap_or_default();
+    options.application_name(&format!("{TOOL_APPLICATION_NAME}{suffix}"));
+    options.password(derive_tool_password(&config.cluster_secret.0));
     options.channel_binding(CHANNEL_BINDING);
     options.options(SESSION_OPTIONS);
     let mut client = options.connect(build_tls_connector(config)?)?;
@@ -83,14 +91,14 @@ pub fn connect_with_options(
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
-    connect_with_options(config, &build_writer_dsn(config).parse()?)
+    connect_with_options(config, &build_writer_dsn(config).parse()?, None)
 }
 
 pub fn connect_to_node(
     config: &ClusterConfig,
     node: &NodeConfig,
 ) -> Result<postgres::Client, SqlError> {
-    connect_with_options(config, &build_node_dsn(config, node).parse()?)
+    connect_with_options(config, &build_node_dsn(config, node).parse()?, None)
 }
 
 /// Like [`query_node`], on the first writer that answers.
@@ -115,6 +123,8 @@ pub fn query_node(
 ) -> Result<postgres::Row, SqlError> {
     let run_query = async {
         let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
+        options.application_name(TOOL_APPLICATION_NAME);
+        options.password(derive_tool_password(&config.cluster_secret.0));
         options.channel_binding(CHANNEL_BINDING);
         options.options(SESSION_OPTIONS);
         let (client, connection) = options.connect(build_tls_connector(config)?).await?;

@@ -2,6 +2,7 @@
 
 use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 use lakeshared_config::WriterSettings;
 use lakeshared_extension_pages::stored_files::{flush_through, store_file};
@@ -26,30 +27,46 @@ pub(crate) unsafe extern "C-unwind" fn store_settings(path: *const c_char) {
     unsafe { CommitReportPending = true };
 }
 
-/// Raises an error if `line` changes a setting that the launcher's command line would override.
+/// Raises an error if `line` changes a setting that the launcher's command line would override, or
+/// names a file or a library that can keep every writer from starting.
 fn check_line(line: &str) {
     let Some((name, value)) = line.split_once(" = ") else {
         return;
     };
+    // The launcher merges the libraries into its command line.
+    if name == "shared_preload_libraries" {
+        return value.trim_matches('\'').split(',').for_each(check_library);
+    }
     let c_name = CString::new(name).unwrap_or_default();
     // SAFETY: the name outlives the calls, and a setting that exists has a value.
     let fixed_value = unsafe {
         let setting =
             pg_sys::find_option(c_name.as_ptr(), false, true, pg_sys::PGERROR as i32).as_ref();
-        if setting.is_none_or(|setting| setting.source != pg_sys::GucSource::PGC_S_ARGV) {
+        if setting.is_none_or(|setting| setting.source != pg_sys::GucSource::PGC_S_ARGV)
+            && !["hba_file", "ident_file"].contains(&name)
+        {
             return;
         }
         CStr::from_ptr(pg_sys::GetConfigOption(c_name.as_ptr(), false, false)).to_string_lossy()
     };
-    // The launcher merges the libraries into its command line.
-    if name != "shared_preload_libraries"
-        && !value.trim_matches('\'').eq_ignore_ascii_case(&fixed_value)
-    {
+    if !value.trim_matches('\'').eq_ignore_ascii_case(&fixed_value) {
         let message = format!("parameter \"{name}\" must be \"{fixed_value}\" on this writer");
         ereport!(
             ERROR,
             PgSqlErrorCode::ERRCODE_CANT_CHANGE_RUNTIME_PARAM,
             message
         );
+    }
+}
+
+/// Raises an error unless the list element `text` is empty, or names an installed library.
+fn check_library(text: &str) {
+    let name = text.trim().trim_matches('"').trim_start_matches("$libdir/");
+    // SAFETY: PostgreSQL sets this C string when the process starts.
+    let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
+    let path = Path::new(OsStr::from_bytes(directory.to_bytes())).join(name);
+    if !name.is_empty() && !path.is_file() && !path.with_added_extension("so").is_file() {
+        let message = format!("library \"{name}\" is not installed, so no writer could start");
+        ereport!(ERROR, PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, message);
     }
 }

@@ -4,6 +4,7 @@ mod function_owner;
 mod health;
 mod json_log;
 mod status;
+mod tool_sessions;
 
 use lakeshared_config::{LogFormat, NodeContext, Role};
 use pgrx::prelude::*;
@@ -26,6 +27,7 @@ pub extern "C-unwind" fn _PG_init() {
     }
     status::CLUSTER.get_or_init(|| &node.config);
     function_owner::install_hooks();
+    tool_sessions::install_hooks(&node.config);
     health::define_setting(node);
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);

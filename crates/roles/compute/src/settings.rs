@@ -28,6 +28,9 @@ const FIXED_SETTINGS: [(&str, &str); 8] = [
     ("summarize_wal", "off"),
 ];
 
+/// They go on the command line too, because a value from `ALTER SYSTEM` would apply on every host.
+const HOST_SETTINGS: [&str; 2] = ["listen_addresses", "unix_socket_directories"];
+
 /// The node's configuration determines these, or they are directives instead of settings.
 const RESERVED_NAMES: [&str; 6] = [
     "config_file",
@@ -121,7 +124,8 @@ impl Settings {
             values.entry("ssl".to_owned()).or_insert("on");
         }
         let libraries = build_library_list(values.remove(LIBRARIES_SETTING).unwrap_or_default());
-        let fixed_settings = FIXED_SETTINGS.into_iter();
+        let host_settings = HOST_SETTINGS.map(|name| (name, values[name]));
+        let fixed_settings = FIXED_SETTINGS.into_iter().chain(host_settings);
         let arguments = fixed_settings.chain([("port", &*port), (LIBRARIES_SETTING, &libraries)]);
         Ok(Settings {
             file_contents: values

@@ -88,7 +88,7 @@ fn publish_tables(arguments: &PublishArguments) -> anyhow::Result<()> {
     let publication = Publication::begin(
         &config,
         &warehouse,
-        connect_to_database(&config, &[Role::Reader], &arguments.database)?,
+        connect_to_database(&config, &[Role::Reader], &arguments.database, None)?,
         &arguments.tables,
         &ColumnOptions {
             text_columns: arguments.text_columns.clone(),

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_sql_client::query_writer;
+use lakeshared_sql_client::{SqlError, query_writer};
 use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
@@ -99,9 +99,12 @@ pub fn restore_shards(
 /// Makes a running source publish every commit that it has acknowledged.
 fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
     const SELECT_LSN: &str = "SELECT lakeshared.snapshot_lsn()::text";
-    let lsn = query_writer(source, SELECT_LSN)?
-        .get::<_, &str>(0)
-        .parse()?;
+    let result = query_writer(source, SELECT_LSN);
+    ensure!(
+        !result.as_ref().is_err_and(SqlError::is_password_refused),
+        "its writer runs another release or has another cluster_secret; first run that release's `lakeshared flush`"
+    );
+    let lsn = result?.get::<_, &str>(0).parse()?;
     Ok(StorageClient::new(source).flush_shards(lsn, false)?)
 }
 

@@ -26,7 +26,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A name has the encoding of the database in which it was created, so it must not be validated.
 const SELECT_DATABASES: &str = "
     SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN convert_to(datname, 'SQL_ASCII')
-        ELSE namesend(datname) END
+        ELSE namesend(datname) END, oid
     FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 /// A name in a SQL_ASCII database need not be UTF-8, so only the server puts it into a query.
 const SELECT_TABLES: &str = "
@@ -93,12 +93,12 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
 
 /// Returns the number of tables.
 fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyhow::Result<usize> {
-    let databases =
-        connect_to_database(config, &SERVER_ROLES, "postgres")?.query(SELECT_DATABASES, &[])?;
+    let databases = connect_to_database(config, &SERVER_ROLES, "postgres", None)?
+        .query(SELECT_DATABASES, &[])?;
     let mut table_count = 0;
     for row in databases {
         let database = String::from_utf8_lossy(row.get(0));
-        match compare_database(config, &database, problems) {
+        match compare_database(config, &database, row.get(1), problems) {
             Ok(count) => table_count += count,
             Err(error) => problems.push(format!("database {database}: {error:#}")),
         }
@@ -110,9 +110,10 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
 fn compare_database(
     config: &ClusterConfig,
     database: &str,
+    oid: Oid,
     problems: &mut Vec<String>,
 ) -> anyhow::Result<usize> {
-    let mut client = connect_to_database(config, &SERVER_ROLES, database)?;
+    let mut client = connect_to_database(config, &SERVER_ROLES, database, Some(oid))?;
     client.batch_execute("SET extra_float_digits = 1")?;
     let tables = client.query(SELECT_TABLES, &[])?;
     for table in &tables {

@@ -239,7 +239,7 @@ impl Launcher<'_> {
                 .and_then(|error| error.downcast_ref());
             ensure!(
                 !error.is_some_and(SqlError::is_password_refused),
-                "{subject} refuses the password of postgres; after ALTER ROLE, pass the new one as --config writer.superuser_password=PASSWORD"
+                "{subject} refuses the login, so it runs another release or has another cluster_secret; stop it with `local down`"
             );
             self.started_nodes
                 .iter_mut()
