@@ -16,6 +16,9 @@ Validation did not check them.
 
 They are refused, with `log.segment_bytes` and `storage.request_timeout`.
 
+Another 26 keys were then set to 0 in turn. The four lag limits of the writer blocked every load, and are refused too.
+`scan.query_memory_mib` fails scans with a clear error, and the others worked.
+
 Cache sizes of 0 stay allowed: a load, `flush --image` and scans of pages and columns worked with them.
 
 ## Cost

@@ -29,12 +29,25 @@ impl ClusterConfig {
         if !(16..=32768).contains(&self.shard_map.blocks_per_stripe) {
             return Err("shard_map.blocks_per_stripe must be between 16 and 32768".to_owned());
         }
-        let (log, storage) = (&self.log, &self.storage);
+        let (log, storage, writer) = (&self.log, &self.storage, &self.writer);
         for (key, is_zero) in [
             ("log.lease", log.lease.is_zero()),
             ("log.segment_bytes", log.segment_bytes == 0),
             ("storage.flush_size_mib", storage.flush_size_mib == 0),
             ("storage.request_timeout", storage.request_timeout.is_zero()),
+            (
+                "writer.bulk_ingest_lag_mib",
+                writer.bulk_ingest_lag_mib == 0,
+            ),
+            (
+                "writer.bulk_publication_lag_mib",
+                writer.bulk_publication_lag_mib == 0,
+            ),
+            ("writer.max_ingest_lag_mib", writer.max_ingest_lag_mib == 0),
+            (
+                "writer.max_publication_lag_mib",
+                writer.max_publication_lag_mib == 0,
+            ),
         ] {
             if is_zero {
                 return Err(format!("{key} must be above 0"));
@@ -130,6 +143,11 @@ mod tests {
                 "retention",
                 "storage.flush_size_mib = 0\nretention",
                 "flush_size_mib must be above 0",
+            ),
+            (
+                "retention",
+                "writer.max_ingest_lag_mib = 0\nretention",
+                "max_ingest_lag_mib must be above 0",
             ),
             ("[::1]", "::1", "must be HOST:PORT"),
             ("\"log\"", "\"reader\"", "must have the role log"),
