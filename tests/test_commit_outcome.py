@@ -301,3 +301,33 @@ def test_pipelined_statement_after_a_commit_keeps_its_sqlstate(cluster, session)
     commit_result, _, failed_result = (connection.get_result() for _ in range(3))
     assert commit_result.command_status == b"COMMIT"
     assert failed_result.error_field(pq.DiagnosticField.SQLSTATE) == b"26000"
+
+
+@pytest.mark.parametrize(
+    ("setup", "statement", "expected_row_count"),
+    [
+        (
+            "CREATE EXTENSION pg_surgery",
+            "SELECT heap_force_kill('payments', ARRAY[tid '(0,1)'])",
+            1,
+        ),
+        (
+            "SELECT pg_replication_origin_create('o')",
+            "SELECT pg_replication_origin_advance('o', '1/0')",
+            2,
+        ),
+        ("", "VACUUM payments", 2),
+    ],
+    ids=["surgery", "origin", "vacuum"],
+)
+def test_visible_change_without_an_xid_waits_for_the_log(
+    cluster, session, setup, statement, expected_row_count
+):
+    session.execute(setup)
+    pid = session.info.backend_pid
+    with cluster.connect() as observer, ThreadPoolExecutor(1) as pool, pause_log_majority(cluster):
+        request = pool.submit(session.execute, statement)
+        wait_for_wait_event(observer, pid, "SyncRep")
+    request.result()
+    session.execute("SET lakeshared.columnar = prefer")
+    assert session.execute("TABLE payments").rowcount == expected_row_count
