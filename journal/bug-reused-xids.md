@@ -16,4 +16,5 @@ PostgreSQL would leave them running forever on readers.
 **Cost.** One extra log round trip for a term's first XID, at each CLOG page (32,768 XIDs), and after 2,048 XIDs without
 a commit; not measured. Each start skips up to 2,048 XIDs.
 
-**Test.** `test_transaction_status_resolves_a_lost_commit` in `tests/test_commit_outcome.py`.
+**Test.** `test_transaction_status_resolves_a_lost_commit` in `tests/test_commit_outcome.py`. It also runs at 2^32,
+where a suspected gap in the reservation did not reproduce.

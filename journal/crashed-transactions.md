@@ -25,4 +25,5 @@ forever. Vacuum never froze them, so storage warned about truncated transaction 
 
 In `tests/test_crashed_transactions.py`, release 0.1.0 leaves 7.8 MB after interrupted DDL and 66 MB after an interrupted
 `CREATE DATABASE`. Both now stay within the test's allowance for metadata files. The wraparound test has no exemption any more, and
-failed with 28 warnings on one storage node when the drops in commit and abort records were disabled.
+failed with 28 warnings on one storage node when the drops in commit and abort records were disabled. A later repetition
+failed too, with 33. The first test also drops the tablespace of an interrupted creation.

@@ -29,8 +29,10 @@ def test_interrupted_creations_are_dropped_and_all_others_kept(start_cluster):
         CREATE TABLE prepared_nested AS {ROWS}; PREPARE TRANSACTION 'creation'"""
     )
     with closing(cluster.connect()) as first, closing(cluster.connect()) as second:
+        first.execute("SET allow_in_place_tablespaces = on")
+        first.execute("CREATE TABLESPACE archive LOCATION ''")
         first.execute(
-            f"""BEGIN; CREATE TABLE interrupted AS {ROWS};
+            f"""BEGIN; CREATE TABLE interrupted TABLESPACE archive AS {ROWS};
             ALTER TABLE rewritten ALTER id TYPE bigint;
             SAVEPOINT nested; TRUNCATE rewritten; INSERT INTO rewritten {ROWS}"""
         )
@@ -46,6 +48,7 @@ def test_interrupted_creations_are_dropped_and_all_others_kept(start_cluster):
 
     cluster.query("COMMIT PREPARED 'creation'")
     assert cluster.query(UNLISTED_BYTES)[0][0] < MAX_METADATA_BYTES
+    cluster.query("DROP TABLESPACE archive")
     cluster.wait_for_deletion(
         lambda: not any(cluster.bucket_directory.glob(pattern)), "the table's files are deleted"
     )

@@ -46,7 +46,7 @@ def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
             "postgres", 'CREATE DATABASE "-closed" TEMPLATE application ALLOW_CONNECTIONS false'
         )
         hashes = hash_files(directory.path)
-        cluster = start_cluster("--store-latency-ms=0..2", f"--import={directory.path}")
+        cluster = start_cluster(f"--import={directory.path}")
         assert hash_files(directory.path) == hashes
         with pytest.raises(RuntimeError, match="need a new --data-dir"):
             cluster.start(f"--import={directory.path}")

@@ -73,7 +73,6 @@ def test_log_node_is_replaced_under_load(start_cluster):
         with cluster.config_path.open("a") as config:
             config.write(f'[[nodes]]\nname = "log4"\nrole = "log"\naddress = "127.0.0.1:{port}"\n')
         cluster.start_node("log4")
-        wait_until(lambda: "log" in cluster.get_node_reports()["log4"], "log4 answers")
         cluster.run_admin_command("set-log-members", "log2", "log3", "log4")
 
         # The remaining majority includes the new node.

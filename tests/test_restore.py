@@ -61,6 +61,7 @@ def test_restore_to_an_lsn_under_load(source, start_cluster):
     with restored.connect_to_reader() as connection:
         assert read_results(connection, "off") == expected
     with restored.connect() as connection:
+        assert read_results(connection, "off") == expected
         assert read_results(connection, "require") == expected
         connection.execute("COMMIT PREPARED 'pending'")
         connection.execute("UPDATE documents SET body = '' WHERE id = 3")
@@ -72,10 +73,12 @@ def test_restore_to_an_lsn_under_load(source, start_cluster):
 
 
 def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
-    source.query("CREATE TABLE events AS SELECT 1 AS id")
+    source.query("CREATE TABLE events (id int)")
+    [(insert_lsn,)] = source.query(
+        "INSERT INTO events VALUES (1) RETURNING pg_current_wal_insert_lsn()"
+    )
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     source.query("INSERT INTO events VALUES (2)")
-    [(last_lsn,)] = source.query("SELECT lakeshared.snapshot_lsn()")
     source_config = tomllib.loads(source.config_path.read_text())
     arguments = ["restore", f"--from={source.config_path}"]
     with prepare_deployment() as deployment:
@@ -102,7 +105,9 @@ def test_restore_to_a_time_on_hosts_with_another_shard_count(source):
 
         output = deployment.run_command(*arguments, f"--to-time={target_time}")
         [restored_lsn] = re.findall(r"Restored to LSN (\S+),", output)
-        assert parse_lsn(restored_lsn) < parse_lsn(last_lsn)
+        with source.connect_to_reader() as reader:
+            [(highest_lsn,)] = reader.execute("SELECT lakeshared.lsn_at(%s)", [target_time])
+        assert parse_lsn(insert_lsn) < parse_lsn(restored_lsn) <= parse_lsn(highest_lsn)
         deployment.start_all_nodes()
         with deployment.connect() as connection:
             connection.execute("SET lakeshared.columnar = require")

@@ -1,0 +1,15 @@
+# Tests that were eased without a product change
+
+A model's review of the history found three such commits. Each change was reverted and run on the current build, or
+checked by reading where the table says so. The original failures' logs no longer exist.
+
+| Commit | Change | Finding | Now |
+|---|---|---|---|
+| 812a59a | `test_log_node_is_replaced_under_load` waited for the new node | It hid a product bug: `local start` returned before the node listened, so `set-log-members` failed in scripts. The command has waited since f587a07 | The test's wait is removed |
+| 7cbf4f9 | `test_restore_to_an_lsn_under_load` read pages on a reader instead of the writer | No bug found: the writer's pages were right in 5 of 5 runs | It checks both |
+| 7cbf4f9 | A restore to a time no longer had to reach `lsn_at(time)` | The old assertion was wrong. That LSN ends at the next commit, and includes later changes that need none. So it required [a bug](bug-restore-to-time.md) | The LSN must be above the last earlier write, and at most `lsn_at(time)` |
+| 7cbf4f9 | The import test ran without store latency | No bug found: 5 of 5 runs pass with the default latency | Restored |
+| 7cbf4f9 | The Iceberg tests got a retention of 1 h instead of 1 s, and no autovacuum | No bug found. With 1 s, 28 of 30 tests passed in one run; the others use `--lsn`, and were correctly refused as outside retention. By reading: autovacuum causes new images, and so changes the exact counts of reused rows | Kept. `test_images_outlive_their_table_until_the_snapshot_expires` runs with 2 s |
+| 7cbf4f9 | `test_long_scans.py` flushed once more after its writes | By reading: the old test was wrong. It expects every image to be replaced, but only a flush guarantees that, and its last one could precede the writes | Kept; no assertion changed |
+| 7cbf4f9 | `test_restore_after_every_node_is_lost` ran its `UPDATE` once before the fault | By reading: the old test was wrong. It assumed that the writer had cached every page, and a read without both followers of a shard has to wait | Kept; no assertion changed |
+| 1b296fb | The OID test started 120 OIDs before wraparound instead of 40 | The old test was wrong. With 40, the import succeeds and wraps the counter, so the counter has passed the tables' numbers before they are dropped. Only the assertion that those are reused fails | Kept; no assertion changed |
