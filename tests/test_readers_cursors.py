@@ -1,6 +1,7 @@
 """Relations that a cursor on a reader opens after a later statement has moved the catalogs."""
 
 import os
+import random
 import socket
 import struct
 
@@ -207,6 +208,65 @@ def test_immutable_function_in_cursor_reads_the_rows_of_its_snapshot(writer, rea
     writer.execute("DELETE FROM targets")
     reader.execute("SELECT 1")
     assert reader.execute("FETCH counts").fetchall() == [(ROW_COUNT,)]
+
+
+@pytest.mark.parametrize("change", ["TRUNCATE other", "ALTER TABLE other INHERIT targets"])
+def test_bound_write_fails_only_if_a_table_of_its_plan_changed(writer, reader, change):
+    reader.execute("CREATE TEMP TABLE watch (id int)")
+    with socket.socket(fileno=os.dup(reader.fileno())) as stream:
+        stream.settimeout(60)
+        parse = (b"P", b"\0INSERT INTO watch SELECT id FROM targets" + bytes(3))
+        exchange_messages(stream, parse, (b"B", b"load\0" + bytes(7)))
+        writer.execute(change)
+        reader.execute("SELECT 1")
+        reply = exchange_messages(stream, (b"E", b"load" + bytes(5)))
+    if "targets" in change:
+        assert b"C40001\0" in reply.get(b"E", b""), reply
+    else:
+        assert reply[b"C"] == b"INSERT 0 %d\0" % ROW_COUNT
+
+
+@pytest.mark.parametrize("is_described", [False, True])
+def test_unnamed_statement_gets_a_new_column_unless_it_was_described(writer, reader, is_described):
+    with socket.socket(fileno=os.dup(reader.fileno())) as stream:
+        stream.settimeout(60)
+        parse = (b"P", b"\0TABLE other" + bytes(3))
+        exchange_messages(stream, parse, *[(b"D", b"S\0")] * is_described)
+        writer.execute("ALTER TABLE other ADD note text DEFAULT 'added'")
+        reply = exchange_messages(stream, (b"B", bytes(8)), (b"E", bytes(5)))
+    if is_described:
+        assert b"C0A000\0" in reply.get(b"E", b""), reply
+    else:
+        assert reply.get(b"D", b"").endswith(b"added"), reply
+
+
+def test_cursor_reads_a_vacuumed_toast_value_of_a_catalog(writer, reader):
+    text = random.Random(0).randbytes(8000).hex()
+    writer.execute(f"COMMENT ON TABLE other IS '{text}'")
+    reader.execute("""DECLARE comments CURSOR FOR
+        SELECT description FROM pg_description WHERE objoid = 'other'::regclass""")
+    writer.execute("COMMENT ON TABLE other IS NULL")
+    writer.execute("VACUUM pg_description")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH comments").fetchall() == [(text,)]
+
+
+def test_parallel_plan_reads_a_vacuumed_toast_value_of_a_cursor(writer, reader):
+    writer.execute("""
+        CREATE TABLE letters (body text STORAGE EXTERNAL);
+        INSERT INTO letters VALUES (repeat('1', 9000));
+        CREATE FUNCTION count_matches(source refcursor) RETURNS SETOF bigint LANGUAGE plpgsql AS $$
+        DECLARE body text;
+        BEGIN
+            FETCH source INTO body;
+            RETURN QUERY SELECT count(*) FROM targets WHERE id::text = left(body, 3);
+        END$$
+    """)
+    reader.execute("DECLARE bodies CURSOR FOR TABLE letters")
+    reader.execute("SET plan_cache_mode = force_generic_plan; SET debug_parallel_query = on")
+    writer.execute("DELETE FROM letters")
+    writer.execute("VACUUM letters")
+    assert reader.execute("SELECT count_matches('bodies')").fetchall() == [(1,)]
 
 
 def test_function_in_cursor_ignores_a_later_as_of(writer, reader):

@@ -359,3 +359,14 @@ def test_writer_and_imported_objects_never_share_an_oid_with_a_temp_table(import
         ]
     assert [value for _, value in rows] == [1, 2, 3]
     assert imported_oid == PRIVATE_OIDS.start + 2 < temp_oid < PRIVATE_OIDS.stop <= created_oid
+
+
+@pytest.mark.xfail(reason="opening the index needs its operator class", strict=False)
+def test_table_is_dropped_after_the_operator_class_of_its_index(cluster):
+    cluster.query("CREATE EXTENSION pg_trgm")
+    with cluster.connect_to_reader() as reader:
+        reader.execute("CREATE TEMP TABLE names (name text)")
+        reader.execute("CREATE INDEX ON names USING gist (name gist_trgm_ops)")
+        # A new version of a catalog resets the reader's relation cache.
+        cluster.query("DROP EXTENSION pg_trgm; ANALYZE pg_proc, pg_class")
+        reader.execute("DROP TABLE names")

@@ -326,6 +326,12 @@ unsafe extern "C-unwind" fn run_executor(
                     check_locked_row_types(plan, lsns);
                 }
             }
+            // Workers do not know the LSNs of TOAST pointers. With this flag, the executor starts none.
+            if (*(*query).plannedstmt).parallelModeNeeded
+                && toast::has_other_source(versions::get_read_lsn())
+            {
+                (*query).already_executed = true;
+            }
             held_cursors::record_cursor(query);
         });
         let hook = PREVIOUS_RUN_HOOK.get().copied().flatten();

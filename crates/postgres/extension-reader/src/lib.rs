@@ -4,6 +4,7 @@
 //! when each page last changed and which catalog caches each commit invalidates. Each backend reads
 //! all relations from storage as of one LSN, its *view*, which moves only between statements.
 
+mod bound_portals;
 mod commit_times;
 mod cursors;
 mod dump_checks;
@@ -46,6 +47,7 @@ static READER_HOOKS: ReaderHooks = ReaderHooks {
     begin_session: statement::begin_session,
     begin_statement: statement::begin_statement,
     begin_procedure_transaction: statement::begin_procedure_transaction,
+    record_bound_portal: bound_portals::record_bound_portal,
     resume_portal: statement::resume_portal,
     enter_idle_state: statement::enter_idle_state,
     get_snapshot_lsn: statement::get_snapshot_lsn,

@@ -10,6 +10,7 @@ use lakeshared_types::{Lsn, Xid};
 use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
+use crate::bound_portals::check_bound_portal;
 use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
 use crate::storage_wait::wait_for_storage;
@@ -211,6 +212,14 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         }
     } else if let Some(cursor) = held_cursor {
         use_held_cursor_view(cursor, replay_lsn);
+    } else {
+        // SAFETY: the first function reads the backend's own state, and `name` is a C string.
+        unsafe {
+            if !pg_sys::IsAbortedTransactionBlockState() {
+                restore_saved_view();
+                check_bound_portal(name);
+            }
+        }
     }
 }
 

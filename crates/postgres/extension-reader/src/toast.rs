@@ -25,6 +25,11 @@ pub(crate) fn record_source_lsns(lsns: [Lsn; 2]) {
     });
 }
 
+/// Returns whether a query at `lsn` can be given a pointer from a cursor of another LSN.
+pub(crate) fn has_other_source(lsn: Lsn) -> bool {
+    SOURCE_LSNS.with_borrow(|sources| sources.iter().any(|source| source[0] != lsn))
+}
+
 pub(crate) fn clear_source_lsns() {
     SOURCE_LSNS.take();
 }
@@ -51,15 +56,22 @@ pub(crate) unsafe extern "C-unwind" fn push_toast_snapshot(
     let source_count = SOURCE_LSNS.with_borrow(Vec::len);
     // SAFETY: both relations are open. The caller, or an abort, pops the snapshot.
     unsafe {
-        if source_count == 0 || (*table).rd_islocaltemp || pg_sys::IsCatalogRelation(table) {
+        if source_count == 0 || (*table).rd_islocaltemp {
             return false;
         }
         let get_source = |source_index| SOURCE_LSNS.with_borrow(|sources| sources[source_index]);
         let source_lsns = (0..source_count).rev().flat_map(get_source);
         let mut has_changed = false;
-        for lsn in std::iter::once(versions::get_read_lsn()).chain(source_lsns) {
+        // Caches load their values in the view, and must not start a comparison of catalogs.
+        let first_lsn = match pg_sys::IsCatalogRelation(table) {
+            true => view::get_view_lsn(),
+            false => versions::get_read_lsn(),
+        };
+        for lsn in std::iter::once(first_lsn).chain(source_lsns) {
             let is_unchanged = |oid| cursors::is_definition_equal(oid, [lsn, view::get_view_lsn()]);
-            if is_unchanged((*table).rd_id) && is_unchanged((*index).rd_id) {
+            if lsn == view::get_view_lsn()
+                || is_unchanged((*table).rd_id) && is_unchanged((*index).rd_id)
+            {
                 let (snapshot, mut key) =
                     (view::push_snapshot(lsn), view::build_oid_key(1, value_id));
                 let scan = pg_sys::systable_beginscan_ordered(table, index, snapshot, 1, &mut key);

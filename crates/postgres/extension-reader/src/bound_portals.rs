@@ -1,0 +1,62 @@
+//! Portals that have a plan from Bind, but take their snapshot at Execute: writes to temporary tables.
+//!
+//! On the writer, locks keep such a plan valid. Here, another statement can move the view in between.
+
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_char};
+
+use foldhash::HashMap;
+use lakeshared_types::Lsn;
+use pgrx::PgList;
+use pgrx::prelude::*;
+
+use crate::view;
+
+thread_local! {
+    /// The creation time of each portal that has not been executed, and the LSN of its plan.
+    static PORTALS: RefCell<HashMap<CString, (pg_sys::TimestampTz, Lsn)>> = RefCell::default();
+}
+
+fn list_relations(portal: &pg_sys::PortalData) -> Vec<pg_sys::Oid> {
+    // SAFETY: the lists are not modified or freed.
+    unsafe {
+        (PgList::<pg_sys::PlannedStmt>::from_pg(portal.stmts).iter_ptr())
+            .flat_map(|plan| Vec::from_iter(PgList::<()>::from_pg((*plan).relationOids).iter_oid()))
+            .collect()
+    }
+}
+
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn record_bound_portal(name: *const c_char) {
+    // SAFETY: `name` is a C string that names a portal.
+    unsafe {
+        let portal = &*pg_sys::GetPortalByName(name);
+        if portal.queryDesc.is_null() && !list_relations(portal).is_empty() {
+            let (lsn, mut portals) = (view::get_view_lsn(), PORTALS.take());
+            portals.retain(|other, _| !pg_sys::GetPortalByName(other.as_ptr()).is_null());
+            portals.insert(CStr::from_ptr(name).to_owned(), (portal.creation_time, lsn));
+            PORTALS.set(portals);
+        }
+    }
+}
+
+/// Raises an error if a relation of the portal's plan may differ in the view.
+///
+/// # Safety
+/// `name` must be a C string, and the caller must be about to run its portal.
+pub(crate) unsafe fn check_bound_portal(name: *const c_char) {
+    // SAFETY: the caller's guarantee.
+    let (portal, name) = unsafe { (pg_sys::GetPortalByName(name).as_ref(), CStr::from_ptr(name)) };
+    if let Some((creation_time, lsn)) = PORTALS.with_borrow(|portals| portals.get(name).copied())
+        && let Some(portal) = portal.filter(|portal| portal.creation_time == creation_time)
+        && view::list_invalidated_relations([lsn, view::get_view_lsn()])
+            .is_none_or(|oids| list_relations(portal).iter().any(|oid| oids.contains(oid)))
+    {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+            "a relation of the portal may have changed between Bind and Execute"
+        );
+    }
+    PORTALS.with_borrow_mut(|portals| portals.remove(name));
+}

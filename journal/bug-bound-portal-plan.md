@@ -1,0 +1,15 @@
+# A bound write ran its old plan on newer rows
+
+**Found by** an independent tester (a model) of the readers.
+
+**Symptom.** After Bind of `INSERT INTO temporary SELECT ...`, DDL on the writer and another statement, Execute missed the rows of a new
+partition, or ignored a new policy.
+
+**Cause.** Such a portal takes its snapshot at Execute. PostgreSQL relies on the locks from Bind, and the reader checked only portals with a snapshot.
+
+**Fix.** A hook records the LSN of the plan. Execute fails with `40001` if one of its relations was invalidated between that LSN and the view.
+The catalogs are not compared, because nothing keeps the history of that LSN.
+
+**Cost.** `VACUUM` or `ANALYZE` in that interval can cause the error too.
+
+**Test.** `test_bound_write_fails_only_if_a_table_of_its_plan_changed`.
