@@ -12,7 +12,9 @@ use crate::retry::{Attempt, AttemptError};
 const MAX_ASSUMED_RATE: u64 = 1_000_000;
 const MIN_ASSUMED_RATE: u64 = 50_000;
 /// The duration of a smaller upload is mostly latency.
-const MIN_MEASURED_BYTES: u64 = 1 << 20;
+const MIN_MEASURED_BYTES: u64 = 64 << 10;
+/// After a shorter allowance for the transfer, a timeout says nothing about the link's rate.
+const MIN_MEASURED_ALLOWANCE: Duration = Duration::from_secs(1);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The assumed rate outlasts an operation, so that a backlog's next upload does not repeat the
@@ -50,7 +52,7 @@ impl Uplink {
         let rate = self.assumed_rate.load(Relaxed);
         let transfer_time = Duration::from_secs_f64(byte_count as f64 / rate as f64);
         let mut request = std::pin::pin!(request);
-        let mut link_time = Duration::ZERO;
+        let (mut link_time, mut allowance) = (Duration::ZERO, Duration::ZERO);
         let result = loop {
             let (start_time, upload_count) = (Instant::now(), self.upload_count.load(Relaxed));
             let result = match transfer_time.saturating_sub(link_time) * upload_count {
@@ -64,17 +66,17 @@ impl Uplink {
             if let Some(result) = result {
                 break result;
             }
+            allowance += start_time.elapsed().min(SAMPLE_INTERVAL);
         };
         match result {
-            _ if byte_count < MIN_MEASURED_BYTES => {}
-            Ok(_) => {
+            Ok(_) if byte_count >= MIN_MEASURED_BYTES => {
                 let measured_rate = (byte_count as f64 / link_time.as_secs_f64()) as u64;
                 (self.assumed_rate).fetch_max((measured_rate / 2).min(MAX_ASSUMED_RATE), Relaxed);
             }
-            Err(AttemptError::TimedOut) => {
+            Err(AttemptError::TimedOut) if allowance >= MIN_MEASURED_ALLOWANCE => {
                 (self.assumed_rate).fetch_min((rate / 4).max(MIN_ASSUMED_RATE), Relaxed);
             }
-            Err(AttemptError::Store(_)) => {}
+            _ => {}
         }
         result
     }

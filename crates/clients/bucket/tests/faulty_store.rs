@@ -126,6 +126,15 @@ fn start_slow_proxy(store: &TestStore) -> String {
 
 #[test]
 fn concurrent_uploads_finish_on_a_slow_link() {
+    check_uploads_on_slow_link(4, 2 << 20);
+}
+
+#[test]
+fn many_small_uploads_finish_on_a_slow_link() {
+    check_uploads_on_slow_link(32, 96 << 10);
+}
+
+fn check_uploads_on_slow_link(object_count: usize, byte_count: usize) {
     let (mut store, _) = start_store(0.0);
     store.config.endpoint = start_slow_proxy(&store);
     let bucket = Bucket::connect(&store.config).unwrap();
@@ -133,8 +142,9 @@ fn concurrent_uploads_finish_on_a_slow_link() {
         total_timeout: Duration::ZERO,
         ..RetryPolicy::default()
     });
-    let content = Bytes::from(vec![0; 1 << 20]);
-    let objects = ["a", "b"].map(|name| (name.to_owned(), content.clone()));
+    let content = Bytes::from(vec![0; byte_count]);
+    let objects =
+        Vec::from_iter((0..object_count).map(|index| (index.to_string(), content.clone())));
     assert!((0..10).any(|_| bucket.put_objects(&objects, objects.len()).is_ok()));
 }
 
