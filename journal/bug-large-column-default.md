@@ -28,4 +28,4 @@ nodes to 4.5 to 5 GiB. A read decoded the default for every row of its pages, 1.
 Each byte of a missing value now counts as one value, so a step decodes about 1 MiB of them, or one page. This also applies to existing images.
 In one run of that case, the nodes peaked at 449 and 770 MiB. Speed was not measured.
 The test is `test_page_reads_of_a_table_with_a_large_default_take_bounded_memory` in `tests/test_scan_memory.py`.
-[Scan nodes still have this problem.](bug-scan-of-large-default.md)
+[Scan nodes had this problem too.](bug-scan-of-large-default.md)

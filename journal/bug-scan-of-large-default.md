@@ -1,4 +1,4 @@
-# A scan of a large column default exceeds the memory limits (open)
+# A scan of a large column default exceeded the memory limits
 
 **Found by** an independent tester (a model) of storage.
 
@@ -8,6 +8,13 @@ After a restart, `count` of that column takes both scan nodes past 2.5 GiB on 32
 **Cause.** A column is estimated by its dictionary-encoded size, but decoding copies the default into each row, more than once. No budget covers those copies.
 
 **Failed attempt.** With the copies added to the estimate, the nodes still passed 2.5 GiB. A column that gets no reservation is decoded by the query's
-workers without one. Decoding needs its own budget, or must keep the dictionary.
+workers without one.
 
-**Test.** `test_scan_of_a_large_default_takes_bounded_memory` in `tests/test_scan_memory.py` is an expected failure. It takes about 900 MiB with 8 workers.
+**Fix.** A column of datums is decoded in 32 batches, each about 1 MiB, and each batch goes into the deduplicating builder before the next is decoded.
+The test's scan node peaked at 143 MiB instead of 786 MiB, in one run each.
+
+**A sibling.** The builder stops deduplicating after 8,192 distinct values, and then copied the default for each later row. It now always deduplicates datums of over 1 KiB.
+
+**Cost.** Speed was not measured.
+
+**Tests.** `test_scan_of_a_large_default_takes_bounded_memory` in `tests/test_scan_memory.py`, and `long_datum_is_stored_once_after_many_distinct_ones` in the columnar crate.

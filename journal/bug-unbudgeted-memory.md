@@ -11,7 +11,7 @@
 The wide table needed all of those steps. It still passed 2 GiB with smaller row groups alone, then with one encoder at a time, and then without the Parquet
 library's 1 MiB buffer for every column at once. A sample of the running threads showed that page reads and the cache warmer decoded such images too.
 
-**What remains.** Concurrent page reads have no common budget. In four runs, the storage nodes peaked at 731 to 2,037 MiB.
+In four runs, the storage nodes still peaked at 731 to 2,037 MiB, because of [concurrent page reads](bug-concurrent-wide-page-reads.md).
 
 **Cost.** A shared filter skips no segment by its zone map. Tables with over about 120 columns have more row groups, and those with over 200 are imaged
 on one core. Speed was not measured. The format is unchanged.

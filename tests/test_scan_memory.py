@@ -2,6 +2,8 @@
 
 import hashlib
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -221,6 +223,34 @@ def test_null_columns_of_a_wide_table_take_bounded_memory(start_cluster):
     assert read_peak_memory_mib(cluster, "storage1") < 1536
 
 
+def test_concurrent_page_reads_of_a_wide_table_take_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--storage-nodes=1",
+        "--set=autovacuum=off",
+        "--config=storage.disk_cache_mib=8",
+    )
+    columns = ", ".join(f"feature_{index} bigint" for index in range(1599))
+    cluster.query(f"CREATE TABLE features (id int, {columns})")
+    cluster.query("INSERT INTO features (id) SELECT generate_series(1, 128000)")
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    first_blocks = range(0, 4096, 64)
+    barrier = threading.Barrier(len(first_blocks), timeout=120)
+
+    def count_rows(first_block):
+        sql = "SELECT count(*) FROM features WHERE ctid >= %s::tid AND ctid < %s::tid"
+        with cluster.connect(columnar="off") as connection:
+            connection.execute("SELECT FROM features LIMIT 0")
+            barrier.wait()
+            addresses = [f"({first_block},0)", f"({first_block + 64},0)"]
+            return connection.execute(sql, addresses).fetchone()[0]
+
+    with ThreadPoolExecutor(len(first_blocks)) as executor:
+        assert sum(executor.map(count_rows, first_blocks)) == 128_000
+    assert read_peak_memory_mib(cluster, "storage1") < 750
+
+
 def create_table_with_large_default(cluster, row_count):
     cluster.query(f"""
         CREATE TABLE documents AS SELECT generate_series(1, {row_count}) AS id;
@@ -238,7 +268,6 @@ def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cl
     assert read_peak_memory_mib(cluster, "storage1") < 750
 
 
-@pytest.mark.xfail(reason="each worker decodes a copy of the default for each row", strict=False)
 def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1",
@@ -257,3 +286,30 @@ def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):
     with cluster.connect(columnar="require") as connection:
         assert connection.execute("SELECT count(body) FROM documents").fetchall() == [(49_850,)]
     assert read_peak_memory_mib(cluster, "scan1") < 400
+
+
+@pytest.mark.xfail(reason="the system state holds all of pg_multixact", strict=False)
+def test_multixacts_take_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1", "--storage-nodes=1", "--set=max_prepared_transactions=200"
+    )
+    size_sql = "SELECT count(*) / 4 FROM pg_ls_dir('pg_multixact/members')"
+    member_mib = 96
+
+    def measure_memory_after_restart():
+        cluster.flush()
+        cluster.restart_from_empty_disks()
+        return [read_peak_memory_mib(cluster, name) for name in ["storage1", "scan1"]]
+
+    initial_mib = measure_memory_after_restart()
+    with cluster.connect() as connection:
+        connection.execute("CREATE TABLE dealers AS SELECT generate_series(1, 500) AS id")
+        for index in range(200):
+            connection.execute(
+                f"""BEGIN; SELECT FROM dealers WHERE random() < 0.5 FOR KEY SHARE;
+                    PREPARE TRANSACTION '{index}'"""
+            )
+        while connection.execute(size_sql).fetchone()[0] < member_mib:
+            connection.execute("SELECT FROM dealers FOR KEY SHARE")
+    for before_mib, after_mib in zip(initial_mib, measure_memory_after_restart(), strict=True):
+        assert after_mib < before_mib + member_mib // 2

@@ -279,41 +279,50 @@ impl FileReader {
 
     /// All columns of a row group have the same number of rows.
     pub fn read_column(&self, row_group: usize, column_index: usize) -> Result<PlainColumn> {
-        self.decode_chunk(
-            row_group,
-            column_index,
-            self.read_chunk(row_group, column_index)?,
-        )
+        let chunk = self.read_chunk(row_group, column_index)?;
+        let mut batches = self.decode_chunk(row_group, column_index, chunk, 1)?;
+        batches.next().expect("a chunk has at least one batch")
     }
 
+    /// Returns from 1 to `max_batch_count` batches of consecutive rows, each decoded on demand.
     pub fn decode_chunk(
         &self,
         row_group: usize,
         column_index: usize,
         chunk: Bytes,
-    ) -> Result<PlainColumn> {
+        max_batch_count: usize,
+    ) -> Result<impl Iterator<Item = Result<PlainColumn>> + use<>> {
         let metadata = &self.parquet_metadata;
         let content = Chunk::new(metadata.metadata(), row_group, column_index, chunk)?;
         let row_count = metadata.metadata().row_group(row_group).num_rows() as usize;
-        if row_count > MAX_ROW_GROUP_ROW_COUNT {
+        if !(1..=MAX_ROW_GROUP_ROW_COUNT).contains(&row_count) {
             return Err(report_invalid(format!("a row group has {row_count} rows")));
         }
         let metadata = metadata.clone();
         let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
-        let batch = catch_parser_panic(|| {
-            let mut batches = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
+        let mut batches = catch_parser_panic(|| {
+            let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
                 .with_row_groups(vec![row_group])
                 .with_projection(projection)
-                .with_batch_size(row_count)
-                .build()?;
-            Ok(batches.next().transpose()?)
+                .with_batch_size(row_count.div_ceil(max_batch_count));
+            Ok(builder.build()?)
         })?;
-        let batch = batch.filter(|batch| batch.num_rows() == row_count);
-        let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
         let physical_type = self.columns[column_index].codec.get_physical_type();
-        let array = resize_integers(batch.column(0).clone(), &get_arrow_type(physical_type))?;
-        PlainColumn::from_array(physical_type, &array)
+        Ok(split_rows(row_count, max_batch_count).map(move |rows| {
+            let batch = catch_parser_panic(|| Ok(batches.next().transpose()?))?;
+            let batch = batch.filter(|batch| batch.num_rows() == rows.len());
+            let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
+            let array = resize_integers(batch.column(0).clone(), &get_arrow_type(physical_type))?;
+            PlainColumn::from_array(physical_type, &array)
+        }))
     }
+}
+
+/// Returns the rows of each batch of [`FileReader::decode_chunk`]. `row_count` is positive.
+pub fn split_rows(row_count: usize, max_batch_count: usize) -> impl Iterator<Item = Range<usize>> {
+    let batch_size = row_count.div_ceil(max_batch_count);
+    let starts = (0..row_count).step_by(batch_size);
+    starts.map(move |start| start..row_count.min(start + batch_size))
 }
 
 /// The `parquet` crate panics on some malformed files.

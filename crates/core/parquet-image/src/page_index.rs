@@ -28,7 +28,7 @@ use crate::schema::{FileColumn, Hidden, list_file_columns};
 /// column that is nearly constant.
 const MAX_INLINE_BYTES: usize = 64;
 /// A read decodes about this many values at once. Each takes 9 bytes or more, even if it is NULL.
-const MAX_DECODED_VALUE_COUNT: usize = 1 << 20;
+const MAX_DECODED_VALUE_COUNT: usize = 1 << 18;
 /// The columns that only scans read.
 const SCAN_COLUMNS: [Hidden; 4] = [
     Hidden::Visible,
@@ -295,6 +295,13 @@ impl PageIndex {
             }
         }
         Ok(())
+    }
+
+    /// Returns about how many values `read_pages` decodes for the pages at `indexes`.
+    pub fn estimate_value_count(&self, indexes: Range<usize>) -> usize {
+        let heap_pages = self.stored.heap_pages.get(indexes).unwrap_or_default();
+        let row_counts = heap_pages.iter().map(|page| usize::from(page.row_count));
+        row_counts.sum::<usize>() * self.estimate_values_per_row()
     }
 
     /// A missing value takes no space in a heap page but is decoded for each row, so each of its

@@ -1,6 +1,6 @@
 //! Reading of pages, rows and columns from an image.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use arrow_buffer::BooleanBuffer;
@@ -13,7 +13,7 @@ use crate::codec::Codec;
 use crate::decoder::visit_pages;
 use crate::encoder::get_missing_attribute;
 use crate::error::report_invalid;
-use crate::file::{FileReader, WideImageLock};
+use crate::file::{FileReader, WideImageLock, split_rows};
 use crate::overflow::parse_overflow;
 use crate::schema::Hidden;
 use crate::{ChunkSource, ColumnData, ImageError, ImageMetadata};
@@ -187,39 +187,36 @@ impl RowGroupColumns {
         column: &ColumnDescriptor,
         chunk: Option<Bytes>,
     ) -> Result<ColumnData, ImageError> {
-        let mut attributes = None;
-        if self.has_layout(column_index, column) {
-            let data = self.read_stored_column(column_index, chunk)?;
-            if !self.needs_conversion(column_index, column) {
-                return Ok(
-                    match self.live_rows.count_set_bits() == data.is_null.len() {
-                        true => data,
-                        false => {
-                            data.select_rows(&self.live_rows.set_indices_u32().collect::<Vec<_>>())
-                        }
-                    },
-                );
-            }
-            attributes = Some(data.into_attributes(column.layout.length));
-        }
-        let missing_value = get_missing_attribute(column);
-        let rows = self.read_rows()?;
-        let mut data = ColumnData::new(column, rows.len());
-        for (row, file_row) in rows.iter().zip(self.live_rows.set_indices()) {
-            data.push_attribute(match &attributes {
-                _ if column_index >= row.attribute_count.into() => missing_value.as_deref(),
-                Some(attributes) => attributes.get_attribute(file_row),
-                // The layouts differ only after the inserter's `ADD COLUMN` has aborted.
-                None if row.pending_inserter != Xid::INVALID => None,
-                None => {
-                    let name = &column.name;
-                    return Err(report_invalid(format!(
-                        "column {name:?} has another layout"
-                    )));
+        let mut batches = self.read_column_batches(column_index, column, chunk, 1)?;
+        batches.next().expect("a column has at least one batch")
+    }
+
+    /// Returns the rows of `read_column` in 1 to `max_batch_count` batches, each decoded on demand.
+    pub fn read_column_batches(
+        &self,
+        column_index: usize,
+        column: &ColumnDescriptor,
+        chunk: Option<Bytes>,
+        max_batch_count: usize,
+    ) -> Result<impl Iterator<Item = Result<ColumnData, ImageError>>, ImageError> {
+        let mut stored_batches = (self.has_layout(column_index, column))
+            .then(|| self.read_stored_batches(column_index, chunk, max_batch_count))
+            .transpose()?;
+        let needs_conversion = self.needs_conversion(column_index, column);
+        let rows = needs_conversion.then(|| self.read_rows()).transpose()?;
+        let mut rows = rows.unwrap_or_default().into_iter();
+        let read_batch = move |file_rows: Range<usize>| {
+            let live_rows = self.live_rows.slice(file_rows.start, file_rows.len());
+            let stored_data = stored_batches.as_mut().and_then(Iterator::next);
+            match stored_data.transpose()? {
+                Some(data) if !needs_conversion => Ok(select_live_rows(data, &live_rows)),
+                data => {
+                    let rows = live_rows.set_indices().zip(&mut rows);
+                    convert_rows(column_index, column, data, rows)
                 }
-            });
-        }
-        Ok(data)
+            }
+        };
+        Ok(split_rows(self.live_rows.len(), max_batch_count).map(read_batch))
     }
 
     /// Tells whether the Parquet column alone holds every value that `read_column` returns. No
@@ -277,18 +274,63 @@ impl RowGroupColumns {
     }
 
     /// Includes the dead rows.
-    fn read_stored_column(
+    fn read_stored_batches(
         &self,
         column_index: usize,
         chunk: Option<Bytes>,
-    ) -> Result<ColumnData, ImageError> {
+        max_batch_count: usize,
+    ) -> Result<impl Iterator<Item = Result<ColumnData, ImageError>>, ImageError> {
         let mut overflow = Vec::new();
         if self.has_overflow[column_index] {
             let values = self.file.read_hidden_column(self.index, Hidden::Overflow)?;
             overflow = parse_overflow(&values, self.has_overflow.len())?.swap_remove(column_index);
         }
         let chunk = chunk.map_or_else(|| self.file.read_chunk(self.index, column_index), Ok)?;
-        let values = self.file.decode_chunk(self.index, column_index, chunk)?;
-        Ok((self.file.columns[column_index].codec).restore_column(values, &overflow))
+        let batches = (self.file).decode_chunk(self.index, column_index, chunk, max_batch_count)?;
+        let codec = self.file.columns[column_index].codec;
+        let (mut overflow, mut end_row) = (overflow.into_iter().peekable(), 0);
+        Ok(batches.map(move |values| {
+            let (values, first_row) = (values?, end_row);
+            end_row += values.is_null.len() as u32;
+            let batch_overflow = std::iter::from_fn(|| overflow.next_if(|(row, _)| *row < end_row))
+                .map(|(row, datum)| (row - first_row, datum));
+            Ok(codec.restore_column(values, &Vec::from_iter(batch_overflow)))
+        }))
     }
+}
+
+fn select_live_rows(data: ColumnData, live_rows: &BooleanBuffer) -> ColumnData {
+    match live_rows.count_set_bits() == data.is_null.len() {
+        true => data,
+        false => data.select_rows(&live_rows.set_indices_u32().collect::<Vec<_>>()),
+    }
+}
+
+/// Returns the values of `rows` as `column` defines them. Each row has its index in `stored_data`,
+/// which is `None` if the file has no column of that layout.
+fn convert_rows(
+    column_index: usize,
+    column: &ColumnDescriptor,
+    stored_data: Option<ColumnData>,
+    rows: impl Iterator<Item = (usize, RowVersion)>,
+) -> Result<ColumnData, ImageError> {
+    let row_capacity = stored_data.as_ref().map_or(0, |data| data.is_null.len());
+    let attributes = stored_data.map(|data| data.into_attributes(column.layout.length));
+    let missing_value = get_missing_attribute(column);
+    let mut data = ColumnData::new(column, row_capacity);
+    for (index, row) in rows {
+        data.push_attribute(match &attributes {
+            _ if column_index >= row.attribute_count.into() => missing_value.as_deref(),
+            Some(attributes) => attributes.get_attribute(index),
+            // The layouts differ only after the inserter's `ADD COLUMN` has aborted.
+            None if row.pending_inserter != Xid::INVALID => None,
+            None => {
+                let name = &column.name;
+                return Err(report_invalid(format!(
+                    "column {name:?} has another layout"
+                )));
+            }
+        });
+    }
+    Ok(data)
 }

@@ -32,6 +32,14 @@ pub enum ColumnValues {
 }
 
 impl ColumnData {
+    /// Tells whether the values of `column` are [`ColumnValues::Datums`].
+    pub fn has_datums(column: &ColumnDescriptor) -> bool {
+        matches!(
+            ColumnData::new(column, 0).values,
+            ColumnValues::Datums { .. }
+        )
+    }
+
     pub(crate) fn new(column: &ColumnDescriptor, row_capacity: usize) -> ColumnData {
         let values = match Codec::select(column) {
             _ if column.layout.is_by_value => ColumnValues::Words(Vec::with_capacity(row_capacity)),

@@ -18,6 +18,9 @@ const DICTIONARY_PROBE_SIZE: usize = 8192;
 /// The corresponding limit for short-lived columns, whose dictionaries have less time to pay off.
 const TEMPORARY_PROBE_SIZE: usize = 512;
 
+/// A longer datum is always deduplicated. It can be a column's default, which every row repeats.
+const MAX_DUPLICATED_DATUM_BYTES: usize = 1024;
+
 /// A short-lived column refers to a dictionary of at most this many entries instead of interning
 /// them again, unless the dictionary exceeds `MAX_SHARED_BYTES_PER_ROW`.
 const MAX_SHARED_ENTRY_COUNT: usize = 8192;
@@ -468,7 +471,7 @@ impl ColumnBuilder {
         else {
             panic!("a pass-by-reference datum cannot have the Word class");
         };
-        let index = if *is_deduplicating {
+        let index = if *is_deduplicating || datum.len() > MAX_DUPLICATED_DATUM_BYTES {
             datums.intern(datum)
         } else {
             datums.push_unindexed(datum)

@@ -347,10 +347,14 @@ pub fn read_rows(reader: &ImageReader) -> Vec<RowVersion> {
 pub fn read_values(reader: &ImageReader, column_index: usize, column: &ColumnDescriptor) -> Values {
     let read_group = |index| {
         let row_group = reader.read_row_group(index).unwrap();
-        list_values(
+        let values = list_values(
             &row_group.read_column(column_index, column).unwrap(),
             column,
-        )
+        );
+        let batches = (row_group.columns).read_column_batches(column_index, column, None, 32);
+        let batch_values = (batches.unwrap()).flat_map(|data| list_values(&data.unwrap(), column));
+        assert_eq!(Vec::from_iter(batch_values), values);
+        values
     };
     (0..reader.get_row_group_count())
         .flat_map(read_group)

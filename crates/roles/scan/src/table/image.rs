@@ -17,6 +17,8 @@ use crate::store::{ColumnGroup, ColumnSource, ColumnSummary, LoadError};
 
 /// Codes are byte-aligned, so they take more than the bit-packed values in the image.
 const ESTIMATED_EXTRA_BYTES_PER_ROW: usize = 2;
+/// A small dictionary in the image can expand to a row group's 32 MiB, which no reservation covers.
+const DATUM_BATCH_COUNT: usize = 32;
 
 impl Table {
     /// Adds the rows of `row_group`, of which there are from 1 to `MAX_SEGMENT_ROW_COUNT`.
@@ -98,8 +100,18 @@ impl ImageColumns {
     fn decode_column(&self, index: usize, chunk: Option<Bytes>) -> Result<Column, ImageError> {
         let attributes = &self.descriptor.columns;
         if let Some(column) = attributes.get(index) {
-            let data = self.columns.read_column(index, column, chunk)?;
-            return Ok(encode_column(StorageClass::from_descriptor(column), &data));
+            let class = StorageClass::from_descriptor(column);
+            if !ColumnData::has_datums(column) {
+                let data = self.columns.read_column(index, column, chunk)?;
+                return Ok(encode_column(class, &data));
+            }
+            let mut builder = ColumnBuilder::new(class);
+            for data in
+                (self.columns).read_column_batches(index, column, chunk, DATUM_BATCH_COUNT)?
+            {
+                append_values(&mut builder, &data?);
+            }
+            return Ok(builder.finish());
         }
         let get_word = |row: &RowVersion| match HiddenColumn::ALL[index - attributes.len()] {
             HiddenColumn::Block => i64::from(row.block),

@@ -28,6 +28,12 @@ pub(crate) use warmer::{Warmer, prefetch_new_files, prefetch_stripe};
 
 /// Each hydration holds a whole stripe in memory.
 const MAX_CONCURRENT_HYDRATIONS: usize = 4;
+/// A read that decodes more values than this needs a permit, because it takes several megabytes.
+const MAX_SMALL_DECODE_VALUE_COUNT: usize = 1 << 17;
+const MAX_CONCURRENT_LARGE_DECODES: usize = 8;
+/// A read keeps its index while it downloads, so it needs a permit if the stored index is larger.
+const MAX_SMALL_INDEX_BYTES: u64 = 512 << 10;
+const MAX_LARGE_INDEX_DOWNLOADS: usize = 16;
 /// A read of more pages than this decodes the whole image.
 const MAX_INDEXED_PAGE_COUNT: usize = 256;
 /// Parsed page indexes get `disk_cache_mib` divided by this in memory, within the bounds below.
@@ -76,6 +82,8 @@ pub(crate) struct Caches {
     indexes: Cache<(StripeId, Lsn, u32), Arc<ImageIndex>, IndexWeighter>,
     plan: RwLock<Arc<CachePlan>>,
     hydration_permits: Semaphore,
+    large_decode_permits: Semaphore,
+    large_index_permits: Semaphore,
 }
 
 impl Caches {
@@ -98,6 +106,8 @@ impl Caches {
             indexes: Cache::with_weighter(index_count, index_bytes, IndexWeighter),
             plan: RwLock::default(),
             hydration_permits: Semaphore::new(MAX_CONCURRENT_HYDRATIONS),
+            large_decode_permits: Semaphore::new(MAX_CONCURRENT_LARGE_DECODES),
+            large_index_permits: Semaphore::new(MAX_LARGE_INDEX_DOWNLOADS),
         })
     }
 
@@ -135,6 +145,9 @@ impl Caches {
             pages.copy_from_slice(&self.decode_image(image, mode)?[first_index..][..page_count]);
             return Ok(ReadCost::High);
         } else if let Some(extent) = image.page_index {
+            let is_large_download =
+                mode != ReadMode::CacheOnly && extent.byte_count > MAX_SMALL_INDEX_BYTES;
+            let _permit = is_large_download.then(|| self.large_index_permits.acquire_permit());
             let result = (self.load_index(stripe, image, extent, mode))
                 .and_then(|index| self.read_indexed_pages(image, &index, first_index, pages, mode));
             match result {
@@ -164,20 +177,25 @@ impl Caches {
         mode: ReadMode,
     ) -> anyhow::Result<Arc<ImageIndex>> {
         let key = (stripe, image.lsn, extent.checksum);
-        // A placeholder in the cache would make a `CacheOnly` read wait for another's download.
-        if let Some(index) = self.indexes.get(&key) {
-            return Ok(index);
+        let fetch_content = |mode| self.files.fetch_extents(&[(&image.file, extent)], mode);
+        let parse_index = |content: Bytes| {
+            anyhow::Ok(Arc::new(match image.kind {
+                ImageKind::Parquet { .. } => {
+                    ImageIndex::Parquet(PageIndex::parse(&content)?.into())
+                }
+                ImageKind::Pages { .. } => ImageIndex::Pages(content),
+            }))
+        };
+        // Concurrent reads share one load, because a wide table's index takes many megabytes.
+        let load_locally = || parse_index(fetch_content(ReadMode::CacheOnly)?.remove(0));
+        match self.indexes.get_or_insert_with(&key, load_locally) {
+            Err(_) if mode != ReadMode::CacheOnly => {
+                // A placeholder in the cache would make a `CacheOnly` read wait for this download.
+                let content = fetch_content(mode)?.remove(0);
+                (self.indexes).get_or_insert_with(&key, || parse_index(content))
+            }
+            result => result,
         }
-        let content = self
-            .files
-            .fetch_extents(&[(&image.file, extent)], mode)?
-            .remove(0);
-        let index = Arc::new(match image.kind {
-            ImageKind::Parquet { .. } => ImageIndex::Parquet(PageIndex::parse(&content)?.into()),
-            ImageKind::Pages { .. } => ImageIndex::Pages(content),
-        });
-        self.indexes.insert(key, index.clone());
-        Ok(index)
     }
 
     fn read_indexed_pages(
@@ -189,6 +207,8 @@ impl Caches {
         mode: ReadMode,
     ) -> anyhow::Result<ReadCost> {
         let file = &image.file;
+        let indexes = first_index..first_index + pages.len();
+        let mut permit = None;
         match index {
             ImageIndex::Parquet(index) => index.read_pages(first_index, pages, |parts| {
                 let convert_part = |&ImagePart {
@@ -206,13 +226,15 @@ impl Caches {
                     )
                 };
                 let extents: Vec<_> = parts.iter().map(convert_part).collect();
-                anyhow::Ok(self.files.fetch_extents(&extents, mode)?)
+                let contents = self.files.fetch_extents(&extents, mode)?;
+                // No permit is held during a download.
+                let value_count = index.estimate_value_count(indexes);
+                permit = (value_count > MAX_SMALL_DECODE_VALUE_COUNT)
+                    .then(|| self.large_decode_permits.acquire_permit());
+                anyhow::Ok(contents)
             })?,
             ImageIndex::Pages(index) => {
-                let (offset, indexes) = (
-                    image.get_extent().offset,
-                    first_index..first_index + pages.len(),
-                );
+                let offset = image.get_extent().offset;
                 let frames = locate_page_frames(&file.name, index, offset, indexes)?;
                 let extents: Vec<_> = frames.into_iter().map(|frame| (file, frame)).collect();
                 for (frame, page) in self.files.fetch_extents(&extents, mode)?.iter().zip(pages) {
