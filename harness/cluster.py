@@ -223,10 +223,7 @@ class Cluster:
         return parse_lsn(self.run_admin_command("flush", *options))
 
     def wait_for_deletion(self, is_deleted: Callable[[], bool], description: str) -> None:
-        """Writes WAL until `is_deleted` is true.
-
-        The pins of an idle cluster stay at its last LSN, and keep the files dropped at that LSN.
-        """
+        """Writes WAL until `is_deleted` is true."""
 
         def write_wal_and_check() -> bool:
             self.query("SELECT pg_logical_emit_message(true, '', '')")

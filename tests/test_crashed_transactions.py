@@ -49,7 +49,7 @@ def test_interrupted_creations_are_dropped_and_all_others_kept(start_cluster):
     cluster.query("COMMIT PREPARED 'creation'")
     assert cluster.query(UNLISTED_BYTES)[0][0] < MAX_METADATA_BYTES
     cluster.query("DROP TABLESPACE archive")
-    cluster.wait_for_deletion(
+    wait_until(
         lambda: not any(cluster.bucket_directory.glob(pattern)), "the table's files are deleted"
     )
     for connect in [cluster.connect, cluster.connect_to_reader]:

@@ -296,7 +296,7 @@ def test_long_queries_outlast_retention_and_hold_nothing_back_on_the_writer(star
         reader.close()
 
     churn_tables(3)
-    cluster.wait_for_deletion(
+    wait_until(
         lambda: not initial_images & set(cluster.list_parquet_files("loans")),
         "the images of the snapshot are deleted",
     )

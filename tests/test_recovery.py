@@ -99,7 +99,7 @@ def remove_covered_history(cluster):
         return all(int(path.name.partition("-")[0], 16) >= last_change_lsn for path in paths)
 
     wait_until(is_wal_removed, "the log is trimmed")
-    cluster.wait_for_deletion(are_log_files_removed, "the log files are deleted")
+    wait_until(are_log_files_removed, "the log files are deleted")
 
 
 def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):

@@ -248,7 +248,6 @@ def test_many_shards_share_threads_and_stay_exact_across_restarts(start_cluster)
     check_ledger_in_object_store(cluster)
 
 
-@pytest.mark.xfail(reason="a pin at the last LSN keeps the files dropped at that LSN", strict=False)
 def test_idle_cluster_deletes_a_replaced_file(start_cluster):
     cluster = start_cluster("--readers=1", "--retention=1s", "--set=autovacuum=off")
     cluster.query("CREATE TABLE entries AS SELECT generate_series(1, 1000) AS id")
@@ -256,4 +255,20 @@ def test_idle_cluster_deletes_a_replaced_file(start_cluster):
     time.sleep(17)
     cluster.flush(image_all_stripes=True)
     directory = cluster.bucket_directory
-    wait_until(lambda: not any(directory.glob("shards/*/log/*")), "the log files are deleted", 10)
+    wait_until(lambda: not any(directory.glob("shards/*/log/*")), "the log files are deleted")
+
+
+@pytest.mark.xfail(reason="only a shard's two followers can publish it", strict=False)
+def test_history_expires_while_both_followers_of_a_shard_are_down(start_cluster):
+    cluster = start_cluster("--storage-nodes=3", *CHURN_OPTIONS, "--set=shared_buffers=32MB")
+    sql = "SELECT pg_logical_emit_message(true, '', '')::text"
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '5s'")
+        connection.execute(sql)
+        cluster.kill_nodes(*STORAGE_NODES)
+        lsn = parse_lsn(connection.execute(sql).fetchone()[0])
+    wait_until(
+        lambda: any(shard["gc_horizon"] >= lsn for shard in get_shards(cluster, "storage3")),
+        "the history floor advances",
+        15,
+    )

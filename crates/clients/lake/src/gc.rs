@@ -55,7 +55,7 @@ impl Collector {
         }
 
         let pinned_lsn = read_min_pinned_lsn(bucket, now)?;
-        expired_files.retain(|(_, file)| file.last_covered_lsn < pinned_lsn);
+        expired_files.retain(|(_, file)| file.last_covered_lsn <= pinned_lsn);
         if !expired_files.is_empty() {
             let mut holds = self.holds.lock();
             holds.refresh_holds(bucket, manifest.shard)?;

@@ -35,6 +35,8 @@ impl HistoryPin {
         let name = format!("{purpose}-{:016x}", rand::random::<u64>());
         // Without shards no horizon is checked, so the pin keeps whatever history there is.
         let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);
+        // A delayed attempt of the first write can create the record again after its deletion.
+        holder.write_expired_pin()?;
         let valid_until = Arc::new(Mutex::new(write_pin(&mut holder)?));
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared_time = valid_until.clone();

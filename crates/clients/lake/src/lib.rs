@@ -42,6 +42,8 @@ pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{
     PageImageWriter, decode_page_image, decompress_page_frames, locate_page_frames,
 };
-pub use pins::{PIN_LIFETIME, PinHolder, compute_renewal_interval, renew_pin_forever};
+pub use pins::{
+    PIN_LIFETIME, PinHolder, compute_renewal_interval, read_pinned_lsn, renew_pin_forever,
+};
 pub use threads::{join_thread, map_concurrently};
 pub use watcher::{ManifestWatcher, read_manifest, read_manifests};

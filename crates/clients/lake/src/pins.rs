@@ -29,7 +29,7 @@ impl Record for Pin {
 }
 
 /// A node's one pin. While a pin at an LSN is valid, each manifest keeps the history from that LSN
-/// on, and the files of each manifest that covered that LSN stay in the object store.
+/// on, and the files of each manifest that covered a higher LSN stay in the object store.
 ///
 /// An expired pin protects nothing: reads then fail with a missing file or an LSN outside
 /// retention. Clocks that differ only make a pin expire earlier or later.
@@ -39,6 +39,8 @@ pub struct PinHolder {
     shards: Vec<ShardId>,
     lifetime: Duration,
     version: Option<RecordVersion>,
+    /// Until a write is confirmed, a delayed write of a process that has exited can still land.
+    has_confirmed_write: bool,
     /// A pin that passed validation, and that every later write has kept or extended.
     valid_pin: Option<Pin>,
     /// The last confirmed write and the later attempts, any of which can be the stored pin.
@@ -61,6 +63,7 @@ impl PinHolder {
             shards,
             lifetime,
             version: None,
+            has_confirmed_write: false,
             valid_pin: None,
             recent_pins: Vec::new(),
             takeover: None,
@@ -95,13 +98,17 @@ impl PinHolder {
         self.valid_pin = None;
         if self.version.is_some() {
             // A DELETE that timed out could land late and remove a later pin.
-            self.write_pin(Pin {
-                lsn: Lsn::MAX,
-                expiry_time: SystemTime::UNIX_EPOCH,
-            })?;
-            self.version = None;
+            self.write_expired_pin()?;
+            (self.version, self.has_confirmed_write) = (None, false);
         }
         Ok(())
+    }
+
+    pub(crate) fn write_expired_pin(&mut self) -> Result<(), BucketError> {
+        self.write_pin(Pin {
+            lsn: Lsn::MAX,
+            expiry_time: SystemTime::UNIX_EPOCH,
+        })
     }
 
     /// Removes a pin whose name is never used again.
@@ -122,7 +129,7 @@ impl PinHolder {
             };
             match result {
                 Ok(version) => {
-                    self.version = Some(version);
+                    (self.version, self.has_confirmed_write) = (Some(version), true);
                     self.recent_pins = vec![pin];
                     if let Some((_, write_count)) = &mut self.takeover {
                         *write_count = write_count.saturating_sub(1);
@@ -142,10 +149,9 @@ impl PinHolder {
     fn resolve_conflict(&mut self, new_pin: Pin) -> Result<(), BucketError> {
         let record = self.bucket.read_record::<Pin>(&self.name)?;
         let stored_pin = record.as_ref().map(|record| record.value);
-        let had_record = self.version.is_some();
         self.version = record.map(|record| record.version);
         match stored_pin.filter(|pin| !self.recent_pins.contains(pin)) {
-            Some(pin) if had_record => {
+            Some(pin) if self.has_confirmed_write => {
                 tracing::warn!(pin = self.name, "another process has this node's name");
                 self.name += &format!(".{:016x}", rand::random::<u64>());
                 self.version = None;
@@ -200,6 +206,12 @@ pub fn renew_pin_forever(
     }
 }
 
+/// Returns the LSN that `node_name` last pinned, even if the pin has expired, unless it was released.
+pub fn read_pinned_lsn(bucket: &Bucket, node_name: &str) -> Result<Option<Lsn>, LakeError> {
+    let record = bucket.read_record::<Pin>(&format!("{PIN_DIRECTORY}/{node_name}"))?;
+    Ok((record.map(|record| record.value.lsn)).filter(|&lsn| lsn != Lsn::MAX))
+}
+
 /// Returns the lowest LSN of a pin that has not expired, or `Lsn::MAX` if there is none.
 pub(crate) fn read_min_pinned_lsn(bucket: &Bucket, now: SystemTime) -> Result<Lsn, LakeError> {
     let objects = bucket.list_objects(PIN_DIRECTORY)?;
@@ -209,4 +221,26 @@ pub(crate) fn read_min_pinned_lsn(bucket: &Bucket, now: SystemTime) -> Result<Ls
     let pins = records.into_iter().flatten().map(|record| record.value);
     let live_pins = pins.filter(|pin| now < pin.expiry_time);
     Ok(live_pins.map(|pin| pin.lsn).min().unwrap_or(Lsn::MAX))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delayed_write_of_an_exited_process_leaves_no_pin_behind() {
+        let bucket = Bucket::create_in_memory().unwrap();
+        let [mut exited, mut restarted] =
+            [(); 2].map(|()| PinHolder::new(bucket.clone(), "scan1", Vec::new(), PIN_LIFETIME));
+        let now = SystemTime::now();
+        exited.renew_pin(Lsn(100), now).unwrap();
+        // The delayed write lands between the new process's read and its first swap.
+        let (lsn, expiry_time) = (Lsn(300), now + PIN_LIFETIME);
+        (restarted.resolve_conflict(Pin { lsn, expiry_time })).unwrap();
+        exited.renew_pin(Lsn(200), now).unwrap();
+        for _ in 0..=TAKEOVER_WRITE_COUNT {
+            restarted.renew_pin(lsn, now).unwrap();
+        }
+        assert_eq!(read_min_pinned_lsn(&bucket, now).unwrap(), lsn);
+    }
 }

@@ -7,8 +7,8 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use lakeshared_bucket::Bucket;
-use lakeshared_config::NodeContext;
-use lakeshared_lake::renew_pin_forever;
+use lakeshared_config::{ClusterConfig, NodeContext, Role};
+use lakeshared_lake::{read_pinned_lsn, renew_pin_forever};
 use lakeshared_types::Lsn;
 
 use crate::shard::ShardSet;
@@ -27,6 +27,7 @@ pub fn start_pin_renewal(
     let config = node.config.clone();
     let renew_forever = move || {
         let idle_interval_count = Cell::new(0_u32);
+        let (peer_bucket, adopted_lsn) = (bucket.clone(), Cell::new(Lsn::INVALID));
         renew_pin_forever(bucket, &name, shard_ids, retention, || {
             let placement = config.get_placement();
             if placement.list_followed_shards(&name).is_empty() {
@@ -35,7 +36,14 @@ pub fn start_pin_renewal(
                 return (idle_interval_count.get() > HANDOVER_INTERVAL_COUNT).then_some(Lsn::MAX);
             }
             idle_interval_count.set(0);
-            let shards = shards.list_shards();
+            let (stalled_shards, shards): (Vec<_>, Vec<_>) =
+                (shards.list_shards().into_iter()).partition(|shard| shard.is_ingest_stalled());
+            if shards.is_empty() && !stalled_shards.is_empty() {
+                // Unless another node's pin advances, this one expires like that of a stopped node.
+                let peer_lsn = read_max_peer_lsn(&peer_bucket, &config, &name)?;
+                return (adopted_lsn.replace(peer_lsn) != peer_lsn).then_some(peer_lsn);
+            }
+            adopted_lsn.set(Lsn::INVALID);
             let snapshot_lsns = shards
                 .iter()
                 .filter_map(|shard| shard.get_oldest_snapshot_lsn());
@@ -47,4 +55,14 @@ pub fn start_pin_renewal(
         .name("scan-pin".to_owned())
         .spawn(renew_forever)
         .map(drop)
+}
+
+/// Returns the highest LSN that a scan node other than `node_name` has pinned. Each such LSN is at
+/// or below the writer's oldest snapshot.
+fn read_max_peer_lsn(bucket: &Bucket, config: &ClusterConfig, node_name: &str) -> Option<Lsn> {
+    let placement = config.get_placement();
+    let nodes = placement.list_all_nodes().into_iter();
+    let peers = nodes.filter(|node| node.role == Role::Scan && node.name != node_name);
+    let lsns = peers.filter_map(|peer| read_pinned_lsn(bucket, &peer.name).ok()?);
+    lsns.max()
 }

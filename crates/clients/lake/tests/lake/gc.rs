@@ -61,9 +61,9 @@ fn pin_keeps_history_and_files_until_it_moves_or_ends() {
     let fixture = Fixture::new();
     let (mut owner, mut holder) = (fixture.acquire_shard("first"), create_pin_holder(&fixture));
     let files = [200, 300, 400, 500].map(|lsn| publish_new_file(&mut owner, lsn));
-    holder.renew_pin(Lsn(300), get_time(0)).unwrap();
+    holder.renew_pin(Lsn(299), get_time(0)).unwrap();
     collect_garbage(&mut owner, 0);
-    assert_eq!(collect_garbage(&mut owner, 10), (1, 500, 300));
+    assert_eq!(collect_garbage(&mut owner, 10), (1, 500, 299));
     assert!(fixture.contains_object(&files[1]));
 
     // A pin that is held can be renewed below the horizon, but cannot move back.
@@ -81,6 +81,17 @@ fn pin_keeps_history_and_files_until_it_moves_or_ends() {
 
     holder.release_pin().unwrap();
     assert_eq!(collect_garbage(&mut owner, 201), (1, 500, 500));
+}
+
+#[test]
+fn pin_at_the_covered_lsn_keeps_no_replaced_file() {
+    let fixture = Fixture::new();
+    let (mut owner, mut holder) = (fixture.acquire_shard("first"), create_pin_holder(&fixture));
+    let files = [200, 200].map(|lsn| publish_new_file(&mut owner, lsn));
+    holder.renew_pin(Lsn(200), get_time(0)).unwrap();
+    collect_garbage(&mut owner, 0);
+    assert_eq!(collect_garbage(&mut owner, 10), (1, 200, 200));
+    assert!(fixture.contains_object(&files[1]));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeshared_bucket::BucketError;
-use lakeshared_lake::{Extent, FileCache, FileRef, LakeError, ManifestWatcher};
+use lakeshared_lake::{Extent, FileCache, FileRef, LakeError, Manifest, ManifestWatcher};
 use lakeshared_parquet_image::{ChunkSource, ImageError};
 
 use super::Shard;
@@ -71,6 +71,15 @@ impl Shard {
         image
     }
 
+    pub(super) fn poll_manifest(&self) -> Result<Arc<Manifest>, LakeError> {
+        let mut slot = self.manifest_watcher.lock();
+        let watcher = match &mut *slot {
+            Some(watcher) => watcher.poll_manifest().map(|_| watcher)?,
+            None => slot.insert(ManifestWatcher::open(&self.resources.bucket, self.id)?),
+        };
+        Ok(watcher.get_manifest().clone())
+    }
+
     /// Returns the images that a table or a running scan uses, and that have no local copy.
     fn list_remote_images(&self) -> Vec<Arc<ImageFile>> {
         let mut images = self.image_files.lock();
@@ -89,22 +98,18 @@ pub fn get_image_poll_interval(retention: Duration) -> Duration {
 
 /// If an image is deleted before it is copied, the next scan that needs it loads its table again.
 pub fn poll_images(shard: &Shard) {
-    if let Err(error) = copy_dropped_images(shard, &mut shard.manifest_watcher.lock()) {
+    if let Err(error) = copy_dropped_images(shard) {
         tracing::warn!(shard = %shard.id, "cannot copy dropped images: {error:#}");
     }
 }
 
-fn copy_dropped_images(shard: &Shard, watcher: &mut Option<ManifestWatcher>) -> anyhow::Result<()> {
-    let resources = &shard.resources;
+fn copy_dropped_images(shard: &Shard) -> anyhow::Result<()> {
     let images = shard.list_remote_images();
     if images.is_empty() {
         return Ok(());
     }
-    let watcher = match watcher {
-        Some(watcher) => watcher.poll_manifest().map(|_| watcher)?,
-        None => watcher.insert(ManifestWatcher::open(&resources.bucket, shard.id)?),
-    };
-    let files = watcher.get_manifest().list_files();
+    let manifest = shard.poll_manifest()?;
+    let files = manifest.list_files();
     let names: HashSet<&str> = files.map(|file| file.name.as_str()).collect();
     let mut result = Ok(());
     for image in images {

@@ -71,14 +71,15 @@ impl LoadRegistry {
         }
     }
 
-    /// Returns the covered LSN of the oldest manifest whose files must not be deleted.
+    /// Returns the highest LSN whose pin keeps the files of every load's manifest.
     pub fn get_pinned_lsn(&mut self) -> Option<Lsn> {
         let now = Instant::now();
         self.finished_pins
             .retain(|&(_, expiry_time)| now < expiry_time);
         let running_lsns = self.running_loads.values().map(|load| load.covered_lsn);
         let finished_lsns = self.finished_pins.iter().map(|&(lsn, _)| lsn);
-        running_lsns.chain(finished_lsns).min()
+        let covered_lsn = running_lsns.chain(finished_lsns).min()?;
+        Some(Lsn(covered_lsn.0.saturating_sub(1)))
     }
 
     pub fn get_progress_count(&self) -> u64 {

@@ -9,6 +9,7 @@ mod load_registry;
 mod loader;
 mod maintenance;
 mod set;
+mod stall;
 mod status;
 mod stripe;
 mod table_load;
@@ -63,6 +64,7 @@ struct ShardState {
     history_demands: HashMap<RelationId, HistoryDemand>,
     /// Why the shard has stopped following the log, until it has restarted.
     ingest_error: Option<String>,
+    ingest_check: stall::IngestCheck,
 }
 
 pub struct Shard {
@@ -143,6 +145,7 @@ impl Shard {
             oldest_snapshot_lsn: Lsn::INVALID,
             history_demands: HashMap::default(),
             ingest_error: None,
+            ingest_check: stall::IngestCheck::default(),
         };
         let shard = Arc::new(Shard {
             id,

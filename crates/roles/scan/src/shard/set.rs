@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use super::image_file::{get_image_poll_interval, poll_images};
 use super::loader::{MANIFEST_POLL_INTERVAL, poll_load_requests};
 use super::maintenance::{ACCOUNTING_INTERVAL, account_for_memory, compact_tables};
+use super::stall::get_stall_check_interval;
 use super::{Shard, ShardResources};
 
 const PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -27,7 +28,7 @@ struct PeriodicTask {
     run: fn(&Arc<Shard>) -> bool,
 }
 
-fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
+fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
     let thread_count = MAX_TASK_THREAD_COUNT.min(config.shard_map.list_shards().count());
     [
         PeriodicTask {
@@ -42,6 +43,15 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
             interval: get_image_poll_interval(config.retention),
             run: |shard| {
                 poll_images(shard);
+                false
+            },
+        },
+        PeriodicTask {
+            name: "stall",
+            thread_count: 1,
+            interval: get_stall_check_interval(config.retention),
+            run: |shard| {
+                shard.check_ingest_progress();
                 false
             },
         },

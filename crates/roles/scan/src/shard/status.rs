@@ -54,6 +54,9 @@ impl Shard {
         if let Some(error) = &state.ingest_error {
             return Some(format!("cannot follow the log: {error}"));
         }
+        if state.ingest_check.is_stalled_at(state.applied_lsn) {
+            return Some("does not follow the log".to_owned());
+        }
         for (id, relation) in state.catalog.list_relations() {
             if let Relation::Unloaded(LoadState::Blocked { error, .. }) = relation
                 && let ScanError::Unavailable(message) = error

@@ -277,7 +277,9 @@ impl Simulation {
                 manifest.gc.history_floor <= *lsn,
                 "the history at the pinned LSN {lsn} was dropped"
             );
-            check_files_exist(&names, pinned_manifest, "pinned")?;
+            if *lsn < pinned_manifest.covered_lsn {
+                check_files_exist(&names, pinned_manifest, "pinned")?;
+            }
         }
         if (&manifest.images, &manifest.log_files) != (&previous.images, &previous.log_files) {
             self.check_tables(&manifest)?;
