@@ -5,6 +5,7 @@ import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from http import HTTPStatus
 from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -31,11 +32,13 @@ class StoreRequest:
 
 @contextmanager
 def record_store_requests(
-    cluster: Cluster | Deployment, is_forwarded: Callable[[StoreRequest], bool] = lambda _: True
+    cluster: Cluster | Deployment,
+    is_forwarded: Callable[[StoreRequest], bool] = lambda _: True,
+    refusal_status: HTTPStatus = HTTPStatus.SERVICE_UNAVAILABLE,
 ) -> Iterator[tuple[Path, list[StoreRequest]]]:
     """Yields a configuration file that names a proxy, and the requests that the proxy receives.
 
-    `is_forwarded` can delay a request. If it returns false, the response has status 503.
+    `is_forwarded` can delay a request. If it returns false, the response has `refusal_status`.
     """
     config_text = cluster.config_path.read_text()
     endpoint = tomllib.loads(config_text)["object_store"]["endpoint"]
@@ -48,7 +51,7 @@ def record_store_requests(
             request = StoreRequest(address, self.command, self.path, dict(self.headers), body)
             requests.append(request)
             if not is_forwarded(request):
-                self.send_error(503)
+                self.send_error(refusal_status)
                 return
             response, response_body = request.send_to_store()
             self.send_response_only(response.status)

@@ -1,13 +1,17 @@
-# An owner whose routine images all fail keeps its shard (open)
+# An owner whose routine images all failed kept its shard
 
 **Found by** an independent tester (a model) of storage.
 
-**How it shows.** The object store refuses only one node's Parquet uploads. After 75 s that node still owns its shard and is `healthy`.
-The shard has 27 log files instead of 3, and they keep growing.
+**How it showed.** The object store refused only one node's Parquet uploads. After 75 s that node still owned its shard and was `healthy`.
+The shard had 27 log files instead of 3, and they kept growing.
 
-**Cause.** A follower counts only urgent images against the owner (`has_image_work`), and failed jobs reach no health check.
+**Cause.** A follower counted only urgent images against the owner, and failed jobs reached no health check.
 
-**Why it is open.** Routine images run at low priority and can wait for long under load, so counting their delay could replace healthy owners.
-The owner has to report its failed jobs instead, which changes the status protocol.
+**Fix.** A node counts the consecutive failures of each due image and merge, across its own generations, and reports them. The other follower
+takes the shard once they have lasted as long as a stalled flush may. After three failures the node is `degraded`.
 
-**Test.** `test_owner_that_cannot_upload_routine_images_loses_its_shard` in `tests/test_storage_outages.py` is an expected failure.
+**Rejected.** Counting the delay of routine images. They run at low priority and can wait for long under load, so that would replace healthy owners.
+
+**Cost.** Two fields in the unreleased version 2 of the storage protocol. A job that fails on both followers moves the shard back and forth, at doubling intervals.
+
+**Tests.** `test_owner_that_cannot_upload_routine_images_loses_its_shard` and `test_node_is_degraded_while_its_images_fail` in `tests/test_storage_outages.py`.

@@ -3,11 +3,12 @@
 import threading
 import time
 from contextlib import closing, contextmanager, suppress
+from http import HTTPStatus
 
 import pytest
 from psycopg import OperationalError, errors
 
-from harness.cluster import wait_until
+from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
 from harness.store_proxy import record_store_requests
 
@@ -124,7 +125,7 @@ def test_failed_listings_delete_no_pinned_or_held_file(start_cluster):
 
 
 @contextmanager
-def refuse_requests_of_storage1(cluster, is_refused):
+def refuse_requests_of_storage1(cluster, is_refused, refusal_status=HTTPStatus.SERVICE_UNAVAILABLE):
     """Starts refusing once storage1 owns the shards for which it is the preferred follower."""
     has_fault = threading.Event()
 
@@ -135,7 +136,7 @@ def refuse_requests_of_storage1(cluster, is_refused):
     old_generations = wait_until(list_generations, "storage1 owns a shard")
     cluster.kill_nodes("storage1")
     proxy = record_store_requests(
-        cluster, lambda request: not (has_fault.is_set() and is_refused(request))
+        cluster, lambda request: not (has_fault.is_set() and is_refused(request)), refusal_status
     )
     with proxy as (config_path, _), cluster.run_node_process("storage1", config_path):
         wait_until(lambda: list_generations() > old_generations, "storage1 owns a shard again")
@@ -208,7 +209,10 @@ def test_page_read_under_a_buffer_lock_can_be_canceled(start_cluster):
             connection.execute("INSERT INTO loans VALUES (1)")
 
 
-@pytest.mark.xfail(reason="only urgent images count against a shard's owner", strict=False)
+def is_image_upload(request):
+    return request.method == "PUT" and request.path.endswith(".parquet")
+
+
 def test_owner_that_cannot_upload_routine_images_loses_its_shard(start_cluster):
     cluster = start_cluster(
         "--config=shard_map.shard_count=1",
@@ -218,12 +222,45 @@ def test_owner_that_cannot_upload_routine_images_loses_its_shard(start_cluster):
     cluster.query("CREATE TABLE accounts AS SELECT id, 0 balance FROM generate_series(1, 5000) id")
     cluster.flush(image_all_stripes=True)
 
-    def is_image_upload(request):
-        return request.method == "PUT" and request.path.endswith(".parquet")
-
     def is_owner_replaced():
         cluster.query("UPDATE accounts SET balance = balance + 1")
-        return cluster.get_node_reports()["storage2"]["shards"][0]["owner"] == "storage2"
+        shards = cluster.get_node_reports()["storage2"].get("shards")
+        return shards and shards[0]["owner"] == "storage2"
 
-    with refuse_requests_of_storage1(cluster, is_image_upload):
-        wait_until(is_owner_replaced, "storage2 owns the shard", 15)
+    with refuse_requests_of_storage1(cluster, is_image_upload, HTTPStatus.FORBIDDEN):
+        wait_until(is_owner_replaced, "storage2 owns the shard", 45)
+        wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")
+
+
+def test_node_is_degraded_while_its_images_fail(start_cluster):
+    cluster = start_cluster(
+        "--storage-nodes=1",
+        "--config=shard_map.shard_count=1",
+        "--config=storage.flush_interval=1s",
+    )
+    with refuse_requests_of_storage1(cluster, is_image_upload, HTTPStatus.FORBIDDEN):
+        cluster.query("CREATE TABLE accounts AS SELECT generate_series(1, 50000) AS id")
+        wait_until(
+            lambda: "an image" in (cluster.get_node_reports()["storage1"]["problem"] or ""),
+            "storage1 is degraded",
+        )
+        cluster.query("DROP TABLE accounts")
+        wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")
+
+
+def test_delayed_pin_creation_of_a_command_does_not_stop_garbage_collection(start_cluster):
+    cluster = start_cluster("--retention=1s")
+    with record_store_requests(cluster) as (config_path, requests):
+        run_program("lakeshared", "verify", "--objects-only", "--config", config_path)
+    creation = next(
+        request for request in requests if request.method == "PUT" and "/pins/" in request.path
+    )
+    wait_until(lambda: creation.send_to_store()[0].status in (200, 412), "the pin exists again")
+    cluster.query("CREATE TABLE entries ()")
+    lsn = cluster.flush()
+
+    def has_history_expired():
+        shards = cluster.get_node_reports()["storage1"].get("shards")
+        return shards and all(shard["gc_horizon"] >= lsn for shard in shards)
+
+    wait_until(has_history_expired, "the history floor advances")

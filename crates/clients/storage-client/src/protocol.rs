@@ -134,6 +134,8 @@ pub struct ShardProgress {
     pub manifest_sequence: u64,
     /// The node cannot publish and has little memory left, so it needs the writer to stop.
     pub is_backlogged: bool,
+    /// [`ShardStatus::job_failure_count`] is positive.
+    pub has_failed_job: bool,
 }
 
 /// One node's view of one shard.
@@ -157,6 +159,8 @@ pub struct ShardStatus {
     pub is_publication_stalled: bool,
     /// The node has applied no WAL for several seconds, although another follower is ahead.
     pub is_ingest_stalled: bool,
+    /// The highest number of consecutive failures of an image or a merge that is due on this node.
+    pub job_failure_count: u32,
     /// It is the same for all shards of the node.
     pub is_disk_full: bool,
     /// Since it loaded the shard, the node has cached as much of it as it has space for.

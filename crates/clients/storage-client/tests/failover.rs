@@ -353,6 +353,7 @@ fn progress_comes_from_the_most_advanced_follower_despite_a_silent_node() {
         covered_lsn: Lsn(lsn / 2),
         manifest_sequence: 0,
         is_backlogged,
+        has_failed_job: false,
     };
     let (stalled, current) = (build_progress(100, true), build_progress(900, false));
     let mut monitor = ProgressMonitor::new(&build_config(&[

@@ -248,6 +248,7 @@ pub(crate) fn get_progress(shard: &Shard) -> ShardProgress {
         covered_lsn: shard.get_version().get_manifest().covered_lsn,
         manifest_sequence: shard.manifest_sequence.load(Ordering::Relaxed),
         is_backlogged: shard.is_backlogged(WRITER_STOP_PERCENT),
+        has_failed_job: shard.job_failures.lock().get_max_count() > 0,
     }
 }
 
@@ -261,6 +262,7 @@ fn get_status(shard: &Shard) -> ShardStatus {
         .clone()
         .filter(|image| matches!(image.kind, ImageKind::Pages { .. }));
     let page_image_count = page_images.count() as u64;
+    let job_failure_count = shard.job_failures.lock().get_max_count();
     ShardStatus {
         shard: shard.id,
         node: shard.context.node_name.clone(),
@@ -275,6 +277,7 @@ fn get_status(shard: &Shard) -> ShardStatus {
         unpublished_bytes,
         is_publication_stalled: shard.is_publication_stalled(Instant::now()),
         is_ingest_stalled: shard.is_ingest_stalled(Instant::now()),
+        job_failure_count,
         is_warm: shard.is_warm(),
         cache: CacheStatus {
             byte_count: shard.context.caches.files.get_byte_count(),

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::context::Context;
 use crate::head::{FrozenLayer, Head};
 use crate::layer::Layer;
+use crate::maintenance::JobFailures;
 use crate::shard_group::LogPosition;
 use crate::shared_state::load_state;
 use crate::size_history::SizeHistory;
@@ -67,6 +68,7 @@ pub(crate) struct Shard {
     /// No I/O happens under this lock.
     pub(crate) view: RwLock<ShardView>,
     pub(crate) flush_targets: Mutex<FlushTargets>,
+    pub(crate) job_failures: Mutex<JobFailures>,
     position: RwLock<Arc<LogPosition>>,
     /// See [`lakeshared_storage_client::ShardProgress::manifest_sequence`].
     pub(crate) manifest_sequence: AtomicU64,
@@ -100,6 +102,7 @@ impl Shard {
                 progress_time: Instant::now(),
             }),
             flush_targets: Mutex::default(),
+            job_failures: Mutex::default(),
             position: RwLock::new(LogPosition::new(state, LsnRequester::default())),
             manifest_sequence: AtomicU64::new(0),
             heats: Mutex::default(),

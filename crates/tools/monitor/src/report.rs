@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use crate::state::{NodeState, fetch_node_state};
 
+/// One object store outage can cause fewer failures of a storage node's job.
+const DEGRADED_JOB_FAILURE_COUNT: u32 = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
@@ -108,6 +111,14 @@ fn assess_health(state: &NodeState) -> (Health, Option<String>) {
             Some(format!("shard {} does not follow the log", status.shard))
         }
         _ if is_disk_full(state) => Some("the data disk is full".to_owned()),
+        NodeState::Shards(shards) => (shards.iter())
+            .find(|status| status.job_failure_count >= DEGRADED_JOB_FAILURE_COUNT)
+            .map(|status| {
+                format!(
+                    "shard {} cannot write an image or merge log files",
+                    status.shard
+                )
+            }),
         NodeState::Server(server) => server.problem.clone(),
         NodeState::Log(log) if log.corrupt_segment_count > 0 => Some(format!(
             "{} WAL segments are corrupt and wait for repair",

@@ -3,6 +3,7 @@
 //! A [`Maintainer`] has no thread and no clock: the node, or a simulation, calls it step by step.
 //! Safety rests on the manifest's generation alone. Timeouts only choose who does the work.
 
+mod failures;
 mod flush;
 mod history;
 mod jobs;
@@ -22,6 +23,7 @@ use crate::cache::prefetch_new_files;
 use crate::shard::Shard;
 use crate::threads::Job;
 use crate::version::Version;
+pub(crate) use failures::JobFailures;
 pub(crate) use flush::build_tables;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;
@@ -41,6 +43,8 @@ pub(crate) trait Environment {
     /// Runs `job`, which mostly waits for the object store, without delaying other jobs.
     fn submit_collection(&self, job: Job);
     fn is_node_reachable(&self, node_name: &str) -> bool;
+    /// Returns whether `node_name` reports due work of the shard whose last job failed.
+    fn has_failed_job(&self, node_name: &str) -> bool;
     /// Returns false if a manifest after `sequence_number` may exist: another node reports one, or
     /// `owner` does not report at all.
     fn is_manifest_confirmed(&self, owner: &str, sequence_number: u64) -> bool;
@@ -94,6 +98,7 @@ pub(crate) struct Maintainer {
     max_own_generation: Generation,
     flush_stall: StallTimer,
     image_stall: StallTimer,
+    job_stall: StallTimer,
     /// The covered LSN and the generation, and when they were first seen.
     last_change: Option<((Lsn, Generation), SystemTime)>,
 }
@@ -114,6 +119,7 @@ impl Maintainer {
             should_claim: is_preferred,
             flush_stall: StallTimer::default(),
             image_stall: StallTimer::default(),
+            job_stall: StallTimer::default(),
             last_change: None,
         }
     }
@@ -200,6 +206,9 @@ impl Maintainer {
             tracing::info!(%shard, owner = manifest.owner, "another node took the shard");
             self.owner = None;
         }
+        if manifest.owner != *node_name {
+            *self.shard.job_failures.lock() = JobFailures::default();
+        }
         if *self.shard.get_version().get_manifest() != *manifest {
             adopt_manifest(&self.shard, &manifest)?;
         }
@@ -218,6 +227,7 @@ impl Maintainer {
             self.should_claim = false;
             self.flush_stall.record_takeover();
             self.image_stall.record_takeover();
+            self.job_stall.record_takeover();
             self.owner = Some(Owner::new(&self.shard, ownership)?);
         }
         Ok(())
@@ -235,6 +245,9 @@ impl Maintainer {
         let newest_images = manifest.images.values().filter_map(|images| images.last());
         let image_marker = newest_images.fold(0, |sum, image| image.lsn.0.wrapping_add(sum));
         let image_wait = (self.image_stall).measure_wait(image_marker, owner, has_image_work, now);
+        // The success of other jobs is no progress, so the marker is constant.
+        let job_wait =
+            (self.job_stall).measure_wait(0, owner, environment.has_failed_job(owner), now);
         let version = (covered_lsn, manifest.generation);
         self.last_change.take_if(|change| change.0 != version);
         let change_time = self.last_change.get_or_insert((version, now)).1;
@@ -252,6 +265,7 @@ impl Maintainer {
             || (has_garbage && idle_duration >= context.retention + delay);
         (has_frozen_layers && flush_wait >= get_stall_delay(&self.flush_stall))
             || image_wait >= get_stall_delay(&self.image_stall)
+            || job_wait >= get_stall_delay(&self.job_stall)
             || (is_work_overdue && !self.is_owner_reachable(owner, environment))
     }
 

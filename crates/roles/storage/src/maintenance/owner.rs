@@ -168,6 +168,10 @@ impl Owner {
             &mut catalog,
         )?;
         while let Ok((task, result)) = self.results.1.try_recv() {
+            shard
+                .job_failures
+                .lock()
+                .record_result(&task, result.is_ok());
             self.finish_job(task, result, now, &mut catalog);
         }
         if catalog != published {
@@ -280,9 +284,12 @@ impl Owner {
             settings: &context.settings,
         };
         let can_merge = !self.is_merging && self.merge_retry_time <= now;
-        let merge = policy.choose_merge().filter(|_| can_merge).map(Task::Merge);
+        let due_stripes = policy.list_due_stripes(self.requested_image_lsn);
+        let due_merge = policy.choose_merge();
+        (shard.job_failures.lock()).retain_due_work(&due_stripes, due_merge.is_some());
+        let merge = due_merge.filter(|_| can_merge).map(Task::Merge);
         let (mut new_stripes, mut retried_batches) = (Vec::new(), Vec::new());
-        for stripe in policy.list_due_stripes(self.requested_image_lsn) {
+        for stripe in due_stripes {
             match self.stripe_statuses.get(&stripe) {
                 None => new_stripes.push(stripe),
                 Some(StripeStatus::Failed { retry_time }) if *retry_time <= now => {

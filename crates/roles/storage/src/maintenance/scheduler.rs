@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_config::Role;
-use lakeshared_storage_client::ProgressMonitor;
+use lakeshared_storage_client::{ProgressMonitor, ShardProgress};
 use lakeshared_types::ShardId;
 use tokio::runtime::Handle;
 
@@ -20,8 +20,8 @@ const PEER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_THREAD_COUNT: usize = 12;
 const MAX_COLLECTOR_THREAD_COUNT: usize = 4;
 
-/// Each node that reports a shard, with the sequence number of its newest manifest.
-pub(crate) type PeerManifests = foldhash::HashMap<ShardId, Vec<(String, u64)>>;
+/// Each node that reports a shard, with its report.
+pub(crate) type PeerManifests = foldhash::HashMap<ShardId, Vec<(String, ShardProgress)>>;
 
 pub(crate) struct MaintenanceTask {
     maintainer: Maintainer,
@@ -113,7 +113,7 @@ pub(crate) fn watch_peers(node: &Node) -> ! {
                 manifests
                     .entry(progress.shard)
                     .or_default()
-                    .push((name.to_owned(), progress.manifest_sequence));
+                    .push((name.to_owned(), *progress));
             }
         }
         *node.peer_manifests.write() = manifests;
@@ -130,6 +130,14 @@ struct NodeEnvironment<'a> {
     collectors: &'a Handle,
 }
 
+impl NodeEnvironment<'_> {
+    fn find_report(&self, node_name: &str) -> Option<ShardProgress> {
+        let manifests = self.node.peer_manifests.read();
+        let mut reports = manifests.get(&self.shard)?.iter();
+        Some(reports.find(|(name, _)| name == node_name)?.1)
+    }
+}
+
 impl Environment for NodeEnvironment<'_> {
     fn get_time(&self) -> SystemTime {
         SystemTime::now()
@@ -144,16 +152,17 @@ impl Environment for NodeEnvironment<'_> {
     }
 
     fn is_node_reachable(&self, node_name: &str) -> bool {
-        let manifests = self.node.peer_manifests.read();
-        manifests
-            .get(&self.shard)
-            .is_some_and(|reports| reports.iter().any(|(name, _)| name == node_name))
+        self.find_report(node_name).is_some()
+    }
+
+    fn has_failed_job(&self, node_name: &str) -> bool {
+        (self.find_report(node_name)).is_some_and(|report| report.has_failed_job)
     }
 
     fn is_manifest_confirmed(&self, owner: &str, sequence_number: u64) -> bool {
         let is_owner_known = owner == self.node.context.node_name || self.is_node_reachable(owner);
         let manifests = self.node.peer_manifests.read();
         let mut reports = manifests.get(&self.shard).into_iter().flatten();
-        is_owner_known && reports.all(|&(_, number)| number <= sequence_number)
+        is_owner_known && reports.all(|(_, report)| report.manifest_sequence <= sequence_number)
     }
 }

@@ -57,6 +57,10 @@ impl Environment for SimulatedEnvironment {
         self.is_peer_reachable
     }
 
+    fn has_failed_job(&self, _: &str) -> bool {
+        false
+    }
+
     fn is_manifest_confirmed(&self, _: &str, _: u64) -> bool {
         self.is_manifest_confirmed
     }
