@@ -3,14 +3,20 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import psycopg
 
 from harness.cluster import wait_until
 from harness.features.checks import check_node_logs
 from harness.suites import check_databases
-from harness.writer import query_when_available
+from harness.writer import (
+    pause_log_majority,
+    pause_processes,
+    query_when_available,
+    wait_for_lease_expiry,
+    wait_for_wait_event,
+)
 
 # The space in the database that no relation of its catalog accounts for.
 UNLISTED_BYTES = """SELECT pg_database_size(current_database()) - sum(pg_relation_size(oid, fork))
@@ -88,3 +94,33 @@ def test_interrupted_database_is_dropped(start_cluster):
     cluster.query("CREATE DATABASE copy TEMPLATE source")
     with cluster.connect_to_reader("copy") as connection:
         assert connection.execute("SELECT count(*) FROM sparse").fetchall() == [(8000,)]
+
+
+def test_database_whose_commit_is_refused_is_dropped(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--set=autovacuum=off")
+    with cluster.connect("template1") as template:
+        template.execute("SET allow_in_place_tablespaces = on")
+        template.execute("CREATE TABLESPACE archive LOCATION ''")
+        template.execute("CREATE TABLE notes TABLESPACE archive AS SELECT 1 AS id")
+    with (
+        ThreadPoolExecutor() as executor,
+        closing(cluster.connect()) as creator,
+        closing(cluster.connect()) as observer,
+        ExitStack() as storage_outage,
+    ):
+        # After this, a copy needs storage only for the descriptor of the template's last table.
+        creator.execute("CREATE DATABASE copy")
+        creator.execute("DROP DATABASE copy")
+        pid = creator.info.backend_pid
+        wait_for_wait_event(observer, pid, "ClientRead")
+        storage_pids = [node.pid for node in cluster.list_nodes("storage")]
+        storage_outage.enter_context(pause_processes(storage_pids))
+        creation = executor.submit(creator.execute, "CREATE DATABASE copy")
+        wait_for_wait_event(observer, pid, "DataFileRead")
+        with pause_log_majority(cluster):
+            wait_for_lease_expiry(cluster)
+            storage_outage.close()
+            assert creation.exception(60).sqlstate == "57P03"
+    with cluster.connect("template1") as template:
+        template.execute("DROP TABLE notes")
+    cluster.query("DROP TABLESPACE archive")
