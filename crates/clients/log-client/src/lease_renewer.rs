@@ -121,7 +121,9 @@ impl Shared {
         while let Some(ballot) = find_ballot() {
             let send_time = read_boot_clock();
             if send_time < Duration::from_nanos(self.deadline.load(Ordering::Relaxed)) {
-                connection.sender.send(&ballot)?;
+                connection
+                    .sender
+                    .send(&(ballot, self.background.config.log.lease))?;
                 if connection.receiver.receive_within(REPLY_TIMEOUT)? {
                     self.record_grant(node, ballot, send_time);
                 }

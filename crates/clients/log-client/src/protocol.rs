@@ -45,7 +45,7 @@ pub enum Purpose {
     Status,
     /// The node rereads the registry from the object store, and sends one [`NodeStatus`].
     ReloadRegistry,
-    /// The node answers each `Ballot` with whether it has extended that ballot's lease.
+    /// The node answers each `Ballot` and lease duration with whether it has extended the lease.
     RenewLease,
 }
 

@@ -109,7 +109,8 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
     pub fn new(storage: S, start: AcceptorStart) -> Acceptor<S, L> {
         // Before the first term nothing was acknowledged and no lease was granted.
         let is_new_log = start.registry.ballot.term == Term(0);
-        let lease_expiry = start.start_time + start.lease_duration * u32::from(!is_new_log);
+        let previous_duration = start.lease_duration.max(start.registry.lease_duration);
+        let lease_expiry = start.start_time + previous_duration * u32::from(!is_new_log);
         Acceptor {
             storage,
             ballot: start.registry.ballot,
@@ -205,12 +206,15 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
             Request::Elected(elected)
                 if elected.ballot >= self.ballot && elected.incarnation == self.incarnation =>
             {
-                self.grant_lease(elected.ballot, now);
+                self.lease.access_lease(|lease| {
+                    lease.grant_with_duration(elected.ballot, elected.lease_duration, now)
+                });
                 self.adopt_history(elected)?;
                 return Ok(None);
             }
             Request::Append(append) if append.ballot == self.ballot && self.following.is_some() => {
-                self.grant_lease(append.ballot, now);
+                self.lease
+                    .access_lease(|lease| lease.grant_to(append.ballot, now));
                 self.accept_append(append);
                 return Ok(None);
             }
@@ -263,10 +267,6 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
         if membership.generation > self.membership.generation {
             self.membership = membership;
         }
-    }
-
-    fn grant_lease(&mut self, ballot: Ballot, now: Duration) {
-        self.lease.access_lease(|lease| lease.grant_to(ballot, now));
     }
 
     fn raise_ballot(&mut self, ballot: Ballot) {

@@ -12,6 +12,8 @@ use crate::{Ballot, Membership, NodeId, WriterId};
 /// An acceptor's promise to vote for no other writer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
+    configured_duration: Duration,
+    /// Longer than `configured_duration` if the holder has asked for that.
     duration: Duration,
     /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted.
     holder: Option<Ballot>,
@@ -21,6 +23,7 @@ pub struct Lease {
 impl Lease {
     pub(crate) fn new(duration: Duration, expiry: Duration) -> Lease {
         Lease {
+            configured_duration: duration,
             duration,
             holder: None,
             expiry,
@@ -28,12 +31,22 @@ impl Lease {
     }
 
     /// Extends the lease, and returns `true`, if the acceptor has accepted nothing after `ballot`.
-    pub fn renew_ballot(&mut self, ballot: Ballot, now: Duration) -> bool {
+    pub fn renew_ballot(&mut self, ballot: Ballot, duration: Duration, now: Duration) -> bool {
         let is_holder = self.holder == Some(ballot);
         if is_holder {
-            self.grant_to(ballot, now);
+            self.grant_with_duration(ballot, duration, now);
         }
         is_holder
+    }
+
+    pub(crate) fn grant_with_duration(
+        &mut self,
+        ballot: Ballot,
+        duration: Duration,
+        now: Duration,
+    ) {
+        self.duration = self.configured_duration.max(duration);
+        self.grant_to(ballot, now);
     }
 
     /// `now` can be older than that of a concurrent renewal.
@@ -46,7 +59,7 @@ impl Lease {
     pub(crate) fn grant_vote(&mut self, ballot: Ballot, now: Duration) -> bool {
         let can_vote = self.can_vote(ballot.writer, now);
         if can_vote {
-            self.grant_to(ballot, now);
+            self.grant_with_duration(ballot, self.configured_duration, now);
         }
         can_vote
     }

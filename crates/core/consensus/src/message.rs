@@ -75,6 +75,8 @@ pub struct Elected {
     /// The end of the proposer's log, which covers whatever earlier incarnations acknowledged.
     /// `None` if another process may be appending in this term.
     pub verification_lsn: Option<Lsn>,
+    /// The proposer relies on a lease of this length, whatever the acceptor's setting is.
+    pub lease_duration: Duration,
     pub send_time: Duration,
 }
 

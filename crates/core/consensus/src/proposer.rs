@@ -32,6 +32,13 @@ pub struct ProposerSettings {
     pub trust_unverified_nodes: bool,
 }
 
+impl ProposerSettings {
+    /// Outlasts `lease_duration` while an acceptor's clock runs at most 11% faster.
+    pub fn get_acceptor_lease_duration(&self) -> Duration {
+        self.lease_duration * 10 / 9
+    }
+}
+
 /// A committed term in which nothing was appended yet.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TermHandover {
@@ -327,7 +334,10 @@ impl Proposer {
             Election::TakeoverDue(round) => {
                 let ballot = round.ballot?;
                 self.election = Election::RecordingTakeover(round.clone());
-                Some(RegistryChange::RecordTakeover(ballot))
+                Some(RegistryChange::RecordTakeover(
+                    ballot,
+                    self.settings.get_acceptor_lease_duration(),
+                ))
             }
             _ => None,
         }

@@ -1,5 +1,7 @@
 //! The record in the object store that allocates terms and holds the membership.
 
+use std::time::Duration;
+
 use lakeshared_types::{Generation, Term};
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +17,16 @@ pub struct Registry {
     /// The last term in which the log passed to a new writer. Before this names its term, a new
     /// writer changes no acceptor's log.
     pub takeover_term: Term,
+    /// The lease that this writer asks for. A restarted acceptor may have granted it.
+    pub lease_duration: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RegistryChange {
     RegisterTerm(Registration),
-    /// A new writer has won this ballot. It has no effect once a later term is registered.
-    RecordTakeover(Ballot),
+    /// A new writer with this lease duration has won this ballot. It has no effect once a later term
+    /// is registered.
+    RecordTakeover(Ballot, Duration),
 }
 
 /// A proposer's request for a new term.
@@ -42,16 +47,18 @@ impl Registry {
                 next_members: None,
             },
             takeover_term: Term(0),
+            lease_duration: Duration::ZERO,
         }
     }
 
     pub fn apply_change(&mut self, change: RegistryChange) {
         match change {
             RegistryChange::RegisterTerm(registration) => self.register_term(registration),
-            RegistryChange::RecordTakeover(ballot) if ballot == self.ballot => {
+            RegistryChange::RecordTakeover(ballot, lease_duration) if ballot == self.ballot => {
                 self.takeover_term = ballot.term;
+                self.lease_duration = lease_duration;
             }
-            RegistryChange::RecordTakeover(_) => {}
+            RegistryChange::RecordTakeover(..) => {}
         }
     }
 

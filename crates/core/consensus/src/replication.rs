@@ -82,6 +82,7 @@ impl Replication {
             history: self.history.clone(),
             incarnation,
             verification_lsn: source.can_verify.then(|| source.buffer.get_end_lsn()),
+            lease_duration: source.settings.get_acceptor_lease_duration(),
             send_time: now,
         }))
     }

@@ -136,8 +136,9 @@ fn apply_requests(node: &Node, requests: Vec<Request>) -> Result<Vec<Reply>, Nod
 fn serve_renewals(node: &Node, mut connection: Connection) -> Result<(), NetError> {
     let mut lease = node.lease.clone();
     loop {
-        let ballot = connection.receiver.receive_within(CLIENT_TIMEOUT)?;
-        let is_granted = lease.access_lease(|lease| lease.renew_ballot(ballot, read_boot_clock()));
+        let (ballot, duration) = connection.receiver.receive_within(CLIENT_TIMEOUT)?;
+        let is_granted =
+            lease.access_lease(|lease| lease.renew_ballot(ballot, duration, read_boot_clock()));
         connection.sender.send(&is_granted)?;
     }
 }

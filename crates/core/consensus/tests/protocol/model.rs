@@ -151,7 +151,7 @@ impl Protocol {
             }
             Action::RecordTakeover { process } => {
                 let change = change_registry(world, process)?;
-                matches!(change, RegistryChange::RecordTakeover(_)).then_some(())?;
+                matches!(change, RegistryChange::RecordTakeover(..)).then_some(())?;
             }
             Action::Exchange { process, node } => {
                 run_exchange(world, process, node);

@@ -71,6 +71,8 @@ struct Simulation {
     covered_lsn: Lsn,
     /// Whether processes also renew their leases apart from the log, even while they are paused.
     has_renewals: bool,
+    /// A writer that starts in an even tick has this many times the lease of the nodes.
+    lease_factor: u32,
 }
 
 impl Simulation {
@@ -95,12 +97,14 @@ impl Simulation {
             partitions: BTreeMap::new(),
             covered_lsn: Lsn::INVALID,
             has_renewals: false,
+            lease_factor: 1,
         }
     }
 
     fn with_renewals(seed: u64, bug: Option<Bug>) -> Simulation {
         Simulation {
             has_renewals: true,
+            lease_factor: if seed.is_multiple_of(2) { 8 } else { 1 },
             ..Simulation::new(seed, bug)
         }
     }
@@ -189,7 +193,15 @@ impl Simulation {
         let processes = &self.world.processes;
         (self.processes).retain(|&process, _| !processes[process].proposer.is_finished());
         if self.processes.len() < 3 && self.random.random_ratio(1, 40) {
-            self.processes.insert(self.world.start_writer(), 0);
+            let factor = if self.tick.is_multiple_of(2) {
+                self.lease_factor
+            } else {
+                1
+            };
+            let process = self
+                .world
+                .start_writer_with_lease(SETTINGS.lease_duration * factor);
+            self.processes.insert(process, 0);
         }
         for node in 0..self.machines.len() {
             self.run_node(node);
@@ -331,7 +343,7 @@ impl Simulation {
             }
             Event::Renewal(process, node, ballot, send_time) if self.is_up(node) => {
                 let now = self.read_node_clock(node);
-                if self.world.deliver_renewal(node, ballot, now)
+                if self.world.deliver_renewal(process, node, ballot, now)
                     && !self.is_partitioned((process, node, false))
                 {
                     self.send(Event::Grant(process, node, ballot, send_time));
@@ -412,8 +424,13 @@ fn lease_renewals_violate_no_invariant() {
 }
 
 #[test]
-fn simulation_catches_each_seeded_renewal_bug() {
-    for bug in [Bug::RenewOutdatedBallot, Bug::ForgetRenewal] {
+fn simulation_catches_each_seeded_lease_bug() {
+    for bug in [
+        Bug::RenewOutdatedBallot,
+        Bug::ForgetRenewal,
+        Bug::IgnoreWriterDuration,
+        Bug::IgnoreRegisteredDuration,
+    ] {
         let is_caught = (0..SEED_COUNT).any(|seed| {
             let world = Simulation::with_renewals(seed, Some(bug)).run();
             world.violation == Some(Violation::OverlappingLease)

@@ -31,6 +31,10 @@ pub enum Bug {
     RenewOutdatedBallot,
     /// A node confirms a renewal without extending its lease.
     ForgetRenewal,
+    /// A node grants appends its own lease duration instead of the writer's.
+    IgnoreWriterDuration,
+    /// A restarted node waits only for its own lease duration.
+    IgnoreRegisteredDuration,
 }
 
 pub fn apply_registry_change(registry: &mut Registry, change: RegistryChange, bug: Option<Bug>) {
@@ -70,6 +74,7 @@ pub struct Node {
 pub struct Process {
     pub proposer: Proposer,
     pub lease_grants: Option<LeaseGrants>,
+    settings: ProposerSettings,
     tag: u8,
     /// Its appends below this LSN are recorded as committed. `None` before its first append.
     checked_lsn: Option<Lsn>,
@@ -114,9 +119,21 @@ impl World {
 
     /// Returns the index of a new process that campaigns.
     pub fn start_writer(&mut self) -> usize {
+        self.start_writer_with_lease(self.settings.lease_duration)
+    }
+
+    pub fn start_writer_with_lease(&mut self, lease_duration: Duration) -> usize {
+        let settings = ProposerSettings {
+            lease_duration,
+            ..self.settings
+        };
         let writer = WriterId(self.processes.len() as u64 + 1);
         let membership = self.registry.membership.clone();
-        self.add_process(Proposer::new(self.settings, writer, membership), writer)
+        self.add_process(
+            Proposer::new(settings, writer, membership),
+            writer,
+            settings,
+        )
     }
 
     /// Returns the index of a new process that resumes the term of `process`, if that is possible.
@@ -124,8 +141,8 @@ impl World {
         let process = &mut self.processes[process];
         let is_launcher = process.checked_lsn.is_none();
         let handover = is_launcher.then(|| process.proposer.hand_over())??;
-        let writer = handover.ballot.writer;
-        Some(self.add_process(Proposer::resume(self.settings, handover), writer))
+        let (writer, settings) = (handover.ballot.writer, process.settings);
+        Some(self.add_process(Proposer::resume(settings, handover), writer, settings))
     }
 
     pub fn append(&mut self, process: usize, byte_count: usize) {
@@ -161,9 +178,14 @@ impl World {
     pub fn deliver_request(
         &mut self,
         node: usize,
-        request: Request,
+        mut request: Request,
         now: Duration,
     ) -> Option<Reply> {
+        if let Request::Elected(elected) = &mut request
+            && matches!(self.bug, Some(Bug::IgnoreLease | Bug::IgnoreWriterDuration))
+        {
+            elected.lease_duration = Duration::ZERO;
+        }
         let result = self.nodes[node].acceptor.handle_request(request, now);
         let reply = result.unwrap_or_else(|_| {
             self.report(Violation::CommittedTruncation);
@@ -174,11 +196,22 @@ impl World {
     }
 
     /// Returns whether `node` grants the renewal.
-    pub fn deliver_renewal(&mut self, node: usize, ballot: Ballot, now: Duration) -> bool {
+    pub fn deliver_renewal(
+        &mut self,
+        process: usize,
+        node: usize,
+        ballot: Ballot,
+        now: Duration,
+    ) -> bool {
+        let duration = self.processes[process]
+            .settings
+            .get_acceptor_lease_duration();
         let lease = self.nodes[node].acceptor.get_lease_mut();
         match self.bug {
-            Some(Bug::ForgetRenewal) => lease.clone().renew_ballot(ballot, now),
-            bug => lease.renew_ballot(ballot, now) || bug == Some(Bug::RenewOutdatedBallot),
+            Some(Bug::ForgetRenewal) => lease.clone().renew_ballot(ballot, duration, now),
+            bug => {
+                lease.renew_ballot(ballot, duration, now) || bug == Some(Bug::RenewOutdatedBallot)
+            }
         }
     }
 
@@ -210,11 +243,17 @@ impl World {
         self.violation.get_or_insert(violation);
     }
 
-    fn add_process(&mut self, proposer: Proposer, writer: WriterId) -> usize {
+    fn add_process(
+        &mut self,
+        proposer: Proposer,
+        writer: WriterId,
+        settings: ProposerSettings,
+    ) -> usize {
         let index = self.processes.len();
         self.processes.push(Process {
             proposer,
             lease_grants: None,
+            settings,
             tag: writer.0.try_into().unwrap(),
             checked_lsn: None,
         });
@@ -227,6 +266,12 @@ impl World {
             let last_term = storage.get_history().get_last();
             registry.ballot.term = last_term.map_or(Term(1), |start| start.term);
             registry.ballot.writer = last_term.map_or(WriterId(0), |start| start.writer);
+        }
+        if matches!(
+            self.bug,
+            Some(Bug::IgnoreLease | Bug::IgnoreRegisteredDuration)
+        ) {
+            registry.lease_duration = Duration::ZERO;
         }
         let start = AcceptorStart {
             registry,

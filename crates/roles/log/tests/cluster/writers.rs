@@ -253,3 +253,22 @@ fn limited_lease_passes_to_a_standby_and_otherwise_keeps_its_term() {
     Writer::resume(&cluster.config, second, 2).commit(10_000);
     assert_eq!(read_registered_term(&cluster.config), term);
 }
+
+#[test]
+fn standby_waits_for_a_lease_that_is_longer_than_that_of_the_log_nodes() {
+    for restarted_nodes in [0..0, 0..3] {
+        let mut cluster = Cluster::start();
+        let mut writer_config = cluster.config.clone();
+        writer_config.log.lease = Duration::from_secs(5);
+        let mut writer = Writer::elect(&writer_config, 1);
+        writer.commit(10_000);
+        let lease_expiry = writer.proposer.get_lease_expiry();
+        drop(writer);
+        for node in restarted_nodes {
+            cluster.kill_node(node);
+            cluster.start_node(node);
+        }
+        let (_, election_time) = start_standby(&cluster.config).join().unwrap();
+        assert!(lease_expiry < election_time);
+    }
+}
