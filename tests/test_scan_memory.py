@@ -251,6 +251,25 @@ def test_concurrent_page_reads_of_a_wide_table_take_bounded_memory(start_cluster
     assert read_peak_memory_mib(cluster, "storage1") < 750
 
 
+def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--storage-nodes=1",
+        "--set=autovacuum=off",
+        "--config=storage.disk_cache_mib=8",
+    )
+    cluster.query("""
+        CREATE TABLE documents (id int, note text COMPRESSION lz4);
+        INSERT INTO documents SELECT id, id || repeat(' ', 300000) FROM generate_series(1, 8000) id
+    """)
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    with cluster.connect(columnar="off") as connection:
+        sql = "SELECT count(*) FROM documents WHERE left(note, 5)::int = id"
+        assert connection.execute(sql).fetchall() == [(8000,)]
+    assert read_peak_memory_mib(cluster, "storage1") < 350
+
+
 def create_table_with_large_default(cluster, row_count):
     cluster.query(f"""
         CREATE TABLE documents AS SELECT generate_series(1, {row_count}) AS id;

@@ -17,6 +17,8 @@ use crate::schema::FileColumn;
 
 /// The encoder stays below this, so a larger size is corrupt and must not size an allocation.
 const MAX_PAGE_BYTES: u64 = 64 << 20;
+/// Only values that a tuple stores compressed make a page this large.
+const MIN_LARGE_PAGE_BYTES: u64 = 2 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PageKind {
@@ -124,6 +126,11 @@ impl PageDecoder {
         output.extend_words(is_null, words);
         Ok(())
     }
+}
+
+pub(crate) fn is_large_page(content: &[u8]) -> bool {
+    let byte_count = zstd::zstd_safe::get_frame_content_size(content);
+    matches!(byte_count, Ok(Some(MIN_LARGE_PAGE_BYTES..)))
 }
 
 fn decompress_page(context: &mut Decompressor, content: &[u8], output: &mut Vec<u8>) -> Result<()> {

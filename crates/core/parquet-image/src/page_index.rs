@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi as compute_crc32c;
@@ -16,11 +16,12 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 use serde::{Deserialize, Serialize};
 
-use crate::column_pages::{PageDecoder, PageKind};
+use crate::column_pages::{PageDecoder, PageKind, is_large_page};
 use crate::decoder::PageRows;
 use crate::encodings::take_prefix;
 use crate::error::{Result, report_invalid};
 use crate::file::FORMAT_VERSION;
+use crate::overflow::parse_overflow;
 use crate::plain::PlainColumn;
 use crate::schema::{FileColumn, Hidden, list_file_columns};
 
@@ -40,6 +41,9 @@ const SCAN_COLUMNS: [Hidden; 4] = [
 thread_local! {
     static DECODER: RefCell<PageDecoder> = RefCell::default();
 }
+
+/// A decoder keeps buffers as large as its largest pages, so all threads share one for large pages.
+static LARGE_PAGE_DECODER: LazyLock<Mutex<PageDecoder>> = LazyLock::new(Mutex::default);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImagePart {
@@ -69,6 +73,12 @@ struct ColumnPage {
     /// The index of the last dictionary among the pages through this one.
     #[serde(skip)]
     dictionary_index: u32,
+}
+
+struct SelectedPage<'a> {
+    column_index: usize,
+    page: &'a ColumnPage,
+    content: &'a [u8],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -269,6 +279,8 @@ impl PageIndex {
                 }),
         );
         let contents = read_parts(&parts)?;
+        let selection = self.attach_contents(selection, &contents)?;
+        let has_large_page = selection.iter().any(|page| is_large_page(page.content));
         let value_count = rows.len() * self.estimate_values_per_row();
         let page_count_per_step = (pages.len() * MAX_DECODED_VALUE_COUNT).div_ceil(value_count);
         let mut block = self.stored.first_block.wrapping_add(first_index as u32);
@@ -277,9 +289,16 @@ impl PageIndex {
             .zip(pages.chunks_mut(page_count_per_step))
         {
             let rows = get_row_range(heap_pages);
-            let page_rows = DECODER.with_borrow_mut(|decoder| {
-                self.decode_columns(decoder, &selection, &rows, &contents)
-            })?;
+            let decode_rows =
+                |decoder: &mut PageDecoder| self.decode_columns(decoder, &selection, &rows);
+            let page_rows = match has_large_page {
+                true => decode_rows(
+                    &mut LARGE_PAGE_DECODER
+                        .lock()
+                        .unwrap_or_else(PoisonError::into_inner),
+                ),
+                false => DECODER.with_borrow_mut(decode_rows),
+            }?;
             for (heap_page, page) in heap_pages.iter().zip(pages) {
                 let end_row = (heap_page.end_row - rows.start) as usize;
                 page.fill(0);
@@ -317,23 +336,42 @@ impl PageIndex {
     }
 
     /// `selection` has pages with their column indexes, and `contents` the parts of those in the file.
+    fn attach_contents<'a>(
+        &'a self,
+        selection: Vec<(usize, &'a ColumnPage)>,
+        contents: &'a [Bytes],
+    ) -> Result<Vec<SelectedPage<'a>>> {
+        let mut contents = contents.iter();
+        let attach_content = |(column_index, page): (usize, &'a ColumnPage)| {
+            let content = match page.location {
+                Location::File(_) => contents.next(),
+                Location::Inline(index) => self.stored.inline_pages.get(index as usize),
+            };
+            let content = content.ok_or_else(|| report_invalid("a page is missing"))?;
+            Ok(SelectedPage {
+                column_index,
+                page,
+                content,
+            })
+        };
+        selection.into_iter().map(attach_content).collect()
+    }
+
+    /// `selection` is in column order.
     fn decode_columns(
         &self,
         decoder: &mut PageDecoder,
-        selection: &[(usize, &ColumnPage)],
+        selection: &[SelectedPage<'_>],
         rows: &Range<u32>,
-        contents: &[Bytes],
     ) -> Result<PageRows> {
-        let (mut selection, mut contents) = (selection.iter().peekable(), contents.iter());
-        PageRows::read(&self.stored.descriptor, &self.columns, |index| {
+        let mut decode_column = |index: usize, omitted_rows: Vec<u32>| -> Result<PlainColumn> {
             let column = &self.columns[index];
             let mut output = PlainColumn::new(column.codec.get_physical_type());
-            while let Some((_, page)) = selection.next_if(|entry| entry.0 == index) {
-                let content = match page.location {
-                    Location::File(_) => contents.next(),
-                    Location::Inline(index) => self.stored.inline_pages.get(index as usize),
-                };
-                let content = content.ok_or_else(|| report_invalid("a page is missing"))?;
+            output.omit_byte_arrays(omitted_rows);
+            let pages = &selection[selection.partition_point(|page| page.column_index < index)..];
+            for SelectedPage { page, content, .. } in
+                pages.iter().take_while(|page| page.column_index == index)
+            {
                 let is_outside =
                     page.end_row <= rows.start || page.end_row - page.get_row_count() >= rows.end;
                 if is_outside && page.kind != PageKind::Dictionary {
@@ -345,6 +383,19 @@ impl PageIndex {
                 decoder.decode_page(column, page.kind, content, rows, &mut output)?;
             }
             Ok(output)
+        };
+        // An overflow value replaces the typed one, which is decompressed and up to 256 times as long.
+        let attribute_count = self.stored.descriptor.columns.len();
+        let overflow_index = attribute_count + Hidden::Overflow as usize;
+        let overflow_column = decode_column(overflow_index, Vec::new())?;
+        let overflow = parse_overflow(&overflow_column, attribute_count)?;
+        let mut overflow_column = Some(overflow_column);
+        PageRows::read(&self.stored.descriptor, &self.columns, |index| {
+            let values = overflow.get(index).into_iter().flatten();
+            match overflow_column.take_if(|_| index == overflow_index) {
+                Some(column) => Ok(column),
+                None => decode_column(index, values.map(|(row, _)| *row).collect()),
+            }
         })
     }
 }

@@ -24,6 +24,7 @@ pub struct PlainColumn {
     pub words: Vec<i64>,
     offsets: Vec<i32>,
     bytes: Vec<u8>,
+    omitted_rows: Vec<u32>,
 }
 
 pub fn get_arrow_type(physical_type: PhysicalType) -> DataType {
@@ -46,6 +47,14 @@ impl PlainColumn {
             words: Vec::new(),
             offsets: vec![0],
             bytes: Vec::new(),
+            omitted_rows: Vec::new(),
+        }
+    }
+
+    /// Makes `extend_bytes` store an empty `BYTE_ARRAY` value for each of the ascending `rows`.
+    pub fn omit_byte_arrays(&mut self, rows: Vec<u32>) {
+        if self.physical_type == PhysicalType::BYTE_ARRAY {
+            self.omitted_rows = rows;
         }
     }
 
@@ -101,8 +110,13 @@ impl PlainColumn {
         self.offsets.reserve(is_null.len());
         self.bytes.reserve(is_null.len() * ESTIMATED_VALUE_BYTES);
         for &is_null in is_null {
+            let row = self.is_null.len() as u32;
             match is_null {
                 true => self.push_null(),
+                false if self.omitted_rows.binary_search(&row).is_ok() => {
+                    read_value()?;
+                    self.push_bytes(&[]);
+                }
                 false => self.push_bytes(read_value()?.as_ref()),
             }
         }
