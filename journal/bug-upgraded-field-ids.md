@@ -13,8 +13,8 @@ that proof, the IDs must be right for an altered table and for a recreated one, 
 The first fix guessed from numbers and types, and failed if an old name was reused. The second stopped checking once a newer
 snapshot had an OID; the property test refuted it at seed 1022, with `--lsn`.
 
-**Cost.** While a snapshot of 0.1.0 is kept that has no image of the table, a renamed or renumbered column is refused. Such a
-snapshot also does not list dropped columns after its last one, so a new column of a recreated table can still take the ID of one.
+**Cost.** While a snapshot of 0.1.0 is kept that has no image of the table, a renamed or renumbered column is refused. If it has
+other images, they can hold dropped columns that it does not list. A new column then gets an ID above 1600, and the table is copied.
 
-**Test.** The three tests of field IDs in `tests/test_format_fixtures.py`, and [the property
+**Test.** The four tests of field IDs in `tests/test_format_fixtures.py`, and [the property
 test](bug-omitted-column-field-id.md).

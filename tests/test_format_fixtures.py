@@ -139,6 +139,14 @@ def test_column_that_can_be_renamed_or_new_is_refused(opened_cluster):
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "dealer": 2}
 
 
+@pytest.mark.parametrize("stopped_cluster", ARCHIVE_PATHS[:1], indirect=True)
+def test_recreated_table_takes_no_field_id_that_an_earlier_image_can_have(opened_cluster):
+    """Release 0.1.0 did not record dropped columns, whose numbers can reach 1600."""
+    opened_cluster.query("DROP TABLE published")
+    opened_cluster.query("CREATE TABLE published (id int, name text, fee int)")
+    assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "name": 2, "fee": 1601}
+
+
 @pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
 def test_flush_images_a_column_that_was_added_before_the_upgrade(opened_cluster):
     opened_cluster.flush(image_all_stripes=True)

@@ -16,8 +16,11 @@ use anyhow::ensure;
 use lakeshared_types::{Lsn, Oid};
 use serde::{Deserialize, Serialize};
 
+use crate::Snapshot;
 use crate::column::Column;
 
+/// PostgreSQL's `MaxHeapAttributeNumber`.
+const MAX_ATTRIBUTE_NUMBER: i32 = 1600;
 const ALTERNATIVES: &str = "omit it with --exclude-column, or remove those snapshots, for example with `iceberg expire --keep 0`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +37,8 @@ struct Layout {
     table_oid: Option<Oid>,
     /// In attribute number order.
     attributes: Vec<Attribute>,
+    /// Whether a reused image can have dropped attributes after the last of `attributes`.
+    is_incomplete: bool,
     /// By snapshot ID.
     snapshot_lsns: BTreeMap<i64, Lsn>,
 }
@@ -67,7 +72,7 @@ pub(crate) struct FieldRegistry {
 }
 
 impl FieldRegistry {
-    pub(crate) fn add_version_1_snapshot(&mut self, snapshot_id: i64, lsn: Lsn, schema: &[Column]) {
+    pub(crate) fn add_version_1_snapshot(&mut self, snapshot: &Snapshot, schema: &[Column]) {
         let build_attribute = |field_id| {
             let column = schema.iter().find(|column| column.id == field_id);
             let name = column.map(|column| column.name.clone());
@@ -75,7 +80,8 @@ impl FieldRegistry {
         };
         let last_id = schema.last().map_or(0, |column| column.id);
         let attributes = (1..=last_id).map(build_attribute).collect();
-        self.add_layout(None, attributes, snapshot_id, lsn);
+        let layout = self.add_layout(None, attributes, snapshot.id, snapshot.lsn);
+        layout.is_incomplete |= snapshot.image_row_count > 0;
     }
 
     /// Returns the columns of `table` with their field IDs. `has_table_images` returns whether the
@@ -142,16 +148,19 @@ impl FieldRegistry {
         attributes: Vec<Attribute>,
         snapshot_id: i64,
         lsn: Lsn,
-    ) {
-        let mut layouts = self.layouts.iter_mut();
-        match layouts.find(|item| item.table_oid == table_oid && item.attributes == attributes) {
-            Some(layout) => layout.snapshot_lsns.extend([(snapshot_id, lsn)]),
-            None => self.layouts.push(Layout {
+    ) -> &mut Layout {
+        let is_equal = |item: &Layout| item.table_oid == table_oid && item.attributes == attributes;
+        let index = self.layouts.iter().position(is_equal).unwrap_or_else(|| {
+            self.layouts.push(Layout {
                 table_oid,
                 attributes,
-                snapshot_lsns: [(snapshot_id, lsn)].into(),
-            }),
-        }
+                is_incomplete: false,
+                snapshot_lsns: BTreeMap::new(),
+            });
+            self.layouts.len() - 1
+        });
+        self.layouts[index].snapshot_lsns.insert(snapshot_id, lsn);
+        &mut self.layouts[index]
     }
 
     /// Sets the OID of each layout of release 0.1.0 whose images prove that it is of that table.
@@ -199,6 +208,9 @@ fn assign_field_ids(table: &TableVersion<'_>, layouts: &[&Layout]) -> Vec<i32> {
         .filter_map(|(index, name)| Some((name.as_ref()?, index)))
         .collect();
     let mut used_ids = BTreeSet::new();
+    if (layouts.iter()).any(|layout| layout.is_incomplete && layout.table_oid != Some(table.oid)) {
+        used_ids.extend(1..=MAX_ATTRIBUTE_NUMBER);
+    }
     for attribute in layouts.iter().flat_map(|layout| &layout.attributes) {
         used_ids.insert(attribute.field_id);
         if let Some(&index) = (attribute.name.as_ref()).and_then(|name| indexes_by_name.get(name))

@@ -121,7 +121,7 @@ impl TableRecord {
         for snapshot in &self.snapshots {
             self.snapshot_log.push((snapshot.id, snapshot.time));
             let schema = &self.schemas[snapshot.schema_id];
-            (self.field_registry).add_version_1_snapshot(snapshot.id, snapshot.lsn, schema);
+            (self.field_registry).add_version_1_snapshot(snapshot, schema);
         }
         self.snapshots.sort_by_key(|snapshot| snapshot.lsn);
     }
