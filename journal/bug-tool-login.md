@@ -10,7 +10,8 @@ another protocol.
 
 **Fix.** They use a password derived from `cluster_secret`, whose holder already has full access. A hook makes the server expect
 it if `postgres` connects with the tools' `application_name`, which can also carry a database's OID. A writer of 0.1.0 refuses
-that login, so the restore warns at once.
+that login, so the restore fails at once unless it has `--to-lsn`.
+With only a warning, it had succeeded without an acknowledged table.
 
 Rejected: accepting the configured password would keep a leaked one valid, a separate role would appear in dumps, and refusing the
 `ALTER ROLE` would break `pg_dumpall | psql`.
@@ -18,5 +19,5 @@ Rejected: accepting the configured password would keep a leaked one valid, a sep
 **Cost.** A patch with two hooks, and one SCRAM key derivation on the server for each such login. An `hba_file` must give
 `postgres` a password method or `trust`.
 
-**Test.** The last three tests of `tests/test_tool_sessions.py`, and `test_restore_warns_of_a_source_that_refuses_its_login` in
+**Test.** The last three tests of `tests/test_tool_sessions.py`, and `test_restore_needs_an_lsn_if_the_source_refuses_its_login` in
 `tests/test_restore.py`.

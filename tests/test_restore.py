@@ -1,14 +1,13 @@
 """`lakeshared restore` and `local up --restore`."""
 
 import re
-import subprocess
 import time
 import tomllib
 
 import pytest
 from pyarrow.parquet import read_table
 
-from harness.cluster import get_program, parse_lsn, wait_until
+from harness.cluster import parse_lsn, wait_until
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
@@ -267,7 +266,7 @@ def test_restored_image_of_a_dropped_table_has_its_last_columns(start_cluster):
     assert read_table(path, columns=["fee"]).to_pylist() == [{"fee": 5}]
 
 
-def test_restore_warns_of_a_source_that_refuses_its_login(source, tmp_path):
+def test_restore_needs_an_lsn_if_the_source_refuses_its_login(source, tmp_path):
     """A writer of release 0.1.0 refuses it in the same way."""
     text = source.config_path.read_text()
     source_config, source_path = tomllib.loads(text), tmp_path / "source.toml"
@@ -279,8 +278,8 @@ def test_restore_warns_of_a_source_that_refuses_its_login(source, tmp_path):
             f"--option=writer.superuser_password={source_config['writer']['superuser_password']}",
         )
         deployment.start_node("store")
-        options = [f"--from={source_path}", f"--config={deployment.config_path}"]
-        command = [get_program("lakeshared"), "restore", *options]
-        result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == 0, result.stderr
-    assert "its writer runs another release" in result.stderr
+        arguments = ["restore", f"--from={source_path}"]
+        with pytest.raises(RuntimeError, match=r"runs another release .* --to-lsn"):
+            deployment.run_command(*arguments)
+        lsn = source.run_admin_command("flush").strip()
+        assert "Restored to LSN" in deployment.run_command(*arguments, f"--to-lsn={lsn}")

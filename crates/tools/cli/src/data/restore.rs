@@ -73,6 +73,13 @@ pub fn restore_shards(
     work_directory: &Path,
 ) -> anyhow::Result<InitialShards> {
     if let Err(error) = flush_source(source) {
+        ensure!(
+            matches!(target, RestoreTarget::Lsn(_))
+                || !error
+                    .downcast_ref()
+                    .is_some_and(SqlError::is_password_refused),
+            "the source's writer runs another release or has another cluster_secret; run `lakeshared flush` of that release, and pass its result as --to-lsn"
+        );
         eprintln!("warning: commits that the source has not published are not restored: {error:#}");
     }
     let (bucket, progress) = (
@@ -99,12 +106,9 @@ pub fn restore_shards(
 /// Makes a running source publish every commit that it has acknowledged.
 fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
     const SELECT_LSN: &str = "SELECT lakeshared.snapshot_lsn()::text";
-    let result = query_writer(source, SELECT_LSN);
-    ensure!(
-        !result.as_ref().is_err_and(SqlError::is_password_refused),
-        "its writer runs another release or has another cluster_secret; first run that release's `lakeshared flush`"
-    );
-    let lsn = result?.get::<_, &str>(0).parse()?;
+    let lsn = query_writer(source, SELECT_LSN)?
+        .get::<_, &str>(0)
+        .parse()?;
     Ok(StorageClient::new(source).flush_shards(lsn, false)?)
 }
 
