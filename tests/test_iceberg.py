@@ -56,6 +56,21 @@ def publish_and_compare(cluster, name, *options, columns="*"):
     return int(summary["lakeshared.image-rows"]), int(summary["lakeshared.tail-rows"])
 
 
+def test_publication_through_a_gateway_that_repeats_uploads(cluster):
+    def repeat_upload(request):
+        if request.method == "PUT":
+            request.send_to_store()
+        return True
+
+    cluster.query("CREATE TABLE repeated_uploads AS SELECT generate_series(1, 1000) AS id")
+    cluster.flush(image_all_stripes=True)
+    with record_store_requests(cluster, repeat_upload) as (config_path, _):
+        run_program("lakeshared", "iceberg", "publish", "repeated_uploads", "--config", config_path)
+    table = open_table(cluster, "repeated_uploads")
+    assert len(table.snapshots()) == 1
+    assert table.scan().to_arrow().num_rows == 1000
+
+
 def test_native_types_in_images_and_in_the_tail(cluster):
     cluster.query(
         f"""CREATE DOMAIN amount AS numeric(12, 2);

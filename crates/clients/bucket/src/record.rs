@@ -140,8 +140,9 @@ enum PutOutcome {
     Stored {
         etag: Option<String>,
     },
-    /// The only attempt was refused.
-    Refused,
+    /// The only attempt was refused, and the record is now this download, if it exists. A gateway
+    /// that repeats the PUT can have stored it nevertheless.
+    Refused(Option<(Bytes, Option<String>)>),
     /// The record has changed to this download, possibly by an earlier attempt.
     Superseded((Bytes, Option<String>)),
 }
@@ -269,7 +270,10 @@ impl Bucket {
         });
         let current = match self.runtime.block_on(put)? {
             PutOutcome::Stored { etag } => return build_version(name, etag, history),
-            PutOutcome::Refused => return Err(BucketError::Conflict { name: name.into() }),
+            PutOutcome::Refused(download) => download
+                .and_then(|download| Some(parse_download::<T>(name, download).ok()?.version))
+                .filter(|current| current.history.contains_write(&history) == Some(true))
+                .ok_or_else(|| BucketError::Conflict { name: name.into() })?,
             PutOutcome::Superseded(download) => parse_download::<T>(name, download)?.version,
         };
         match current.history.contains_write(&history) {
@@ -302,21 +306,23 @@ impl Bucket {
         let request = self.store.put_opts(&path, content.into(), mode.into());
         let refusal = match self.uplink.run_upload(attempt, byte_count, request).await {
             Ok(result) => return Ok(PutOutcome::Stored { etag: result.e_tag }),
-            Err(AttemptError::Store(Error::Precondition { .. })) if attempt.is_first => {
-                return Ok(PutOutcome::Refused);
-            }
             Err(AttemptError::Store(
                 error @ (Error::Precondition { .. } | Error::AlreadyExists { .. }),
             )) => AttemptError::Store(error),
             Err(error) => return Err(error),
         };
+        let is_decided =
+            attempt.is_first && matches!(refusal, AttemptError::Store(Error::Precondition { .. }));
         // HTTP 409 also arrives as a refusal. It only means that two requests overlapped, so the
         // write is decided only if the record has left the expected state.
         let download = self.download_once(name, GetOptions::default(), attempt);
         match download.await {
-            Ok((_, etag)) if etag.as_ref() == expected_etag => Err(refusal),
-            Ok(_) if attempt.is_first => Ok(PutOutcome::Refused),
+            Ok((_, etag)) if !is_decided && etag.as_ref() == expected_etag => Err(refusal),
+            Ok(download) if attempt.is_first => Ok(PutOutcome::Refused(Some(download))),
             Ok(download) => Ok(PutOutcome::Superseded(download)),
+            Err(AttemptError::Store(Error::NotFound { .. })) if is_decided => {
+                Ok(PutOutcome::Refused(None))
+            }
             Err(AttemptError::Store(Error::NotFound { .. })) if expected_etag.is_none() => {
                 Err(refusal)
             }
