@@ -1,4 +1,4 @@
-# Nothing resumed an interrupted change of the placement
+# Nothing ended an interrupted change of the placement
 
 **Found by.** A model that listed the limits in the documents.
 
@@ -8,12 +8,13 @@ repeated.
 **Cause.** Only the command took the steps of a change.
 
 **Fix.** The command renews the record `change-lease` each second, and releases it when it returns. A storage node that finds it
-unchanged in ten polls takes it over, and runs the same code with the same timeouts. Each process accepts the steps that another
-one has taken.
+unchanged in ten polls takes it over, and releases the followers that do not serve. Before the switch, that cancels the change.
+After it, the node first waits until every scan node reports no earlier scan, or for `--drain-timeout`.
 
-Letting nodes finish every change was rejected: a removal that the command had refused would happen later, unannounced.
+The first fix let the node switch too. An independent tester (a model) showed that a partitioned node then judged itself ready,
+and removed the last working follower.
 
-**Cost.** One more record and one more thread on storage nodes. Ctrl-C no longer halts a change; `rebalance` cancels it before the
-switch.
+**Cost.** One more record and one more thread on storage nodes. A command that cannot write to the object store for 10 s can be
+cancelled, and must be repeated.
 
-**Test.** `test_storage_node_finishes_interrupted_changes` in `tests/test_scaling.py`.
+**Test.** `test_storage_node_finishes_or_cancels_an_interrupted_change` in `tests/test_scaling.py`.

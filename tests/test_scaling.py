@@ -95,7 +95,7 @@ def test_last_follower_that_reaches_the_log_is_not_removed(start_cluster, role):
         check_refusal()
 
 
-def test_storage_node_finishes_interrupted_changes(start_cluster):
+def test_storage_node_finishes_or_cancels_an_interrupted_change(start_cluster):
     cluster = start_cluster("--store-latency-ms=0..2")
 
     def interrupt_command(*arguments, expected_line):
@@ -111,13 +111,9 @@ def test_storage_node_finishes_interrupted_changes(start_cluster):
     cluster.kill_nodes("storage2")
     interrupt_command("add-nodes", "storage2", expected_line="storage2 loads")
     cluster.start_node("storage2")
-
-    def is_shard_owner():
-        shards = cluster.get_node_reports()["storage2"].get("shards", [])
-        return any(shard["owner"] == "storage2" for shard in shards)
-
-    wait_until(lambda: "generation=6" in cluster.read_log("storage2"), "the change ends", 120)
-    wait_until(is_shard_owner, "storage2 owns a shard")
+    wait_until(
+        lambda: "storage2" not in cluster.get_node_reports(), "the addition is cancelled", 120
+    )
 
 
 def test_drain_waits_for_a_scan_node_that_does_not_answer(start_cluster):

@@ -3,11 +3,11 @@
 //! is conditional on the cluster's record.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError, Record, RecordUpdate, Versioned};
 use serde::{Deserialize, Serialize};
 
-use super::ChangeTimeouts;
 use super::watch::POLL_INTERVAL;
 
 const RECORD_NAME: &str = "change-lease";
@@ -18,9 +18,7 @@ const EXPIRY_POLL_COUNT: u32 = 10;
 pub struct ChangeLease {
     holder_id: u64,
     is_released: bool,
-    /// It covers no earlier placement, whose change the holder can have meant to cancel.
-    pub min_generation: u64,
-    pub timeouts: ChangeTimeouts,
+    pub drain_timeout: Duration,
 }
 
 impl Record for ChangeLease {
@@ -29,16 +27,11 @@ impl Record for ChangeLease {
 
 impl ChangeLease {
     /// Takes the lease from any holder.
-    pub fn acquire(
-        bucket: &Bucket,
-        min_generation: u64,
-        timeouts: ChangeTimeouts,
-    ) -> Result<ChangeLease, BucketError> {
+    pub fn acquire(bucket: &Bucket, drain_timeout: Duration) -> Result<ChangeLease, BucketError> {
         let lease = ChangeLease {
             holder_id: rand::random(),
             is_released: false,
-            min_generation,
-            timeouts,
+            drain_timeout,
         };
         lease.store_if(bucket, |_| true).map(|_| lease)
     }

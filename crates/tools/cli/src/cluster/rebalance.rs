@@ -1,7 +1,7 @@
 //! Adds and removes storage and scan nodes.
 //!
 //! Each step is one conditional PUT of the cluster's record, and the cluster is fully usable after
-//! each. So a storage node or a repeated command can continue an interrupted change, and of two
+//! each. So a repeated command can continue an interrupted change, and of two
 //! different concurrent changes only one proceeds.
 
 use std::collections::HashMap;
@@ -16,7 +16,6 @@ use lakeshared_log_client::spawn_without_signals;
 use lakeshared_monitor::{NodeState, fetch_cluster_report};
 use lakeshared_sql_client::query_writer;
 use lakeshared_types::Lsn;
-use serde::{Deserialize, Serialize};
 
 use super::change_lease::ChangeLease;
 use super::readiness::{check_next_followers, find_max_applied_lsn};
@@ -33,7 +32,7 @@ const WRITE_MARKER: &str = "SELECT pg_log_standby_snapshot()::text";
 /// A change then proceeds without a writer, which can need the change to start.
 const MARKER_ATTEMPT_COUNT: u32 = 3;
 
-#[derive(Clone, Copy, clap::Args, Serialize, Deserialize)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct ChangeTimeouts {
     /// How long to wait for nodes to load their new shards.
     #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
@@ -131,19 +130,19 @@ fn change_nodes(
     if change.is_settled_on(&nodes) {
         return Ok(());
     }
-    let is_draining = change.get_phase() == Some(ChangePhase::Draining);
-    let min_generation = change.record.value.placement.get_generation() + u64::from(!is_draining);
-    let lease = ChangeLease::acquire(&change.bucket, min_generation, timeouts)?;
+    let lease = ChangeLease::acquire(&change.bucket, timeouts.drain_timeout)?;
     lease.hold_during(&change.bucket.clone(), || {
         change.drain_followers(timeouts.drain_timeout)?;
         if !change.is_settled_on(&nodes) {
             change.apply_step(|placement| placement.begin_change(&nodes, config))?;
         }
-        change.run_remaining_steps(timeouts)
+        change.switch_after_loads(timeouts.load_timeout)?;
+        change.drain_followers(timeouts.drain_timeout)
     })
 }
 
-/// Starts the thread on which a storage node finishes the changes of interrupted commands.
+/// Starts the thread on which a storage node ends the changes of interrupted commands. It only
+/// releases followers that do not serve, so it cancels a change that has not switched.
 pub fn start_change_resumption(config: &ClusterConfig) -> anyhow::Result<()> {
     let (config, mut bucket) = (config.clone(), None);
     spawn_without_signals("resume-change", move || {
@@ -170,12 +169,12 @@ fn resume_change(config: &ClusterConfig, bucket: &mut Option<Bucket>) -> anyhow:
     };
     lease.hold_during(bucket, || {
         let mut change = Change::open(config)?;
-        change.report_progress = |text| tracing::info!("{text}");
-        if change.record.value.placement.get_generation() >= lease.min_generation {
-            tracing::info!("resuming an interrupted change of the placement");
-            change.run_remaining_steps(lease.timeouts)?;
+        change.is_resumed = true;
+        tracing::info!(phase = ?change.get_phase(), "resuming an interrupted change of the placement");
+        match change.get_phase() {
+            Some(ChangePhase::Loading) => change.apply_step(Placement::finish_change),
+            _ => change.drain_followers(lease.drain_timeout),
         }
-        Ok(())
     })
 }
 
@@ -197,7 +196,8 @@ struct Change<'a> {
     config: &'a ClusterConfig,
     bucket: Bucket,
     record: Versioned<ClusterRecord>,
-    report_progress: fn(&str),
+    /// Whether a storage node runs it. A partition can hide any other node from that one.
+    is_resumed: bool,
 }
 
 impl Change<'_> {
@@ -210,8 +210,15 @@ impl Change<'_> {
             config,
             bucket,
             record,
-            report_progress: |text| eprintln!("{text}"),
+            is_resumed: false,
         })
+    }
+
+    fn report_progress(&self, text: &str) {
+        match self.is_resumed {
+            true => tracing::info!("{text}"),
+            false => eprintln!("{text}"),
+        }
     }
 
     fn get_phase(&self) -> Option<ChangePhase> {
@@ -231,11 +238,6 @@ impl Change<'_> {
             placement.begin_change(nodes, self.config);
         }
         placement.get_change_phase().is_none()
-    }
-
-    fn run_remaining_steps(&mut self, timeouts: ChangeTimeouts) -> anyhow::Result<()> {
-        self.switch_after_loads(timeouts.load_timeout)?;
-        self.drain_followers(timeouts.drain_timeout)
     }
 
     /// Also succeeds if another process has taken the same step.
@@ -265,7 +267,7 @@ impl Change<'_> {
         }
         ensure!(
             expected == *actual,
-            "another command changed the placement and cancelled this change"
+            "another command changed the placement, or a storage node cancelled this change because it had stalled"
         );
         self.config.set_placement(expected);
         self.record = record;
@@ -277,9 +279,7 @@ impl Change<'_> {
         for node in placement.list_all_nodes() {
             match placement.list_loading_shards(&node.name, node.role).len() {
                 0 => {}
-                count => {
-                    (self.report_progress)(&format!("{} loads {count} more shards", node.name))
-                }
+                count => self.report_progress(&format!("{} loads {count} more shards", node.name)),
             }
         }
         let start_time = Instant::now();
@@ -300,7 +300,7 @@ impl Change<'_> {
                 // Only new WAL shows whether a follower without lag still reaches the log.
                 Ok(()) => {
                     required_lsn = Some(self.write_marker().unwrap_or_else(|error| {
-                        (self.report_progress)(&format!(
+                        self.report_progress(&format!(
                             "Followers are checked without new WAL: {error:#}"
                         ));
                         find_max_applied_lsn(&reports)
@@ -326,7 +326,7 @@ impl Change<'_> {
         if self.get_phase() != Some(ChangePhase::Draining) {
             return Ok(());
         }
-        (self.report_progress)("The new followers serve; waiting for earlier scans to end");
+        self.report_progress("The new followers serve; waiting for earlier scans to end");
         std::thread::sleep(PROPAGATION_TIME);
         let start_time = Instant::now();
         let mut answer_times = HashMap::new();
@@ -341,15 +341,16 @@ impl Change<'_> {
                     *answer_time = Instant::now();
                     has_earlier_scan |= node.queries.iter().any(|query| query.age >= elapsed_time);
                 } else if report.role == Role::Scan {
-                    has_earlier_scan |= answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT
-                        && !self.is_node_stopped(&report.name);
+                    has_earlier_scan |= self.is_resumed
+                        || (answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT
+                            && !self.is_node_stopped(&report.name));
                 }
             }
             if !has_earlier_scan {
                 break;
             }
             if elapsed_time >= timeout {
-                (self.report_progress)("Scans still run after --drain-timeout, and can fail");
+                self.report_progress("Scans still run after --drain-timeout, and can fail");
                 break;
             }
             std::thread::sleep(CHECK_INTERVAL);
