@@ -202,6 +202,19 @@ def test_field_ids_keep_their_columns_when_a_table_is_recreated(cluster):
     assert publish_and_compare(cluster, "loans") == (100, 0)
 
 
+def test_table_of_a_recreated_database_takes_field_ids_by_name(cluster):
+    cluster.query("CREATE DATABASE base")
+    with cluster.connect("base") as connection:
+        connection.execute("CREATE TABLE cloned (id int)")
+    for columns in ["ADD fee int", "ADD discount int, ADD fee int"]:
+        cluster.query("DROP DATABASE IF EXISTS app")
+        cluster.query("CREATE DATABASE app TEMPLATE base")
+        with cluster.connect("app") as connection:
+            connection.execute(f"ALTER TABLE cloned {columns}")
+        cluster.run_admin_command("iceberg", "publish", "cloned", "--database=app")
+    assert [field.field_id for field in open_table(cluster, "cloned").schema().fields] == [1, 4, 2]
+
+
 def test_snapshot_of_an_earlier_lsn_does_not_become_current(cluster):
     cluster.query("CREATE TABLE ordered AS SELECT 1 AS id")
     [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")

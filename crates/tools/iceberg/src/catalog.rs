@@ -91,7 +91,7 @@ impl Warehouse {
     ) -> anyhow::Result<(i64, usize)> {
         let (snapshot_id, mut schema_id) = (rand::random_range(1..i64::MAX), 0);
         let version = TableVersion {
-            oid: source.oid,
+            id: source.id,
             lsn,
             attribute_names: &source.attribute_names,
             columns: &source.columns,

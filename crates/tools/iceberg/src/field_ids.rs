@@ -1,13 +1,13 @@
 //! The field ID of each column. Clients apply the current schema's IDs to earlier snapshots too, so
 //! these invariants hold among the kept and the staged snapshots:
 //!
-//! 1. In the snapshots of one table OID, attribute numbers and field IDs correspond one to one.
+//! 1. In the snapshots of one table ID, attribute numbers and field IDs correspond one to one.
 //! 2. An attribute shares its ID with another table's only if both had one name in a snapshot.
-//! 3. A new current snapshot has its predecessor's ID for each name, if their table OIDs differ.
+//! 3. A new current snapshot has its predecessor's ID for each name, if their table IDs differ.
 //!    Any other new snapshot has its successor's.
 //!
 //! Excluded and dropped attributes have IDs too: a later snapshot can publish the former, and
-//! images can contain the latter. A snapshot whose table OID is unknown must satisfy the invariants
+//! images can contain the latter. A snapshot whose table ID is unknown must satisfy the invariants
 //! both as the same table and as another one. A publication that would violate one is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Snapshot;
 use crate::column::Column;
+
+/// The OIDs of the database and of the table. Copies of a database share their tables' OIDs.
+pub(crate) type TableId = (Oid, Oid);
 
 /// PostgreSQL's `MaxHeapAttributeNumber`.
 const MAX_ATTRIBUTE_NUMBER: i32 = 1600;
@@ -34,7 +37,7 @@ struct Attribute {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Layout {
     /// Release 0.1.0 did not record it, and used attribute numbers as field IDs.
-    table_oid: Option<Oid>,
+    table_id: Option<TableId>,
     /// In attribute number order.
     attributes: Vec<Attribute>,
     /// Whether a reused image can have dropped attributes after the last of `attributes`.
@@ -58,7 +61,7 @@ impl Layout {
 
 /// A table at the LSN of a publication.
 pub(crate) struct TableVersion<'a> {
-    pub(crate) oid: Oid,
+    pub(crate) id: TableId,
     pub(crate) lsn: Lsn,
     /// In attribute number order, with `None` for a dropped attribute.
     pub(crate) attribute_names: &'a [Option<String>],
@@ -92,19 +95,19 @@ impl FieldRegistry {
         table: &TableVersion<'_>,
         has_table_images: impl Fn(i64) -> anyhow::Result<bool>,
     ) -> anyhow::Result<Vec<Column>> {
-        if (self.layouts.iter()).all(|layout| layout.table_oid != Some(table.oid)) {
-            self.identify_version_1_layouts(table.oid, has_table_images)?;
+        if (self.layouts.iter()).all(|layout| layout.table_id != Some(table.id)) {
+            self.identify_version_1_layouts(table.id, has_table_images)?;
         }
         let (earlier_layouts, later_layouts) = self.split_layouts(table.lsn);
         let nearest_layouts = [&later_layouts[..], &earlier_layouts].concat();
         let field_ids = assign_field_ids(table, &nearest_layouts);
         let adjacent_layouts = nearest_layouts.iter().take(later_layouts.len().max(1));
-        let other_layouts = adjacent_layouts.take_while(|item| item.table_oid != Some(table.oid));
+        let other_layouts = adjacent_layouts.take_while(|item| item.table_id != Some(table.id));
         let mut columns = table.columns.to_vec();
         for Column { id, name, .. } in &mut columns {
             let number = std::mem::replace(id, field_ids[*id as usize - 1]);
             let is_ambiguous = |layout: &Layout| {
-                layout.table_oid.is_none() && (layout.has_column(number) || layout.has_column(*id))
+                layout.table_id.is_none() && (layout.has_column(number) || layout.has_column(*id))
             };
             ensure!(
                 *id == number || !self.layouts.iter().any(is_ambiguous),
@@ -118,12 +121,7 @@ impl FieldRegistry {
         }
         let attributes = (table.attribute_names.iter().cloned().zip(field_ids))
             .map(|(name, field_id)| Attribute { name, field_id });
-        self.add_layout(
-            Some(table.oid),
-            attributes.collect(),
-            snapshot_id,
-            table.lsn,
-        );
+        self.add_layout(Some(table.id), attributes.collect(), snapshot_id, table.lsn);
         Ok(columns)
     }
 
@@ -144,15 +142,15 @@ impl FieldRegistry {
 
     fn add_layout(
         &mut self,
-        table_oid: Option<Oid>,
+        table_id: Option<TableId>,
         attributes: Vec<Attribute>,
         snapshot_id: i64,
         lsn: Lsn,
     ) -> &mut Layout {
-        let is_equal = |item: &Layout| item.table_oid == table_oid && item.attributes == attributes;
+        let is_equal = |item: &Layout| item.table_id == table_id && item.attributes == attributes;
         let index = self.layouts.iter().position(is_equal).unwrap_or_else(|| {
             self.layouts.push(Layout {
-                table_oid,
+                table_id,
                 attributes,
                 is_incomplete: false,
                 snapshot_lsns: BTreeMap::new(),
@@ -163,17 +161,17 @@ impl FieldRegistry {
         &mut self.layouts[index]
     }
 
-    /// Sets the OID of each layout of release 0.1.0 whose images prove that it is of that table.
+    /// Sets the table ID of each layout of release 0.1.0 whose images prove that it is of that table.
     fn identify_version_1_layouts(
         &mut self,
-        table_oid: Oid,
+        table_id: TableId,
         has_table_images: impl Fn(i64) -> anyhow::Result<bool>,
     ) -> anyhow::Result<()> {
-        for layout in (self.layouts.iter_mut()).filter(|layout| layout.table_oid.is_none()) {
+        for layout in (self.layouts.iter_mut()).filter(|layout| layout.table_id.is_none()) {
             if let Some((&id, _)) = layout.snapshot_lsns.iter().max_by_key(|(_, lsn)| **lsn)
                 && has_table_images(id)?
             {
-                layout.table_oid = Some(table_oid);
+                layout.table_id = Some(table_id);
             }
         }
         Ok(())
@@ -199,7 +197,7 @@ impl FieldRegistry {
 /// images have it as the field ID.
 fn assign_field_ids(table: &TableVersion<'_>, layouts: &[&Layout]) -> Vec<i32> {
     let names = table.attribute_names;
-    let own_layouts = (layouts.iter()).filter(|layout| layout.table_oid == Some(table.oid));
+    let own_layouts = (layouts.iter()).filter(|layout| layout.table_id == Some(table.id));
     let mut ids_by_index: BTreeMap<usize, i32> = own_layouts
         .flat_map(|layout| (layout.attributes.iter().map(|item| item.field_id)).enumerate())
         .collect();
@@ -208,7 +206,7 @@ fn assign_field_ids(table: &TableVersion<'_>, layouts: &[&Layout]) -> Vec<i32> {
         .filter_map(|(index, name)| Some((name.as_ref()?, index)))
         .collect();
     let mut used_ids = BTreeSet::new();
-    if (layouts.iter()).any(|layout| layout.is_incomplete && layout.table_oid != Some(table.oid)) {
+    if (layouts.iter()).any(|layout| layout.is_incomplete && layout.table_id != Some(table.id)) {
         used_ids.extend(1..=MAX_ATTRIBUTE_NUMBER);
     }
     for attribute in layouts.iter().flat_map(|layout| &layout.attributes) {
@@ -221,8 +219,8 @@ fn assign_field_ids(table: &TableVersion<'_>, layouts: &[&Layout]) -> Vec<i32> {
         }
     }
     let mut last_id = (used_ids.last().copied().unwrap_or(0)).max(names.len() as i32);
-    let can_be_version_1_table = layouts.iter().any(|layout| layout.table_oid.is_none())
-        && (layouts.iter()).all(|layout| layout.table_oid.is_none_or(|oid| oid == table.oid));
+    let can_be_version_1_table = layouts.iter().any(|layout| layout.table_id.is_none())
+        && (layouts.iter()).all(|layout| layout.table_id.is_none_or(|id| id == table.id));
     let select_id = |(index, name): (usize, &Option<String>)| {
         let number = index as i32 + 1;
         // With a new ID, a table that release 0.1.0 published with a dropped column would be copied.

@@ -6,12 +6,14 @@ use postgres::Client;
 
 use crate::TableName;
 use crate::column::{Column, ColumnType};
+use crate::field_ids::TableId;
 use crate::source_column::{SourceColumn, describe_column};
 
 const SELECT_NAME: &str = "
     SELECT current_database()::text, nspname::text, relname::text, pg_class.oid::regclass::text,
         ARRAY(SELECT CASE WHEN NOT attisdropped THEN attname::text END FROM pg_attribute
-            WHERE attrelid = $1 AND attnum > 0 ORDER BY attnum)
+            WHERE attrelid = $1 AND attnum > 0 ORDER BY attnum),
+        (SELECT oid FROM pg_database WHERE datname = current_database())
     FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE pg_class.oid = $1";
 
 /// A query of a table also returns the rows of its partitions and inheritance children.
@@ -38,7 +40,7 @@ pub struct ColumnOptions {
 }
 
 pub(crate) struct SourceTable {
-    pub(crate) oid: Oid,
+    pub(crate) id: TableId,
     pub(crate) name: TableName,
     /// In attribute number order, with `None` for a dropped attribute.
     pub(crate) attribute_names: Vec<Option<String>>,
@@ -100,7 +102,7 @@ impl SourceTable {
         };
         Ok(SourceTable {
             leaves: leaves.collect::<anyhow::Result<_>>()?,
-            oid,
+            id: (row.get(5), oid),
             name,
             attribute_names: row.get(4),
             select_list: columns

@@ -119,7 +119,7 @@ impl History {
         let (mut snapshot, columns) = self.choose_snapshot();
         let definition = self.get_definition(&snapshot);
         let version = TableVersion {
-            oid: definition.oid,
+            id: (1, definition.oid),
             lsn: snapshot.lsn,
             attribute_names: &definition.attribute_names,
             columns: &columns,
