@@ -9,10 +9,12 @@ directory, and a rejected role could log in. So it did if the directory of `-D` 
 **Cause.** `postmaster.opts` records neither the environment nor the working directory, and the import fell back to the data
 directory.
 
-**Fix.** The import is refused unless the options determine the file, or `--source-config-dir` names the directory. A relative
-`-D` counts only if the source's path ends with it. The import's own `PGDATA` was rejected as evidence, because operators also set
+**Fix.** The import is refused unless the options determine the file, or `--source-config-dir` names the directory.
+The first fix took a `PG_VERSION`, or a relative `-D` that the source's path ends with, as proof of a data directory. A tester
+refuted both, so PostgreSQL is now asked for `data_directory`.
+The import's own `PGDATA` was rejected as evidence, because operators also set
 it to the data directory.
 
-**Cost.** A source that ran without `-D`, as in most containers, needs the option.
+**Cost.** A source that ran without an absolute `-D`, as in most containers, needs the option.
 
 **Test.** `test_import_does_not_guess_the_configuration_directory` in `tests/test_import.py`.

@@ -139,6 +139,8 @@ def test_import_follows_a_configuration_directory_and_keeps_many_origins(start_c
         config_directory = directory.path.parent
         (config_directory / "postgresql.conf").write_text(f"data_directory = '{directory.path}'")
         (config_directory / "pg_hba.conf").write_text("host all contractor all reject")
+        # It was a data directory before the data moved.
+        shutil.copy(directory.path / "PG_VERSION", config_directory)
         (directory.path / "postmaster.opts").write_text(f'postgres "-D" "{config_directory}"')
         options = ["--store-latency-ms=0..2", "--set=max_replication_slots=20"]
         cluster = start_cluster(*options, f"--import={directory.path}")
@@ -239,7 +241,7 @@ def test_import_does_not_guess_the_configuration_directory(start_cluster):
         (config_directory / "postgresql.conf").write_text(f"data_directory = '{directory.path}'")
         (config_directory / "pg_hba.conf").write_text("host all contractor all reject")
         options = ["--store-latency-ms=0..2", f"--import={directory.path}"]
-        for arguments in ['"-D" "/nonexistent/data"', '"-D" "."', ""]:
+        for arguments in ['"-D" "/nonexistent/data"', '"-D" "data"', ""]:
             (directory.path / "postmaster.opts").write_text(f"postgres {arguments}")
             with pytest.raises(RuntimeError, match="name it with --source-config-dir"):
                 start_cluster(*options)

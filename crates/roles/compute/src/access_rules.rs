@@ -26,7 +26,7 @@ const SUPPORTED_METHODS: [&str; 8] = [
     "scram-sha-256",
 ];
 const INCLUDE_DIRECTIVES: [&str; 3] = ["include", "include_dir", "include_if_exists"];
-const FILE_SETTINGS: [&str; 3] = ["config_file", "hba_file", "ident_file"];
+const FILE_SETTINGS: [&str; 4] = ["config_file", "data_directory", "hba_file", "ident_file"];
 /// It stands for an unknown configuration directory, and must exist.
 const PLACEHOLDER_DIRECTORY: &str = "/proc";
 const UNKNOWN_DIRECTORY: &str = "postmaster.opts does not show which directory held the server's configuration; name it with --source-config-dir, even if it is the data directory";
@@ -108,7 +108,7 @@ impl ImportedAccessRules {
 }
 
 /// Returns the configuration directory of the server that ran `source` with `arguments`, if they
-/// determine it. They do not if only `PGDATA` named it, or if its path no longer exists.
+/// determine it. They do not if only `PGDATA` named it, or if its path is relative or gone.
 fn find_config_directory<'a>(source: &'a Path, arguments: &[&'a str]) -> Option<&'a Path> {
     let path = (arguments.iter().enumerate().rev()).find_map(|(index, argument)| match argument
         .strip_prefix("-D")?
@@ -117,16 +117,43 @@ fn find_config_directory<'a>(source: &'a Path, arguments: &[&'a str]) -> Option<
         path => Some(Path::new(path)),
     })?;
     if path.is_relative() {
-        // The server's working directory is not recorded.
-        let suffix = path.strip_prefix(".").unwrap_or(path);
-        let is_source = path.file_name().is_some() && source.canonicalize().ok()?.ends_with(suffix);
-        is_source.then_some(source)
-    } else if path.join("PG_VERSION").exists() {
-        // `source` is that data directory, or its copy.
-        Some(source)
-    } else {
-        path.join("postgresql.conf").exists().then_some(path)
+        return None;
     }
+    let assignments = list_file_assignments(arguments);
+    match query_path_setting("data_directory", path, &assignments).ok()? == path {
+        // `source` is that data directory, or its copy.
+        true => path.join("PG_VERSION").exists().then_some(source),
+        false => Some(path),
+    }
+}
+
+/// Returns the value of `setting` for a server with `config_directory` and `assignments`.
+fn query_path_setting(
+    setting: &str,
+    config_directory: &Path,
+    assignments: &[&str],
+) -> anyhow::Result<PathBuf> {
+    let mut command = Command::new(std::env::current_exe()?.with_file_name("postgres"));
+    command.args(["-C", setting, "-D"]).arg(config_directory);
+    command.args(assignments.iter().flat_map(|assignment| ["-c", assignment]));
+    let output = command.output().context("cannot run postgres")?;
+    let messages = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{}", messages.trim());
+    Ok(String::from_utf8(output.stdout)?
+        .trim_end_matches('\n')
+        .into())
+}
+
+/// Returns the `name=value` of each of `arguments` that sets one of [`FILE_SETTINGS`].
+fn list_file_assignments<'a>(arguments: &[&'a str]) -> Vec<&'a str> {
+    let is_file_setting = |assignment: &&str| {
+        (assignment.split_once('='))
+            .is_some_and(|(name, _)| FILE_SETTINGS.contains(&&*name.replace('-', "_")))
+    };
+    (arguments.iter())
+        .map(|argument| argument.trim_start_matches("--").trim_start_matches("-c"))
+        .filter(is_file_setting)
+        .collect()
 }
 
 /// Asks PostgreSQL for the path in `setting`, with the file options of the server's last start.
@@ -146,24 +173,12 @@ fn locate_file(
         Some(_) => find_config_directory(source, &arguments),
         None => Some(source),
     });
-    let mut command = Command::new(std::env::current_exe()?.with_file_name("postgres"));
-    command.args(["-C", setting, "-D"]);
-    match config_directory {
-        Some(path) => command.arg(path),
-        None => command.args([PLACEHOLDER_DIRECTORY, "--config_file=/dev/null"]),
-    };
-    for argument in &arguments {
-        let assignment = argument.trim_start_matches("--").trim_start_matches("-c");
-        if let Some((name, _)) = assignment.split_once('=')
-            && FILE_SETTINGS.contains(&&*name.replace('-', "_"))
-        {
-            command.args(["-c", assignment]);
-        }
-    }
-    let output = command.output().context("cannot run postgres")?;
-    let messages = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "{}", messages.trim());
-    let path = PathBuf::from(String::from_utf8(output.stdout)?.trim_end_matches('\n'));
+    let mut assignments = list_file_assignments(&arguments);
+    let config_directory = config_directory.unwrap_or_else(|| {
+        assignments.insert(0, "config_file=/dev/null");
+        Path::new(PLACEHOLDER_DIRECTORY)
+    });
+    let path = query_path_setting(setting, config_directory, &assignments)?;
     Ok((path.parent() != Some(Path::new(PLACEHOLDER_DIRECTORY))).then_some(path))
 }
 
