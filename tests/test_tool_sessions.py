@@ -1,5 +1,7 @@
 """Users' functions, settings and names cannot take over or break the tools' superuser sessions."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -106,6 +108,20 @@ def test_verify_compares_a_database_without_plpgsql(cluster):
     with cluster.connect("minimal") as connection:
         connection.execute("DROP EXTENSION plpgsql; CREATE TABLE loans AS SELECT 1 AS id")
     assert "No problem found" in cluster.run_admin_command("verify")
+
+
+def test_verify_skips_a_database_that_is_dropped_meanwhile(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.query("CREATE TABLE loans (id int)")
+    cluster.query("CREATE DATABASE transient")
+    with ThreadPoolExecutor(1) as executor, cluster.connect() as lock_holder:
+        lock_holder.execute("BEGIN; LOCK loans")
+        verification = executor.submit(cluster.run_admin_command, "verify")
+        wait_until(
+            lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"), "verify waits"
+        )
+        cluster.query("DROP DATABASE transient")
+    assert "No problem found" in verification.result()
 
 
 def test_commands_work_after_the_superuser_changes_its_password(cluster, writer):

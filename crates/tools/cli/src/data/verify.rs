@@ -93,14 +93,23 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
 
 /// Returns the number of tables.
 fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyhow::Result<usize> {
-    let databases = connect_to_database(config, &SERVER_ROLES, "postgres", None)?
-        .query(SELECT_DATABASES, &[])?;
+    let list_databases = || {
+        anyhow::Ok(
+            connect_to_database(config, &SERVER_ROLES, "postgres", None)?
+                .query(SELECT_DATABASES, &[])?,
+        )
+    };
     let mut table_count = 0;
-    for row in databases {
-        let database = String::from_utf8_lossy(row.get(0));
-        match compare_database(config, &database, row.get(1), problems) {
+    for row in list_databases()? {
+        let (database, problem_count) = (String::from_utf8_lossy(row.get(0)), problems.len());
+        let oid: Oid = row.get(1);
+        match compare_database(config, &database, oid, problems) {
             Ok(count) => table_count += count,
             Err(error) => problems.push(format!("database {database}: {error:#}")),
+        }
+        let is_same_database = |other: &postgres::Row| other.get::<_, Oid>(1) == oid;
+        if problems.len() > problem_count && !list_databases()?.iter().any(is_same_database) {
+            problems.truncate(problem_count);
         }
     }
     Ok(table_count)
