@@ -16,7 +16,7 @@ Each is settled here, from the current documents, code and tests:
 | Log | One large WAL record expires the lease | Fixed | [Entry](bug-large-record-lease.md). Only a record that blocks the log for 60 s still does |
 | Log | Busy subscribers expire the lease | Fixed | Subscriptions are [limited](../docs/internals/log.md), and renewals have their own session. It did not reproduce in one later run |
 | Log | A starting writer holds the lease without a timeout | Fixed | [PostgreSQL's start](bug-stalled-start-holds-lease.md), and [the steps before it](bug-start-without-storage-holds-lease.md) |
-| Log | Freshness assumes bounded clock rates and an equal `log.lease` | Limit | Every lease assumes clock rates. The configuration reference requires the equal setting, and nothing checks it |
+| Log | Freshness assumes bounded clock rates and an equal `log.lease` | Limit | Every lease assumes clock rates. Unequal settings allowed stale reads, and [are fixed](bug-unequal-lease.md) |
 | Log | A log node needs the object store to start | Limit | That is how it learns its term after losing its disk. It costs time, and no commit |
 | Writer | A backend that stalls in a WAL insertion causes a failover, and one that stalls in a commit delays later ones | Limit | The failover now [comes only after 60 s](bug-large-record-lease.md). The delay follows from snapshots being prefixes of the log, and waiting clients [get an error](bug-unbounded-writer-waits.md) |
 | Writer | A bulk transaction waits without a timeout | Fixed | [Entry](bug-unbounded-writer-waits.md) |

@@ -216,10 +216,40 @@ def test_temporary_table_does_not_block_a_stop_during_a_storage_outage(start_clu
     cluster.query("CREATE UNLOGGED TABLE staging AS SELECT 1 AS id")
     cluster.run_local_command("stop", "writer1")
     cluster.start()
-    with closing(cluster.connect()) as session:
-        session.execute("CREATE TEMPORARY TABLE notes (id text PRIMARY KEY)")
+    with ExitStack() as stack:
+        for _ in range(80):
+            session = stack.enter_context(closing(cluster.connect()))
+            session.execute("CREATE TEMPORARY TABLE notes (id text PRIMARY KEY)")
         cluster.kill_nodes("storage1", "storage2")
         cluster.run_local_command("stop", "writer1")
+    cluster.start()
+    assert cluster.query("TABLE staging") == [(1,)]
+
+
+def test_autovacuum_launcher_does_not_block_a_stop_during_a_storage_outage(start_cluster):
+    cluster = start_cluster(
+        FAST_STORE, "--config=writer.shutdown_timeout=60s", "--set=autovacuum_naptime=1d"
+    )
+    cluster.query(
+        "CREATE EXTENSION pg_buffercache; CREATE UNLOGGED TABLE staging AS SELECT 1 AS id"
+    )
+    with closing(cluster.connect()) as observer:
+        find_launcher = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'AutovacuumMain'"
+        [(launcher_pid,)] = wait_until(lambda: cluster.query(find_launcher), "the launcher is idle")
+        # Unlike pg_stat_activity, the function does not read pg_database.
+        get_wait_event = f"SELECT wait_event FROM pg_stat_get_activity({launcher_pid})"
+        observer.execute(get_wait_event)
+        evict_databases = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+                             WHERE relfilenode = pg_relation_filenode('pg_database')"""
+        wait_until(lambda: not observer.execute(evict_databases).rowcount, "the page is evicted")
+        cluster.kill_nodes("storage1", "storage2")
+        # The launcher lists the databases after it has reloaded its settings.
+        os.kill(launcher_pid, signal.SIGHUP)
+        wait_until(
+            lambda: observer.execute(get_wait_event).fetchone() == ("DataFileRead",),
+            "the launcher waits for storage",
+        )
+    cluster.run_local_command("stop", "writer1")
     cluster.start()
     assert cluster.query("TABLE staging") == [(1,)]
 

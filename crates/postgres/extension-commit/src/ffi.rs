@@ -28,6 +28,7 @@ pub(crate) struct CommitHooks {
     pub(crate) check_write: extern "C-unwind" fn(usize),
     pub(crate) reserve_xid: extern "C" fn(u64),
     pub(crate) check_prepared_locks: extern "C-unwind" fn(c_long, c_long),
+    pub(crate) begin_shutdown: extern "C" fn(),
 }
 
 assert_layout!(
@@ -49,6 +50,7 @@ assert_layout!(
         check_write,
         reserve_xid,
         check_prepared_locks,
+        begin_shutdown,
     }
 );
 

@@ -61,6 +61,7 @@ static COMMIT_HOOKS: CommitHooks = CommitHooks {
     check_write: throttle::check_write,
     reserve_xid: xid_reservation::reserve_xid,
     check_prepared_locks: prepared_locks::check_prepared_locks,
+    begin_shutdown: lakeshared_extension_pages::begin_shutdown,
 };
 
 struct Installation {

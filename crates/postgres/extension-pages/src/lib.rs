@@ -16,6 +16,7 @@ pub mod read;
 mod read_ahead;
 mod relation_cache;
 mod shared_state;
+mod shutdown;
 mod smgr;
 mod source;
 pub mod storage;
@@ -30,6 +31,7 @@ pub use descriptor_log::log_altered_descriptors;
 pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
+pub use shutdown::begin_shutdown;
 pub use smgr::{add_usage, choose_chunk_size};
 pub use source::PageSource;
 

@@ -21,6 +21,7 @@ static SHARED_STATE: OnceLock<SharedState> = OnceLock::new();
 pub struct SharedState {
     pub written_lsns: WrittenLsnTable<'static>,
     pub relations: RelationCache<'static>,
+    pub shutdown_phase: &'static AtomicU64,
     start_lsn: &'static AtomicU64,
 }
 
@@ -72,9 +73,9 @@ fn get_bucket_count() -> usize {
     (RELATION_CACHE_ENTRIES.get() as usize).div_ceil(ENTRIES_PER_BUCKET)
 }
 
-/// The last word is the start LSN.
+/// The last two words are the shutdown phase and the start LSN.
 fn get_word_count() -> usize {
-    WRITTEN_LSN_SLOTS.get() as usize + 1
+    WRITTEN_LSN_SLOTS.get() as usize + 2
 }
 
 #[pg_guard]
@@ -97,10 +98,13 @@ unsafe extern "C-unwind" fn initialize_memory() {
             allocate_zeroed_slice::<AtomicU64>(c"lakeshared written LSNs", get_word_count()),
         )
     };
-    let (start_lsn, slots) = words.split_last().expect("there are at least two words");
+    let (slots, [shutdown_phase, start_lsn]) = words
+        .split_last_chunk()
+        .expect("there are at least three words");
     let state = SharedState {
         written_lsns: WrittenLsnTable::new(slots),
         relations: RelationCache::new(buckets),
+        shutdown_phase,
         start_lsn,
     };
     if SHARED_STATE.set(state).is_err() {

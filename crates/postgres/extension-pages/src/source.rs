@@ -7,7 +7,7 @@ use lakeshared_types::{BlockNumber, ForkId, Lsn, PageId};
 use pgrx::pg_sys;
 
 use crate::shared_state::get_shared_state;
-use crate::{forks, wal};
+use crate::{forks, shutdown, wal};
 
 /// A read of a page accepts any version from `get_page_lsn` through `get_max_lsn`.
 pub trait PageSource: Sync {
@@ -41,6 +41,10 @@ impl PageSource for NewestPages {
         true
     }
 
+    fn check_wait(&self, wait_duration: Duration) {
+        shutdown::check_storage_wait(wait_duration);
+    }
+
     fn get_page_lsn(&self, page: PageId) -> Lsn {
         get_shared_state().written_lsns.get_page_lsn(page)
     }
@@ -52,6 +56,7 @@ impl PageSource for NewestPages {
     /// Makes sure that storage will receive the WAL through `written_lsn`. The upper bound keeps a
     /// deposed writer from reading its successor's changes.
     fn prepare_read_position(&self, written_lsn: Lsn) -> ReadPosition {
+        shutdown::check_storage_wait(Duration::ZERO);
         let min_lsn = written_lsn.max(get_shared_state().get_start_lsn());
         ReadPosition {
             min_lsn,
