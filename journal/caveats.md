@@ -30,7 +30,7 @@ Each is settled here, from the current documents, code and tests:
 | Storage | A record that cannot be applied stops both followers | Limit | Skipping it would give wrong pages. The known cause, damaged local WAL, [is fixed](bug-damaged-local-wal.md) |
 | Storage | A malformed Parquet file with a recomputed checksum can exhaust memory | Limit | That takes deliberate writes to the bucket, which could as well delete the data |
 | Storage | Other Parquet readers see TOAST values and some special values as null, and stripes have different LSNs | Limit | Scans are exact, and `_ls_overflow` marks such rows. Other engines get one LSN and exact values, or a refusal, from [Iceberg](../docs/iceberg.md) |
-| Storage | An idle cluster keeps a dropped file until the next record | Open | It costs only space |
+| Storage | An idle cluster keeps a dropped file until the next record | Fixed | [Entry](bug-idle-cluster-keeps-files.md) |
 | Storage | Files of a failed job stay until the next generation, and the term history is never pruned | Limit | The files [are fixed](bug-unfreed-objects.md). The history takes about 20 bytes for each election |
 | Storage | Object count and memory were still rising after an hour of hot rows | Open | Unproven. There has been no longer run |
 | Scans | Memory limits exclude loading images and allocator retention, and storage caches can exceed their size | Limit | Freed memory now returns to the kernel, and the disk cache has a plan within its size. Loading images stay outside the limit; a node that is lost costs only time |
