@@ -202,10 +202,13 @@ def write_data(cluster: Cluster, connection: Connection) -> dict[str, object]:
 
 
 def write_added_column(cluster: Cluster, connection: Connection) -> dict[str, object]:
-    """Adds a column after the table's last image. Returns the content of `expected.json`."""
+    """Alters two tables after their images; one aborts. Returns the content of `expected.json`."""
     connection.execute("CREATE TABLE loans AS SELECT 1 AS id")
+    connection.execute("CREATE TABLE dealers AS SELECT 1 AS id")
     cluster.flush(image_all_stripes=True)
     connection.execute("ALTER TABLE loans ADD fee int DEFAULT 7")
+    with connection.transaction(force_rollback=True):
+        connection.execute("ALTER TABLE dealers RENAME id TO code; INSERT INTO dealers VALUES (2)")
     cluster.flush()
     return {}
 
@@ -240,7 +243,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path, help="a .tar.xz file that does not exist yet")
     parser.add_argument("--base-port", type=int, default=15432)
-    parser.add_argument("--added-column", action="store_true", help="write only an altered table")
+    parser.add_argument("--added-column", action="store_true", help="write only altered tables")
     arguments = parser.parse_args()
     if arguments.output_path.exists():
         parser.error(f"{arguments.output_path} exists; a new format needs a new fixture")

@@ -13,4 +13,5 @@ because a committed change without a later write is more common, and the large o
 
 **Cost.** An upgrade step for those who read images directly.
 
-**Test.** None.
+**Test.** `test_images_ignore_a_rename_that_was_aborted_before_the_upgrade` in `tests/test_format_fixtures.py`. Without the command,
+it is an expected failure.

@@ -18,7 +18,7 @@ the README lists the bug.
 | A slow upload | It delays no scan | A rewritten table needs its images | No scan waits; that table is read from pages. Completed the first |
 | `flush --image` | Parquet alone holds the tables | TOAST values appear as null | They are in page images, and in Iceberg snapshots. Corrected the first |
 | A log segment's version | An unknown one is refused | It counts as damage | The term history has the version that is refused. Completed the first |
-| Replaced files | They last about twice `retention` | An idle cluster keeps them | The first stays. The second is [a bug](bug-deferred-cleanup.md) |
+| Replaced files | They last about twice `retention` | An idle cluster keeps them | The first stays. The second was [a bug](bug-idle-cluster-keeps-files.md) |
 | Checksums | They precede all parsing | Columns are decoded from ranges | Ranges have their own checksums, which the page now describes |
 | Policies | They precede all conditions | A condition without columns precedes them | It reads no row, and PostgreSQL does the same. Completed the first |
 | `log.lease` | No failover is faster | One took under 0.9 s | A launcher releases the lease. Corrected the first |

@@ -152,3 +152,16 @@ def test_flush_images_a_column_that_was_added_before_the_upgrade(opened_cluster)
     opened_cluster.flush(image_all_stripes=True)
     paths = opened_cluster.list_parquet_files("loans")
     assert "fee" in read_schema(max(paths, key=lambda path: path.name)).names
+
+
+@pytest.mark.parametrize(
+    "is_repaired",
+    [True, pytest.param(False, marks=pytest.mark.xfail(reason="0.1.0 stored it", strict=False))],
+)
+@pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
+def test_images_ignore_a_rename_that_was_aborted_before_the_upgrade(opened_cluster, is_repaired):
+    if is_repaired:
+        opened_cluster.query("ALTER TABLE dealers RESET (no_option)")
+    opened_cluster.flush(image_all_stripes=True)
+    paths = opened_cluster.list_parquet_files("dealers")
+    assert "id" in read_schema(max(paths, key=lambda path: path.name)).names
