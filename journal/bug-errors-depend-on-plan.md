@@ -1,17 +1,38 @@
-# A columnar plan can raise an error that pages do not, or omit one (open)
+# A columnar plan can raise an error that pages do not, or omit one (partly open)
 
 **Found by** the long [differential run](differential-run.md), and listed again by an independent tester (a model) of the promises.
 
-**How it shows.** `loans LEFT JOIN generate_series(0, 9) d ON d = dealer_id AND 100 / d > 1`, with a filter that no loan passes, fails
-with a division by zero. PostgreSQL's hash join sees the empty outer side first, and never reads the series. No value is wrong.
+**How it showed.** `loans LEFT JOIN generate_series(0, 9) d ON d = dealer_id AND 100 / d > 1`, with a filter that no loan passes, failed
+with a division by zero. So did a selective filter below a `LIMIT` that pages satisfy before the failing row. No value is wrong.
 
-**Cause.** Which rows reach an expression depends on the plan, in PostgreSQL too. An error on a scan node before the first row is left
-to the row path. But PostgreSQL itself computes local inputs, subqueries and user-defined functions for the scan, and catching their
-errors would take [a subtransaction](bug-subtransaction-in-scan.md).
+**Cause.** Which rows reach an expression depends on the plan, in PostgreSQL too. The row path decides about a scan node's error only
+before the first row. And PostgreSQL itself computes local inputs, subqueries and user-defined functions for the scan.
 
-**Not fixed.** Refusing every local input that can raise an error would include any function and any subquery. The reverse case, in
-which only a row plan's early sort raises the error, would need the same plan on both paths. The seeds of the first long run were not
-replayed again, because the generator has changed since.
+**Fix.**
 
-**Test.** `test_an_input_that_no_row_is_joined_to_raises_no_error` in `tests/test_pushdown_equivalence.py` is expected to fail.
-So is `test_an_earlier_condition_guards_a_function_in_a_subquery` in `tests/test_pushdown_guards.py`, where a stable function raises the error.
+- A scan that can fail holds back the rows that its `LIMIT` needs, or else 100, so that the row path can still decide.
+- Before PostgreSQL computes something fallible for one join input, scan nodes are asked for a row of the other. If there is none, the
+  first is sent with NULL for its missing constants and with empty local inputs, which cannot change the join's result.
+
+**Rejected.** Catching those errors would take [a subtransaction](bug-subtransaction-in-scan.md). Selecting the row path for an empty input
+is not enough: by the source of the hash join, it builds its table first if its outer side has a columnar scan's start-up cost.
+
+**The four seeds** were replayed with the generator of commit 812a59a, without any exemption for a missing error.
+
+| Seed | Result |
+|---|---|
+| 101108 | Only columns fail, for a group that an incremental sort below `LIMIT` never reaches |
+| 104203 | One query of each kind, both of which depend on the row plan's sorts |
+| 110105 | Only pages fail, because they sort by the expression below a join |
+| 111202 | No difference |
+
+In each of these queries, pages give the columnar outcome with other `enable_` settings. That is now the only case in which the differential run accepts an
+error on one side. It used to accept any extra error below a `Limit` and any missing error of a condition. 16,935 new queries had no difference.
+
+**Still open.** Those plan-dependent cases, an error after the held rows, and a local input of which a row plan reads only a part. Fixing them
+needs the same plan on both paths.
+
+**Cost.** One more request for each guarded join input, and a later first row. Not measured.
+
+**Tests** in `tests/test_pushdown_guards.py`: `test_an_empty_join_input_guards_the_other_one` and `test_a_limit_guards_the_rows_after_it`.
+`test_a_limit_guards_the_later_rows_of_a_local_input` is expected to fail.

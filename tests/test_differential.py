@@ -11,7 +11,13 @@ import pytest
 
 from harness.differential.compare import describe_difference, get_outcome
 from harness.differential.queries import Query
-from harness.differential.runner import CLUSTER_OPTIONS, SHAPE_PATTERNS, Report, Round
+from harness.differential.runner import (
+    CLUSTER_OPTIONS,
+    SHAPE_PATTERNS,
+    Report,
+    Round,
+    matches_other_row_plan,
+)
 
 ROUND_COUNT = 36
 FIRST_SEED = 1
@@ -107,3 +113,14 @@ def test_the_comparison_detects_each_kind_of_difference(cluster, expected_sql, a
         actual = get_outcome(connection, actual_sql, set())
     assert describe_difference(Query(), expected, expected) is None
     assert describe_difference(Query(), expected, actual) is not None
+
+
+def test_an_error_may_differ_only_if_it_differs_between_row_plans(cluster):
+    # A sorted input lets an incremental sort stop before the last row.
+    sql = """SELECT id, 1 / (id - 1000) FROM (SELECT generate_series(1, 1000) AS id ORDER BY 1) s
+        ORDER BY 1, 2 LIMIT 1"""
+    with cluster.connect(columnar="off") as connection:
+        error = get_outcome(connection, "SELECT 1 / 0", set())
+        assert not get_outcome(connection, sql, set()).sqlstate
+        assert matches_other_row_plan(connection, Query(), sql, error)
+        assert not matches_other_row_plan(connection, Query(), "SELECT 1 LIMIT 1", error)

@@ -176,6 +176,13 @@ def test_a_limit_guards_the_rows_after_it(cluster, columnar, mode):
         assert assert_same_outcome(cluster, columnar, sql).rows.total() == 12
 
 
+@pytest.mark.xfail(reason="a local input is computed whole", strict=False)
+def test_a_limit_guards_the_later_rows_of_a_local_input(cluster, columnar):
+    sql = """SELECT 1 FROM staged_events s JOIN kinds k USING (kind)
+        WHERE 1 / (s.id - 30000) <= 0 LIMIT 5000"""
+    assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+
+
 def assert_parallel_columnar_plan(connection, sql):
     plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
     assert "Gather" in plan and "Pushed Filter" in plan, plan

@@ -74,7 +74,6 @@ def describe_difference(query: Query, expected: Outcome, actual: Outcome) -> str
             len(sqlstates) == 1
             # Which error comes first depends on the order of the rows.
             or sqlstates <= query.possible_sqlstates
-            or (query.has_fallible_condition and actual.sqlstate is None)
         )
         messages = [outcome.message or "no error" for outcome in (expected, actual)]
         return None if is_allowed else f"pages: {messages[0]}; columnar: {messages[1]}"

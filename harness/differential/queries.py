@@ -51,8 +51,6 @@ class Query:
     # The result columns that may print any one of several equal values.
     ambiguous_column_indexes: set[int] = field(default_factory=set)
     possible_sqlstates: set[str] = field(default_factory=set)
-    # SQL does not define which conditions run for a row that another condition rejects.
-    has_fallible_condition: bool = False
     # The value of lakeshared.scan_memory_limit.
     memory_limit: str = "0"
 
@@ -327,7 +325,6 @@ class QueryGenerator:
             else:
                 source += f" {kind} {table} ON {condition}"
         conditions += self.generate_filters()
-        self.query.has_fallible_condition = bool(self.query.possible_sqlstates)
         self.allows_errors = True
         return f"{source} WHERE {' AND '.join(conditions)}" if conditions else source
 

@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
 
 import psycopg
 
@@ -38,6 +37,12 @@ CLUSTER_OPTIONS = [
     for placement in ["fan_out", "adaptive", "fan_out"]
 ]
 TAKE_SNAPSHOT_SQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+# A sort below a join evaluates its keys for more rows, and a sorted input lets LIMIT stop early.
+OTHER_PLAN_SETTINGS = [
+    ["enable_incremental_sort"],
+    ["enable_incremental_sort", "enable_sort", "enable_presorted_aggregate"],
+    ["enable_incremental_sort", "enable_nestloop", "enable_mergejoin", "enable_indexscan"],
+]
 # How EXPLAIN shows each kind of plan.
 SHAPE_PATTERNS = {
     "subquery in FROM": r"\) t\d",
@@ -72,15 +77,15 @@ def create_keyed_table(connection: Connection, model: Table) -> Table:
     return replace(model, name=name, columns=dict(model.columns))
 
 
-def has_limit_node(connection: Connection, sql: str) -> bool:
-    """The planner adds a Limit when any one row gives the answer, as in `min` of a constant."""
-    connection.execute("SET lakeshared.columnar = off")
-    with suppress(psycopg.DataError, psycopg.NotSupportedError), connection.transaction():
-        lines = [line for (line,) in connection.execute(f"EXPLAIN {sql}".encode())]
-        # A Limit directly above a full Sort still reads every row.
-        return any(
-            "Limit" in line and "->  Sort" not in following for line, following in pairwise(lines)
-        )
+def matches_other_row_plan(connection: Connection, query: Query, sql: str, actual: Outcome) -> bool:
+    """Which rows reach a failing expression depends on the plan, in PostgreSQL too."""
+    for settings in OTHER_PLAN_SETTINGS:
+        with connection.transaction(force_rollback=True):
+            for name in ["lakeshared.columnar", *settings]:
+                connection.execute(f"SET LOCAL {name} = off".encode())
+            expected = get_outcome(connection, sql, query.ambiguous_column_indexes)
+        if not describe_difference(query, expected, actual):
+            return True
     return False
 
 
@@ -252,8 +257,10 @@ class Round:
             self.count_outcome("refused", actual.message.partition("pages: ")[2])
         elif actual.sqlstate == OUT_OF_MEMORY and query.memory_limit != "0":
             self.count_outcome("refused", f"more memory than {query.memory_limit}")
-        elif actual.sqlstate in query.possible_sqlstates and has_limit_node(reader, sql):
-            self.count_outcome("error", "beyond the rows that the page path reads")
+        elif bool(actual.sqlstate) != bool(expected.sqlstate) and matches_other_row_plan(
+            reader, query, sql, actual
+        ):
+            self.count_outcome("error", "in only some of PostgreSQL's own plans")
         elif difference := describe_difference(query, expected, actual):
             self.report.differences.append(
                 f"seed {self.seed}, time zone {time_zone}, memory {query.memory_limit}:"
