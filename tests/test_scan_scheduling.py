@@ -1,10 +1,12 @@
 """Queries that compete for the cores and the memory of scan nodes."""
 
+import operator
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from datetime import timedelta
+from itertools import chain
 
 import pytest
 from psycopg import errors
@@ -25,6 +27,8 @@ SHORT_SQL = "SELECT count(*) FROM loans WHERE balance >= 0"
 RUNAWAY_SQL = (
     "SELECT count(*) FROM loans a JOIN loans b USING (state) WHERE (a.id + b.balance) % 7 = 0"
 )
+# RUNAWAY_SQL can wait for the other node only in its build stages, which take far less than this.
+MAX_BUILD_CPU_SECONDS = 0.5
 GROUPING_SQL = (
     "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM loans GROUP BY name) AS groups"
 )
@@ -125,34 +129,35 @@ def test_cpu_time_follows_the_shares_of_roles_and_of_the_writer(
     sessions = [(cluster.reader_dsn, "agent")] * 2 + [(cluster.reader_dsn, "analyst")]
     sessions.append((cluster.dsn, "agent"))
 
-    def wait_for_cpu_seconds(pids: list[int], total_seconds: float) -> list[float] | None:
-        """Returns each share's CPU time on the node, or None if a share has no work there."""
-        while True:
-            fragments = cluster.get_node_reports()[node_name].get("scan", {}).get("fragments", [])
-            groups = [
-                [entry for entry in fragments if entry["query"]["backend_pid"] in group_pids]
-                for group_pids in (pids[:2], pids[2:3], pids[3:])
-            ]
-            if any(all(entry["is_waiting_for_memory"] for entry in group) for group in groups):
-                return None
-            # Each fragment of a query reports the query's whole time on the node.
-            times = [
-                {entry["query"]["backend_pid"]: entry["cpu_time"] for entry in group}.values()
-                for group in groups
-            ]
-            seconds = [sum(item["secs"] + item["nanos"] / 1e9 for item in group) for group in times]
-            if sum(seconds) >= total_seconds:
-                return seconds
-            time.sleep(0.1)
+    def read_cpu_seconds(pids: list[int]) -> list[list[float]]:
+        """Returns the CPU time on the node of each share's joins that do not wait for memory."""
+        fragments = cluster.get_node_reports()[node_name].get("scan", {}).get("fragments", [])
+        seconds = dict.fromkeys(pids, 0.0)
+        # A hedged call has its own time, but a coordinator's fragments all report its total.
+        entries = {
+            entry["query"]["backend_pid"] if entry["is_in_query_totals"] else -index: entry
+            for index, entry in enumerate(fragments)
+            if entry["query"]["backend_pid"] in pids and not entry["is_waiting_for_memory"]
+        }
+        for entry in entries.values():
+            cpu_time = entry["cpu_time"]
+            seconds[entry["query"]["backend_pid"]] += cpu_time["secs"] + cpu_time["nanos"] / 1e9
+        return [[seconds[pid] for pid in group] for group in (pids[:2], pids[2:3], pids[3:])]
 
     def measure_cpu_seconds() -> list[float] | None:
+        """Returns None unless each share has a join that probes on the node the whole time."""
         with run_runaway_joins(cluster, sessions) as pids:
-            # The first 2 s include the build stages, in which a join waits for the other node.
-            if not (start_seconds := wait_for_cpu_seconds(pids, 2)):
-                return None
-            if not (end_seconds := wait_for_cpu_seconds(pids, sum(start_seconds) + 3)):
-                return None
-            return [end - start for start, end in zip(start_seconds, end_seconds, strict=True)]
+            while min(map(max, start := read_cpu_seconds(pids))) < MAX_BUILD_CPU_SECONDS:
+                if not all(map(any, start)):
+                    return None
+                time.sleep(0.1)
+            end = start
+            while sum(chain(*end)) < sum(chain(*start)) + 3:
+                time.sleep(0.1)
+                previous, end = end, read_cpu_seconds(pids)
+                if any(map(operator.lt, chain(*end), chain(*previous))):
+                    return None
+            return [sum(last) - sum(first) for first, last in zip(start, end, strict=True)]
 
     # Shares apply on each node, and a query leaves out a node that it observes to be slow.
     used_seconds = wait_until(measure_cpu_seconds, f"each share has a join on {node_name}", 300)
