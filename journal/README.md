@@ -98,56 +98,75 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Checking the guarantees from client histories](history-checker.md)
 - [Faults of similar systems, and the tests for them](known-faults.md)
 - [Figures of release 0.1.0](release-figures.md)
+- [The caveats of release 0.1.0](caveats.md)
+- [Contradictions between the documents](document-contradictions.md)
+- [Tests that were eased without a product change](eased-tests.md)
 
 ## Bugs
 
 - [A candidate took its own second term for its streamer](bug-abandoned-term.md)
 - [Images took the columns of an aborted `ALTER TABLE`](bug-aborted-alter-in-images.md)
 - [Parquet and Iceberg readers missed an added column's default](bug-added-column-in-images.md)
+- [One `ALTER SYSTEM` could disable every writer](bug-alter-system-disables-writers.md)
 - [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
+- [A reader kept a base backup that an election had discarded](bug-base-backup-terms.md)
+- [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
+- [Reads missed an acknowledged `pg_surgery` change](bug-change-without-xid.md)
 - [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
+- [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
+- [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
+- [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
+- [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
-- [Open: three kinds of cleanup wait for something else](bug-deferred-cleanup.md)
+- [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
+- [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
+- [A domain kept the check of an earlier LSN](bug-domain-check-after-as-of.md)
 - [A dump by a role other than a superuser lost rows and definitions](bug-dump-after-revocation.md)
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
-- [A columnar plan can raise an error that pages do not, or omit one (open)](bug-errors-depend-on-plan.md)
+- [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
 - [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)
 - [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
+- [A failed repair kept its temporary file](bug-failed-repair-file.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
+- [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
-- [Garbage collection did not resume after a fault run (open)](bug-gc-stall-after-faults.md)
+- [Garbage collection did not resume after a fault run](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
-- [A current held cursor uses the enum labels of `as_of` (open)](bug-held-cursor-labels.md)
+- [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
+- [An idle cluster kept replaced files](bug-idle-cluster-keeps-files.md)
 - [Idle connections without the secret stopped log nodes](bug-idle-connections.md)
-- [Idle sessions delay new connections to a storage node](bug-idle-handshakes.md)
-- [`remove-nodes` trusts a partitioned follower of an idle cluster (open)](bug-idle-node-removal.md)
+- [Idle sessions delayed new connections to a storage node](bug-idle-handshakes.md)
+- [`remove-nodes` trusted a partitioned follower of an idle cluster](bug-idle-node-removal.md)
+- [An `IMMUTABLE` function in a reader's cursor saw newer rows](bug-immutable-function-snapshot.md)
 - [Import ignored parts of the source's configuration](bug-import-source-settings.md)
+- [Import guessed the source's configuration directory](bug-import-unknown-configuration.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
+- [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
-- [One large WAL record can expire the lease (open)](bug-large-record-lease.md)
+- [The lease expired with every node healthy](bug-large-record-lease.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
@@ -158,18 +177,24 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed membership change could not be reverted](bug-membership-revert.md)
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
+- [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
+- [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
-- [A notification can fail a saved `COMMIT` (open)](bug-notification-error-after-commit.md)
-- [An omitted column loses its Iceberg field ID (open)](bug-omitted-column-field-id.md)
+- [A notification failed a saved `COMMIT`](bug-notification-error-after-commit.md)
+- [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
-- [An owner whose routine images all fail keeps its shard (open)](bug-owner-without-images.md)
+- [A plan switch crashed another extension](bug-other-extension-plan-switch.md)
+- [Another extension's ColumnarScan failed in parallel workers](bug-other-extension-scan-name.md)
+- [A columnar scan omitted rows that another extension supplies](bug-other-extension-scan.md)
+- [An owner whose routine images all failed kept its shard](bug-owner-without-images.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
 - [A partial download disabled a standby](bug-partial-download.md)
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
+- [A scan node that was cut off from the log stopped garbage collection](bug-partitioned-scan-node-pin.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
-- [Polling waits hang without a log majority (open)](bug-polling-waits.md)
+- [Polling waits hung without a log majority](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
@@ -177,29 +202,38 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
+- [A refused `CREATE DATABASE` left its copy in storage](bug-refused-create-database.md)
+- [A refused `DROP TABLESPACE` left the tablespace unusable](bug-refused-drop-tablespace.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
+- [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
+- [A restore accepted a time before an expired ROLLBACK PREPARED](bug-restore-expired-time.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
+- [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
-- [A scan of a large column default exceeds the memory limits (open)](bug-scan-of-large-default.md)
+- [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
+- [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
+- [Many small uploads never finished over a slow link](bug-small-upload-livelock.md)
 - [A reader's snapshot had no pages after a log outage](bug-snapshot-before-log-outage.md)
-- [An Iceberg expiry can leave a gap in the snapshot log (open)](bug-snapshot-log-gap.md)
+- [An Iceberg expiry left a gap in the snapshot log](bug-snapshot-log-gap.md)
+- [A join lost the order of a sorted local input](bug-sorted-local-input.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
-- [A starting writer without storage holds the lease (open)](bug-start-without-storage-holds-lease.md)
+- [A starting writer without storage held the lease](bug-start-without-storage-holds-lease.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
+- [`set-log-members` accepted members of which no majority ran](bug-stopped-target-majority.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
 - [A refused deletion delayed publication, and a slow store kept nodes from starting](bug-store-failures-delay-nodes.md)
 - [Subscribers stayed on a log node that heard only the deposed writer](bug-subscribers-of-deposed-writer.md)
@@ -207,20 +241,28 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
-- [A temporary table delays a stop during a storage outage (open)](bug-temporary-table-blocks-stop.md)
+- [A reader cannot drop a temporary table after its operator class (open)](bug-temporary-index-operator-class.md)
+- [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
+- [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
+- [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
+- [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
+- [An aborted `ALTER TABLE` of 0.1.0 still reaches new images (open)](bug-upgraded-aborted-descriptor.md)
 - [A rename after the upgrade changed an Iceberg field ID](bug-upgraded-field-ids.md)
-- [Images lack a column that was added before the upgrade](bug-upgraded-image-columns.md)
+- [Images lacked a column that was added before the upgrade](bug-upgraded-image-columns.md)
 - [An expiry removed the highest LSN that 0.1.0 had published](bug-upgraded-snapshot-order.md)
 - [A backlog was never published over a slow link](bug-upload-livelock.md)
+- [A clean stop outlasted `writer.shutdown_timeout`](bug-upload-outlasts-stop.md)
+- [Status 404 for an upload emptied unlogged tables](bug-upload-status-404.md)
 - [Users' settings, names and passwords broke commands](bug-user-settings-break-tools.md)
 - [After a crash, autovacuum ignored a table of mostly dead rows](bug-vacuum-after-purge.md)
+- [`verify` reported a database that was dropped while it ran](bug-verify-dropped-database.md)
 - [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)
 - [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)
