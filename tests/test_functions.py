@@ -306,6 +306,27 @@ def test_function_processes_are_replaced_and_stop_with_their_query(cluster, conn
     assert check_outcome(connections, sql) is None
 
 
+def test_function_server_starts_while_an_orphan_writes_to_the_previous_directory(start_cluster):
+    cluster = start_cluster("--scan-nodes=1")
+    cluster.query("CREATE TABLE loans AS SELECT generate_series(1, 1000) AS id")
+
+    def sum_hashes():
+        with cluster.connect(columnar="require") as connection:
+            sql = "SELECT sum(hashtextextended(id::text, 0)) FROM loans"
+            return connection.execute(sql).fetchall()
+
+    expected_rows = sum_hashes()
+    [path] = cluster.get_node("scan1").data_directory.glob("functions/**/pg_hba.conf")
+    cluster.kill_nodes("scan1")
+    cluster.start()
+    with ThreadPoolExecutor(1) as executor:
+        request = executor.submit(sum_hashes)
+        while not request.done():
+            with suppress(FileNotFoundError):
+                path.with_name("orphan").touch()
+        assert request.result() == expected_rows
+
+
 def test_slow_calls_do_not_starve_other_queries(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=1")
     with ExitStack() as stack:

@@ -1,10 +1,11 @@
-//! A private PostgreSQL server without user data. Its directory is recreated at each start.
+//! A private PostgreSQL server without user data. Each start uses a new directory.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::thread::JoinHandle;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use lakeshared_installation::{Installation, recreate_directory, run_to_completion};
@@ -46,9 +47,15 @@ pub struct Server {
 
 impl Server {
     /// Returns before the server accepts connections.
-    pub fn start(directory: &Path, max_connection_count: usize) -> anyhow::Result<Server> {
-        let directory = std::path::absolute(directory)?;
-        let installation = Installation::locate(&directory)?;
+    pub fn start(parent_directory: &Path, max_connection_count: usize) -> anyhow::Result<Server> {
+        let parent_directory = std::path::absolute(parent_directory)?;
+        let installation = Installation::locate(&parent_directory)?;
+        // The children of a killed node can still be creating and deleting files in their directory.
+        if let Err(error) = recreate_directory(&parent_directory, 0o700) {
+            tracing::warn!(%error, "cannot remove the previous function server's files");
+        }
+        let start_time = SystemTime::UNIX_EPOCH.elapsed()?;
+        let directory = parent_directory.join(start_time.as_nanos().to_string());
         recreate_directory(&directory, 0o700)?;
         installation.transfer_ownership(&directory)?;
         let mut initdb = installation.build_command("initdb", &directory);
