@@ -236,6 +236,12 @@ class Cluster:
         reports = json.loads(self.run_admin_command("status", "--json"))
         return {report["name"]: report for report in reports}
 
+    def wait_for_report_field(self, name: str, field: str) -> Any:
+        """Returns `field` of a running node's report. A status request can time out under load."""
+        return wait_until(
+            lambda: self.get_node_reports()[name].get(field), f"{name} reports {field}"
+        )
+
     def set_store_faults(self, **overrides: object) -> None:
         """Overrides `failure_rate`, `block_uploads` or `request_faults` of the object store."""
         path = self.get_node("store").data_directory / "faults.json"

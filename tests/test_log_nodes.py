@@ -126,13 +126,12 @@ def prepare_forced_election(cluster):
 def test_forced_election_keeps_the_wal_that_storage_has_not_published_yet(start_cluster):
     cluster = commit_without_log3(start_cluster)
     prepare_forced_election(cluster)
-    wait_until(
-        lambda: (
-            get_log_lsn(cluster, "log3", "required_lsn") > get_log_lsn(cluster, "log3", "flush_lsn")
-        ),
-        "a storage node has reconnected",
-        60,
-    )
+
+    def is_log_below_storage():
+        status = cluster.wait_for_report_field("log3", "log")
+        return status["required_lsn"] > status["flush_lsn"]
+
+    wait_until(is_log_below_storage, "a storage node has reconnected", 60)
     cluster.start_node("writer1")
     wait_until(
         lambda: "but storage has the WAL through" in cluster.read_log("writer1"),

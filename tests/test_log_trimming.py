@@ -11,7 +11,7 @@ def test_node_that_restarts_more_often_than_retention_trims(start_cluster):
     cluster = start_cluster(
         f"--retention={RETENTION_SECONDS}s", "--config=log.segment_bytes=1048576"
     )
-    initial_start_lsn = cluster.get_node_reports()["log1"]["log"]["start_lsn"]
+    initial_start_lsn = cluster.wait_for_report_field("log1", "log")["start_lsn"]
     cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 8000000))")
     cluster.flush()
 

@@ -360,6 +360,6 @@ def test_second_reader_with_the_same_name_leaves_a_snapshot_pinned(start_cluster
                 pin_versions.add(pin_path.read_bytes())
                 return len(pin_versions) >= 20
 
+            wait_until(lambda: "following the log" in cluster.read_log("copy"), "the copy runs")
             wait_until(has_retention_passed_repeatedly, "the pin has been renewed 20 times")
-            assert "following the log" in cluster.read_log("copy")
             assert held.execute("TABLE counter").fetchall() == [(0,)]

@@ -144,11 +144,14 @@ def test_time_before_an_expired_two_phase_record_is_refused(start_cluster, state
     )
     statements = ["BEGIN; CREATE TABLE fees (); PREPARE TRANSACTION 'a'", "ROLLBACK PREPARED 'a'"]
     source.query("CREATE TABLE payments ()")
-    for sql in statements[: statement_index + 1]:
-        [(target_time,)] = source.query("SELECT clock_timestamp()::text")
-        source.query(sql)
-    source.flush()
-    paths = list(source.bucket_directory.glob("shards/*/state/changes*"))
+    with source.connect() as holder:
+        # Without this snapshot, the files could expire before they are listed.
+        holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        for sql in statements[: statement_index + 1]:
+            [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+            source.query(sql)
+        source.flush()
+        paths = list(source.bucket_directory.glob("shards/*/state/changes*"))
     assert paths
 
     def write_wal_and_check():

@@ -44,7 +44,7 @@ def test_load_that_outlasts_retention_finishes_and_delays_no_other_table(
                 writer.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 100000))")
 
     def list_table_states() -> list[str]:
-        [shard] = cluster.get_node_reports()["scan1"]["scan"]["shards"]
+        [shard] = cluster.wait_for_report_field("scan1", "scan")["shards"]
         return [table["state"] for table in shard["tables"]]
 
     with ThreadPoolExecutor() as executor, cluster.connect(columnar="require") as connection:
@@ -155,7 +155,7 @@ def test_recent_snapshots_do_not_keep_the_versions_of_a_requested_load(
         cluster.flush()
         assert reader.execute("SELECT count(*) FROM loans").fetchall() == [(1000,)]
         reader.execute("COMMIT")
-        shards = cluster.get_node_reports()["scan1"]["scan"]["shards"]
+        shards = cluster.wait_for_report_field("scan1", "scan")["shards"]
         tables = [table for shard in shards for table in shard["tables"]]
         dead_row_counts.append(sum(table["dead_row_count"] for table in tables))
         return dead_row_counts[-1] + 30_000 < 1000 * len(dead_row_counts)

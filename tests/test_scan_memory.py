@@ -62,7 +62,7 @@ def restart_from_images(cluster, **settings):
 
 
 def get_scan_status(cluster):
-    return cluster.get_node_reports()["scan1"]["scan"]
+    return cluster.wait_for_report_field("scan1", "scan")
 
 
 def wait_for_eviction(cluster):

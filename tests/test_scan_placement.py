@@ -78,7 +78,7 @@ def test_rebalance_changes_the_copies_of_a_running_cluster(cluster):
 
 def test_restarted_node_decodes_the_columns_that_other_nodes_have_scanned(cluster):
     def get_table_bytes(name: str) -> int:
-        return cluster.get_node_reports()[name]["scan"]["table_memory_bytes"]
+        return cluster.wait_for_report_field(name, "scan")["table_memory_bytes"]
 
     cluster.flush(image_all_stripes=True)
     cluster.kill_nodes("scan1", empty_disks=True)

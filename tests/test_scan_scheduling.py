@@ -295,7 +295,7 @@ def test_full_queue_fails_without_the_row_path_and_queued_query_returns(
             with pytest.raises(errors.InsufficientResources, match="max_queued_queries"):
                 count_rows("prefer")
         assert queued_result.result() == [(ROW_COUNT,)]
-    assert cluster.get_node_reports()["scan1"]["scan"]["counters"]["overload_count"] == 1
+    assert cluster.wait_for_report_field("scan1", "scan")["counters"]["overload_count"] == 1
 
 
 def test_view_shows_the_session_and_follows_the_rules_for_query_texts(cluster: Cluster) -> None:

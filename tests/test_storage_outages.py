@@ -162,9 +162,9 @@ def test_follower_without_the_object_store_delays_no_write_and_no_reader(start_c
         cluster.query("INSERT INTO entries SELECT repeat('x', 1000) FROM generate_series(1, 4000)")
         cluster.flush()
         reports = cluster.get_node_reports()
-        [shard] = reports["storage1"]["shards"]
+        [shard] = cluster.wait_for_report_field("storage1", "shards")
         start_lsns = [report["log"]["start_lsn"] for report in reports.values() if "log" in report]
-        return min(start_lsns) > shard["applied_lsn"] + (32 << 20)
+        return min(start_lsns, default=0) > shard["applied_lsn"] + (32 << 20)
 
     cluster.query("CREATE TABLE entries (padding text)")
     with refuse_requests_of_storage1(cluster, lambda _: True):
@@ -190,7 +190,11 @@ def test_node_starts_while_each_store_request_takes_seconds(start_cluster):
 
 
 def test_page_read_under_a_buffer_lock_can_be_canceled(start_cluster):
-    cluster = start_cluster("--config=storage.request_timeout=30s", "--set=autovacuum=off")
+    cluster = start_cluster(
+        "--config=storage.request_timeout=30s",
+        "--config=writer.prewarm_workers=0",
+        "--set=autovacuum=off",
+    )
     cluster.query(
         """CREATE TABLE loans (id int PRIMARY KEY, note text);
            INSERT INTO loans SELECT generate_series(1, 100), repeat('x', 1000)"""

@@ -16,7 +16,7 @@ QUERIES = [
 
 def test_indexed_scans_equal_the_page_path_while_rows_change(start_cluster):
     def get_table_bytes() -> int:
-        return cluster.get_node_reports()["scan1"]["scan"]["table_memory_bytes"]
+        return cluster.wait_for_report_field("scan1", "scan")["table_memory_bytes"]
 
     def scan_and_check_memory() -> bool:
         scans.execute("SELECT count(*) FROM items WHERE code = 7")

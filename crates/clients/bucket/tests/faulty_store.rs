@@ -89,9 +89,16 @@ fn failed_requests_never_look_like_absent_objects() {
     }
     let faults = r#"{"LIST": {"rate": 0.5}, "GET": {"rate": 0.5}, "DELETE": {"rate": 0.5}}"#;
     set_faults(&store, &format!(r#"{{"request_faults": {faults}}}"#));
+    // A PUT that times out could land after the deletion.
+    let upload_bucket = bucket.with_retry_policy(RetryPolicy {
+        attempt_timeout: Duration::from_secs(60),
+        ..RetryPolicy::default()
+    });
     for index in 0..30 {
         let name = format!("pins/{index}");
-        bucket.put_object(&name, name.clone().into()).unwrap();
+        upload_bucket
+            .put_object(&name, name.clone().into())
+            .unwrap();
         assert_eq!(bucket.get_object(&name).unwrap(), name);
         bucket.delete_object(&name).unwrap();
         assert_eq!(bucket.list_objects("pins").unwrap().len(), 1);

@@ -11,6 +11,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeConfig, NodeContext, Role, Secret, TestStoreSettings};
 use lakeshared_lake::{Manifest, ShardOwner, create_manifest};
 use lakeshared_log_client::{LogRecord, NodeStatus, fetch_node_status};
+use lakeshared_net::NetError;
 use lakeshared_test_store::TestStore;
 use lakeshared_types::{Lsn, ShardId};
 use nix::sys::signal::{Signal, kill};
@@ -129,9 +130,15 @@ impl Cluster {
         std::fs::read_to_string(self.get_output_path(node)).unwrap()
     }
 
+    /// Repeats a request that times out, because a slow sync delays the reply.
     pub fn fetch_status(&self, node: usize) -> Option<NodeStatus> {
         let node = self.config.list_nodes(Role::Log)[node];
-        fetch_node_status(&self.config, &node.into()).ok()
+        let mut result = Err(NetError::Timeout);
+        wait_until("a status request does not time out", || {
+            result = fetch_node_status(&self.config, &node.into());
+            !matches!(result, Err(NetError::Timeout))
+        });
+        result.ok()
     }
 
     pub fn publish_manifest(&self, covered_lsn: Lsn) {
