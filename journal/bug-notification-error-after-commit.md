@@ -26,3 +26,7 @@ foreign tables.
 
 **Test.** `test_notification_that_cannot_be_converted_reports_no_rollback` and
 `test_pipelined_statement_after_a_commit_keeps_its_sqlstate` in `tests/test_commit_outcome.py`.
+
+**Follow-up.** An independent tester (a model) of this fix still got 22P05 from a `DO` block that ends with `COMMIT`, whose
+last transaction is empty. The interval now starts if any transaction of the statement has committed a write:
+`test_error_after_a_procedure_that_ends_with_a_commit_reports_no_rollback`.

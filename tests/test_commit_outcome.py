@@ -290,6 +290,17 @@ def test_notification_that_cannot_be_converted_reports_no_rollback(cluster, sess
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
+def test_error_after_a_procedure_that_ends_with_a_commit_reports_no_rollback(cluster, session):
+    session.execute("SET client_encoding = latin1; LISTEN payments")
+    with pytest.raises(errors.TransactionResolutionUnknown, match="LATIN1"):
+        session.execute(
+            f"""DO $$ BEGIN
+                    {INSERT_PAYMENT}; PERFORM pg_notify('payments', chr(8364)); COMMIT;
+                END $$"""
+        )
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
 def test_pipelined_statement_after_a_commit_keeps_its_sqlstate(cluster, session):
     session.execute(f"BEGIN; {INSERT_PAYMENT}")
     connection = session.pgconn

@@ -125,8 +125,8 @@ extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _argument:
         XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_PREPARE => {
             if ffi::has_xid() {
                 xid_reservation::extend_reservation();
-                outcome::protect_commit_report();
             }
+            outcome::protect_commit_report();
         }
         XactEvent::XACT_EVENT_ABORT => {}
         _ => return,

@@ -14,6 +14,8 @@ use crate::wait::disconnect_client;
 
 thread_local! {
     static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
+    /// Whether the current statement has committed a write. Its last transaction can be empty.
+    static HAS_COMMITTED_WRITE: Cell<bool> = const { Cell::new(false) };
     /// The start time of the last statement that was canceled too late to prevent a commit.
     static CANCELED_STATEMENT_TIME: Cell<Option<TimestampTz>> = const { Cell::new(None) };
 }
@@ -45,8 +47,12 @@ pub(crate) fn refuse_statement(message: &'static str) -> ! {
     ereport!(ERROR, PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW, message);
 }
 
-/// Keeps interrupts that arrived during a commit from making it look like a failure.
+/// Keeps later errors, and interrupts that arrived during a commit, from looking like a rollback.
 pub(crate) fn protect_commit_report() {
+    if !has_xid() && !HAS_COMMITTED_WRITE.get() {
+        return;
+    }
+    HAS_COMMITTED_WRITE.set(true);
     // SAFETY: these variables belong to this thread and its signal handlers.
     unsafe {
         if pg_sys::MyProcPort.is_null() {
@@ -82,4 +88,8 @@ pub(crate) fn restore_cancellation() {
 
 pub(crate) fn end_transaction() {
     IS_COMMITTING.set(false);
+    // SAFETY: the variable belongs to this thread.
+    if unsafe { pg_sys::ActivePortal.is_null() } {
+        HAS_COMMITTED_WRITE.set(false);
+    }
 }
