@@ -18,12 +18,20 @@ limits missed `LIMIT $1`. And the inner side of a nested loop with parameters is
   executor that EvalPlanQual starts. In `auto`, the planner offers no such scan, so that a join or an index can win.
 - A new test showed that each partition or `UNION ALL` branch evaluated its own copy of `NOT IN (... LIMIT 30)`. Such a subquery now stays one subplan.
 
+**Regressions and siblings**, from an independent tester (a model) of that fix. It took a hashed subplan with one reference to run once,
+but spilled aggregates and tuple routing add references later. Now every subplan but an InitPlan counts as repeated. Subplans that the planner
+has copied, and the queries of stable functions, take the row path if they choose among rows.
+
+**Still open.** A choice that the scan's own plan does not show, such as a caller's `LIMIT` over a function, and separate references to one query.
+`test_all_calls_of_a_stable_function_get_the_same_order` is expected to fail. Closing that needs a deterministic row order on scan nodes, or pages for
+every scan in a function or a subquery.
+
 **Rejected.** Storing rows for each parameter value needs one open request for each unfinished value. Adding tie-breakers to a top-N
 does not help if a later rescan falls back to pages.
 
 **Did not reproduce.** The two joins for `IN` with NULL, and grouping sets, contain their input twice. Scan nodes run equal subplans of one request once.
 
 **Cost.** Up to `work_mem` for each replayed scan, and then a temporary file. A correlated subquery without a unique order, which does not
-become a join, reads pages. Neither was measured.
+become a join, reads pages, as does such a query in a stable function. None of this was measured.
 
 **Tests.** `tests/test_pushdown_rescans.py`, and `test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows`.

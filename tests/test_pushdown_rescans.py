@@ -143,3 +143,65 @@ def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, colum
                     deletion = executor.submit(columnar.execute, sql)
                     wait_until(lambda: cluster.query(blockers_sql), "DELETE waits for a row lock")
                 assert deletion.result().rowcount == 170
+
+
+def test_a_spilled_aggregation_keeps_the_rows_of_a_hashed_subquery(columnar):
+    columnar.execute("SET work_mem = '64kB'; SET enable_sort = off")
+    sql = f"""SELECT sum(job_count) FROM (
+        SELECT count(*) FILTER (WHERE id IN ({SELECTIONS["limit"].format("true")})) AS job_count
+        FROM generate_series(20, {JOB_COUNT}, 20) id GROUP BY id) counts"""
+    for _ in range(5):
+        assert_count(columnar, sql, 30)
+
+
+def test_all_partitions_of_an_insert_use_the_same_rows(columnar):
+    sql = f"""WITH inserted (is_chosen) AS (INSERT INTO archive TABLE requests
+            RETURNING id IN ({SELECTIONS["limit"].format("true")}))
+        SELECT count(*) FROM inserted WHERE is_chosen"""
+    with columnar.transaction(force_rollback=True):
+        for _ in range(10):
+            assert_count(columnar, sql, 30)
+
+
+@pytest.mark.parametrize("name", ["limit", "top_n"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT count(*) FROM (SELECT ARRAY({}) AS ids) b, unnest(ids) id WHERE id = ANY (ids)",
+        """SELECT sum(is_chosen::int) FROM (SELECT id IN ({}) AS is_chosen FROM requests) r
+            WHERE is_chosen""",
+        """SELECT cardinality(array_positions(array_agg(is_chosen), true))
+            FROM (SELECT id IN ({}) AS is_chosen FROM orders) o WHERE is_chosen""",
+    ],
+    ids=["array", "subplans", "join_and_subplan"],
+)
+def test_all_uses_of_a_column_with_a_subquery_get_the_same_rows(columnar, template, name):
+    assert_count(columnar, template.format(SELECTIONS[name].format("true")), 30)
+
+
+@pytest.mark.parametrize(
+    ("language", "body"), [("sql", "{}"), ("plpgsql", "BEGIN RETURN QUERY {}; END")]
+)
+def test_all_calls_of_a_stable_function_get_the_same_rows(columnar, language, body):
+    columnar.execute(f"""CREATE OR REPLACE FUNCTION list_jobs() RETURNS SETOF int STABLE
+        LANGUAGE {language} AS '{body.format(SELECTIONS["top_n"].format("true"))}'""")
+    sql = "SELECT count(DISTINCT id) FROM (SELECT list_jobs() AS id FROM generate_series(1, 8)) s"
+    assert_count(columnar, sql, 30)
+
+
+@pytest.mark.parametrize(
+    "template", ["{}", "PREPARE batch AS {}; EXECUTE batch", "DO 'BEGIN PERFORM FROM ({}) s; END'"]
+)
+def test_a_statement_with_its_own_snapshot_chooses_on_scan_nodes(columnar, template):
+    columnar.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    columnar.execute(template.format(SELECTIONS["top_n"].format("true")))
+    assert_count(columnar, "SELECT pg_stat_get_xact_blocks_fetched('jobs'::regclass)", 0)
+
+
+@pytest.mark.xfail(reason="the function's executor does not see its caller's LIMIT", strict=False)
+def test_all_calls_of_a_stable_function_get_the_same_order(columnar):
+    columnar.execute("""CREATE FUNCTION list_new_jobs(int) RETURNS SETOF int STABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id FROM jobs WHERE is_new; END'""")
+    sql = """SELECT count(DISTINCT id) FROM generate_series(1, 20) number,
+        LATERAL (SELECT id FROM list_new_jobs(number) id LIMIT 30) batch"""
+    assert_count(columnar, sql, 30)

@@ -2,10 +2,11 @@
 //!
 //! PostgreSQL runs a part of a plan repeatedly, and pages return their rows in the same order each time.
 //! Scan nodes do not, which a `LIMIT`, for example, makes visible. The executor's flags do not announce
-//! every rescan, so the initialized plan is searched for the scans that this affects.
+//! every rescan, so the initialized plan is searched for the scans that this affects. A second evaluation
+//! is a rescan of the same node, a copy in the same plan, or part of another executor.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use pgrx::pg_sys::{self, NodeTag, PlanState, SubLinkType, SubPlanState};
 
@@ -34,7 +35,8 @@ struct Usage {
     is_repeated: bool,
     /// Whether a concurrent update can start EvalPlanQual, which runs subplans in a second executor.
     can_recheck: bool,
-    is_in_rechecked_subplan: bool,
+    /// Whether another node or executor can evaluate the same query at the same snapshot.
+    has_copy: bool,
     /// That of the nodes above that are repeated themselves.
     dependence: OrderDependence,
 }
@@ -43,15 +45,78 @@ struct Usage {
 struct Analysis {
     /// The parameters that can have several values in one execution.
     variable_parameter_ids: Vec<i32>,
-    /// By the root of each subplan.
-    first_references: HashMap<*mut PlanState, *mut SubPlanState>,
+    /// The roots of the subplans of expressions.
+    subquery_roots: HashSet<*mut PlanState>,
+    /// Those of them that may be copies of one subquery.
+    copied_roots: HashSet<*mut PlanState>,
     /// The results of [`Analysis::visit_node`]. A CTE or a local input has several parents.
     results: HashMap<(*mut PlanState, Usage), bool>,
 }
 
-/// No node of `root` may have run.
-pub fn choose_rescan_strategies(root: Pointer<PlanState>) {
-    Analysis::default().visit_node(root, Usage::default());
+/// No node of `root` may have run. `is_in_stable_function` means that the caller can repeat the query.
+pub fn choose_rescan_strategies(root: Pointer<PlanState>, is_in_stable_function: bool) {
+    let build_usage = |has_copy| Usage {
+        is_repeated: has_copy,
+        has_copy,
+        ..Usage::default()
+    };
+    let mut analysis = Analysis::default();
+    analysis.visit_node(root, build_usage(is_in_stable_function));
+    // SAFETY: A node has an executor state.
+    let subplans = list_subplan_roots(unsafe { Pointer::new(root.read().state) });
+    let visited_nodes: HashSet<_> = analysis.results.keys().map(|&(node, _)| node).collect();
+    let mut groups: HashMap<_, Vec<_>> = HashMap::new();
+    for subplan in subplans {
+        if analysis.subquery_roots.contains(&subplan.as_ptr()) {
+            groups
+                .entry(compute_signature(subplan))
+                .or_default()
+                .push(subplan.as_ptr());
+        } else if !visited_nodes.contains(&subplan.as_ptr()) {
+            // Nothing is known about a subplan whose references are initialized later.
+            analysis.visit_node(subplan, build_usage(true));
+        }
+    }
+    let copies = groups.into_values().filter(|group| group.len() > 1);
+    let mut analysis = Analysis {
+        copied_roots: copies.flatten().collect(),
+        ..Analysis::default()
+    };
+    if !analysis.copied_roots.is_empty() {
+        analysis.visit_node(root, build_usage(is_in_stable_function));
+    }
+}
+
+fn list_subplan_roots(executor: Pointer<pg_sys::EState>) -> Vec<Pointer<PlanState>> {
+    // SAFETY: Each element is null or an initialized subplan.
+    unsafe {
+        (read_cells(executor.read().es_subplanstates).iter())
+            .filter_map(|cell| Pointer::from_nullable(cell.ptr_value.cast()))
+            .collect()
+    }
+}
+
+/// The planner copies a subquery for each use of the column that contains it, and plans each copy with
+/// other parameter IDs and range indexes. Returns properties that are equal in all of those plans.
+fn compute_signature(root: Pointer<PlanState>) -> Vec<u64> {
+    let (mut stack, mut signature) = (vec![root], Vec::new());
+    while let Some(node) = stack.pop() {
+        let plan = node.read().plan;
+        // SAFETY: A node has a plan, whose tag identifies its type. A sort has `numCols` operators.
+        unsafe {
+            signature.extend([(*plan).type_ as u64, (*plan).total_cost.to_bits()]);
+            let entries = read_list::<pg_sys::TargetEntry>((*plan).targetlist).into_iter();
+            signature.extend(entries.map(|entry| entry.read().resorigcol as u64));
+            if (*plan).type_ == NodeTag::T_Sort {
+                let sort = &*plan.cast::<pg_sys::Sort>();
+                let operators =
+                    (0..sort.numCols as usize).map(|index| *sort.sortOperators.add(index));
+                signature.extend(operators.map(|oid| u64::from(oid.to_u32())));
+            }
+        }
+        stack.extend(list_plan_inputs(node));
+    }
+    signature
 }
 
 /// Returns the strategy of the scan that `node` duplicates, if it is in a subplan of EvalPlanQual.
@@ -59,9 +124,7 @@ pub fn find_original_strategy(node: Pointer<PlanState>) -> Option<RescanStrategy
     // SAFETY: A node has an executor state, whose parent has initialized all of its subplans.
     unsafe {
         let executor = (*node.read().state).es_epq_active.as_ref()?.parentestate;
-        let mut stack: Vec<Pointer<PlanState>> = (read_cells((*executor).es_subplanstates).iter())
-            .filter_map(|cell| Pointer::from_nullable(cell.ptr_value.cast()))
-            .collect();
+        let mut stack = list_subplan_roots(Pointer::new(executor));
         while let Some(other) = stack.pop() {
             if is_columnar_scan(other) {
                 let scan = get_scan(other.as_ptr().cast());
@@ -143,22 +206,28 @@ impl Analysis {
             let root = Pointer::new(subplan.read().planstate);
             (root, definition, read_integers(definition.setParam))
         };
+        // SAFETY: The statement has the type of each parameter.
+        let types = unsafe { read_cells((*(*root.read().state).es_plannedstmt).paramExecTypes) };
+        // SAFETY: The list holds OIDs.
+        let is_void = |&id: &i32| unsafe { types[id as usize].oid_value } == pg_sys::VOIDOID;
+        let is_local_input = output_ids.iter().any(is_void);
         let is_variable = self.has_variable_parameter(root);
         if is_variable {
             self.variable_parameter_ids.extend(output_ids);
         }
-        let is_in_rechecked_subplan =
-            outer_usage.is_in_rechecked_subplan || (outer_usage.can_recheck && !is_init_plan);
-        // Each reference to a hashed subplan, such as that of each partition, builds its own table.
-        let first_reference =
-            *(self.first_references.entry(root.as_ptr())).or_insert(subplan.as_ptr());
-        let is_cached =
-            is_init_plan || (definition.useHashTable && first_reference == subplan.as_ptr());
-        let is_repeated = is_variable || is_in_rechecked_subplan || !is_cached;
+        // A local input is an InitPlan that has no query of its own, and whose parameter is void.
+        if definition.subLinkType != SubLinkType::CTE_SUBLINK && !is_local_input {
+            self.subquery_roots.insert(root.as_ptr());
+        }
+        let has_copy = outer_usage.has_copy
+            || (outer_usage.can_recheck && !is_init_plan)
+            || self.copied_roots.contains(&root.as_ptr());
+        // Even a hashed subplan runs for each reference, of which the executor can add more at any time.
+        let is_repeated = is_variable || has_copy || !is_init_plan;
         let usage = Usage {
             is_repeated,
             can_recheck: false,
-            is_in_rechecked_subplan,
+            has_copy,
             dependence: match definition.subLinkType {
                 SubLinkType::ARRAY_SUBLINK if is_repeated => OrderDependence::Choice,
                 _ => OrderDependence::None,
@@ -177,7 +246,7 @@ impl Analysis {
         if usage.is_repeated {
             usage.dependence = usage.dependence.max(classify_node(node));
         }
-        let can_replay = !usage.is_in_rechecked_subplan && !self.has_variable_parameter(node);
+        let can_replay = !usage.has_copy && !self.has_variable_parameter(node);
         let (state, plan) = (node.as_ptr(), node.read().plan);
         let mut repeated_input = std::ptr::null_mut();
         // SAFETY: The tag identifies the types of the node and its plan.

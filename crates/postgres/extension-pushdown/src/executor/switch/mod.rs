@@ -97,10 +97,19 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
     let hook = PREVIOUS_HOOKS.get().and_then(|hooks| hooks.0);
     // SAFETY: The arguments are those of the hook.
     unsafe {
+        // A running query has registered its snapshot twice, and this one once. Only the queries of
+        // a stable or immutable function share their caller's snapshot.
+        let is_in_stable_function =
+            ((*execution).snapshot.as_ref()).is_some_and(|snapshot| snapshot.regd_count > 2);
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
         if SCAN_COUNT.get() != earlier_scan_count {
-            run_guarded(|| choose_rescan_strategies(Pointer::new((*execution).planstate)));
+            run_guarded(|| {
+                choose_rescan_strategies(
+                    Pointer::new((*execution).planstate),
+                    is_in_stable_function,
+                )
+            });
         }
         if has_attached_query(Pointer::new(execution)) {
             // A portal keeps the descriptor, so it must outlive the first executor state.

@@ -236,6 +236,26 @@ fn is_copied_subplan(root: Root, plan_id: i32, source: &Source) -> bool {
         })
 }
 
+/// Returns whether another subplan seems to come from the same text as `subroot`. The planner copies a
+/// subquery for each use of the column that contains it.
+fn has_separately_planned_copy(subroot: Root) -> bool {
+    // SAFETY: The list has the planner state of each subplan, whose `parse` is its query.
+    unsafe {
+        let query = &*subroot.read().parse;
+        let location = pg_sys::exprLocation(query.targetList.cast());
+        let levels = read_list::<pg_sys::PlannerInfo>((*subroot.read().glob).subroots);
+        levels
+            .into_iter()
+            .map(|level| &*level.read().parse)
+            .any(|other| {
+                // The query of a view has no locations.
+                !std::ptr::eq(query, other)
+                    && pg_sys::exprLocation(other.targetList.cast()) == location
+                    && (location >= 0 || pg_sys::equal(query.rtable.cast(), other.rtable.cast()))
+            })
+    }
+}
+
 fn lower_subplan(root: Root, plan: SubPlan, source: Source) -> Result<Lowered, Unsupported> {
     let subroot = get_subplan_root(root, plan.plan_id);
     // SAFETY: The list holds parameter IDs.
@@ -253,7 +273,9 @@ fn lower_subplan(root: Root, plan: SubPlan, source: Source) -> Result<Lowered, U
         classify_fragment(&fragment) == OrderDependence::Choice
             || list_local_origins(&fragment.source).any(|origin| !origin.is_repeatable)
     };
-    if is_copied_subplan(root, plan.plan_id, &source) && has_choice() {
+    let is_copied = is_copied_subplan(root, plan.plan_id, &source)
+        || (parameter_ids.is_empty() && has_separately_planned_copy(subroot));
+    if is_copied && has_choice() {
         return Err(Unsupported::new(
             "a subquery that several scans use and whose rows can differ between evaluations",
         ));
