@@ -10,6 +10,9 @@ partition, or ignored a new policy.
 **Fix.** A hook records the LSN of the plan. Execute fails with `40001` if one of its relations was invalidated between that LSN and the view.
 The catalogs are not compared, because nothing keeps the history of that LSN.
 
+**Sibling.** The first fix missed `DECLARE` and `CREATE TABLE AS`, whose query is analyzed at Bind. A tester (a model) got a `float4` as an
+integer (`test_bound_utility_command_fails_on_a_changed_column_type`).
+
 **Cost.** `VACUUM` or `ANALYZE` in that interval can cause the error too.
 
 **Test.** `test_bound_write_fails_only_if_a_table_of_its_plan_changed`.

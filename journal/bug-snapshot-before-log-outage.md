@@ -14,7 +14,8 @@ own wait is gone.
 **A weakened test.** The first version turned autovacuum off in the test, and raised its timeout. An independent reviewer (a model) objected,
 and both changes are undone. The first hid a bug: a *new* statement that got its LSN before the lease expired waited 180 s for a page, and failed
 with `58030` instead of `57P03`. A long page wait now checks freshness again. The second hid that the snapshot waited only a tenth of
-`lakeshared.freshness_timeout`; it now waits all of it.
+`lakeshared.freshness_timeout`; it now waits all of it. The new check at first also failed a `FETCH` from a function's cursor, as a tester (a model)
+found. It now applies only to statements that take a new LSN (`test_cursor_of_a_function_waits_for_storage_without_a_writer`).
 
 **What no fix can give.**
 

@@ -360,3 +360,30 @@ def test_domain_check_uses_the_function_of_the_current_view(writer, reader):
         reader.execute("RESET lakeshared.as_of")
         with pytest.raises(errors.CheckViolation):
             reader.execute("SELECT 50::fee_amount")
+
+
+def test_held_cursor_with_unchanged_types_keeps_the_earlier_view(writer, reader):
+    lsn = commit_change(
+        writer,
+        """CREATE TYPE grade AS ENUM ('prime'); SELECT ARRAY['prime'::grade] INTO grades;
+        SELECT 1 AS id INTO refunds""",
+    )
+    writer.execute("DROP TABLE refunds")
+    reader.execute("DECLARE current_rows CURSOR WITH HOLD FOR SELECT grades FROM grades")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE ids CURSOR FOR TABLE refunds")
+    assert reader.execute("FETCH current_rows").fetchall() == [("({prime})",)]
+    assert reader.execute("FETCH ids").fetchall() == [(1,)]
+
+
+@pytest.mark.xfail(reason="the view cannot move inside a statement", strict=False)
+def test_function_gets_the_current_labels_of_a_held_cursor(writer, reader):
+    lsn = commit_change(
+        writer,
+        """CREATE TYPE tier AS ENUM ('old');
+        CREATE FUNCTION fetch_label(source refcursor, OUT label text) LANGUAGE plpgsql
+            AS 'BEGIN FETCH source INTO label; END'""",
+    )
+    writer.execute("ALTER TYPE tier RENAME VALUE 'old' TO 'new'")
+    reader.execute("DECLARE tiers CURSOR WITH HOLD FOR SELECT 'new'::tier")
+    assert query_as_of(reader, lsn, "SELECT fetch_label('tiers')") == [("new",)]

@@ -240,6 +240,18 @@ def test_unnamed_statement_gets_a_new_column_unless_it_was_described(writer, rea
         assert reply.get(b"D", b"").endswith(b"added"), reply
 
 
+@pytest.mark.parametrize("command", [b"CREATE TEMP TABLE copied AS", b"DECLARE copied CURSOR FOR"])
+def test_bound_utility_command_fails_on_a_changed_column_type(writer, reader, command):
+    with socket.socket(fileno=os.dup(reader.fileno())) as stream:
+        stream.settimeout(60)
+        parse = (b"P", b"\0" + command + b" TABLE other" + bytes(3))
+        exchange_messages(stream, parse, (b"B", b"load\0" + bytes(7)))
+        writer.execute("ALTER TABLE other ALTER id TYPE float4")
+        reader.execute("SELECT 1")
+        reply = exchange_messages(stream, (b"E", b"load" + bytes(5)))
+    assert b"C40001\0" in reply.get(b"E", b""), reply
+
+
 def test_cursor_reads_a_vacuumed_toast_value_of_a_catalog(writer, reader):
     text = random.Random(0).randbytes(8000).hex()
     writer.execute(f"COMMENT ON TABLE other IS '{text}'")

@@ -188,6 +188,16 @@ def test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires(cluster,
     query_when_available(cluster, "SELECT 1")
 
 
+def test_cursor_of_a_function_waits_for_storage_without_a_writer(cluster, reader):
+    cluster.query("INSERT INTO events VALUES ('old')")
+    reader.execute("BEGIN; DO $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR TABLE events; END$$")
+    reader.execute("SET statement_timeout = '8s'; SET lakeshared.freshness_timeout = '1s'")
+    names = [node.name for role in ["writer", "storage"] for node in cluster.list_nodes(role)]
+    with pause_processes(list_node_pids(cluster, *names)), pytest.raises(errors.QueryCanceled):
+        reader.execute("FETCH c")
+    query_when_available(cluster, "SELECT 1")
+
+
 def test_snapshot_waits_for_storage_that_lags_for_seconds(cluster, reader):
     reader.execute("SELECT 1; RESET lakeshared.freshness_timeout; SET statement_timeout = '2s'")
     with (

@@ -1,4 +1,4 @@
-//! Portals that have a plan from Bind, but take their snapshot at Execute: writes to temporary tables.
+//! Portals that have a plan from Bind, but take their snapshot at Execute: writes and utility commands.
 //!
 //! On the writer, locks keep such a plan valid. Here, another statement can move the view in between.
 
@@ -18,12 +18,25 @@ thread_local! {
 }
 
 fn list_relations(portal: &pg_sys::PortalData) -> Vec<pg_sys::Oid> {
-    // SAFETY: the lists are not modified or freed.
+    let mut relations = Vec::new();
+    // SAFETY: the lists are not modified or freed, and the walker only reads the query.
     unsafe {
-        (PgList::<pg_sys::PlannedStmt>::from_pg(portal.stmts).iter_ptr())
-            .flat_map(|plan| Vec::from_iter(PgList::<()>::from_pg((*plan).relationOids).iter_oid()))
-            .collect()
+        for plan in PgList::<pg_sys::PlannedStmt>::from_pg(portal.stmts).iter_ptr() {
+            let (mut oids, command) = ((*plan).relationOids, (*plan).utilityStmt);
+            // `DECLARE`, `CREATE TABLE AS` and `EXPLAIN` contain a query that was analyzed at Bind.
+            if !command.is_null() {
+                let query = pg_sys::UtilityContainsQuery(command).cast();
+                pg_sys::extract_query_dependencies(
+                    query,
+                    &mut oids,
+                    &mut std::ptr::null_mut(),
+                    &mut false,
+                );
+            }
+            relations.extend(PgList::<()>::from_pg(oids).iter_oid());
+        }
     }
+    relations
 }
 
 #[pg_guard]

@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 use crate::bound_portals::check_bound_portal;
 use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
-use crate::storage_wait::wait_for_storage;
+use crate::storage_wait::{NEEDS_FRESHNESS, wait_for_storage};
 use crate::unguarded::{self, run_guarded};
 use crate::{cursors, freshness, held_cursors, index_prefetch, privileges, settings, toast, view};
 
@@ -112,6 +112,7 @@ pub(crate) extern "C-unwind" fn begin_session() {
         Some(leader_number) => view::copy_leader_view(leader_number),
         None => {
             storage::use_client(|client| client.open_connections(STORAGE_CONNECT_WAIT));
+            NEEDS_FRESHNESS.set(true);
             view::initialize_view(freshness::wait_for_fresh_lsn());
         }
     }
@@ -132,6 +133,7 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             is_repeatable && pg_sys::FirstSnapshotSet,
         )
     };
+    NEEDS_FRESHNESS.set(kind != StatementKind::Control && !has_fixed_snapshot);
     restore_saved_view();
     match kind {
         StatementKind::Query if has_fixed_snapshot => {
@@ -208,6 +210,7 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         }
         // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
         if unsafe { *name } != 0 {
+            NEEDS_FRESHNESS.set(false);
             wait_for_storage(lsn);
         }
     } else if let Some(cursor) = held_cursor {
@@ -248,7 +251,9 @@ fn use_held_cursor_view(cursor: HeldCursor, replay_lsn: Lsn) {
     if cursor.is_earlier {
         SAVED_VIEW_LSN.set(Some(view_lsn));
         privileges::move_to_earlier_view(cursor.lsn, replay_lsn);
-    } else if view_lsn < cursor.lsn || privileges::is_selected_lsn(view_lsn) {
+    } else if (view_lsn < cursor.lsn || privileges::is_selected_lsn(view_lsn))
+        && !cursor.has_equal_types([view_lsn, replay_lsn])
+    {
         SAVED_VIEW_LSN.set(Some(view_lsn));
         privileges::check_identity(replay_lsn);
         view::move_view(replay_lsn);

@@ -11,14 +11,14 @@ use lakeshared_storage_client::{ReadPosition, Request, Ticket};
 use lakeshared_types::{Lsn, RelationId};
 use pgrx::prelude::*;
 
-use crate::{freshness, settings, versions};
+use crate::{freshness, settings};
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
-    /// Every shard is known to have applied this LSN.
-    static APPLIED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// Whether the current statement needs a writer. A cursor or an open transaction does not.
+    pub(crate) static NEEDS_FRESHNESS: Cell<bool> = const { Cell::new(false) };
     /// The unanswered requests. A cancellation leaves them to the next call.
     static TICKETS: RefCell<Vec<Ticket>> = const { RefCell::new(Vec::new()) };
 }
@@ -54,9 +54,6 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
         }
         check_for_interrupts!();
     }
-    if TICKETS.with_borrow(Vec::is_empty) {
-        APPLIED_LSN.set(lsn);
-    }
     cancel_requests();
     AWAITED_LSN.set(lsn);
 }
@@ -69,7 +66,7 @@ pub(crate) fn check_page_wait(wait_duration: Duration) {
     if wait_duration >= settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
         // SAFETY: this reads the backend's own state.
         && unsafe { pg_sys::IsTransactionState() }
-        && versions::get_read_lsn() > APPLIED_LSN.get()
+        && NEEDS_FRESHNESS.get()
     {
         freshness::wait_for_fresh_lsn();
     }
