@@ -25,7 +25,7 @@ Each is settled here, from the current documents, code and tests:
 | Writer | A restart loses replication slots | Fixed | [Entry](replication-slots.md) |
 | Writer | A clean stop loses unlogged rows, `ALTER SYSTEM` values and statistics | Fixed | [Entry](clean-stop.md) |
 | Writer | Extensions that bypass WAL or the storage manager do not work, and custom resource managers keep only their pages | Limit | Neither is table data that the log holds. [Compatibility](../docs/compatibility.md) lists the tested extensions |
-| Writer | The descriptor of an aborted `ALTER TABLE` stays the newest | Fixed | [Entry](bug-aborted-alter-in-images.md) |
+| Writer | The descriptor of an aborted `ALTER TABLE` stays the newest | Open | [Fixed](bug-aborted-alter-in-images.md), except for descriptors that 0.1.0 left, which need an upgrade step |
 | Writer | A crashed transaction's relation stays in storage, and blocks `DROP TABLESPACE` | Fixed | [Entry](crashed-transactions.md). Those that 0.1.0 left stay, as such files do in PostgreSQL |
 | Storage | A record that cannot be applied stops both followers | Limit | Skipping it would give wrong pages. The known cause, damaged local WAL, [is fixed](bug-damaged-local-wal.md) |
 | Storage | A malformed Parquet file with a recomputed checksum can exhaust memory | Limit | That takes deliberate writes to the bucket, which could as well delete the data |
@@ -35,7 +35,7 @@ Each is settled here, from the current documents, code and tests:
 | Storage | Object count and memory were still rising after an hour of hot rows | Open | Unproven. There has been no longer run |
 | Scans | Memory limits exclude loading images and allocator retention, and storage caches can exceed their size | Limit | Freed memory now returns to the kernel, and the disk cache has a plan within its size. Loading images stay outside the limit; a node that is lost costs only time |
 | Scans | A scan can raise an error that pages do not, or omit one | Open | [Entry](bug-errors-depend-on-plan.md) |
-| Scans | Float sums, and the representative of equal values, vary | Limit | They depend on row order, and vary among PostgreSQL's own plans. `numeric` totals are exact |
+| Scans | Float sums, and the representative of equal values, vary | Limit | They depend on row order, and vary among PostgreSQL's own plans. `numeric` totals are exact. That two scans of one statement can choose different tied rows is a separate known issue |
 | Scans | A query fails if its coordinator is lost after the first row | Limit | Scans may be refused. It never returns a partial result as complete |
 | Scans | Overload fails a query with 53000, and idle cursors keep admission memory | Limit | Scans may be refused, and the row path would move the load to PostgreSQL. [Workloads](../docs/workloads.md) has the limits of each role |
 | Scans | The writer's page reads have no priority, and refused scans run on pages | Limit | Readers' requests now have their own, low-priority pool. The row path is exact, and a reader keeps it off the writer |
