@@ -36,3 +36,7 @@ messages a second, in the unreleased version 2 of the log protocol. Commit laten
 **Tests.** `test_large_record_does_not_expire_the_lease` and `test_stalled_wal_insertion_does_not_expire_the_lease` in
 `tests/test_log_outages.py`; `blocked_writer_renews_its_lease_on_the_current_members` in the log crate; and
 `lease_renewals_violate_no_invariant` in the consensus simulation, which also catches two seeded bugs of renewals.
+
+**Follow-up.** An independent tester (a model) of the fix found that a large record's allowance outlived its acknowledgement, so a later
+stall refused writes after 56 s instead of 12 s. Both allowances now end with the acknowledgement. Tests:
+`test_log_node_that_cannot_catch_up_refuses_writes`, and `acknowledged_request_does_not_extend_the_reply_timeout` in the log client.

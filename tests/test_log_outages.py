@@ -220,6 +220,8 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
     faults = LinkFaults(is_blocked=True)
     cluster.kill_nodes("log3")
     cluster.query("CREATE TABLE notes AS SELECT repeat('x', 1000) FROM generate_series(1, 40000)")
+    # Once it is acknowledged, this record's transfer time of 60 s must not delay the refusal.
+    cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 60000000))")
     with (
         ThreadPoolExecutor(1) as pool,
         run_node_behind_proxies(cluster, "log3", ["log1", "log2"], faults),

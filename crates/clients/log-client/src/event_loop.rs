@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, LogSettings};
-use lakeshared_consensus::{NodeId, Proposer, ProposerSettings};
+use lakeshared_consensus::{NodeId, Proposer, ProposerSettings, Reply, Request};
 use lakeshared_net::{Connection, NetError};
+use lakeshared_types::Lsn;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
@@ -58,15 +59,25 @@ struct ReplyTimer {
     write_deadline: Duration,
     /// The same for a node that is known to be reachable.
     transfer_deadline: Duration,
+    /// The end of the request that set `transfer_deadline`.
+    transfer_end_lsn: Lsn,
 }
 
 impl ReplyTimer {
-    fn record_request(&mut self, byte_count: usize, now: Duration) {
+    fn record_request(&mut self, byte_count: usize, end_lsn: Lsn, now: Duration) {
         self.wait_start.get_or_insert(now);
         let write_time = Duration::from_secs_f64(byte_count as f64 / MIN_WRITE_BYTES_PER_SECOND);
         self.write_deadline = self.write_deadline.max(now + write_time);
         let transfer_time = compute_max_transfer_time(byte_count);
-        self.transfer_deadline = self.transfer_deadline.max(now + transfer_time);
+        if now + transfer_time > self.transfer_deadline {
+            (self.transfer_deadline, self.transfer_end_lsn) = (now + transfer_time, end_lsn);
+        }
+    }
+
+    fn record_acknowledgement(&mut self, flush_lsn: Lsn) {
+        if flush_lsn >= self.transfer_end_lsn {
+            self.transfer_deadline = Duration::ZERO;
+        }
     }
 
     fn is_expired(&self, now: Duration, is_reachable: impl FnOnce() -> bool) -> bool {
@@ -103,7 +114,12 @@ impl Link {
             && let Some(request) = proposer.take_request(node, now)
         {
             sender.enqueue(&request)?;
-            (self.timer).record_request(sender.get_unsent_byte_count(), now);
+            let end_lsn = match &request {
+                Request::Append(append) => (append.entries.iter())
+                    .fold(append.start_lsn, |lsn, entry| lsn + entry.len() as u64),
+                _ => Lsn::INVALID,
+            };
+            (self.timer).record_request(sender.get_unsent_byte_count(), end_lsn, now);
             sender.try_flush()?;
         }
         Ok(())
@@ -119,6 +135,9 @@ impl Link {
         let mut next_reply = self.connection.receiver.try_receive()?;
         while let Some(reply) = next_reply {
             self.timer.wait_start = None;
+            if let Reply::Acknowledgement(acknowledgement) = &reply {
+                self.timer.record_acknowledgement(acknowledgement.flush_lsn);
+            }
             proposer.handle_reply(node, reply, now);
             next_reply = self.connection.receiver.take_buffered()?;
         }
@@ -289,6 +308,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn acknowledged_request_does_not_extend_the_reply_timeout() {
+        let mut timer = ReplyTimer::default();
+        timer.record_request(60_000_000, Lsn(60_000_000), Duration::ZERO);
+        for (flush_lsn, is_expired) in [(Lsn(1), false), (Lsn(60_000_000), true)] {
+            timer.record_acknowledgement(flush_lsn);
+            assert_eq!(
+                timer.is_expired(Duration::from_secs(10), || true),
+                is_expired
+            );
+        }
+    }
+
+    #[test]
     fn only_a_large_request_extends_the_reply_timeout() {
         for (byte_count, is_reachable, timeout_seconds) in [
             (100, false, 2),
@@ -298,9 +330,9 @@ mod tests {
             (500_000_000, true, 60),
         ] {
             let mut timer = ReplyTimer::default();
-            timer.record_request(byte_count, Duration::ZERO);
+            timer.record_request(byte_count, Lsn(1), Duration::ZERO);
             let timeout = Duration::from_secs(timeout_seconds);
-            timer.record_request(100, timeout);
+            timer.record_request(100, Lsn(1), timeout);
             assert!(!timer.is_expired(timeout, || is_reachable));
             assert!(timer.is_expired(timeout + RETRY_INTERVAL, || is_reachable));
         }

@@ -13,7 +13,7 @@ use crate::{Ballot, Membership, NodeId, WriterId};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
     configured_duration: Duration,
-    /// Longer than `configured_duration` if the holder has asked for that.
+    /// What the holder has asked for, or `configured_duration` after a vote.
     duration: Duration,
     /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted.
     holder: Option<Ballot>,
@@ -45,7 +45,7 @@ impl Lease {
         duration: Duration,
         now: Duration,
     ) {
-        self.duration = self.configured_duration.max(duration);
+        self.duration = duration;
         self.grant_to(ballot, now);
     }
 

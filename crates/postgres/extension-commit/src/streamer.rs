@@ -65,8 +65,8 @@ struct Streamer {
     publisher: Publisher,
     write_limits: WriteLimits,
     commit_counter: CommitCounter,
-    /// The end of each unacknowledged batch.
-    batch_ends: VecDeque<Lsn>,
+    /// The end of each unacknowledged batch, and until when the log nodes may be receiving it.
+    batch_ends: VecDeque<(Lsn, Instant)>,
     batch_time: Instant,
     busy_poll: BusyPoll,
     /// Set while WAL is waiting only because the proposer's queue is full.
@@ -75,8 +75,6 @@ struct Streamer {
     tick_time: Instant,
     /// The visible LSN at the last tick, and for how long the log has been stalling there.
     last_progress: (Lsn, Duration),
-    /// Until this time, the log nodes may still be receiving a large entry.
-    transfer_deadline: Instant,
     has_reported_extension: bool,
     shutdown_wait: MajorityWait,
 }
@@ -103,7 +101,6 @@ impl Streamer {
             oldest_snapshot_lsn: shared.get_visible_lsn(),
             tick_time: Instant::now(),
             last_progress: (Lsn::INVALID, Duration::ZERO),
-            transfer_deadline: Instant::now(),
             has_reported_extension: false,
             shutdown_wait: MajorityWait::default(),
         })
@@ -121,7 +118,8 @@ impl Streamer {
                 );
             }
             let flushed_lsn = self.proposer.get_flushed_lsn();
-            self.batch_ends.retain(|&end_lsn| end_lsn > flushed_lsn);
+            self.batch_ends
+                .retain(|&(end_lsn, _)| end_lsn > flushed_lsn);
             let is_requested = self.get_batch_delay().is_zero() && self.shared.take_request();
             let is_batch_due = is_requested || is_tick || self.has_backlog;
             let has_appended = is_batch_due && self.append_batch()?;
@@ -181,7 +179,8 @@ impl Streamer {
             self.last_progress = (visible_lsn, Duration::ZERO);
         }
         let timeout = self.shared.config.log.lease + STALL_TIMEOUT;
-        let is_stalled = self.last_progress.1 > timeout && self.tick_time > self.transfer_deadline;
+        let is_stalled = self.last_progress.1 > timeout
+            && (self.batch_ends.iter()).all(|&(_, deadline)| self.tick_time > deadline);
         (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
     }
 
@@ -209,10 +208,9 @@ impl Streamer {
         self.has_backlog = end_lsn < inserted_lsn;
         if end_lsn > start_lsn {
             self.shared.positions.streamed_lsn.store(end_lsn.0, SeqCst);
-            self.batch_ends.push_back(end_lsn);
             self.batch_time = Instant::now();
             let deadline = self.batch_time + compute_max_transfer_time(max_entry_bytes);
-            self.transfer_deadline = self.transfer_deadline.max(deadline);
+            self.batch_ends.push_back((end_lsn, deadline));
             self.busy_poll.record_event(self.batch_time);
         }
         Ok(end_lsn > start_lsn)

@@ -211,3 +211,16 @@ fn winner_that_cannot_record_its_takeover_stops_holding_the_lease() {
     }
     assert!(schedule.world.processes[standby].proposer.is_established());
 }
+
+#[test]
+fn standby_waits_only_for_a_lease_that_is_shorter_than_that_of_the_nodes() {
+    let mut schedule = Schedule::new();
+    let lease_duration = SETTINGS.lease_duration / 3;
+    let writer = schedule.world.start_writer_with_lease(lease_duration);
+    assert!(schedule.can_commit(writer, &[0, 1, 2]));
+    let deadline = schedule.now + lease_duration * 2;
+    while schedule.now < deadline {
+        schedule.run_tick(0, &[0, 1, 2]);
+    }
+    assert!(schedule.world.processes[0].proposer.is_established());
+}

@@ -31,7 +31,7 @@ pub enum Bug {
     RenewOutdatedBallot,
     /// A node confirms a renewal without extending its lease.
     ForgetRenewal,
-    /// A node grants appends its own lease duration instead of the writer's.
+    /// A node grants appends a shorter lease than the writer has asked for.
     IgnoreWriterDuration,
     /// A restarted node waits only for its own lease duration.
     IgnoreRegisteredDuration,
