@@ -13,7 +13,8 @@ workers without one.
 **Fix.** A column of datums is decoded in 32 batches, each about 1 MiB, and each batch goes into the deduplicating builder before the next is decoded.
 The test's scan node peaked at 143 MiB instead of 786 MiB, in one run each.
 
-**A sibling.** The builder stops deduplicating after 8,192 distinct values, and then copied the default for each later row. It now always deduplicates datums of over 1 KiB.
+**A sibling.** The builder stops deduplicating after 8,192 distinct values, and then copied the default for each later row. A stored column now always deduplicates datums of over 128 bytes.
+A first limit of 1 KiB was too high: a second tester (a model) took a node to 552 MiB with three defaults of 1,000 bytes.
 
 **Cost.** Speed was not measured.
 

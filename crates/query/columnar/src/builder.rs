@@ -18,8 +18,8 @@ const DICTIONARY_PROBE_SIZE: usize = 8192;
 /// The corresponding limit for short-lived columns, whose dictionaries have less time to pay off.
 const TEMPORARY_PROBE_SIZE: usize = 512;
 
-/// A longer datum is always deduplicated. It can be a column's default, which every row repeats.
-const MAX_DUPLICATED_DATUM_BYTES: usize = 1024;
+/// A stored column always deduplicates a longer datum. It can be a default, which every row repeats.
+const MAX_DUPLICATED_DATUM_BYTES: usize = 128;
 
 /// A short-lived column refers to a dictionary of at most this many entries instead of interning
 /// them again, unless the dictionary exceeds `MAX_SHARED_BYTES_PER_ROW`.
@@ -471,7 +471,8 @@ impl ColumnBuilder {
         else {
             panic!("a pass-by-reference datum cannot have the Word class");
         };
-        let index = if *is_deduplicating || datum.len() > MAX_DUPLICATED_DATUM_BYTES {
+        let is_long = datum.len() > MAX_DUPLICATED_DATUM_BYTES;
+        let index = if *is_deduplicating || (is_long && self.probe_size != TEMPORARY_PROBE_SIZE) {
             datums.intern(datum)
         } else {
             datums.push_unindexed(datum)

@@ -170,8 +170,8 @@ fn encodings_are_narrow() {
 #[test]
 fn long_datum_is_stored_once_after_many_distinct_ones() {
     let mut long_datum = Vec::new();
-    append_long(&mut long_datum, &[b'x'; 8000]);
-    let repetitions = std::iter::repeat_n(Datum::Bytes(long_datum), 1000);
+    append_long(&mut long_datum, &[b'x'; 200]);
+    let repetitions = std::iter::repeat_n(Datum::Bytes(long_datum), 10_000);
     let datums = Vec::from_iter((0..10_000).map(encode_text).chain(repetitions));
     let column = build_column(StorageClass::Varlena, datums.clone());
     assert!(list_datums(&column) == datums);
