@@ -12,6 +12,9 @@ takes the shard once they have lasted as long as a stalled flush may. After thre
 
 **Rejected.** Counting the delay of routine images. They run at low priority and can wait for long under load, so that would replace healthy owners.
 
+**Regression.** A second tester (a model) found that this delay doubled after successful takeovers too. It now resets once the new owner has finished
+all jobs: `takeover_delay_for_failed_jobs_is_constant_while_takeovers_succeed` in the storage crate.
+
 **Cost.** Two fields in the unreleased version 2 of the storage protocol. A job that fails on both followers moves the shard back and forth, at doubling intervals.
 
 **Tests.** `test_owner_that_cannot_upload_routine_images_loses_its_shard` and `test_node_is_degraded_while_its_images_fail` in `tests/test_storage_outages.py`.

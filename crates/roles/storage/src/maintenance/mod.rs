@@ -177,6 +177,9 @@ impl Maintainer {
             return Ok(());
         };
         let result = owner.run_step(&self.shard, environment);
+        if owner.has_finished_all_jobs() {
+            self.job_stall = StallTimer::default();
+        }
         if result.is_err() || owner.needs_new_generation(environment.get_time()) {
             // Unless another node took the shard, the next poll starts a new generation, which
             // fences this one's delayed requests and lets its unpublished files be swept.

@@ -144,6 +144,11 @@ impl Owner {
             && (self.job_failure_time).is_some_and(|time| time + SWEEP_INTERVAL <= now)
     }
 
+    /// Returns whether the last check found no due, running or failed job.
+    pub(super) fn has_finished_all_jobs(&self) -> bool {
+        self.settled_manifest.is_some()
+    }
+
     fn is_current(&self, manifest: &Option<Arc<Manifest>>) -> bool {
         (manifest.as_ref()).is_some_and(|other| Arc::ptr_eq(other, self.ownership.get_manifest()))
     }

@@ -133,6 +133,27 @@ fn reachable_owner_that_publishes_no_layer_or_no_image_is_replaced() {
 }
 
 #[test]
+fn takeover_delay_for_failed_jobs_is_constant_while_takeovers_succeed() {
+    let simulation = Simulation::create(Scenario::default());
+    let mut follower = simulation.start_node(1).unwrap();
+    follower.has_peer_failed_job = true;
+    let mut run_follower_round = || {
+        (follower.run_maintenance(advance_time(&simulation), true)).unwrap();
+        follower.jobs.drain(..).for_each(|job| job());
+        read_manifest(&simulation.bucket, SHARD).unwrap().owner == "storage-1"
+    };
+    let round_counts = [(); 3].map(|()| {
+        let mut owner = simulation.start_node(0).unwrap();
+        (owner.run_maintenance(advance_time(&simulation), true)).unwrap();
+        let round_count = (0..SETTLING_ROUND_COUNT).position(|_| run_follower_round());
+        assert!((0..20).all(|_| run_follower_round()));
+        round_count.unwrap()
+    });
+    assert!(round_counts[0] > 0);
+    assert_eq!(round_counts, [round_counts[0]; 3]);
+}
+
+#[test]
 fn files_of_a_failed_job_are_deleted() {
     let simulation = Simulation::create(Scenario::default());
     let mut node = start_busy_node(&simulation, 0);

@@ -28,6 +28,7 @@ pub(super) struct SimulatedNode {
     pub(super) directory: TempDir,
     /// Whether the other nodes report that no newer manifest exists.
     pub(super) is_manifest_confirmed: bool,
+    pub(super) has_peer_failed_job: bool,
     maintainer: Maintainer,
     has_crashed: Arc<AtomicBool>,
 }
@@ -36,6 +37,7 @@ struct SimulatedEnvironment {
     time: SystemTime,
     is_peer_reachable: bool,
     is_manifest_confirmed: bool,
+    has_peer_failed_job: bool,
     jobs: RefCell<Vec<Job>>,
     collections: RefCell<Vec<Job>>,
 }
@@ -58,7 +60,7 @@ impl Environment for SimulatedEnvironment {
     }
 
     fn has_failed_job(&self, _: &str) -> bool {
-        false
+        self.has_peer_failed_job
     }
 
     fn is_manifest_confirmed(&self, _: &str, _: u64) -> bool {
@@ -93,6 +95,7 @@ impl SimulatedNode {
             collections: Vec::new(),
             directory,
             is_manifest_confirmed: false,
+            has_peer_failed_job: false,
             has_crashed,
         })
     }
@@ -117,6 +120,7 @@ impl SimulatedNode {
             time,
             is_peer_reachable,
             is_manifest_confirmed: self.is_manifest_confirmed,
+            has_peer_failed_job: self.has_peer_failed_job,
             jobs: RefCell::default(),
             collections: RefCell::default(),
         };
