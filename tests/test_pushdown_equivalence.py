@@ -380,3 +380,16 @@ def test_a_cte_over_a_foreign_partition_is_evaluated_once(columnar):
                 SELECT value, loan_id FROM readings JOIN loans ON days_late <= value)
             SELECT (SELECT max(value) FROM sample) - max(value) FROM sample"""
         assert columnar.execute(sql).fetchall() == [(0,)]
+
+
+@pytest.mark.parametrize("join", ["FULL JOIN loans o ON false", "LEFT JOIN loans o ON NULL"])
+def test_a_join_that_never_matches_does_not_test_all_pairs(columnar, pages, join):
+    sql = f"SELECT sum(l.balance), sum(o.balance) FROM loans l {join}"
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    assert {scan["Relations"] for scan in list_columnar_scans(columnar, sql)} == {"loans"}
+
+
+def test_a_range_frame_can_have_one_offset_beyond_int4(columnar, pages):
+    sql = """SELECT count(*) OVER (PARTITION BY dealer_id ORDER BY days_late
+        RANGE BETWEEN 3000000000 PRECEDING AND 1 PRECEDING) FROM loans"""
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())

@@ -139,6 +139,14 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
             _ => conditions.push(condition?),
         }
     }
+    // Constant folding has then removed the keys, so scan nodes would test all pairs of rows.
+    let is_never_true = |condition: &Condition| {
+        (condition.clause.downcast::<pg_sys::Const>())
+            .is_some_and(|constant| constant.constisnull || constant.constvalue.value() == 0)
+    };
+    if conditions.iter().any(is_never_true) {
+        return Err(Unsupported::new("a join condition that is never true"));
+    }
     let has_key = conditions.iter().any(is_key);
     let can_raise_error = conditions.iter().any(|condition| condition.can_raise_error);
     // An anti join that was a left join can still output the build side's columns, as NULL.

@@ -72,6 +72,13 @@ pub fn describe_frame(
             "a frame offset that is variable, negative or of this type",
         ));
     };
+    if let (Bound::Value(first), Bound::Value(second)) = (start, end)
+        && first.get_base_type() != second.get_base_type()
+    {
+        return Err(Unsupported::new(
+            "RANGE offsets of which only one fits in int4",
+        ));
+    }
     if let (Bound::Value(limit), _) | (_, Bound::Value(limit)) = (start, end) {
         // The translation omits constant sort keys.
         if clauses[0].key.is_runtime_constant() {
