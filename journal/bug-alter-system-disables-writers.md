@@ -12,6 +12,9 @@ not installed. Starting without the stored values after a failure was rejected, 
 `ssl_ca_file`. Values that PostgreSQL rejects only at its start still need `writer.ignored_system_settings`, which the node's
 error names.
 
+A tester (a model) then passed the check with `'a,b'`, which is one name, with an upper-case setting, and with `session_preload_libraries`.
+PostgreSQL's own parser now splits all three lists.
+
 **Cost.** Those four settings change only in `writer.postgres`. A library on `dynamic_library_path` needs its absolute path.
 
 **Test.** `test_alter_system_refuses_values_that_disable_every_writer` in `tests/test_clean_stop.py`.

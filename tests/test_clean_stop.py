@@ -284,10 +284,15 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
         ("hba_file = '/nonexistent'", "must be"),
         ("ident_file = '/nonexistent'", "must be"),
         ("port = 1", "must be"),
+        ("\"HBA_FILE\" = '/nonexistent'", "must be"),
+        ("shared_preload_libraries = 'pg_stat_statements,auto_explain'", "is not installed"),
+        ("session_preload_libraries = absent", "is not installed"),
+        ("local_preload_libraries = auto_explain", "is not installed"),
         ("shared_preload_libraries = auto_explain, absent", '"absent" is not installed'),
     ]:
         with pytest.raises(psycopg.OperationalError, match=message):
             cluster.query(f"ALTER SYSTEM SET {setting}")
+    cluster.query("ALTER SYSTEM SET session_preload_libraries = auto_explain")
     cluster.query("ALTER SYSTEM SET shared_preload_libraries = ''")
     cluster.query("ALTER SYSTEM SET shared_preload_libraries = '$libdir/auto_explain.so'")
     crash_writers(cluster)

@@ -33,9 +33,15 @@ fn check_line(line: &str) {
     let Some((name, value)) = line.split_once(" = ") else {
         return;
     };
-    // The launcher merges the libraries into its command line.
-    if name == "shared_preload_libraries" {
-        return value.trim_matches('\'').split(',').for_each(check_library);
+    let name = &*name.to_ascii_lowercase();
+    // The launcher merges `shared_preload_libraries` into its command line.
+    match name {
+        "shared_preload_libraries" if value == "'\"\"'" => return,
+        "shared_preload_libraries" | "session_preload_libraries" => {
+            return check_libraries(value, "");
+        }
+        "local_preload_libraries" => return check_libraries(value, "plugins"),
+        _ => {}
     }
     let c_name = CString::new(name).unwrap_or_default();
     // SAFETY: the name outlives the calls, and a setting that exists has a value.
@@ -59,14 +65,42 @@ fn check_line(line: &str) {
     }
 }
 
-/// Raises an error unless the list element `text` is empty, or names an installed library.
-fn check_library(text: &str) {
-    let name = text.trim().trim_matches('"').trim_start_matches("$libdir/");
+/// Raises an error unless each library in the quoted list `value` is installed.
+fn check_libraries(value: &str, subdirectory: &str) {
+    let text = value
+        .strip_prefix('\'')
+        .and_then(|text| text.strip_suffix('\''))
+        .unwrap_or(value);
+    let text = text.replace("''", "'").replace("\\\\", "\\");
+    let mut bytes = CString::new(text).unwrap_or_default().into_bytes_with_nul();
+    let mut list = std::ptr::null_mut();
+    // SAFETY: `bytes` is a writable C string, and the function returns a list of C strings.
+    unsafe {
+        // PostgreSQL loads nothing from a malformed list.
+        if pg_sys::SplitDirectoriesString(bytes.as_mut_ptr().cast(), b',' as c_char, &mut list)
+            && let Some(list) = list.as_ref()
+        {
+            for cell in std::slice::from_raw_parts(list.elements, list.length as usize) {
+                check_library(
+                    &CStr::from_ptr(cell.ptr_value.cast()).to_string_lossy(),
+                    subdirectory,
+                );
+            }
+        }
+    }
+}
+
+/// A `name` without a slash is in `subdirectory` of the library directory.
+fn check_library(name: &str, subdirectory: &str) {
+    let relative_path = match name.contains('/') {
+        true => name.trim_start_matches("$libdir/").into(),
+        false => Path::new(subdirectory).join(name),
+    };
     // SAFETY: PostgreSQL sets this C string when the process starts.
     let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
-    let path = Path::new(OsStr::from_bytes(directory.to_bytes())).join(name);
-    if !name.is_empty() && !path.is_file() && !path.with_added_extension("so").is_file() {
-        let message = format!("library \"{name}\" is not installed, so no writer could start");
+    let path = Path::new(OsStr::from_bytes(directory.to_bytes())).join(relative_path);
+    if !path.is_file() && !path.with_added_extension("so").is_file() {
+        let message = format!("library \"{name}\" is not installed, so no writer could serve");
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, message);
     }
 }
