@@ -1,6 +1,7 @@
 """`lakeshared restore` and `local up --restore`."""
 
 import re
+import socket
 import time
 import tomllib
 
@@ -286,3 +287,24 @@ def test_restore_needs_an_lsn_if_the_source_refuses_its_login(source, tmp_path):
             deployment.run_command(*arguments)
         lsn = source.run_admin_command("flush").strip()
         assert "Restored to LSN" in deployment.run_command(*arguments, f"--to-lsn={lsn}")
+
+
+def test_restore_of_a_source_that_rejects_it_needs_a_published_target(start_cluster, tmp_path):
+    source = start_cluster(FAST_STORE, "--retention=1h")
+    source.query("CREATE TABLE payments AS SELECT 1 AS id")
+    [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.query("DELETE FROM payments")
+    source.flush()
+    with source.connect("template1") as connection:
+        connection.execute("ALTER DATABASE postgres ALLOW_CONNECTIONS false")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        standby = f'\n[[nodes]]\nname = "unresponsive"\nrole = "writer"\naddress = "{address}"\n'
+        source_path = tmp_path / "source.toml"
+        source_path.write_text(source.config_path.read_text() + standby)
+        with pytest.raises(RuntimeError, match="refuses the request to publish"):
+            start_cluster(FAST_STORE, f"--restore={source_path}")
+    restored = start_cluster(
+        FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}"
+    )
+    assert restored.query("TABLE payments") == [(1,)]

@@ -49,6 +49,17 @@ impl SqlError {
         matches!(self, SqlError::Postgres(error) if error.code() == Some(&SqlState::INVALID_PASSWORD))
     }
 
+    /// Returns whether a server sent the error, and not because of an outage.
+    pub fn is_rejection(&self) -> bool {
+        const OUTAGE_CLASSES: [&str; 3] = ["08", "57", "58"];
+        let is_outage = |state: &SqlState| {
+            OUTAGE_CLASSES
+                .iter()
+                .any(|class| state.code().starts_with(class))
+        };
+        matches!(self, SqlError::Postgres(error) if error.code().is_some_and(|state| !is_outage(state)))
+    }
+
     /// Returns whether nothing listens on the server's port, as is normal for a standby writer.
     pub fn is_connection_refused(&self) -> bool {
         let SqlError::Postgres(error) = self else {
@@ -101,13 +112,13 @@ pub fn connect_to_node(
     connect_with_options(config, &build_node_dsn(config, node).parse()?, None)
 }
 
-/// Like [`query_node`], on the first writer that answers.
+/// Like [`query_node`], on the first writer that answers. A rejection precedes other errors.
 pub fn query_writer(config: &ClusterConfig, sql: &str) -> Result<postgres::Row, SqlError> {
     let mut last_error = SqlError::NoWriter;
     for node in config.list_nodes(Role::Writer) {
         match query_node(config, node, sql, WRITER_TIMEOUT) {
             Ok(row) => return Ok(row),
-            Err(error) if error.is_connection_refused() => {}
+            Err(error) if error.is_connection_refused() || last_error.is_rejection() => {}
             Err(error) => last_error = error,
         }
     }

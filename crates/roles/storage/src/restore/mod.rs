@@ -33,6 +33,20 @@ pub struct RestoreReport {
     pub newest_lsn: Lsn,
 }
 
+/// Returns whether every shard of `source` has published a commit that is later than `time`.
+/// `work_directory` receives a cache.
+pub fn has_published_commit_after(
+    source: &ClusterConfig,
+    time: SystemTime,
+    work_directory: &Path,
+) -> anyhow::Result<bool> {
+    let bucket = Bucket::connect(&source.object_store)?;
+    let pin = HistoryPin::acquire(&bucket, source.shard_map, "restore")?;
+    let context = Context::new(source, "restore", bucket, work_directory)?;
+    let position = find_position(&context, &pin.read_manifests()?, RestoreTarget::Newest)?;
+    Ok(decode_timestamp(position.last_commit_time) > time)
+}
+
 /// Copies the cluster of `source` as it was at `target` into `bucket`. It reads only the source's
 /// bucket, and writes only a temporary pin there. `work_directory` receives a cache.
 pub fn restore_cluster(

@@ -8,7 +8,9 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_sql_client::{SqlError, query_writer};
-use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
+use lakeshared_storage::{
+    InitialShards, RestoreTarget, has_published_commit_after, restore_cluster,
+};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
@@ -73,13 +75,17 @@ pub fn restore_shards(
     work_directory: &Path,
 ) -> anyhow::Result<InitialShards> {
     if let Err(error) = flush_source(source) {
-        ensure!(
-            matches!(target, RestoreTarget::Lsn(_))
-                || !error
-                    .downcast_ref()
-                    .is_some_and(SqlError::is_password_refused),
-            "the source's writer runs another release or has another cluster_secret; run `lakeshared flush` of that release, and pass its result as --to-lsn"
-        );
+        let is_target_published = || match target {
+            RestoreTarget::Newest => Ok(false),
+            // The restore refuses an LSN that is not published.
+            RestoreTarget::Lsn(_) => Ok(true),
+            RestoreTarget::Time(time) => has_published_commit_after(source, time, work_directory),
+        };
+        if error.downcast_ref().is_some_and(SqlError::is_rejection) && !is_target_published()? {
+            return Err(error.context(
+                "a server at a source writer's address refuses the request to publish; if it runs another release of the source, run `lakeshared flush` of that release and pass its result as --to-lsn; if it belongs to another cluster, change that address in the source's configuration",
+            ));
+        }
         eprintln!("warning: commits that the source has not published are not restored: {error:#}");
     }
     let (bucket, progress) = (
