@@ -79,6 +79,14 @@ def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, s
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
+def test_late_cancellation_ends_a_loop_of_read_only_transactions(cluster, session):
+    loop = f"""DO $$ BEGIN {INSERT_PAYMENT}; COMMIT;
+                   WHILE clock_timestamp() < statement_timestamp() + '60 s' LOOP COMMIT; END LOOP;
+               END $$"""
+    assert interrupt_commit(cluster, session, loop).sqlstate == "57014"
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

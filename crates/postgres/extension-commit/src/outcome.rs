@@ -25,6 +25,12 @@ pub(crate) fn is_committing() -> bool {
     IS_COMMITTING.get()
 }
 
+/// Returns false during the commit that ends a statement.
+fn is_inside_statement() -> bool {
+    // SAFETY: the variable belongs to this thread.
+    unsafe { !pg_sys::ActivePortal.is_null() }
+}
+
 #[pg_guard]
 pub(crate) extern "C-unwind" fn check_commit() {
     // This can read catalog pages, so it must fail before a foreign server commits.
@@ -34,6 +40,8 @@ pub(crate) extern "C-unwind" fn check_commit() {
         restore_cancellation();
         check_for_interrupts!();
         wait_for_writable_log();
+    } else if !is_committing() && is_inside_statement() {
+        restore_cancellation();
     }
     IS_COMMITTING.set(true);
 }
@@ -49,7 +57,7 @@ pub(crate) fn refuse_statement(message: &'static str) -> ! {
 
 /// Keeps later errors, and interrupts that arrived during a commit, from looking like a rollback.
 pub(crate) fn protect_commit_report() {
-    if !has_xid() && !HAS_COMMITTED_WRITE.get() {
+    if !has_xid() && (is_inside_statement() || !HAS_COMMITTED_WRITE.get()) {
         return;
     }
     HAS_COMMITTED_WRITE.set(true);
@@ -88,8 +96,7 @@ pub(crate) fn restore_cancellation() {
 
 pub(crate) fn end_transaction() {
     IS_COMMITTING.set(false);
-    // SAFETY: the variable belongs to this thread.
-    if unsafe { pg_sys::ActivePortal.is_null() } {
+    if !is_inside_statement() {
         HAS_COMMITTED_WRITE.set(false);
     }
 }
