@@ -143,11 +143,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
 - [A failed repair kept its temporary file](bug-failed-repair-file.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
+- [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
 - [The planner hooks could read a freed path](bug-freed-path.md)
 - [A chain of full joins took exponential time](bug-full-join-chain.md)
+- [A restarted scan node could not start its function server](bug-function-server-restart.md)
 - [Garbage collection did not resume after a fault run](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
@@ -176,6 +178,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Membership commands reported success without a working node](bug-membership-commands.md)
 - [A failed membership change could not be reverted](bug-membership-revert.md)
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
+- [A `RANGE` frame with one offset beyond `int4` failed with "invalid plan"](bug-mixed-range-offsets.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
 - [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
@@ -198,6 +201,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
+- [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
@@ -210,6 +214,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
 - [A restore accepted a time before an expired ROLLBACK PREPARED](bug-restore-expired-time.md)
+- [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
@@ -245,6 +250,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
+- [A large top-N fails at the memory limit instead of spilling (open)](bug-top-n-does-not-spill.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
