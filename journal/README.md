@@ -153,6 +153,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Garbage collection did not resume after a fault run](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
+- [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
@@ -173,12 +174,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
+- [A restart waits for a lease that was lowered](bug-lowered-lease.md)
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
 - [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)
 - [Membership commands reported success without a working node](bug-membership-commands.md)
 - [A failed membership change could not be reverted](bug-membership-revert.md)
 - [A log disk with restored old segments served truncated WAL](bug-merged-log-disk.md)
 - [A `RANGE` frame with one offset beyond `int4` failed with "invalid plan"](bug-mixed-range-offsets.md)
+- [A monitoring grant breaks a restore into stock PostgreSQL](bug-monitoring-grant-in-dump.md)
 - [`set-log-members` succeeded for a node that got no WAL](bug-moved-log-node.md)
 - [A reader saw uncommitted rows of a table that changed its tablespace](bug-moved-table-indexes.md)
 - [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
@@ -217,6 +220,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
+- [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
@@ -269,6 +273,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Users' settings, names and passwords broke commands](bug-user-settings-break-tools.md)
 - [After a crash, autovacuum ignored a table of mostly dead rows](bug-vacuum-after-purge.md)
 - [`verify` reported a database that was dropped while it ran](bug-verify-dropped-database.md)
+- [verify reports a database that is dropped by force](bug-verify-forced-drop.md)
 - [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)
 - [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)

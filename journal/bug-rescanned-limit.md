@@ -35,3 +35,7 @@ does not help if a later rescan falls back to pages.
 become a join, reads pages, as does such a query in a stable function. None of this was measured.
 
 **Tests.** `tests/test_pushdown_rescans.py`, and `test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows`.
+
+**Also open.** A later tester (a model) showed different choices for a view's `CHECK OPTION`, for an inlined function or `NOT MATERIALIZED` CTE that is
+named twice, and for a `STABLE` function in a PL/pgSQL expression or the arguments of `CALL`. The expected failure
+`test_calls_in_one_plpgsql_expression_choose_the_same_rows` shows one of them.

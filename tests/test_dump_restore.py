@@ -143,3 +143,10 @@ def test_dump_has_the_location_of_a_tablespace_on_a_reader_and_after_a_restart(s
         cluster.restart_from_empty_disks()
         for dsn in [cluster.dsn, cluster.reader_dsn]:
             assert f"LOCATION '{location}'" in dump_tablespaces(dsn)
+
+
+@pytest.mark.xfail(reason="pg_dump includes grants on an extension's objects", strict=False)
+def test_dump_with_a_monitoring_grant_needs_no_extension(start_cluster):
+    cluster = start_cluster()
+    cluster.query("GRANT SELECT ON lakeshared.scans TO PUBLIC")
+    assert "lakeshared.scans" not in run_program("pg_dump", cluster.dsn)

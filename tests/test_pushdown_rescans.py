@@ -205,3 +205,12 @@ def test_all_calls_of_a_stable_function_get_the_same_order(columnar):
     sql = """SELECT count(DISTINCT id) FROM generate_series(1, 20) number,
         LATERAL (SELECT id FROM list_new_jobs(number) id LIMIT 30) batch"""
     assert_count(columnar, sql, 30)
+
+
+@pytest.mark.xfail(reason="a PL/pgSQL expression has no executor of its own", strict=False)
+def test_calls_in_one_plpgsql_expression_choose_the_same_rows(columnar):
+    columnar.execute("""CREATE FUNCTION sum_first_jobs() RETURNS bigint STABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN (SELECT sum(id) FROM (SELECT id FROM jobs WHERE is_new LIMIT 30) batch); END';
+        CREATE FUNCTION compare_sums() RETURNS bool LANGUAGE plpgsql AS
+        'BEGIN RETURN sum_first_jobs() = sum_first_jobs(); END'""")
+    assert_count(columnar, "SELECT count(*) FROM generate_series(1, 20) WHERE compare_sums()", 20)

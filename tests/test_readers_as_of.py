@@ -376,6 +376,19 @@ def test_held_cursor_with_unchanged_types_keeps_the_earlier_view(writer, reader)
     assert reader.execute("FETCH ids").fetchall() == [(1,)]
 
 
+def test_held_cursor_prints_the_current_names_of_objects(writer, reader):
+    lsn = commit_change(writer, "CREATE SCHEMA old_branch; CREATE TABLE old_branch.fees ()")
+    writer.execute("ALTER SCHEMA old_branch RENAME TO new_branch")
+    reader.execute(
+        """DECLARE names CURSOR WITH HOLD FOR
+           SELECT 'new_branch'::regnamespace, '{new_branch.fees}'::regclass[]"""
+    )
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH names").fetchall() == [("new_branch", ["new_branch.fees"])]
+
+
 @pytest.mark.xfail(reason="the view cannot move inside a statement", strict=False)
 def test_function_gets_the_current_labels_of_a_held_cursor(writer, reader):
     lsn = commit_change(

@@ -95,7 +95,8 @@ def test_last_follower_that_reaches_the_log_is_not_removed(start_cluster, role):
         check_refusal()
 
 
-def test_storage_node_finishes_or_cancels_an_interrupted_change(start_cluster):
+@pytest.mark.parametrize("stopped_names", [[], ["scan2"]])
+def test_storage_node_finishes_or_cancels_an_interrupted_change(start_cluster, stopped_names):
     cluster = start_cluster("--store-latency-ms=0..2")
 
     def interrupt_command(*arguments, expected_line):
@@ -105,6 +106,7 @@ def test_storage_node_finishes_or_cancels_an_interrupted_change(start_cluster):
             process.kill()
 
     interrupt_command("remove-nodes", "storage2", expected_line="The new followers serve")
+    cluster.kill_nodes(*stopped_names)
     wait_until(lambda: "storage2" not in cluster.get_node_reports(), "storage2 is removed", 120)
     cluster.run_admin_command("remove-nodes", "storage2")
 

@@ -1,6 +1,7 @@
 """Users' functions, settings and names cannot take over or break the tools' superuser sessions."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -157,3 +158,18 @@ def test_verify_compares_a_database_whose_name_is_not_utf8(cluster):
             assert "No problem found" in cluster.run_admin_command("verify")
         finally:
             connection.execute(b'DROP DATABASE "caf\xe9"')
+
+
+@pytest.mark.xfail(reason="verify lists databases before the DROP commits", strict=False)
+def test_verify_skips_a_database_that_is_dropped_by_force(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.query("CREATE DATABASE transient")
+    with ThreadPoolExecutor(1) as executor, closing(cluster.connect("transient")) as lock_holder:
+        lock_holder.execute("CREATE TABLE loans (id int)")
+        lock_holder.execute("BEGIN; LOCK loans")
+        verification = executor.submit(cluster.run_admin_command, "verify")
+        wait_until(
+            lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"), "verify waits"
+        )
+        cluster.query("DROP DATABASE transient WITH (FORCE)")
+    assert "No problem found" in verification.result()

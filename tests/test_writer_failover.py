@@ -9,7 +9,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import wait_until
+from harness.cluster import run_program, wait_until
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.suites import create_public_directory
 from harness.writer import (
@@ -216,3 +216,12 @@ def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):
         finally:
             os.close(os.open(directory / "pid", os.O_RDWR))
     assert "did not start within" in cluster.read_log("writer1")
+
+
+@pytest.mark.xfail(reason="log nodes do not record that the lease was released", strict=False)
+def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster):
+    cluster = start_cluster("--config=log.lease=10m")
+    cluster.stop()
+    options = [f"--data-dir={cluster.directory}", "--config=log.lease=2s"]
+    run_program("lakeshared", "local", "up", *options, timeout=30)
+    assert cluster.query("SELECT 1") == [(1,)]

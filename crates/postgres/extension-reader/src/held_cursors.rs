@@ -12,11 +12,33 @@ use pgrx::prelude::*;
 use crate::{privileges, view};
 
 /// The built-in types whose text depends on users' objects.
-const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 4] = [
+const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 26] = [
     pg_sys::RECORDOID,
     pg_sys::RECORDARRAYOID,
+    pg_sys::ACLITEMOID,
+    pg_sys::ACLITEMARRAYOID,
     pg_sys::REGCLASSOID,
+    pg_sys::REGCLASSARRAYOID,
+    pg_sys::REGCOLLATIONOID,
+    pg_sys::REGCOLLATIONARRAYOID,
+    pg_sys::REGCONFIGOID,
+    pg_sys::REGCONFIGARRAYOID,
+    pg_sys::REGDICTIONARYOID,
+    pg_sys::REGDICTIONARYARRAYOID,
+    pg_sys::REGNAMESPACEOID,
+    pg_sys::REGNAMESPACEARRAYOID,
+    pg_sys::REGOPEROID,
+    pg_sys::REGOPERARRAYOID,
+    pg_sys::REGOPERATOROID,
+    pg_sys::REGOPERATORARRAYOID,
+    pg_sys::REGPROCOID,
+    pg_sys::REGPROCARRAYOID,
+    pg_sys::REGPROCEDUREOID,
+    pg_sys::REGPROCEDUREARRAYOID,
+    pg_sys::REGROLEOID,
+    pg_sys::REGROLEARRAYOID,
     pg_sys::REGTYPEOID,
+    pg_sys::REGTYPEARRAYOID,
 ];
 
 #[derive(Clone)]

@@ -341,9 +341,9 @@ impl Change<'_> {
                     *answer_time = Instant::now();
                     has_earlier_scan |= node.queries.iter().any(|query| query.age >= elapsed_time);
                 } else if report.role == Role::Scan {
-                    has_earlier_scan |= self.is_resumed
-                        || (answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT
-                            && !self.is_node_stopped(&report.name));
+                    has_earlier_scan |= (self.is_resumed
+                        || answer_time.elapsed() < UNRESPONSIVE_NODE_TIMEOUT)
+                        && !self.is_node_stopped(&report.name);
                 }
             }
             if !has_earlier_scan {
