@@ -18,3 +18,6 @@ PostgreSQL's own parser now splits all three lists.
 **Cost.** Those four settings change only in `writer.postgres`. A library on `dynamic_library_path` needs its absolute path.
 
 **Test.** `test_alter_system_refuses_values_that_disable_every_writer` in `tests/test_clean_stop.py`.
+
+**Follow-up.** A later tester (a model) showed that `local_preload_libraries` accepted a path outside `$libdir/plugins`, which refuses every login.
+The same test covers that.

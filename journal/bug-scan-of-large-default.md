@@ -19,3 +19,6 @@ A first limit of 1 KiB was too high: a second tester (a model) took a node to 55
 **Cost.** Speed was not measured.
 
 **Tests.** `test_scan_of_a_large_default_takes_bounded_memory` in `tests/test_scan_memory.py`, and `long_datum_is_stored_once_after_many_distinct_ones` in the columnar crate.
+
+**Follow-up.** Lowering the limit for stored columns removed it for temporary ones, so a top-N copied a long default for each row, as a later tester
+(a model) showed. They have their limit of 1 KiB again: `temporary_column_stores_a_very_long_datum_once`.

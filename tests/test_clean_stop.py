@@ -287,6 +287,7 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
         ("\"HBA_FILE\" = '/nonexistent'", "must be"),
         ("shared_preload_libraries = 'pg_stat_statements,auto_explain'", "is not installed"),
         ("session_preload_libraries = absent", "is not installed"),
+        ("local_preload_libraries = '$libdir/auto_explain'", "is not installed"),
         ("local_preload_libraries = auto_explain", "is not installed"),
         ("shared_preload_libraries = auto_explain, absent", '"absent" is not installed'),
     ]:

@@ -79,6 +79,12 @@ def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, s
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
+@pytest.mark.xfail(reason="only a write, a lock wait or a commit restores it", strict=False)
+def test_late_cancellation_ends_a_later_sleep(cluster, session):
+    block = f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; PERFORM pg_sleep(3); END $$"
+    assert isinstance(interrupt_commit(cluster, session, block), errors.QueryCanceled)
+
+
 def test_late_cancellation_ends_a_loop_of_read_only_transactions(cluster, session):
     loop = f"""DO $$ BEGIN {INSERT_PAYMENT}; COMMIT;
                    WHILE clock_timestamp() < statement_timestamp() + '60 s' LOOP COMMIT; END LOOP;

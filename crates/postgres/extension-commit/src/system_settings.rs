@@ -90,16 +90,19 @@ fn check_libraries(value: &str, subdirectory: &str) {
     }
 }
 
-/// A `name` without a slash is in `subdirectory` of the library directory.
+/// Unless `subdirectory` is empty, the library must be directly in that part of the library directory.
 fn check_library(name: &str, subdirectory: &str) {
     let relative_path = match name.contains('/') {
         true => name.trim_start_matches("$libdir/").into(),
         false => Path::new(subdirectory).join(name),
     };
+    let prefix = format!("$libdir/{subdirectory}/");
+    let is_allowed =
+        subdirectory.is_empty() || !name.strip_prefix(&prefix).unwrap_or(name).contains('/');
     // SAFETY: PostgreSQL sets this C string when the process starts.
     let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
     let path = Path::new(OsStr::from_bytes(directory.to_bytes())).join(relative_path);
-    if !path.is_file() && !path.with_added_extension("so").is_file() {
+    if !is_allowed || !(path.is_file() || path.with_added_extension("so").is_file()) {
         let message = format!("library \"{name}\" is not installed, so no writer could serve");
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, message);
     }

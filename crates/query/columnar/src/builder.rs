@@ -20,6 +20,8 @@ const TEMPORARY_PROBE_SIZE: usize = 512;
 
 /// A stored column always deduplicates a longer datum. It can be a default, which every row repeats.
 const MAX_DUPLICATED_DATUM_BYTES: usize = 128;
+/// The corresponding limit for short-lived columns.
+const TEMPORARY_DUPLICATED_DATUM_BYTES: usize = 1024;
 
 /// A short-lived column refers to a dictionary of at most this many entries instead of interning
 /// them again, unless the dictionary exceeds `MAX_SHARED_BYTES_PER_ROW`.
@@ -471,8 +473,11 @@ impl ColumnBuilder {
         else {
             panic!("a pass-by-reference datum cannot have the Word class");
         };
-        let is_long = datum.len() > MAX_DUPLICATED_DATUM_BYTES;
-        let index = if *is_deduplicating || (is_long && self.probe_size != TEMPORARY_PROBE_SIZE) {
+        let max_duplicated_bytes = match self.probe_size {
+            TEMPORARY_PROBE_SIZE => TEMPORARY_DUPLICATED_DATUM_BYTES,
+            _ => MAX_DUPLICATED_DATUM_BYTES,
+        };
+        let index = if *is_deduplicating || datum.len() > max_duplicated_bytes {
             datums.intern(datum)
         } else {
             datums.push_unindexed(datum)

@@ -179,6 +179,18 @@ fn long_datum_is_stored_once_after_many_distinct_ones() {
 }
 
 #[test]
+fn temporary_column_stores_a_very_long_datum_once() {
+    let mut long_datum = Vec::new();
+    append_long(&mut long_datum, &[b'x'; 4000]);
+    let repetitions = std::iter::repeat_n(Datum::Bytes(long_datum), 1000);
+    let mut builder = ColumnBuilder::new_temporary(StorageClass::Varlena);
+    for datum in (0..10_000).map(encode_text).chain(repetitions) {
+        builder.push_datum(&datum);
+    }
+    assert!(builder.finish().get_byte_size() < 1 << 20);
+}
+
+#[test]
 fn constant_columns_repeat_their_datum() {
     for datum in [Datum::Null, encode_text(5)] {
         let column = Column::from_constant(StorageClass::Varlena, &datum, 70);
