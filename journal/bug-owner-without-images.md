@@ -18,3 +18,6 @@ all jobs: `takeover_delay_for_failed_jobs_is_constant_while_takeovers_succeed` i
 **Cost.** Two fields in the unreleased version 2 of the storage protocol. A job that fails on both followers moves the shard back and forth, at doubling intervals.
 
 **Tests.** `test_owner_that_cannot_upload_routine_images_loses_its_shard` and `test_node_is_degraded_while_its_images_fail` in `tests/test_storage_outages.py`.
+
+**An intermittent failure.** The tests' setup restarts storage1 behind a proxy. In one loaded run that outlasted `takeover_delay`, and storage2 rightly
+took the shard before the fault began. The setup now keeps storage2 down meanwhile.

@@ -129,17 +129,28 @@ def refuse_requests_of_storage1(cluster, is_refused, refusal_status=HTTPStatus.S
     """Starts refusing once storage1 owns the shards for which it is the preferred follower."""
     has_fault = threading.Event()
 
-    def list_generations():
-        shards = cluster.get_node_reports()["storage1"].get("shards", [])
-        return [shard["generation"] for shard in shards if shard["owner"] == "storage1"]
+    def list_shards():
+        return cluster.get_node_reports()["storage1"].get("shards", [])
 
-    old_generations = wait_until(list_generations, "storage1 owns a shard")
-    cluster.kill_nodes("storage1")
+    def has_new_generation():
+        return any(
+            shard["owner"] == "storage1" and shard["generation"] > old_generations[shard["shard"]]
+            for shard in list_shards()
+            if shard["shard"] in old_generations
+        )
+
+    old_shards = wait_until(list_shards, "storage1 reports its shards")
+    old_generations = {shard["shard"]: shard["generation"] for shard in old_shards}
+    # A running peer would take the shards if the restart outlasted `storage.takeover_delay`.
+    peer_names = [node.name for node in cluster.list_nodes("storage") if node.name != "storage1"]
+    cluster.kill_nodes("storage1", *peer_names)
     proxy = record_store_requests(
         cluster, lambda request: not (has_fault.is_set() and is_refused(request)), refusal_status
     )
     with proxy as (config_path, _), cluster.run_node_process("storage1", config_path):
-        wait_until(lambda: list_generations() > old_generations, "storage1 owns a shard again")
+        wait_until(has_new_generation, "storage1 owns a shard again")
+        for name in peer_names:
+            cluster.start_node(name)
         has_fault.set()
         yield
 
