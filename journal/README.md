@@ -202,6 +202,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
+- [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
