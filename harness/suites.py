@@ -25,6 +25,9 @@ ISOLATION_DRIVER = POSTGRES_BUILD_DIRECTORY / "src/test/isolation/pg_isolation_r
 EXCEPTIONS_DIRECTORY = REPOSITORY_ROOT / "tests" / "regression_exceptions"
 TINY_CACHES = [
     "--set=shared_buffers=4MB",
+    # A scan of a table above a quarter of the buffers would start at a concurrent scan's block,
+    # and the expected outputs start at block 0.
+    "--set=synchronize_seqscans=off",
     "--set=lakeshared.relation_cache_entries=500",
     "--set=lakeshared.written_lsn_slots=4096",
 ]

@@ -212,6 +212,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
 - [A refused `CREATE DATABASE` left its copy in storage](bug-refused-create-database.md)
 - [A refused `DROP TABLESPACE` left the tablespace unusable](bug-refused-drop-tablespace.md)
+- [The regression suite failed intermittently with small buffers](bug-regression-synchronized-scans.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
