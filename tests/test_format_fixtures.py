@@ -1,13 +1,15 @@
 """The current build opens the data of each earlier format, and continues to write to it."""
 
 import json
+import re
 import tarfile
 import tomllib
+from contextlib import contextmanager
 
 import pytest
 from pyarrow.parquet import read_schema
 
-from harness.cluster import REPOSITORY_ROOT, Cluster, reserve_port_range, run_program
+from harness.cluster import REPOSITORY_ROOT, Cluster, reserve_port_range, run_program, wait_until
 from harness.format_fixture import PREPARED_TRANSACTION_ID, Samples
 from harness.iceberg import open_table
 
@@ -38,14 +40,20 @@ def stopped_cluster(request, tmp_path):
     return Cluster(tmp_path)
 
 
-@pytest.fixture
-def opened_cluster(stopped_cluster):
+@contextmanager
+def run_cluster(cluster, *options):
     with reserve_port_range() as base_port:
         try:
-            stopped_cluster.start("--base-port", base_port)
-            yield stopped_cluster
+            cluster.start("--base-port", base_port, *options)
+            yield
         finally:
-            stopped_cluster.stop()
+            cluster.stop()
+
+
+@pytest.fixture
+def opened_cluster(stopped_cluster):
+    with run_cluster(stopped_cluster):
+        yield stopped_cluster
 
 
 def read_text_rows(connection):
@@ -147,21 +155,49 @@ def test_recreated_table_takes_no_field_id_that_an_earlier_image_can_have(opened
     assert publish_and_get_field_ids(opened_cluster) == {"id": 1, "name": 2, "fee": 1601}
 
 
+def list_image_columns(cluster, table_name):
+    """Returns the user columns of each image of `table_name`, oldest first."""
+    paths = sorted(cluster.list_parquet_files(table_name), key=lambda path: path.name)
+    schemas = [read_schema(path) for path in paths]
+    return [[name for name in schema.names if not name.startswith("_ls_")] for schema in schemas]
+
+
 @pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
 def test_flush_images_a_column_that_was_added_before_the_upgrade(opened_cluster):
     opened_cluster.flush(image_all_stripes=True)
-    paths = opened_cluster.list_parquet_files("loans")
-    assert "fee" in read_schema(max(paths, key=lambda path: path.name)).names
+    assert list_image_columns(opened_cluster, "loans")[-1] == ["id", "fee"]
 
 
-@pytest.mark.parametrize(
-    "is_repaired",
-    [True, pytest.param(False, marks=pytest.mark.xfail(reason="0.1.0 stored it", strict=False))],
-)
 @pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
-def test_images_ignore_a_rename_that_was_aborted_before_the_upgrade(opened_cluster, is_repaired):
-    if is_repaired:
-        opened_cluster.query("ALTER TABLE dealers RESET (no_option)")
+def test_images_ignore_a_rename_that_was_aborted_before_the_upgrade(opened_cluster):
     opened_cluster.flush(image_all_stripes=True)
-    paths = opened_cluster.list_parquet_files("dealers")
-    assert "id" in read_schema(max(paths, key=lambda path: path.name)).names
+    assert list_image_columns(opened_cluster, "dealers")[-1] == ["id"]
+
+
+@pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
+def test_upgrade_rewrites_images_only_after_the_writer_has_logged_descriptors(stopped_cluster):
+    cluster = stopped_cluster
+    # Two worker slots leave none for the descriptors.
+    with run_cluster(cluster, "--set=max_worker_processes=2"):
+        old_paths = set(cluster.list_parquet_files("dealers"))
+        config_path = cluster.directory / "short-timeout.toml"
+        config_text = cluster.config_path.read_text()
+        config_path.write_text(
+            re.sub("request_timeout = .*", 'request_timeout = "3s"', config_text)
+        )
+
+        def is_flush_refused():
+            with pytest.raises(RuntimeError) as failure:
+                run_program("lakeshared", "flush", "--image", "--config", config_path)
+            return "has not logged all table descriptors" in str(failure.value)
+
+        wait_until(is_flush_refused, "a storage node refuses the flush")
+        assert set(cluster.list_parquet_files("dealers")) == old_paths
+    with run_cluster(cluster, "--set=max_worker_processes=8"):
+
+        def has_new_image():
+            cluster.flush()
+            return set(cluster.list_parquet_files("dealers")) != old_paths
+
+        wait_until(has_new_image, "the image is rewritten without a request")
+        assert list_image_columns(cluster, "dealers") == [["id"]] * (len(old_paths) + 1)

@@ -19,7 +19,7 @@ use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES};
 use crate::state::Header;
 use crate::tablespaces::{TABLESPACE_LOCATION_DIRECTORY, get_location_path};
 use crate::versioned::Versioned;
-use crate::{Counters, ForkState, StateError, SystemState};
+use crate::{Counters, ForkState, StateError, SystemState, VERIFIED_DESCRIPTORS_PATH};
 
 const BLOCKS_PER_FILE: u64 = 131_072;
 const DESCRIPTOR_DIRECTORY: &str = "lakeshared_descriptors";
@@ -77,6 +77,7 @@ pub fn read_data_directory(path: &Path) -> Result<ImportedDirectory, StateError>
             state.set_descriptor(descriptor, state.header.lsn, &mut Vec::new());
         }
     }
+    state.put_file(VERIFIED_DESCRIPTORS_PATH, &[])?;
     Ok(ImportedDirectory { state, forks })
 }
 

@@ -40,6 +40,7 @@ pub use control::Counters;
 pub use creations::AbortRecords;
 pub use error::StateError;
 pub use import::{ImportedDirectory, add_descriptor_file, read_data_directory};
+pub use pending_descriptors::VERIFIED_DESCRIPTORS_PATH;
 pub use relations::{ForkState, RelationState};
 pub use state::{Effect, SystemState};
 pub use tablespaces::TABLESPACE_LOCATION_DIRECTORY;

@@ -12,7 +12,16 @@ use crate::{Effect, SystemState};
 /// The descriptors that take effect at each transaction's commit, in WAL order.
 pub(crate) type PendingDescriptors = BTreeMap<FullXid, Vec<Arc<TableDescriptor>>>;
 
+/// An empty stored file. Without it, a descriptor can be that of a transaction that did not commit
+/// under release 0.1.0.
+pub const VERIFIED_DESCRIPTORS_PATH: &str = "lakeshared_verified_descriptors";
+
 impl SystemState {
+    /// Returns the LSN at which [`VERIFIED_DESCRIPTORS_PATH`] was stored.
+    pub fn get_descriptor_verification_lsn(&self) -> Option<Lsn> {
+        Some(self.files.get(VERIFIED_DESCRIPTORS_PATH)?.version)
+    }
+
     pub(crate) fn apply_descriptor(
         &mut self,
         mut descriptor: TableDescriptor,

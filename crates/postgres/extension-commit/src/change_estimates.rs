@@ -14,6 +14,7 @@ use lakeshared_types::Xid;
 use pgrx::pg_sys::{LOCKMODE, Oid, Relation};
 use pgrx::prelude::*;
 
+use crate::catalog_scan::list_catalog_oids;
 use crate::shared::get_shared;
 
 const SHARE_LOCK: LOCKMODE = pg_sys::AccessShareLock as LOCKMODE;
@@ -61,27 +62,14 @@ pub(crate) extern "C-unwind" fn estimate_lost_counters() {
 /// A transaction must be open.
 unsafe fn list_inherited_tables() -> Vec<Oid> {
     let first_xid = Xid(get_shared().positions.first_xid.load(SeqCst));
-    let mut tables = Vec::new();
-    // SAFETY: each tuple is a row of `pg_class`, and is read before the scan advances.
-    unsafe {
-        let catalog = pg_sys::table_open(pg_sys::RelationRelationId, SHARE_LOCK);
-        let scan = pg_sys::table_beginscan_catalog(catalog, 0, std::ptr::null_mut());
-        loop {
-            let tuple = pg_sys::heap_getnext(scan, pg_sys::ScanDirection::ForwardScanDirection);
-            if tuple.is_null() {
-                break;
-            }
-            let class = &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_class>(tuple);
-            let frozen_xid = Xid(class.relfrozenxid.into());
-            let is_temporary = class.relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP;
-            if !is_temporary && frozen_xid.is_normal() && frozen_xid.precedes(first_xid) {
-                tables.push(class.oid);
-            }
-        }
-        pg_sys::heap_endscan(scan);
-        pg_sys::table_close(catalog, SHARE_LOCK);
-    }
-    tables
+    let select_oid = |class: &pg_sys::FormData_pg_class| {
+        let frozen_xid = Xid(class.relfrozenxid.into());
+        let is_temporary = class.relpersistence as u8 == pg_sys::RELPERSISTENCE_TEMP;
+        (!is_temporary && frozen_xid.is_normal() && frozen_xid.precedes(first_xid))
+            .then_some(class.oid)
+    };
+    // SAFETY: the caller's guarantee. The row type is that of `pg_class`.
+    unsafe { list_catalog_oids(pg_sys::RelationRelationId, select_oid) }
 }
 
 /// Raises the count of modified rows to the estimate. For a table that `ANALYZE` skips, it raises

@@ -1,10 +1,13 @@
 //! WAL streaming and commit visibility in LSN order. `docs/internals/writer.md` describes the protocol.
 
+mod background_worker;
 mod blocked_backend;
 mod bulk_rate;
 mod busy_backend;
+mod catalog_scan;
 mod change_estimates;
 mod config_reload;
+mod descriptor_upgrade;
 mod ffi;
 mod huge_pages;
 mod lease;
@@ -101,6 +104,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     worker.bgw_flags |= ffi::BGWORKER_FLUSHES_WAL;
     // SAFETY: PostgreSQL copies the structure.
     unsafe { pg_sys::RegisterBackgroundWorker(&mut worker) };
+    descriptor_upgrade::register_leader();
 }
 
 /// Returns the end of the WAL of earlier writers.

@@ -62,6 +62,23 @@ pub unsafe extern "C-unwind" fn prepare_heap_write(
     }
 }
 
+/// Logs the descriptor of `oid` if it is a user table, unless this writer has logged it already. It
+/// waits for a transaction that is altering the table.
+///
+/// # Safety
+/// A transaction must be open.
+pub unsafe fn log_table_descriptor(oid: Oid) {
+    // SAFETY: the relation is used only while it is open and locked.
+    unsafe {
+        let relation = pg_sys::try_relation_open(oid, pg_sys::AccessShareLock as c_int);
+        if !relation.is_null() {
+            let relation_id = to_relation_id((*relation).rd_locator);
+            log_descriptor_if_changed(relation, relation_id, INFO_UNCOMMITTED_DESCRIPTOR);
+            pg_sys::relation_close(relation, pg_sys::NoLock as c_int);
+        }
+    }
+}
+
 /// `altered_info` is the record type for a table that this transaction has altered.
 unsafe fn log_descriptor_if_changed(
     relation: pg_sys::Relation,

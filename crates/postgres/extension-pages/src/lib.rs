@@ -27,7 +27,7 @@ mod write_out;
 pub mod written_lsn;
 
 pub use descriptor::{build_descriptor, copy_datum};
-pub use descriptor_log::log_altered_descriptors;
+pub use descriptor_log::{log_altered_descriptors, log_table_descriptor};
 pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};

@@ -222,9 +222,15 @@ fn copy_state(shard: &Shard, position: ReadPosition) -> Result<SystemState, Stor
 
 fn request_flush(
     shard: &Shard,
-    lsn: Lsn,
+    mut lsn: Lsn,
     image_all_stripes: bool,
 ) -> Result<Response, StorageError> {
+    if image_all_stripes {
+        let message = "the writer has not logged all table descriptors since the upgrade; see its \
+                       server log, and end any transaction that holds an ACCESS EXCLUSIVE lock";
+        let verification_lsn = shard.read_state(SystemState::get_descriptor_verification_lsn);
+        lsn = lsn.max(verification_lsn.ok_or_else(|| StorageError::NotReady(message.to_owned()))?);
+    }
     let catalog = &shard.get_version().catalog;
     let covered_lsn = catalog.manifest.covered_lsn;
     if lsn <= covered_lsn && (!image_all_stripes || is_imaged_through(catalog, lsn)) {

@@ -9,17 +9,14 @@ mod publication;
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
 
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_pgstate::BufferList;
-use pgrx::bgworkers::{
-    BackgroundWorkerBuilder, BackgroundWorkerStatus, BgWorkerStartTime, DynamicBackgroundWorker,
-};
+use pgrx::bgworkers::DynamicBackgroundWorker;
 use pgrx::prelude::*;
 
-use crate::ffi::{die, exit_if_postmaster_died};
+use crate::background_worker::{accept_signals, build_worker, has_stopped, wait_until};
 use crate::shared::{Shared, get_shared};
 
 const OBJECT_NAME: &str = "hints/writer-buffers";
@@ -27,7 +24,6 @@ const OBJECT_NAME: &str = "hints/writer-buffers";
 const FILE_NAME: &str = "lakeshared_buffer_list";
 /// A database with fewer cached pages (32 MB) warms up within a second by itself.
 const MIN_PAGE_COUNT: usize = 4096;
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct PrewarmState {
     /// While this is set, the buffers are not worth publishing.
@@ -53,31 +49,11 @@ fn start_worker(
     argument: usize,
     notified_pid: i32,
 ) -> Option<DynamicBackgroundWorker> {
-    BackgroundWorkerBuilder::new("lakeshared prewarm")
-        .set_library("lakeshared")
-        .set_function(function)
-        .enable_spi_access()
-        .set_start_time(BgWorkerStartTime::RecoveryFinished)
+    build_worker("lakeshared prewarm", function)
         .set_argument(Some(argument.into()))
         .set_notify_pid(notified_pid)
         .load_dynamic()
         .ok()
-}
-
-fn accept_signals() {
-    // SAFETY: `die` is PostgreSQL's handler for backends, which defers the exit to an interrupt check.
-    unsafe {
-        pg_sys::pqsignal(libc::SIGTERM, Some(die));
-        pg_sys::BackgroundWorkerUnblockSignals();
-    }
-}
-
-fn wait_until(is_done: impl Fn() -> bool) {
-    while !is_done() {
-        check_for_interrupts!();
-        exit_if_postmaster_died();
-        std::thread::sleep(POLL_INTERVAL);
-    }
 }
 
 #[unsafe(no_mangle)]
@@ -133,9 +109,6 @@ fn load_databases(shared: &'static Shared) -> anyhow::Result<()> {
         let loaders: Vec<_> = (0..shared.config.writer.prewarm_workers)
             .map_while(|_| start_worker("lakeshared_run_prewarm_loader", end_index, pid))
             .collect();
-        let has_stopped = |loader: &DynamicBackgroundWorker| {
-            matches!(loader.pid(), Err(BackgroundWorkerStatus::Stopped))
-        };
         wait_until(|| loaders.iter().all(has_stopped));
     }
     log!(

@@ -133,7 +133,7 @@ pub(super) struct Policy<'a> {
 
 impl Policy<'_> {
     /// Returns the stripes to image: those that block scans, then those with the oldest backlog,
-    /// then those with an image of format version 1.
+    /// then those whose image an upgrade has outdated.
     /// A client waits for every change at or below `requested_lsn` to be imaged.
     pub(super) fn list_due_stripes(&self, requested_lsn: Lsn) -> Vec<StripeId> {
         let unscannable_stripes = list_unscannable_stripes(self.catalog);
@@ -159,9 +159,17 @@ impl Policy<'_> {
             .into_iter()
             .chain(due_stripes)
             .chain(list_altered_stripes(self.catalog, requested_lsn).filter(|_| is_request_covered))
-            .chain(self.list_unindexed_stripes()))
+            .chain(self.list_outdated_stripes()))
         .filter(|&stripe| listed_stripes.insert(stripe))
         .collect()
+    }
+
+    /// Returns no stripe until the descriptors are verified, because the old image can have the
+    /// committed columns while the state does not.
+    fn list_outdated_stripes(&self) -> impl Iterator<Item = StripeId> {
+        (self.state.get_descriptor_verification_lsn().into_iter()).flat_map(|lsn| {
+            list_altered_stripes(self.catalog, lsn).chain(self.list_unindexed_stripes())
+        })
     }
 
     /// Returns the stripes whose newest image is large and can be decoded only as a whole.
