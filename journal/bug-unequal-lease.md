@@ -16,7 +16,7 @@ record in the registry has it too, because a node that restarts with a shorter s
 in which [a stuck launcher](bug-start-without-storage-holds-lease.md) offers its lease. Test:
 `standby_waits_only_for_a_lease_that_is_shorter_than_that_of_the_nodes` in the consensus crate.
 
-**Cost.** The first restart after `log.lease` is lowered still waits for the old value, also after a clean stop. A few bytes in the unreleased versions 2 of `log/registry` and of the log protocol.
+**Cost.** The first restart after `log.lease` is lowered waits for the old value, unless it follows a [clean stop](bug-lowered-lease.md). A few bytes in the unreleased versions 2 of `log/registry` and of the log protocol.
 
 **Tests.** `standby_waits_for_a_lease_that_is_longer_than_that_of_the_log_nodes` in the log crate. Half of the simulation's seeds with
 renewals have unequal leases, and it catches a seeded bug in each half of the fix.

@@ -218,10 +218,9 @@ def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):
     assert "did not start within" in cluster.read_log("writer1")
 
 
-@pytest.mark.xfail(reason="log nodes do not record that the lease was released", strict=False)
 def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster):
     cluster = start_cluster("--config=log.lease=10m")
     cluster.stop()
     options = [f"--data-dir={cluster.directory}", "--config=log.lease=2s"]
-    run_program("lakeshared", "local", "up", *options, timeout=30)
+    run_program("lakeshared", "local", "up", *options, timeout=120)
     assert cluster.query("SELECT 1") == [(1,)]

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
 use lakeshared_net::NetError;
@@ -24,6 +24,8 @@ const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
 const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a standby has to register a term and collect votes, after a lease has expired.
 const ELECTION_DURATION: Duration = Duration::from_secs(5);
+/// A release waits this long for the object store, so only that of a longer lease is recorded there.
+const RELEASE_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What [`crate::Proposer::resume`] needs to continue a term. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +149,13 @@ impl Leadership {
         drop(self.renewal);
         // A heartbeat after the release would renew the lease. A panic has been reported already.
         let _ = self.lease_thread.join();
+        // This comes first, so that it does not conflict with a standby's registration.
+        if self.config.log.lease > RELEASE_RECORD_TIMEOUT
+            && let Some(takeover_term) = self.handover.term.takeover_term
+            && let Err(error) = record_release(&self.config, takeover_term)
+        {
+            tracing::warn!(%error, "cannot record the release; restarted log nodes wait for log.lease");
+        }
         send_to_all_nodes(&self.config, &self.handover, Request::Release);
     }
 
@@ -164,6 +173,22 @@ impl Leadership {
             let _completion_sender = completion_sender;
             action()
         })
+    }
+}
+
+fn record_release(config: &ClusterConfig, takeover_term: Term) -> Result<(), BucketError> {
+    let deadline = Instant::now() + RELEASE_RECORD_TIMEOUT;
+    let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
+        deadline: Some(deadline),
+        ..RetryPolicy::default()
+    });
+    loop {
+        match LogRecord::update(&bucket, |record| {
+            record.registry.record_release(takeover_term)
+        }) {
+            Err(BucketError::Conflict { .. }) if Instant::now() < deadline => {}
+            result => return result.map(drop),
+        }
     }
 }
 

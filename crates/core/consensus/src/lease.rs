@@ -13,20 +13,23 @@ use crate::{Ballot, Membership, NodeId, WriterId};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
     configured_duration: Duration,
-    /// What the holder has asked for, or `configured_duration` after a vote.
-    duration: Duration,
+    /// What the holder has asked for since the last vote.
+    duration: Option<Duration>,
     /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted.
     holder: Option<Ballot>,
     expiry: Duration,
+    /// A vote lasts `configured_duration`, until the holder asks for its own. No writer counts on it.
+    vote_expiry: Duration,
 }
 
 impl Lease {
     pub(crate) fn new(duration: Duration, expiry: Duration) -> Lease {
         Lease {
             configured_duration: duration,
-            duration,
+            duration: None,
             holder: None,
             expiry,
+            vote_expiry: Duration::ZERO,
         }
     }
 
@@ -45,21 +48,25 @@ impl Lease {
         duration: Duration,
         now: Duration,
     ) {
-        self.duration = duration;
+        (self.duration, self.vote_expiry) = (Some(duration), Duration::ZERO);
         self.grant_to(ballot, now);
     }
 
     /// `now` can be older than that of a concurrent renewal.
     pub(crate) fn grant_to(&mut self, ballot: Ballot, now: Duration) {
         self.holder = Some(ballot);
-        self.expiry = self.expiry.max(now + self.duration);
+        match self.duration {
+            Some(duration) => self.expiry = self.expiry.max(now + duration),
+            None => self.vote_expiry = now + self.configured_duration,
+        }
     }
 
     /// Grants the lease to `ballot`, and returns `true`, unless another writer's lease is live.
     pub(crate) fn grant_vote(&mut self, ballot: Ballot, now: Duration) -> bool {
         let can_vote = self.can_vote(ballot.writer, now);
         if can_vote {
-            self.grant_with_duration(ballot, self.configured_duration, now);
+            self.duration = None;
+            self.grant_to(ballot, now);
         }
         can_vote
     }
@@ -72,12 +79,12 @@ impl Lease {
 
     pub(crate) fn release_for(&mut self, writer: WriterId, now: Duration) {
         if self.find_ballot(writer).is_some() {
-            self.expiry = now;
+            (self.expiry, self.vote_expiry) = (now, Duration::ZERO);
         }
     }
 
     pub(crate) fn can_vote(&self, writer: WriterId, now: Duration) -> bool {
-        now >= self.expiry || self.find_ballot(writer).is_some()
+        now >= self.expiry.max(self.vote_expiry) || self.find_ballot(writer).is_some()
     }
 
     fn find_ballot(&self, writer: WriterId) -> Option<Ballot> {

@@ -46,7 +46,7 @@ pub struct TermHandover {
     pub log_end: Lsn,
     membership: Membership,
     pub history: TermHistory,
-    takeover_term: Option<Term>,
+    pub takeover_term: Option<Term>,
     lease_expiry: Duration,
 }
 

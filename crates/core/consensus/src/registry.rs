@@ -17,7 +17,7 @@ pub struct Registry {
     /// The last term in which the log passed to a new writer. Before this names its term, a new
     /// writer changes no acceptor's log.
     pub takeover_term: Term,
-    /// The lease that this writer asks for. A restarted acceptor may have granted it.
+    /// The lease that this writer asks for, or zero after its release. A restarted acceptor may have granted it.
     pub lease_duration: Duration,
 }
 
@@ -59,6 +59,14 @@ impl Registry {
                 self.lease_duration = lease_duration;
             }
             RegistryChange::RecordTakeover(..) => {}
+        }
+    }
+
+    /// Records that no process of the writer that took the log over in `takeover_term` trusts its
+    /// lease any more. It has no effect after a later takeover.
+    pub fn record_release(&mut self, takeover_term: Term) {
+        if self.takeover_term == takeover_term {
+            self.lease_duration = Duration::ZERO;
         }
     }
 

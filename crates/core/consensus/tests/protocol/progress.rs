@@ -224,3 +224,33 @@ fn standby_waits_only_for_a_lease_that_is_shorter_than_that_of_the_nodes() {
     }
     assert!(schedule.world.processes[0].proposer.is_established());
 }
+
+#[test]
+fn vote_does_not_outlast_the_lease_that_its_winner_asks_for() {
+    let mut schedule = Schedule::new();
+    let lease_duration = SETTINGS.lease_duration / 10;
+    let writer = schedule.world.start_writer_with_lease(lease_duration);
+    for process in [writer, 0] {
+        while !schedule.world.processes[process].proposer.is_established() {
+            assert!(schedule.now < SETTINGS.lease_duration);
+            schedule.run_tick(process, &[0, 1, 2]);
+        }
+    }
+}
+
+#[test]
+fn release_by_a_deposed_writer_keeps_the_lease_of_its_successor() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1, 2]));
+    let old_term = schedule.world.registry.takeover_term;
+    let successor = schedule.world.start_writer();
+    assert!(schedule.can_commit(successor, &[0, 1, 2]));
+    let registry = &mut schedule.world.registry;
+    registry.record_release(old_term);
+    assert_eq!(
+        registry.lease_duration,
+        SETTINGS.get_acceptor_lease_duration()
+    );
+    registry.record_release(registry.takeover_term);
+    assert_eq!(registry.lease_duration, Duration::ZERO);
+}
