@@ -28,8 +28,7 @@ impl Handshakes {
     /// Waits until the count is below the limit. The handshake counts until the result is dropped.
     fn admit_stream(&mut self, stream: &TcpStream) -> io::Result<Arc<TcpStream>> {
         let (descriptor_limit, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        let max_count =
-            (descriptor_limit / DESCRIPTOR_LIMIT_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKE_COUNT);
+        let max_count = compute_max_handshake_count(descriptor_limit);
         loop {
             self.0.retain(|(_, socket)| socket.strong_count() > 0);
             if self.0.len() < max_count as usize {
@@ -46,6 +45,10 @@ impl Handshakes {
             std::thread::sleep(HANDSHAKE_POLL_INTERVAL);
         }
     }
+}
+
+fn compute_max_handshake_count(descriptor_limit: u64) -> u64 {
+    (descriptor_limit / DESCRIPTOR_LIMIT_PER_HANDSHAKE).clamp(1, MAX_HANDSHAKE_COUNT)
 }
 
 pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
@@ -87,5 +90,17 @@ pub fn serve_connections(
             tracing::warn!(%error, "cannot accept a connection");
             std::thread::sleep(ACCEPT_RETRY_DELAY);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn handshake_count_is_at_most_2048_at_any_descriptor_limit() {
+        let limits = [8, 1024, 32_767, 32_768, 1 << 20, u64::MAX];
+        let expected_counts = [1, 64, 2047, 2048, 2048, 2048];
+        assert_eq!(limits.map(compute_max_handshake_count), expected_counts);
     }
 }

@@ -109,3 +109,34 @@ impl LoadRegistry {
         (self.last_error.clone()).or_else(|| (stall_time > stall_timeout).then(describe_stall))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    /// A pin at the covered LSN itself keeps no file that a later manifest with that LSN replaces.
+    #[test]
+    fn pin_is_below_the_covered_lsn_of_each_running_load() {
+        let mut registry = LoadRegistry::default();
+        assert_eq!(registry.get_pinned_lsn(), None);
+        let [newer_id, older_id] = [200, 100].map(|lsn| registry.start_load([].into(), Lsn(lsn)));
+        assert_eq!(registry.get_pinned_lsn(), Some(Lsn(99)));
+        registry.finish_load(older_id, Duration::ZERO);
+        assert_eq!(registry.get_pinned_lsn(), Some(Lsn(199)));
+        registry.finish_load(newer_id, Duration::ZERO);
+        assert_eq!(registry.get_pinned_lsn(), None);
+    }
+
+    #[test]
+    fn pin_outlasts_a_long_load_by_at_most_the_retention() {
+        for (retention, expected_lsn) in [(HOUR, Some(Lsn(99))), (Duration::ZERO, None)] {
+            let mut registry = LoadRegistry::default();
+            let load_id = registry.start_load([].into(), Lsn(100));
+            registry.running_loads.get_mut(&load_id).unwrap().start_time -= HOUR;
+            registry.finish_load(load_id, retention);
+            assert_eq!(registry.get_pinned_lsn(), expected_lsn);
+        }
+    }
+}
