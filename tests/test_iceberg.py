@@ -2,19 +2,22 @@
 
 import random
 import re
+import shutil
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import duckdb
+import psycopg
 import pytest
 from pyarrow.parquet import ParquetFile
 from pyiceberg.table import StaticTable
 
-from harness.cluster import parse_lsn, run_program, wait_until
+from harness.cluster import REPOSITORY_ROOT, parse_lsn, run_program, wait_until
 from harness.iceberg import find_table, open_table
 from harness.store_proxy import record_store_requests
+from harness.suites import create_public_directory
 from harness.transfers import create_accounts, run_load
 
 # Without autovacuum, only the tests' own changes make storage write new images.
@@ -494,3 +497,43 @@ def check_column_values(table, snapshot_columns):
         ]
         scan = table.scan(" AND ".join(["id = 0", *conditions]), snapshot_id=snapshot_id)
         assert scan.to_arrow().to_pylist() == [row]
+
+
+def test_table_that_another_library_scans_has_the_rows_of_its_query(cluster):
+    cluster.query("CREATE DATABASE extended")
+    with cluster.connect("extended") as connection:
+        connection.execute(
+            """CREATE TABLE entries (id int) PARTITION BY RANGE (id);
+            CREATE TABLE hidden PARTITION OF entries FOR VALUES FROM (MINVALUE) TO (1);
+            CREATE TABLE recent PARTITION OF entries DEFAULT;
+            INSERT INTO entries SELECT generate_series(-2, 2)"""
+        )
+    cluster.flush(image_all_stripes=True)
+    with create_public_directory() as directory:
+        path = shutil.copy(REPOSITORY_ROOT / "build/other_library.so", directory)
+        cluster.query(f"ALTER DATABASE extended SET session_preload_libraries = '{path}'")
+        try:
+            for name, ids in [("entries", [1, 2]), ("hidden", []), ("recent", [1, 2])]:
+                output = cluster.run_admin_command(
+                    "iceberg", "publish", name, "--database=extended"
+                )
+                assert read_iceberg_rows(open_table(cluster, name)) == count_rows(zip(ids))
+                assert ("another extension" in output) == (name != "recent")
+        finally:
+            cluster.query("ALTER DATABASE extended RESET ALL")
+
+
+@pytest.mark.parametrize("encoding", ["sql_ascii", "win1252"])
+def test_string_without_a_utf8_form_is_an_error_that_names_its_column(cluster, encoding):
+    cluster.query(
+        f"CREATE DATABASE {encoding} ENCODING {encoding} TEMPLATE template0 LOCALE_PROVIDER libc"
+    )
+    table = f"{encoding}_notes"
+    with psycopg.connect(cluster.dsn, dbname=encoding) as connection:
+        connection.execute(f"CREATE TABLE {table} AS SELECT 1 AS id, 'a' AS code, chr(129) AS note")
+    arguments = ["iceberg", "publish", table, f"--database={encoding}"]
+    with pytest.raises(RuntimeError, match=r'column "note" holds .* --exclude-column.*0x81'):
+        cluster.run_admin_command(*arguments)
+    assert find_table(cluster, table) is None
+    cluster.run_admin_command(*arguments, "--exclude-column=note")
+    assert read_iceberg_rows(open_table(cluster, table)) == count_rows([(1, "a")])

@@ -111,7 +111,11 @@ impl Warehouse {
     /// Returns whether the snapshot reuses an image whose field IDs are attribute numbers of `source`.
     fn has_table_images(&self, snapshot_id: i64, source: &SourceTable) -> anyhow::Result<bool> {
         let names = read_held_names(&self.bucket, self.shard_map, &build_hold_id(snapshot_id))?;
-        let mut leaves = source.leaves.iter().filter(|leaf| leaf.has_parent_numbers);
+        let mut leaves = source
+            .leaves
+            .iter()
+            .flatten()
+            .filter(|leaf| leaf.has_parent_numbers);
         Ok(leaves.any(|leaf| (names.iter()).any(|name| is_relation_image(name, leaf.relation))))
     }
 

@@ -163,8 +163,14 @@ impl ImageSource<'_> {
     ) -> anyhow::Result<(TableRecord, BTreeSet<String>)> {
         let mut contents = SnapshotContents::default();
         let mut tail = TailWriter::new(client, files, table)?;
-        for leaf in &table.leaves {
-            self.add_leaf(leaf, &table.columns, files, &mut tail, &mut contents)?;
+        if let Some(leaves) = &table.leaves {
+            for leaf in leaves {
+                self.add_leaf(leaf, &table.columns, files, &mut tail, &mut contents)?;
+            }
+        } else {
+            let reason = "another extension scans the table";
+            contents.copy_reasons.insert(reason.to_owned());
+            tail.copy_rows(&table.sql_name)?;
         }
         let tail_files = tail.finish_files()?;
         let image_row_count = count_rows(&contents.images) - count_rows(&contents.delete_files);

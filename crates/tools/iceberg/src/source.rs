@@ -1,8 +1,10 @@
 //! The definition of a table, from the catalogs of the snapshot.
 
-use anyhow::ensure;
+use std::collections::BTreeSet;
+
+use anyhow::{Context, ensure};
 use lakeshared_types::{Oid, RelationId};
-use postgres::Client;
+use postgres::{Client, SimpleQueryMessage};
 
 use crate::TableName;
 use crate::column::{Column, ColumnType};
@@ -22,7 +24,7 @@ const SELECT_LEAVES: &str = "
         SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid
         WHERE NOT inhdetachpending
     )
-    SELECT pg_class.oid::regclass::text AS sql_name,
+    SELECT pg_class.oid, pg_class.oid::regclass::text AS sql_name,
         relkind IN ('r', 'm') AND relpersistence = 'p' AS is_supported,
         coalesce(nullif(reltablespace, 0), dattablespace) AS tablespace,
         pg_database.oid AS database, relfilenode,
@@ -31,6 +33,14 @@ const SELECT_LEAVES: &str = "
         pg_encoding_to_char(encoding) = 'UTF8' AS is_utf8
     FROM tree JOIN pg_class USING (oid), pg_database
     WHERE relkind <> 'p' AND datname = current_database() ORDER BY pg_class.oid";
+
+/// For each node of a JSON plan other than `Append`, the heap whose rows it returns, or else null.
+const SELECT_SCANNED_HEAPS: &str = r#"
+    SELECT (SELECT pg_class.oid FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+        WHERE nspname = (node->>'Schema')::name AND relname = (node->>'Relation Name')::name
+            AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')
+            AND node->>'Node Type' = 'Seq Scan' AND NOT node ? 'Filter')
+    FROM jsonb_path_query($1::text::jsonb, 'strict $.** ? (@."Node Type" != "Append")') node"#;
 
 /// Column names, which apply to each table that has them.
 pub struct ColumnOptions {
@@ -42,13 +52,16 @@ pub struct ColumnOptions {
 pub(crate) struct SourceTable {
     pub(crate) id: TableId,
     pub(crate) name: TableName,
+    /// Qualified and quoted.
+    pub(crate) sql_name: String,
     /// In attribute number order, with `None` for a dropped attribute.
     pub(crate) attribute_names: Vec<Option<String>>,
     pub(crate) columns: Vec<Column>,
     /// The SQL expressions that yield the values of `columns`.
-    pub(crate) select_list: String,
+    pub(crate) expressions: Vec<String>,
     pub(crate) excluded_names: Vec<String>,
-    pub(crate) leaves: Vec<Leaf>,
+    /// `None` if an extension supplies rows, so that only a query of the whole table finds them all.
+    pub(crate) leaves: Option<Vec<Leaf>>,
 }
 
 /// A relation that stores rows of the table.
@@ -94,22 +107,23 @@ impl SourceTable {
             }
         }
         ensure!(!columns.is_empty(), "{name} has no column");
-        let leaves = rows.iter().map(|row| build_leaf(row, &columns, options));
+        let build_leaves = |rows: Vec<postgres::Row>| {
+            let leaves = rows.iter().map(|row| build_leaf(row, &columns, options));
+            leaves.collect::<anyhow::Result<_>>()
+        };
+        let leaves = select_scanned_leaves(client, sql_name, rows)?.map(build_leaves);
         let build_expression = |SourceColumn {
                                     column, type_oid, ..
                                 }: &SourceColumn| {
             column.column_type.build_expression(&column.name, *type_oid)
         };
         Ok(SourceTable {
-            leaves: leaves.collect::<anyhow::Result<_>>()?,
+            leaves: leaves.transpose()?,
             id: (row.get(5), oid),
             name,
+            sql_name: sql_name.to_owned(),
             attribute_names: row.get(4),
-            select_list: columns
-                .iter()
-                .map(build_expression)
-                .collect::<Vec<_>>()
-                .join(", "),
+            expressions: columns.iter().map(build_expression).collect(),
             columns: columns.into_iter().map(|source| source.column).collect(),
             excluded_names,
         })
@@ -120,11 +134,37 @@ impl SourceTable {
         self.columns = schema.to_vec();
         if !has_attribute_numbers {
             let reason = "the columns have other numbers than in earlier snapshots";
-            for leaf in &mut self.leaves {
+            for leaf in self.leaves.iter_mut().flatten() {
                 leaf.copy_reason = Some(reason.to_owned());
             }
         }
     }
+}
+
+/// Returns those of `leaves`, the rows of [`SELECT_LEAVES`], that a query of `sql_name` reads, or
+/// `None` if its plan does more than concatenate their heaps.
+fn select_scanned_leaves(
+    client: &mut Client,
+    sql_name: &str,
+    mut leaves: Vec<postgres::Row>,
+) -> anyhow::Result<Option<Vec<postgres::Row>>> {
+    let messages = client.simple_query(&format!(
+        "SAVEPOINT planning;
+        SET enable_seqscan = on; SET enable_indexscan = off; SET enable_bitmapscan = off;
+        EXPLAIN (VERBOSE, COSTS off, FORMAT json) TABLE {sql_name};
+        ROLLBACK TO planning; RELEASE planning"
+    ))?;
+    let plan = messages.iter().find_map(|message| match message {
+        SimpleQueryMessage::Row(row) => row.get(0),
+        _ => None,
+    });
+    let plan = plan.context("EXPLAIN returned no plan")?;
+    let nodes = client.query(SELECT_SCANNED_HEAPS, &[&plan])?;
+    let heap_oids: BTreeSet<Oid> = nodes.iter().filter_map(|node| node.get(0)).collect();
+    // A partitioned table without partitions has a plan without a scan.
+    let is_empty = leaves.is_empty();
+    leaves.retain(|leaf| heap_oids.contains(&leaf.get("oid")));
+    Ok((is_empty || leaves.len() == nodes.len()).then_some(leaves))
 }
 
 fn build_leaf(

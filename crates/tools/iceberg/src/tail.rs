@@ -8,10 +8,11 @@ use anyhow::anyhow;
 use lakeshared_types::BlockNumber;
 use parquet::basic::Repetition;
 use postgres::Client;
+use postgres::error::SqlState;
 use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{FromSql, Type};
 
-use crate::column::{Column, Value};
+use crate::column::{Column, ColumnType, Value};
 use crate::data_file::DataFileWriter;
 use crate::image::Address;
 use crate::manifest::{FileEntry, SnapshotFiles};
@@ -36,7 +37,7 @@ pub(crate) struct TailWriter<'a> {
     client: &'a mut Client,
     files: &'a SnapshotFiles<'a>,
     columns: &'a [Column],
-    select_list: &'a str,
+    expressions: &'a [String],
     writer: DataFileWriter,
     entries: Vec<FileEntry>,
 }
@@ -51,7 +52,7 @@ impl<'a> TailWriter<'a> {
             client,
             files,
             columns: &table.columns,
-            select_list: &table.select_list,
+            expressions: &table.expressions,
             writer: DataFileWriter::new(&table.columns, Repetition::OPTIONAL)?,
             entries: Vec::new(),
         })
@@ -64,11 +65,11 @@ impl<'a> TailWriter<'a> {
         start_block: BlockNumber,
         end_block: Option<BlockNumber>,
     ) -> anyhow::Result<()> {
-        let mut condition = format!("ctid >= '({start_block},0)'");
+        let mut source = format!("ONLY {sql_name} WHERE ctid >= '({start_block},0)'");
         if let Some(end_block) = end_block {
-            write!(condition, " AND ctid < '({end_block},0)'")?;
+            write!(source, " AND ctid < '({end_block},0)'")?;
         }
-        self.copy_rows(sql_name, &condition)
+        self.copy_rows(&source)
     }
 
     pub(crate) fn copy_addresses(
@@ -81,10 +82,22 @@ impl<'a> TailWriter<'a> {
         }
         let format_address = |(block, offset): &Address| format!("\"({block},{offset})\"");
         let elements: Vec<String> = addresses.iter().map(format_address).collect();
-        self.copy_rows(
-            sql_name,
-            &format!("ctid = ANY ('{{{}}}')", elements.join(",")),
-        )
+        let array = elements.join(",");
+        self.copy_rows(&format!("ONLY {sql_name} WHERE ctid = ANY ('{{{array}}}')"))
+    }
+
+    /// Copies the result of the query that has `source` after its `FROM`.
+    pub(crate) fn copy_rows(&mut self, source: &str) -> anyhow::Result<()> {
+        self.client.batch_execute("SAVEPOINT copying")?;
+        match self.write_query_result(source) {
+            Ok(()) => Ok(self.client.batch_execute("RELEASE copying")?),
+            Err(error) if error.downcast_ref().is_some_and(is_encoding_error) => {
+                self.client.batch_execute("ROLLBACK TO copying")?;
+                self.check_column_encodings(source)?;
+                Err(error)
+            }
+            result => result,
+        }
     }
 
     /// Returns the uploaded files.
@@ -95,9 +108,29 @@ impl<'a> TailWriter<'a> {
         Ok(self.entries)
     }
 
-    fn copy_rows(&mut self, sql_name: &str, condition: &str) -> anyhow::Result<()> {
-        let expressions = self.select_list;
-        let query = format!("SELECT {expressions} FROM ONLY {sql_name} WHERE {condition}");
+    /// Reads each column by itself, because the server's encoding errors name none.
+    fn check_column_encodings(&mut self, source: &str) -> anyhow::Result<()> {
+        for (column, expression) in self.columns.iter().zip(self.expressions) {
+            if !matches!(column.column_type, ColumnType::String | ColumnType::Text) {
+                continue;
+            }
+            let query =
+                format!("SELECT count(convert_to(({expression})::text, 'UTF8')) FROM {source}");
+            match self.client.batch_execute(&query) {
+                Err(error) if is_encoding_error(&error) => {
+                    return Err(anyhow!(error).context(format!(
+                        "column {:?} holds a string that has no UTF-8 form; correct it, or omit the column with --exclude-column",
+                        column.name
+                    )));
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn write_query_result(&mut self, source: &str) -> anyhow::Result<()> {
+        let query = format!("SELECT {} FROM {source}", self.expressions.join(", "));
         let mut rows = self.client.query_raw(&query, std::iter::empty::<i32>())?;
         while let Some(row) = rows.next()? {
             self.writer.add_row(&convert_row(&row, self.columns)?)?;
@@ -109,6 +142,14 @@ impl<'a> TailWriter<'a> {
         }
         Ok(())
     }
+}
+
+fn is_encoding_error(error: &postgres::Error) -> bool {
+    let states = [
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+        SqlState::UNTRANSLATABLE_CHARACTER,
+    ];
+    error.code().is_some_and(|state| states.contains(state))
 }
 
 fn convert_row<'a>(
