@@ -1,5 +1,6 @@
 //! Operator requests: node status and membership changes.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::{Bucket, BucketError};
@@ -23,6 +24,8 @@ pub enum MembershipError {
     Unreachable { name: String, cause: NetError },
     #[error("a majority of the new members must be running: no answer from {}", .0.join(", "))]
     NoMajority(Vec<String>),
+    #[error("a majority of the new members must accept WAL: {}", .0.join(", "))]
+    NoWritableMajority(Vec<String>),
     #[error(
         "log node {name} is a member, but no writer reaches it; if its address has changed, \
          restart the other nodes with the new configuration, or give it a new name"
@@ -60,6 +63,8 @@ pub fn change_members(
     let members = validate_members(config, &LogRecord::read(&bucket)?, member_names)?;
     let member_ids = begin_change(&bucket, &members)?;
     let mut completion_time = None;
+    // A member keeps its last status, so that one timeout does not hide that it is ignored.
+    let mut last_statuses = HashMap::new();
     loop {
         let record = LogRecord::read(&bucket)?;
         let membership = &record.registry.membership;
@@ -70,15 +75,16 @@ pub fn change_members(
         // The writer learns of the change from any node's acknowledgements, and finishes it.
         let statuses = announce_membership(config, &record);
         if target_ids.is_none() {
-            let has_writer = statuses.iter().any(|(_, status)| status.has_writer);
-            let is_ignored = |(_, status): &(String, NodeStatus)| {
+            last_statuses.extend(statuses);
+            let has_writer = last_statuses.values().any(|status| status.has_writer);
+            let is_ignored = |(_, status): &(&String, &NodeStatus)| {
                 !status.has_writer && (has_writer || !status.is_verified)
             };
-            let Some((name, _)) = statuses.into_iter().find(is_ignored) else {
+            let Some((name, _)) = last_statuses.iter().find(is_ignored) else {
                 return Ok(());
             };
             if completion_time.get_or_insert_with(Instant::now).elapsed() > CONTACT_TIMEOUT {
-                return Err(MembershipError::Ignored { name });
+                return Err(MembershipError::Ignored { name: name.clone() });
             }
         }
         if start_time.elapsed() > timeout {
@@ -115,20 +121,62 @@ fn validate_members(
     let members: Vec<LogNode> = nodes.into_iter().map(LogNode::from).collect();
     let previous_members = record.list_members();
     let mut unreachable_names = Vec::new();
+    let mut statuses = HashMap::new();
     for node in &members {
-        if let Err(cause) = fetch_node_status(config, node) {
-            let name = node.name.clone();
-            if !previous_members.iter().any(|known| known.name == name) {
+        let name = node.name.clone();
+        match fetch_node_status(config, node) {
+            Ok(status) => drop(statuses.insert(name, status)),
+            Err(cause) if !previous_members.iter().any(|known| known.name == name) => {
                 return Err(MembershipError::Unreachable { name, cause });
             }
-            unreachable_names.push(name);
+            Err(_) => unreachable_names.push(name),
         }
     }
     // The joint membership would prevent every election.
     if unreachable_names.len() * 2 >= members.len() {
         return Err(MembershipError::NoMajority(unreachable_names));
     }
+    let mut current_names = Vec::new();
+    for id in &record.registry.membership.members {
+        let node = &record.nodes[id.0 as usize];
+        current_names.push(node.name.as_str());
+        if !member_names.contains(&node.name.as_str())
+            && let Ok(status) = fetch_node_status(config, node)
+        {
+            statuses.insert(node.name.clone(), status);
+        }
+    }
+    check_writable_majority(&current_names, member_names, &statuses)?;
     Ok(members)
+}
+
+/// Fails if the change would stop writes. If they have stopped already, it can be a step of the
+/// repair. `statuses` has the nodes that answer.
+fn check_writable_majority(
+    current_names: &[&str],
+    new_names: &[&str],
+    statuses: &HashMap<String, NodeStatus>,
+) -> Result<(), MembershipError> {
+    let has_writer = statuses.values().any(|status| status.has_writer);
+    let find_problem = |name: &&str| match statuses.get(*name) {
+        None => Some(format!("{name} does not answer")),
+        Some(status) if status.is_disk_full => Some(format!("the disk of {name} is full")),
+        Some(status) if has_writer && !status.has_writer && current_names.contains(name) => {
+            Some(format!("the writer does not reach {name}"))
+        }
+        Some(_) => None,
+    };
+    let check_majority = |names: &[&str]| {
+        let problems: Vec<String> = names.iter().filter_map(find_problem).collect();
+        match problems.len() * 2 < names.len() {
+            true => Ok(()),
+            false => Err(MembershipError::NoWritableMajority(problems)),
+        }
+    };
+    match check_majority(current_names) {
+        Ok(()) => check_majority(new_names),
+        Err(_) => Ok(()),
+    }
 }
 
 /// Makes the membership joint, unless it is `members` or is changing to them. Returns their IDs.

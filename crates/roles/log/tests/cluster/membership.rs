@@ -66,12 +66,7 @@ fn change_fails_if_the_writer_does_not_know_the_new_address_of_a_member() {
         let mut writer = Writer::elect(&cluster.config, 1);
         writer.commit(10_000);
         for node in moved_nodes {
-            cluster.kill_node(node);
-            cluster.add_node(Role::Log);
-            let address = cluster.config.nodes.pop().unwrap().address;
-            let index = cluster.config.nodes.len() - 3 + node;
-            cluster.config.nodes[index].address = address;
-            cluster.start_node(node);
+            change_node_address(&mut cluster, node);
         }
         let config = cluster.config.clone();
         let change =
@@ -149,4 +144,48 @@ fn change_to_a_stopped_majority_is_refused() {
         assert!(error.to_string().contains("no answer from log0"), "{error}");
     }
     writer.commit(10_000);
+}
+
+#[test]
+fn change_to_a_full_majority_is_refused_unless_the_current_one_is_full() {
+    let mut cluster = Cluster::start_with(|config| config.writer.min_log_reserve_mib = 1);
+    cluster.config.log.max_bytes = Some(1_000_000);
+    let mut fill_and_change = |node| {
+        cluster.kill_node(node);
+        cluster.start_node(node);
+        change_members(&cluster.config, &["log0", "log1"], Duration::ZERO).unwrap_err()
+    };
+    let error = fill_and_change(0);
+    assert!(
+        error.to_string().contains("disk of log0 is full"),
+        "{error}"
+    );
+    let error = fill_and_change(2);
+    assert!(matches!(error, MembershipError::Timeout(_)), "{error}");
+}
+
+#[test]
+fn change_to_a_majority_that_the_writer_does_not_reach_is_refused() {
+    let mut cluster = Cluster::start_with(|config| {
+        config.log.lease = TIMEOUT * 2;
+        config.writer.min_log_reserve_mib = 1;
+    });
+    let mut writer = Writer::elect(&cluster.config, 1);
+    writer.run_until("the writer reaches every node", |_| {
+        (0..3).all(|node| cluster.fetch_status(node).unwrap().has_writer)
+    });
+    change_node_address(&mut cluster, 2);
+    let error = change_members(&cluster.config, &["log1", "log2"], Duration::ZERO).unwrap_err();
+    assert!(error.to_string().contains("does not reach log2"), "{error}");
+    writer.commit(10_000);
+}
+
+/// Restarts `node`, one of three, at an address that running processes do not know.
+fn change_node_address(cluster: &mut Cluster, node: usize) {
+    cluster.kill_node(node);
+    cluster.add_node(Role::Log);
+    let address = cluster.config.nodes.pop().unwrap().address;
+    let index = cluster.config.nodes.len() - 3 + node;
+    cluster.config.nodes[index].address = address;
+    cluster.start_node(node);
 }
