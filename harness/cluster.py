@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -26,6 +27,9 @@ DIST_DIRECTORY = Path(os.environ.get("LAKESHARED_DIST", REPOSITORY_ROOT / "dist"
 FIRST_PORT = 10000
 LAST_PORT = 15400
 PORTS_PER_CLUSTER = 100
+# The error of a storage node's request ends with its cause, which is empty if it only timed out.
+STATUS_TIMEOUT_PATTERN = re.compile(r"timed out|did not answer within|within \w+: $")
+STORE_TIMEOUT_TEXT = "the object store did not complete a request"
 
 Row = tuple[Any, ...]
 Connection = psycopg.Connection[Row]
@@ -56,6 +60,24 @@ def wait_until(
             raise TimeoutError(f"timed out after {timeout} s waiting until {description}")
         time.sleep(0.05)
     return result
+
+
+def wait_for_node_reports(config_path: Path, *names: str) -> dict[str, dict[str, Any]]:
+    """Returns `lakeshared status` by node name.
+
+    Repeats it only if its request for the placement, or to one of `names`, has timed out.
+    """
+
+    def fetch_reports() -> dict[str, dict[str, Any]] | None:
+        command = [get_program("lakeshared"), "status", "--json", f"--config={config_path}"]
+        result = subprocess.run(command, capture_output=True, text=True, check=True)
+        if STORE_TIMEOUT_TEXT in result.stderr:
+            return None
+        reports = {report["name"]: report for report in json.loads(result.stdout)}
+        errors = [reports[name].get("error", "") for name in names]
+        return None if any(map(STATUS_TIMEOUT_PATTERN.search, errors)) else reports
+
+    return wait_until(fetch_reports, f"the object store and the nodes {names} answer in time")
 
 
 def parse_lsn(text: str) -> int:
@@ -237,10 +259,11 @@ class Cluster:
         return {report["name"]: report for report in reports}
 
     def wait_for_report_field(self, name: str, field: str) -> Any:
-        """Returns `field` of a running node's report. A status request can time out under load."""
-        return wait_until(
-            lambda: self.get_node_reports()[name].get(field), f"{name} reports {field}"
-        )
+        """Returns `field` of a running node's report. Any error but a timeout fails."""
+        report = wait_for_node_reports(self.config_path, name)[name]
+        if field not in report:
+            raise RuntimeError(f"the report of {name} lacks the field {field}: {report}")
+        return report[field]
 
     def set_store_faults(self, **overrides: object) -> None:
         """Overrides `failure_rate`, `block_uploads` or `request_faults` of the object store."""

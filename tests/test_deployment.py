@@ -13,7 +13,13 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import get_program, list_process_tree, run_program, wait_until
+from harness.cluster import (
+    get_program,
+    list_process_tree,
+    run_program,
+    wait_for_node_reports,
+    wait_until,
+)
 from harness.hosts import run_deployment
 from harness.writer import pause_processes
 
@@ -101,10 +107,9 @@ def test_sql_needs_the_password_and_remote_clients_need_tls(deployment):
 
 def test_nodes_answer_nobody_without_the_cluster_secret(deployment, tmp_path):
     other_config = write_changed_config(deployment, tmp_path, list_secrets(deployment)[0], "x" * 32)
-    output = run_program("lakeshared", "status", "--json", "--config", other_config)
-    problems = {report["name"]: report["problem"] for report in json.loads(output)}
+    reports = wait_for_node_reports(other_config, *SERVED_NODES)
     for name in SERVED_NODES:
-        assert "different cluster_secret" in problems[name]
+        assert "different cluster_secret" in reports[name]["problem"]
 
 
 def test_store_refuses_unsigned_requests(deployment):
@@ -238,10 +243,9 @@ def test_nodes_refuse_a_cluster_with_the_same_secret_and_another_prefix(deployme
     prefix = deployment.read_config()["object_store"]["prefix"]
     path = write_changed_config(deployment, tmp_path, f'prefix = "{prefix}"', 'prefix = "fourth"')
     run_program("lakeshared", "create", "--config", path)
-    output = run_program("lakeshared", "status", "--json", "--config", path)
-    problems = {report["name"]: report.get("problem") for report in json.loads(output)}
+    reports = wait_for_node_reports(path, *SERVED_NODES)
     for name in SERVED_NODES:
-        assert "belongs to another cluster" in str(problems[name])
+        assert "belongs to another cluster" in reports[name]["problem"]
 
 
 def test_node_stops_if_its_cluster_is_created_again():

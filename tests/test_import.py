@@ -8,7 +8,7 @@ from functools import partial
 import psycopg
 import pytest
 
-from harness.cluster import get_program, run_program
+from harness.cluster import get_program, run_program, wait_until
 from harness.data_directory import create_data_directory
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
@@ -221,6 +221,7 @@ def test_verify_finds_columns_that_differ_from_pages(deployment):
     shutil.rmtree(deployment.directory / "scan1")
     config_path, deployment.config_path = deployment.config_path, other_config_path
     deployment.start_node("scan1")
+    wait_until(lambda: "scan" in deployment.get_node_reports()["scan1"], "scan1 has started")
     command = [get_program("lakeshared"), "verify", "--config", config_path]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 1

@@ -126,6 +126,7 @@ def prepare_forced_election(cluster):
 def test_forced_election_keeps_the_wal_that_storage_has_not_published_yet(start_cluster):
     cluster = commit_without_log3(start_cluster)
     prepare_forced_election(cluster)
+    wait_until(lambda: "log" in cluster.get_node_reports()["log3"], "log3 has started")
 
     def is_log_below_storage():
         status = cluster.wait_for_report_field("log3", "log")

@@ -15,7 +15,13 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from harness.cluster import REPOSITORY_ROOT, list_process_tree, parse_lsn, wait_until
+from harness.cluster import (
+    REPOSITORY_ROOT,
+    STATUS_TIMEOUT_PATTERN,
+    list_process_tree,
+    parse_lsn,
+    wait_until,
+)
 from harness.writer import pause_processes
 
 ALERTS_PATH = REPOSITORY_ROOT / "monitoring" / "alerts.yml"
@@ -91,7 +97,11 @@ def test_status_shows_each_node_with_its_positions(cluster):
         assert report["applied_lag_bytes"] == expected_lag
     assert reports["storage1"]["published_lsn"] >= flushed_lsn
 
-    summary, header, *rows = cluster.run_admin_command("status").splitlines()
+    def fetch_status_lines():
+        text = cluster.run_admin_command("status")
+        return None if STATUS_TIMEOUT_PATTERN.search(text) else text.splitlines()
+
+    summary, header, *rows = wait_until(fetch_status_lines, "no status request times out")
     assert summary.startswith(f"term {reports['log1']['term']}, committed ")
     assert header.split()[:3] == ["NODE", "ROLE", "HEALTH"]
     assert [row.split()[0] for row in rows[: len(reports)]] == list(reports)

@@ -7,7 +7,7 @@ from functools import partial
 
 import pytest
 
-from harness.cluster import get_program, parse_lsn, wait_until
+from harness.cluster import get_program, parse_lsn, wait_for_node_reports, wait_until
 from harness.hosts import run_deployment
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.transfers import create_accounts, read_transfer_count, run_load
@@ -55,7 +55,7 @@ def test_node_that_is_not_ready_gets_no_shard(deployment):
             deployment.run_command("add-nodes", "storage9", "--load-timeout=1s")
         load.wait_for_progress()
         deployment.run_command("remove-nodes", "storage9")
-    assert "storage9" not in deployment.get_node_reports()
+    assert "storage9" not in wait_for_node_reports(deployment.config_path)
 
 
 def test_last_running_follower_is_not_removed(deployment):
@@ -137,6 +137,7 @@ def test_log_member_at_a_new_address_is_refused_until_it_has_the_log(start_clust
         cluster.config_path.read_text().replace(old_address, new_address)
     )
     cluster.start_node("log3")
+    wait_until(lambda: "log" in cluster.get_node_reports()["log3"], "log3 has started")
     with pytest.raises(RuntimeError, match="log3 is a member, but no writer reaches it"):
         cluster.run_admin_command("set-log-members", "log1", "log2", "log3")
 
@@ -147,7 +148,10 @@ def test_cancelled_change_stops_waiting(deployment):
         addition = executor.submit(
             deployment.run_command, "add-nodes", "storage8", "--load-timeout=2m"
         )
-        wait_until(lambda: "storage8" in deployment.get_node_reports(), "the change has begun")
+        wait_until(
+            lambda: "storage8" in wait_for_node_reports(deployment.config_path),
+            "the change has begun",
+        )
         deployment.run_command("remove-nodes", "storage8")
         with pytest.raises(RuntimeError, match="another command changed the placement"):
             addition.result()
@@ -186,7 +190,8 @@ def test_every_node_is_replaced_under_load_without_an_error(deployment):
         wait_for_shard_counts(get_reports, {"storage3": SHARD_COUNT, "scan3": SHARD_COUNT})
         load.wait_for_progress()
         deployment.run_command("flush")
-    assert {shard["owner"] for shard in get_reports()["storage3"]["shards"]} == {"storage3"}
+    report = wait_for_node_reports(deployment.config_path, "storage3")["storage3"]
+    assert {shard["owner"] for shard in report["shards"]} == {"storage3"}
 
 
 def test_local_cluster_changes_size_while_running_and_while_down(start_cluster):

@@ -87,6 +87,7 @@ def test_restarted_node_decodes_the_columns_that_other_nodes_have_scanned(cluste
             "SELECT count(*) FROM items WHERE note LIKE '%z%'"
         ).fetchone() == (0,)
     cluster.start_node("scan1")
+    wait_until(lambda: "scan" in cluster.get_node_reports()["scan1"], "scan1 has started")
     note_bytes = ROW_COUNT * 8 * 32
     wait_until(lambda: get_table_bytes("scan1") > note_bytes / 4, "scan1 has decoded the notes")
 
