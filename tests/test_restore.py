@@ -290,13 +290,16 @@ def test_restore_needs_an_lsn_if_the_source_refuses_its_login(source, tmp_path):
 
 
 def test_restore_of_a_source_that_rejects_it_needs_a_published_target(start_cluster, tmp_path):
-    source = start_cluster(FAST_STORE, "--retention=1h")
+    source = start_cluster(FAST_STORE, "--retention=1h", "--set=autovacuum=off")
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     source.query("DELETE FROM payments")
     source.flush()
-    with source.connect("template1") as connection:
-        connection.execute("ALTER DATABASE postgres ALLOW_CONNECTIONS false")
+    with source.connect() as connection:
+        connection.execute("ALTER ROLE postgres NOLOGIN")
+        [(last_time,)] = connection.execute("SELECT clock_timestamp()::text")
+    with pytest.raises(RuntimeError, match="refuses the request to publish"):
+        start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-time={last_time}")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"127.0.0.1:{listener.getsockname()[1]}"
         standby = f'\n[[nodes]]\nname = "unresponsive"\nrole = "writer"\naddress = "{address}"\n'

@@ -1,12 +1,13 @@
 """Users' functions, settings and names cannot take over or break the tools' superuser sessions."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import psycopg
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import get_program, wait_until
 
 TOOL_APPLICATION_NAME = "lakeshared-internal:"
 # The function fails if it runs as a superuser, or can become one.
@@ -41,6 +42,11 @@ def wait_for_healthy_servers(cluster):
         return all(reports[name]["problem"] is None for name in ["writer1", "reader1"])
 
     wait_until(are_healthy, "the writer and the reader are healthy", 60)
+
+
+def wait_for_blocked_tool(cluster):
+    sql = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND application_name ^@ %s"
+    wait_until(lambda: cluster.query(sql, [TOOL_APPLICATION_NAME]), "the tool waits for a lock")
 
 
 def test_health_check_ignores_functions_in_the_search_path(cluster, owner):
@@ -118,9 +124,7 @@ def test_verify_skips_a_database_that_is_dropped_meanwhile(start_cluster):
     with ThreadPoolExecutor(1) as executor, cluster.connect() as lock_holder:
         lock_holder.execute("BEGIN; LOCK loans")
         verification = executor.submit(cluster.run_admin_command, "verify")
-        wait_until(
-            lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"), "verify waits"
-        )
+        wait_for_blocked_tool(cluster)
         cluster.query("DROP DATABASE transient")
     assert "No problem found" in verification.result()
 
@@ -160,7 +164,6 @@ def test_verify_compares_a_database_whose_name_is_not_utf8(cluster):
             connection.execute(b'DROP DATABASE "caf\xe9"')
 
 
-@pytest.mark.xfail(reason="verify lists databases before the DROP commits", strict=False)
 def test_verify_skips_a_database_that_is_dropped_by_force(start_cluster):
     cluster = start_cluster("--store-latency-ms=0..2")
     cluster.query("CREATE DATABASE transient")
@@ -168,8 +171,52 @@ def test_verify_skips_a_database_that_is_dropped_by_force(start_cluster):
         lock_holder.execute("CREATE TABLE loans (id int)")
         lock_holder.execute("BEGIN; LOCK loans")
         verification = executor.submit(cluster.run_admin_command, "verify")
-        wait_until(
-            lambda: cluster.query("SELECT 1 FROM pg_locks WHERE NOT granted"), "verify waits"
-        )
+        wait_for_blocked_tool(cluster)
         cluster.query("DROP DATABASE transient WITH (FORCE)")
     assert "No problem found" in verification.result()
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE loans", "ALTER TABLE loans RENAME TO debts"])
+def test_verify_follows_a_table_that_changes_while_it_waits(start_cluster, statement):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.query("CREATE TABLE loans (id int)")
+    with ThreadPoolExecutor(1) as executor, cluster.connect() as lock_holder:
+        lock_holder.execute(f"BEGIN; {statement}")
+        verification = executor.submit(cluster.run_admin_command, "verify")
+        wait_for_blocked_tool(cluster)
+        lock_holder.execute("COMMIT")
+    assert "No problem found" in verification.result()
+
+
+def test_verify_prints_its_problems_after_the_server_stops(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--set=max_prepared_transactions=1")
+    cluster.query("CREATE TABLE loans (id int)")
+    command = [get_program("lakeshared"), "verify", f"--config={cluster.config_path}"]
+    cluster.query("BEGIN; LOCK loans; PREPARE TRANSACTION 'lock'")
+    with ThreadPoolExecutor(1) as executor:
+        verification = executor.submit(subprocess.run, command, capture_output=True, text=True)
+        try:
+            wait_for_blocked_tool(cluster)
+        finally:
+            cluster.kill_nodes("writer1")
+    assert verification.result().returncode == 1
+    assert "table public.loans in database postgres" in verification.result().stdout
+
+
+def test_commands_work_without_the_database_postgres(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--readers=1")
+    cluster.query("CREATE DATABASE ledger")
+    for statement in [
+        "ALTER DATABASE postgres ALLOW_CONNECTIONS false",
+        "ALTER DATABASE postgres ALLOW_CONNECTIONS true; ALTER DATABASE postgres RENAME TO renamed",
+        "DROP DATABASE renamed",
+    ]:
+        with cluster.connect("ledger") as connection:
+            connection.execute(statement)
+            [(lsn,)] = connection.execute("SELECT lakeshared.snapshot_lsn() - '0/0'")
+        assert cluster.flush() >= lsn
+        wait_for_healthy_servers(cluster)
+        assert "No problem found" in cluster.run_admin_command("verify")
+    cluster.restart_from_empty_disks()
+    cluster.start("--scan-nodes=3")
+    wait_for_healthy_servers(cluster)

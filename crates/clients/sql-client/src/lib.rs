@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 use lakeshared_net::{
-    CertificateAuthority, NetError, TOOL_APPLICATION_NAME, build_crypto_provider,
-    derive_tool_password,
+    ANY_DATABASE_SUFFIX, CertificateAuthority, NetError, TOOL_APPLICATION_NAME,
+    build_crypto_provider, derive_tool_password,
 };
 use tokio_postgres::config::ChannelBinding;
 use tokio_postgres::error::SqlState;
@@ -29,6 +29,27 @@ const SESSION_OPTIONS: &str = "\
 /// It is no session option, so that `RESET` gives the path by which users name their tables.
 const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How a session's database is selected. Access rules always match the name in the options.
+#[derive(Clone, Copy)]
+pub enum DatabaseSelector {
+    /// One that accepts connections, which the server selects.
+    Any,
+    /// The one that the connection options name.
+    Name,
+    /// It also selects a database whose name is not UTF-8.
+    Oid(u32),
+}
+
+impl DatabaseSelector {
+    fn build_application_name(self) -> String {
+        match self {
+            DatabaseSelector::Any => format!("{TOOL_APPLICATION_NAME}{ANY_DATABASE_SUFFIX}"),
+            DatabaseSelector::Name => TOOL_APPLICATION_NAME.to_owned(),
+            DatabaseSelector::Oid(oid) => format!("{TOOL_APPLICATION_NAME}{oid}"),
+        }
+    }
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum SqlError {
@@ -84,15 +105,13 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
 }
 
 /// Connects with `options`, which the caller parses from one of this crate's connection strings.
-/// `database_oid` replaces the database that they name.
 pub fn connect_with_options(
     config: &ClusterConfig,
     options: &postgres::Config,
-    database_oid: Option<u32>,
+    database: DatabaseSelector,
 ) -> Result<postgres::Client, SqlError> {
     let mut options = options.clone();
-    let suffix = database_oid.map(|oid| oid.to_string()).unwrap_or_default();
-    options.application_name(&format!("{TOOL_APPLICATION_NAME}{suffix}"));
+    options.application_name(&database.build_application_name());
     options.password(derive_tool_password(&config.cluster_secret.0));
     options.channel_binding(CHANNEL_BINDING);
     options.options(SESSION_OPTIONS);
@@ -102,14 +121,22 @@ pub fn connect_with_options(
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
-    connect_with_options(config, &build_writer_dsn(config).parse()?, None)
+    connect_with_options(
+        config,
+        &build_writer_dsn(config).parse()?,
+        DatabaseSelector::Any,
+    )
 }
 
 pub fn connect_to_node(
     config: &ClusterConfig,
     node: &NodeConfig,
 ) -> Result<postgres::Client, SqlError> {
-    connect_with_options(config, &build_node_dsn(config, node).parse()?, None)
+    connect_with_options(
+        config,
+        &build_node_dsn(config, node).parse()?,
+        DatabaseSelector::Any,
+    )
 }
 
 /// Like [`query_node`], on the first writer that answers. A rejection precedes other errors.
@@ -134,7 +161,7 @@ pub fn query_node(
 ) -> Result<postgres::Row, SqlError> {
     let run_query = async {
         let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
-        options.application_name(TOOL_APPLICATION_NAME);
+        options.application_name(DatabaseSelector::Any.build_application_name());
         options.password(derive_tool_password(&config.cluster_secret.0));
         options.channel_binding(CHANNEL_BINDING);
         options.options(SESSION_OPTIONS);

@@ -156,6 +156,8 @@ fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Res
     cluster::load_placement(config)?;
     let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
     let row = writer.query_one("SELECT lakeshared.snapshot_lsn()::text", &[])?;
+    // An open session would prevent dropping or copying its database.
+    drop(writer);
     let lsn: Lsn = row.get::<_, &str>(0).parse()?;
     StorageClient::new(config).flush_shards(lsn, image_all_stripes)?;
     println!("{lsn}");

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_iceberg::{ColumnOptions, Publication, Snapshot, TableRecord, Warehouse};
+use lakeshared_sql_client::DatabaseSelector;
 use lakeshared_types::Lsn;
 use serde_json::json;
 
@@ -88,7 +89,12 @@ fn publish_tables(arguments: &PublishArguments) -> anyhow::Result<()> {
     let publication = Publication::begin(
         &config,
         &warehouse,
-        connect_to_database(&config, &[Role::Reader], &arguments.database, None)?,
+        connect_to_database(
+            &config,
+            &[Role::Reader],
+            &arguments.database,
+            DatabaseSelector::Name,
+        )?,
         &arguments.tables,
         &ColumnOptions {
             text_columns: arguments.text_columns.clone(),

@@ -8,8 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_sql_client::{build_node_dsn, connect_with_options};
-use lakeshared_types::Oid;
+use lakeshared_sql_client::{DatabaseSelector, build_node_dsn, connect_with_options};
 use tempfile::TempDir;
 
 use crate::admin::ConfigFile;
@@ -99,17 +98,16 @@ pub fn run_command(command: DataCommand) -> anyhow::Result<()> {
 }
 
 /// Connects as the superuser to the first node that answers, trying `roles` in order.
-/// `database_oid` selects the database if its name is not UTF-8.
 fn connect_to_database(
     config: &ClusterConfig,
     roles: &[Role],
     database: &str,
-    database_oid: Option<Oid>,
+    selector: DatabaseSelector,
 ) -> anyhow::Result<postgres::Client> {
     let mut last_error = anyhow!("the configuration has none");
     for node in roles.iter().flat_map(|&role| config.list_nodes(role)) {
         let mut options: postgres::Config = build_node_dsn(config, node).parse()?;
-        match connect_with_options(config, options.dbname(database), database_oid) {
+        match connect_with_options(config, options.dbname(database), selector) {
             Ok(client) => return Ok(client),
             Err(error) => last_error = error.into(),
         }

@@ -7,6 +7,7 @@ use indicatif::HumanBytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_compute::verify_saved_files;
 use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_sql_client::DatabaseSelector;
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
 use postgres::error::SqlState;
@@ -19,7 +20,13 @@ use crate::progress::Progress;
 
 /// A reader keeps the page scans away from the writer.
 const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
-/// Scan nodes refuse a table that was just rewritten, until it has Parquet images.
+/// Scan nodes refuse a table that was just rewritten, until it has Parquet images. The other states
+/// mean that the table was renamed or dropped after the snapshot; then its name prints as a number.
+const RETRIED_STATES: [SqlState; 3] = [
+    SqlState::FEATURE_NOT_SUPPORTED,
+    SqlState::UNDEFINED_TABLE,
+    SqlState::SYNTAX_ERROR,
+];
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
@@ -42,6 +49,13 @@ const SELECT_SUMMARY: &str = r#"
             FROM ONLY %s AS source', $1::oid::regclass),
         nulls => false, tableforest => true, targetns => '')))[1]::text"#;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the pages have {pages}, but the columns have {columns}")]
+struct MismatchError {
+    pages: String,
+    columns: String,
+}
+
 #[derive(clap::Args)]
 pub struct VerifyArguments {
     #[command(flatten)]
@@ -54,6 +68,16 @@ pub struct VerifyArguments {
 }
 
 pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
+    let mut problems = Vec::new();
+    let result = find_problems(arguments, &mut problems);
+    problems.iter().for_each(|problem| println!("{problem}"));
+    result?;
+    ensure!(problems.is_empty(), "found {} problems", problems.len());
+    println!("No problem found.");
+    Ok(())
+}
+
+fn find_problems(arguments: &VerifyArguments, problems: &mut Vec<String>) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
     load_placement(&config)?;
     let progress = Progress::new("Verifying");
@@ -66,7 +90,7 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
     )?;
     let size = HumanBytes(report.byte_count);
     println!("Checked {} objects, {size}.", report.object_count);
-    let mut problems = report.problems;
+    problems.extend(report.problems);
     for result in [
         read_access_rules(&bucket, &config).map(drop),
         verify_saved_files(&bucket),
@@ -82,37 +106,40 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
     }
     // A query of a damaged object would only wait for it, or fail with the same message.
     if problems.is_empty() && !arguments.objects_only {
-        let table_count = compare_databases(&config, &mut problems)?;
+        let table_count = compare_databases(&config, problems)?;
         println!("Compared the pages and columns of {table_count} tables.");
     }
-    problems.iter().for_each(|problem| println!("{problem}"));
-    ensure!(problems.is_empty(), "found {} problems", problems.len());
-    println!("No problem found.");
     Ok(())
 }
 
 /// Returns the number of tables.
 fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyhow::Result<usize> {
-    let list_databases = || {
-        anyhow::Ok(
-            connect_to_database(config, &SERVER_ROLES, "postgres", None)?
-                .query(SELECT_DATABASES, &[])?,
-        )
-    };
     let mut table_count = 0;
-    for row in list_databases()? {
-        let (database, problem_count) = (String::from_utf8_lossy(row.get(0)), problems.len());
-        let oid: Oid = row.get(1);
-        match compare_database(config, &database, oid, problems) {
+    for row in list_databases(config)? {
+        let (database, oid) = (String::from_utf8_lossy(row.get(0)), row.get(1));
+        let mut errors = Vec::new();
+        match compare_database(config, &database, oid, &mut errors) {
             Ok(count) => table_count += count,
-            Err(error) => problems.push(format!("database {database}: {error:#}")),
+            Err(error) => errors.push(error.context(format!("database {database}"))),
         }
-        let is_same_database = |other: &postgres::Row| other.get::<_, Oid>(1) == oid;
-        if problems.len() > problem_count && !list_databases()?.iter().any(is_same_database) {
-            problems.truncate(problem_count);
+        if !errors.is_empty() && is_database_dropped(config, &database, oid) {
+            errors.retain(anyhow::Error::is::<MismatchError>);
         }
+        problems.extend(errors.iter().map(|error| format!("{error:#}")));
     }
     Ok(table_count)
+}
+
+fn list_databases(config: &ClusterConfig) -> anyhow::Result<Vec<postgres::Row>> {
+    let mut client = connect_to_database(config, &SERVER_ROLES, "postgres", DatabaseSelector::Any)?;
+    Ok(client.query(SELECT_DATABASES, &[])?)
+}
+
+/// Returns whether the database is known to be dropped, or to allow no connections any longer.
+fn is_database_dropped(config: &ClusterConfig, database: &str, oid: Oid) -> bool {
+    // A forced `DROP DATABASE` terminates sessions first. A new one waits until it has ended.
+    let _ = connect_to_database(config, &SERVER_ROLES, database, DatabaseSelector::Oid(oid));
+    list_databases(config).is_ok_and(|rows| rows.iter().all(|row| row.get::<_, Oid>(1) != oid))
 }
 
 /// Returns the number of tables.
@@ -120,15 +147,16 @@ fn compare_database(
     config: &ClusterConfig,
     database: &str,
     oid: Oid,
-    problems: &mut Vec<String>,
+    errors: &mut Vec<anyhow::Error>,
 ) -> anyhow::Result<usize> {
-    let mut client = connect_to_database(config, &SERVER_ROLES, database, Some(oid))?;
+    let mut client =
+        connect_to_database(config, &SERVER_ROLES, database, DatabaseSelector::Oid(oid))?;
     client.batch_execute("SET extra_float_digits = 1")?;
     let tables = client.query(SELECT_TABLES, &[])?;
     for table in &tables {
         if let Err(error) = compare_with_retries(&mut client, table.get(0)) {
             let name = String::from_utf8_lossy(table.get(1));
-            problems.push(format!("table {name} in database {database}: {error:#}"));
+            errors.push(error.context(format!("table {name} in database {database}")));
         }
     }
     Ok(tables.len())
@@ -140,7 +168,8 @@ fn compare_with_retries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
         let result = compare_table(client, oid);
         let error = result.as_ref().err();
         let state = error.and_then(|error| error.downcast_ref::<postgres::Error>()?.code());
-        if state != Some(&SqlState::FEATURE_NOT_SUPPORTED) || start_time.elapsed() > IMAGE_TIMEOUT {
+        let is_retried = state.is_some_and(|state| RETRIED_STATES.contains(state));
+        if !is_retried || start_time.elapsed() > IMAGE_TIMEOUT {
             return result;
         }
         std::thread::sleep(RETRY_DELAY);
@@ -161,9 +190,6 @@ fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
         Ok(transaction.query_one(SELECT_SUMMARY, &[&oid])?.get(0))
     };
     let (pages, columns) = (summarize_rows("off")?, summarize_rows("require")?);
-    ensure!(
-        pages == columns,
-        "the pages have {pages}, but the columns have {columns}"
-    );
+    ensure!(pages == columns, MismatchError { pages, columns });
     Ok(())
 }
