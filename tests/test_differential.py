@@ -16,6 +16,7 @@ from harness.differential.runner import (
     SHAPE_PATTERNS,
     Report,
     Round,
+    is_possible_one_sided_error,
     matches_other_row_plan,
 )
 
@@ -124,3 +125,13 @@ def test_an_error_may_differ_only_if_it_differs_between_row_plans(cluster):
         assert not get_outcome(connection, sql, set()).sqlstate
         assert matches_other_row_plan(connection, Query(), sql, error)
         assert not matches_other_row_plan(connection, Query(), "SELECT 1 LIMIT 1", error)
+
+
+def test_an_error_may_differ_only_if_the_generator_expects_its_sqlstate(cluster):
+    with cluster.connect() as connection:
+        rows, error = (get_outcome(connection, sql, set()) for sql in ["SELECT 1", "SELECT 1 / 0"])
+    division, overflow = (Query(possible_sqlstates={code}) for code in ["22012", "22003"])
+    for outcomes in [(rows, error), (error, rows)]:
+        assert is_possible_one_sided_error(division, *outcomes)
+        assert not is_possible_one_sided_error(overflow, *outcomes)
+    assert not is_possible_one_sided_error(division, error, error)

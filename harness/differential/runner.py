@@ -77,6 +77,12 @@ def create_keyed_table(connection: Connection, model: Table) -> Table:
     return replace(model, name=name, columns=dict(model.columns))
 
 
+def is_possible_one_sided_error(query: Query, expected: Outcome, actual: Outcome) -> bool:
+    """Returns whether exactly one outcome is an error, and is in `query.possible_sqlstates`."""
+    sqlstates = [outcome.sqlstate for outcome in (expected, actual) if outcome.sqlstate]
+    return len(sqlstates) == 1 and sqlstates[0] in query.possible_sqlstates
+
+
 def matches_other_row_plan(connection: Connection, query: Query, sql: str, actual: Outcome) -> bool:
     """Which rows reach a failing expression depends on the plan, in PostgreSQL too."""
     for settings in OTHER_PLAN_SETTINGS:
@@ -257,7 +263,7 @@ class Round:
             self.count_outcome("refused", actual.message.partition("pages: ")[2])
         elif actual.sqlstate == OUT_OF_MEMORY and query.memory_limit != "0":
             self.count_outcome("refused", f"more memory than {query.memory_limit}")
-        elif bool(actual.sqlstate) != bool(expected.sqlstate) and matches_other_row_plan(
+        elif is_possible_one_sided_error(query, expected, actual) and matches_other_row_plan(
             reader, query, sql, actual
         ):
             self.count_outcome("error", "in only some of PostgreSQL's own plans")
