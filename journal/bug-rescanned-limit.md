@@ -22,9 +22,7 @@ limits missed `LIMIT $1`. And the inner side of a nested loop with parameters is
 but spilled aggregates and tuple routing add references later. Now every subplan but an InitPlan counts as repeated. Subplans that the planner
 has copied, and the queries of stable functions, take the row path if they choose among rows.
 
-**Still open.** A choice that the scan's own plan does not show, such as a caller's `LIMIT` over a function, and separate references to one query.
-`test_all_calls_of_a_stable_function_get_the_same_order` is expected to fail. Closing that needs a deterministic row order on scan nodes, or pages for
-every scan in a function or a subquery.
+The remaining gaps led to [another design](bug-copied-choice.md).
 
 **Rejected.** Storing rows for each parameter value needs one open request for each unfinished value. Adding tie-breakers to a top-N
 does not help if a later rescan falls back to pages.
@@ -35,7 +33,3 @@ does not help if a later rescan falls back to pages.
 become a join, reads pages, as does such a query in a stable function. None of this was measured.
 
 **Tests.** `tests/test_pushdown_rescans.py`, and `test_a_parameterized_nested_loop_replays_a_subquery_that_chooses_rows`.
-
-**Also open.** A later tester (a model) showed different choices for a view's `CHECK OPTION`, for an inlined function or `NOT MATERIALIZED` CTE that is
-named twice, and for a `STABLE` function in a PL/pgSQL expression or the arguments of `CALL`. The expected failure
-`test_calls_in_one_plpgsql_expression_choose_the_same_rows` shows one of them.

@@ -34,6 +34,8 @@ SELECTIONS = {
     "array": "SELECT unnest((ARRAY(SELECT id FROM jobs WHERE is_new AND {}))[:30]) AS id",
 }
 REPETITION_COUNT = 3
+# The planner reads the rows at the ends of an index. A sequential scan reads over 2,000 blocks.
+MAX_PLANNING_BLOCK_COUNT = 20
 
 
 @pytest.fixture(scope="module")
@@ -59,6 +61,16 @@ def assert_count(connection, sql, expected_count):
 def list_job_scans(connection, sql):
     scans = list_columnar_scans(connection, sql)
     return [scan for scan in scans if "jobs" in scan["Relations"] and scan["Actual Loops"]]
+
+
+def count_job_blocks(connection, sql):
+    """Runs `sql`, rolls it back, and returns how many pages of `jobs` it has read."""
+    count_sql = "SELECT pg_stat_get_xact_blocks_fetched('jobs'::regclass)"
+    with connection.transaction(force_rollback=True):
+        [(earlier_count,)] = connection.execute(count_sql)
+        connection.execute(sql)
+        [(count,)] = connection.execute(count_sql)
+    return count - earlier_count
 
 
 @pytest.mark.parametrize("name", ["limit", "residual_filter", "window", "aggregate"])
@@ -133,10 +145,10 @@ def test_all_grouping_sets_use_the_same_rows(columnar, name):
 
 def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, columnar):
     columnar.execute("CREATE TABLE tickets AS TABLE orders")
-    sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS['limit'].format('true')})"
+    sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS['top_n'].format('true')})"
     blockers_sql = f"SELECT unnest(pg_blocking_pids({columnar.info.backend_pid}))"
     with ThreadPoolExecutor() as executor, cluster.connect() as other:
-        for _ in range(5):
+        for _ in range(10):
             with columnar.transaction(force_rollback=True):
                 with other.transaction():
                     other.execute("UPDATE tickets SET queue = queue")
@@ -180,7 +192,15 @@ def test_all_uses_of_a_column_with_a_subquery_get_the_same_rows(columnar, templa
 
 
 @pytest.mark.parametrize(
-    ("language", "body"), [("sql", "{}"), ("plpgsql", "BEGIN RETURN QUERY {}; END")]
+    ("language", "body"),
+    [
+        ("sql", "{}"),
+        ("plpgsql", "BEGIN RETURN QUERY {}; END"),
+        (
+            "plpgsql",
+            "DECLARE job_id int; BEGIN FOR job_id IN {} LOOP RETURN NEXT job_id; END LOOP; END",
+        ),
+    ],
 )
 def test_all_calls_of_a_stable_function_get_the_same_rows(columnar, language, body):
     columnar.execute(f"""CREATE OR REPLACE FUNCTION list_jobs() RETURNS SETOF int STABLE
@@ -198,7 +218,6 @@ def test_a_statement_with_its_own_snapshot_chooses_on_scan_nodes(columnar, templ
     assert_count(columnar, "SELECT pg_stat_get_xact_blocks_fetched('jobs'::regclass)", 0)
 
 
-@pytest.mark.xfail(reason="the function's executor does not see its caller's LIMIT", strict=False)
 def test_all_calls_of_a_stable_function_get_the_same_order(columnar):
     columnar.execute("""CREATE FUNCTION list_new_jobs(int) RETURNS SETOF int STABLE
         LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT id FROM jobs WHERE is_new; END'""")
@@ -207,10 +226,120 @@ def test_all_calls_of_a_stable_function_get_the_same_order(columnar):
     assert_count(columnar, sql, 30)
 
 
-@pytest.mark.xfail(reason="a PL/pgSQL expression has no executor of its own", strict=False)
 def test_calls_in_one_plpgsql_expression_choose_the_same_rows(columnar):
     columnar.execute("""CREATE FUNCTION sum_first_jobs() RETURNS bigint STABLE LANGUAGE plpgsql AS
         'BEGIN RETURN (SELECT sum(id) FROM (SELECT id FROM jobs WHERE is_new LIMIT 30) batch); END';
         CREATE FUNCTION compare_sums() RETURNS bool LANGUAGE plpgsql AS
         'BEGIN RETURN sum_first_jobs() = sum_first_jobs(); END'""")
     assert_count(columnar, "SELECT count(*) FROM generate_series(1, 20) WHERE compare_sums()", 20)
+
+
+def test_calls_in_the_arguments_of_a_procedure_choose_the_same_rows(columnar):
+    columnar.execute(f"""CREATE FUNCTION sum_batch() RETURNS bigint STABLE LANGUAGE sql AS
+        'SELECT sum(id) FROM ({SELECTIONS["top_n"].format("true")}) batch';
+        CREATE PROCEDURE subtract_sums(first_sum bigint, second_sum bigint, OUT difference bigint)
+        LANGUAGE sql AS 'SELECT first_sum - second_sum'""")
+    assert_count(columnar, "CALL subtract_sums(sum_batch(), sum_batch(), NULL)", 0)
+
+
+@pytest.mark.parametrize("name", ["limit", "top_n", "window"])
+@pytest.mark.parametrize(
+    "source",
+    [
+        "batch JOIN batch other USING (id)",
+        "list_batch() JOIN list_batch() other USING (id)",
+        "(WITH b AS NOT MATERIALIZED ({}) SELECT id FROM b JOIN b other USING (id)) s",
+        "batch WHERE id = ANY (ARRAY(TABLE batch))",
+        "batch JOIN (SELECT list_batch() AS id) other USING (id)",
+    ],
+    ids=["view", "inlined_function", "cte", "view_and_array", "view_and_function"],
+)
+def test_all_references_to_a_query_get_the_same_rows(columnar, source, name):
+    selection = SELECTIONS[name].format("true")
+    columnar.execute(f"""CREATE OR REPLACE VIEW batch AS {selection};
+        CREATE OR REPLACE FUNCTION list_batch() RETURNS TABLE (id int) STABLE
+        LANGUAGE sql AS 'TABLE batch'""")
+    sql = "SELECT count(id) FROM " + source.format(selection)
+    assert_count(columnar, sql, 30)
+    assert all("Row Path Reason" in scan for scan in list_job_scans(columnar, sql))
+
+
+def test_all_uses_of_a_column_with_a_correlated_subquery_get_the_same_row(columnar):
+    sql = """SELECT job_id, job_id + 0 FROM (SELECT (
+        SELECT id FROM jobs WHERE queue = o.queue ORDER BY priority LIMIT 1) AS job_id
+        FROM orders o WHERE id + 0 <= 4000) s WHERE job_id > 0"""
+    rows = columnar.execute(sql).fetchall()
+    assert len(rows) == 2 and all(first_id == second_id for first_id, second_id in rows)
+    assert all("Row Path Reason" in scan for scan in list_job_scans(columnar, sql))
+
+
+def test_a_check_option_accepts_the_rows_that_its_view_has_chosen(columnar):
+    columnar.execute(f"""CREATE VIEW chosen_orders AS SELECT * FROM orders
+        WHERE id IN ({SELECTIONS["top_n"].format("true")}) WITH CHECK OPTION""")
+    for _ in range(10):
+        assert columnar.execute("UPDATE chosen_orders SET queue = queue").rowcount == 30
+
+
+@pytest.mark.parametrize(
+    "actions",
+    [
+        "ALSO INSERT INTO changes VALUES (-NEW.id)",
+        "INSTEAD (INSERT INTO changes VALUES (-NEW.id); INSERT INTO changes VALUES (NEW.id))",
+    ],
+    ids=["also", "instead"],
+)
+def test_all_actions_of_a_rule_get_the_same_rows(columnar, actions):
+    columnar.execute(f"""CREATE TEMPORARY TABLE claims (id int);
+        CREATE TEMPORARY TABLE changes (id int);
+        CREATE RULE record_claim AS ON INSERT TO claims DO {actions}""")
+    for _ in range(5):
+        columnar.execute("INSERT INTO claims " + SELECTIONS["top_n"].format("true"))
+        assert_count(columnar, "SELECT sum(id) FROM (TABLE claims UNION ALL TABLE changes) s", 0)
+
+
+def test_a_repeated_choice_uses_no_parallel_workers(columnar):
+    columnar.execute("""SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 2;
+        SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0""")
+    selection = SELECTIONS["top_n"].format("true")
+    sql = f"EXPLAIN ANALYZE SELECT ARRAY({selection}) = ARRAY({selection})"
+    plan = str(columnar.execute(sql).fetchall())
+    assert plan.count("Workers Launched: 0") == 2, plan
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT queue, sum(id) AS total FROM jobs GROUP BY 1 ORDER BY total DESC LIMIT 10",
+        "SELECT format_id(id) FROM jobs ORDER BY priority LIMIT 10",
+        """SELECT id FROM jobs WHERE queue IN (SELECT queue FROM jobs ORDER BY priority LIMIT 3)
+            ORDER BY priority LIMIT 10""",
+        """WITH batch AS (SELECT id, queue FROM jobs ORDER BY priority LIMIT 30)
+            (TABLE batch ORDER BY queue LIMIT 5) UNION ALL (TABLE batch ORDER BY id LIMIT 5)""",
+        """(SELECT id FROM jobs ORDER BY priority, id LIMIT 5)
+            UNION ALL (SELECT id FROM jobs ORDER BY priority DESC, id LIMIT 5)""",
+        """SELECT count(*) FROM (SELECT priority FROM jobs EXCEPT ALL SELECT queue FROM jobs) s""",
+        """WITH ranks AS NOT MATERIALIZED (
+            SELECT id, rank() OVER (ORDER BY queue) FROM jobs WHERE is_new)
+            SELECT sum(a.rank - b.rank) FROM ranks a JOIN ranks b USING (id)""",
+        "SELECT run_stable_query('SELECT max(queue), sum(id) FROM jobs')",
+        "SELECT run_stable_query('SELECT queue, sum(id) FROM jobs GROUP BY 1 ORDER BY 1')",
+    ],
+    ids=[
+        "top_n",
+        "function",
+        "nested",
+        "shared_cte",
+        "unique_order",
+        "except_all",
+        "rank",
+        "stable_total",
+        "stable_groups",
+    ],
+)
+def test_a_query_that_repeats_no_choice_reads_no_pages(columnar, sql):
+    columnar.execute("""CREATE OR REPLACE FUNCTION format_id(id int) RETURNS text STABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN to_hex(id); END';
+        CREATE OR REPLACE FUNCTION run_stable_query(query text)
+        RETURNS TABLE (key int, total bigint) STABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN QUERY EXECUTE query; END'""")
+    assert count_job_blocks(columnar, sql) < MAX_PLANNING_BLOCK_COUNT

@@ -1,6 +1,7 @@
 //! The steps of a fragment between its aggregation and its outputs.
 
 use lakeshared_plan::{FrameBound, RankKind, RankLimit};
+use pgrx::pg_sys;
 use serde::{Deserialize, Serialize};
 
 use crate::fragment::SortClause;
@@ -24,6 +25,22 @@ pub struct WindowCall {
     /// A `WindowFunc` node.
     pub node: Expr,
     pub frame: [Bound; 2],
+}
+
+impl WindowCall {
+    fn reads_position(&self) -> bool {
+        let function = self.node.downcast::<pg_sys::WindowFunc>();
+        !function.is_some_and(|function| function.winagg)
+            || (self.frame.iter()).any(|bound| matches!(bound, Bound::Fixed(FrameBound::Rows(_))))
+    }
+
+    fn is_rank(&self) -> bool {
+        use pg_sys::{F_CUME_DIST_, F_DENSE_RANK_, F_PERCENT_RANK_, F_RANK_};
+        (self.node.downcast::<pg_sys::WindowFunc>()).is_some_and(|function| {
+            [F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_]
+                .contains(&function.winfnoid.to_u32())
+        })
+    }
 }
 
 /// Window functions, `DISTINCT ON`, or the `LIMIT` of a correlated subquery.
@@ -53,17 +70,16 @@ impl Window {
         expressions
     }
 
-    /// Returns whether a result can depend on the order of rows with equal sort keys.
+    /// Returns whether the window has a limit, or a call that reads the position of a row.
     pub fn distinguishes_peers(&self) -> bool {
-        let distinguishes_peers = |call: &WindowCall| {
-            let function = call.node.downcast::<pgrx::pg_sys::WindowFunc>();
-            !function.is_some_and(|function| function.winagg)
-                || call
-                    .frame
-                    .iter()
-                    .any(|bound| matches!(bound, Bound::Fixed(FrameBound::Rows(_))))
-        };
-        self.limit.is_some() || self.calls.iter().any(distinguishes_peers)
+        self.limit.is_some() || self.calls.iter().any(WindowCall::reads_position)
+    }
+
+    /// Returns whether a result can depend on the order of rows with equal sort keys.
+    pub fn breaks_ties(&self) -> bool {
+        self.limit
+            .is_some_and(|limit| limit.kind == RankKind::RowNumber)
+            || (self.calls.iter()).any(|call| call.reads_position() && !call.is_rank())
     }
 
     pub fn has_no_keys(&self) -> bool {

@@ -8,6 +8,7 @@ mod explain;
 mod hidden_rows;
 mod join_guards;
 mod local_input;
+mod order_dependence;
 mod replay;
 mod rescans;
 mod row_stream;

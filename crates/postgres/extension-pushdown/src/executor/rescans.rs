@@ -1,19 +1,34 @@
-//! Makes all evaluations of a subquery in one statement choose the same rows.
+//! Makes all evaluations of a query in one statement choose the same rows.
 //!
-//! PostgreSQL runs a part of a plan repeatedly, and pages return their rows in the same order each time.
-//! Scan nodes do not, which a `LIMIT`, for example, makes visible. The executor's flags do not announce
-//! every rescan, so the initialized plan is searched for the scans that this affects. A second evaluation
-//! is a rescan of the same node, a copy in the same plan, or part of another executor.
+//! Pages return their rows in the same order each time. Scan nodes do not, which a `LIMIT`, for example,
+//! makes visible. So the rows below such a choice come from scan nodes only if one request serves all
+//! evaluations. A second evaluation is one of these:
+//!
+//! - A rescan of the same node, which only a nested loop, a recursive union or a subplan starts.
+//! - Another part of the same plan. Whatever has copied the query, the copy chooses among the rows of
+//!   the same tables.
+//! - Part of another executor: that of a stable function, of a rule, or of EvalPlanQual.
 
 use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use pgrx::pg_sys::{self, NodeTag, PlanState, SubLinkType, SubPlanState};
+use pgrx::pg_sys::{self, NodeTag, Oid, PlanState, QueryDesc, SubLinkType, SubPlanState};
 
-use super::scan::ColumnarScan;
+use super::order_dependence::{ReadSet, ScanReference, TableRead};
 use super::{get_scan, is_columnar_scan, list_plan_inputs};
-use crate::nodes::{Pointer, read_cells, read_expressions, read_integers, read_list};
-use crate::planner::{OrderDependence, classify_aggregate, classify_fragment, has_unique_order};
+use crate::fragment::Fragment;
+use crate::nodes::{
+    Expr, Pointer, read_c_string, read_cells, read_expressions, read_integers, read_list,
+};
+use crate::planner::{
+    OrderDependence, classify_aggregate, classify_grouping_and_windows, classify_top_n,
+    has_unique_order, is_unique_order,
+};
+use crate::source::Input;
+use crate::translate::open_locked_relation;
+
+/// Patch 0504 defines it.
+const EXEC_FLAG_CALLER_SNAPSHOT: i32 = 0x8000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum RescanStrategy {
@@ -29,62 +44,84 @@ thread_local! {
     pub static SCAN_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
-/// How the nodes above a plan node use it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Usage {
-    is_repeated: bool,
-    /// Whether a concurrent update can start EvalPlanQual, which runs subplans in a second executor.
-    can_recheck: bool,
-    /// Whether another node or executor can evaluate the same query at the same snapshot.
-    has_copy: bool,
-    /// That of the nodes above that are repeated themselves.
-    dependence: OrderDependence,
-}
-
 #[derive(Default)]
 struct Analysis {
     /// The parameters that can have several values in one execution.
     variable_parameter_ids: Vec<i32>,
-    /// The roots of the subplans of expressions.
-    subquery_roots: HashSet<*mut PlanState>,
-    /// Those of them that may be copies of one subquery.
-    copied_roots: HashSet<*mut PlanState>,
-    /// The results of [`Analysis::visit_node`]. A CTE or a local input has several parents.
-    results: HashMap<(*mut PlanState, Usage), bool>,
+    /// The reads of each visited subplan, by its root.
+    subplan_reads: HashMap<*mut PlanState, ReadSet>,
+    read_count: usize,
 }
 
-/// No node of `root` may have run. `is_in_stable_function` means that the caller can repeat the query.
-pub fn choose_rescan_strategies(root: Pointer<PlanState>, is_in_stable_function: bool) {
-    let build_usage = |has_copy| Usage {
-        is_repeated: has_copy,
-        has_copy,
-        ..Usage::default()
+/// Returns whether the result depends on a choice among rows. No node of `execution` may have run.
+pub fn choose_rescan_strategies(execution: Pointer<QueryDesc>) -> bool {
+    // SAFETY: The executor has started.
+    let (statement, executor, root) = unsafe {
+        (
+            Pointer::new(execution.read().plannedstmt),
+            Pointer::new(execution.read().estate),
+            Pointer::new(execution.read().planstate),
+        )
     };
     let mut analysis = Analysis::default();
-    analysis.visit_node(root, build_usage(is_in_stable_function));
-    // SAFETY: A node has an executor state.
-    let subplans = list_subplan_roots(unsafe { Pointer::new(root.read().state) });
-    let visited_nodes: HashSet<_> = analysis.results.keys().map(|&(node, _)| node).collect();
-    let mut groups: HashMap<_, Vec<_>> = HashMap::new();
-    for subplan in subplans {
-        if analysis.subquery_roots.contains(&subplan.as_ptr()) {
-            groups
-                .entry(compute_signature(subplan))
-                .or_default()
-                .push(subplan.as_ptr());
-        } else if !visited_nodes.contains(&subplan.as_ptr()) {
-            // Nothing is known about a subplan whose references are initialized later.
-            analysis.visit_node(subplan, build_usage(true));
+    // A `Limit` at the root belongs to the outermost query, of which the statement has no copy.
+    let dependence = match root.read().type_ {
+        NodeTag::T_LimitState => OrderDependence::None,
+        _ => classify_node(root),
+    };
+    let mut reads = analysis.visit_node(root, dependence, false);
+    // Nothing is known about a subplan whose references are initialized later.
+    for subplan in list_subplan_roots(executor).into_iter().rev() {
+        if !analysis.subplan_reads.contains_key(&subplan.as_ptr()) {
+            let subplan_reads =
+                (analysis.visit_subplan_root(subplan)).add_dependence(OrderDependence::Choice);
+            subplan_reads.prepare_copies();
+            reads = reads.merge_reads(subplan_reads);
         }
     }
-    let copies = groups.into_values().filter(|group| group.len() > 1);
-    let mut analysis = Analysis {
-        copied_roots: copies.flatten().collect(),
-        ..Analysis::default()
-    };
-    if !analysis.copied_roots.is_empty() {
-        analysis.visit_node(root, build_usage(is_in_stable_function));
+    let is_part_of_statement = has_caller_snapshot(execution) || may_have_rule_actions(statement);
+    if is_part_of_statement {
+        // The caller can choose among the returned rows.
+        reads = reads.add_dependence(OrderDependence::Choice);
     }
+    // A function can evaluate a query that its caller also contains, such as that of a view.
+    if is_part_of_statement || has_user_function(statement) {
+        reads.prepare_copies();
+    }
+    reads.has_choice()
+}
+
+/// Returns whether the started `execution` is a query of a stable or immutable function.
+pub fn has_caller_snapshot(execution: Pointer<QueryDesc>) -> bool {
+    // SAFETY: The executor has started.
+    unsafe { (*execution.read().estate).es_top_eflags & EXEC_FLAG_CALLER_SNAPSHOT != 0 }
+}
+
+/// Returns whether rules may have rewritten one command to `statement` and further statements.
+fn may_have_rule_actions(statement: Pointer<pg_sys::PlannedStmt>) -> bool {
+    use pg_sys::CmdType::CMD_SELECT;
+    let has_write_rule = |entry: pg_sys::RangeTblEntry| {
+        let relation = open_locked_relation(entry.relid);
+        // SAFETY: The relation is open, and has `numLocks` rules.
+        unsafe {
+            relation.rd_rules.as_ref().is_some_and(|rules| {
+                (0..rules.numLocks as usize)
+                    .any(|index| (**rules.rules.add(index)).event != CMD_SELECT)
+            })
+        }
+    };
+    // SAFETY: The range table is a list of entries. That of an action includes the command's target.
+    let entries = unsafe { read_list::<pg_sys::RangeTblEntry>(statement.read().rtable) };
+    !statement.read().canSetTag
+        || (entries.into_iter().map(Pointer::read))
+            .filter(|entry| entry.rellockmode == pg_sys::RowExclusiveLock as i32)
+            .any(has_write_rule)
+}
+
+fn has_user_function(statement: Pointer<pg_sys::PlannedStmt>) -> bool {
+    // SAFETY: The list has an item for each function of the plan that is not built in.
+    let items = unsafe { read_list::<pg_sys::PlanInvalItem>(statement.read().invalItems) };
+    (items.iter()).any(|item| item.read().cacheId == pg_sys::SysCacheIdentifier::PROCOID as i32)
 }
 
 fn list_subplan_roots(executor: Pointer<pg_sys::EState>) -> Vec<Pointer<PlanState>> {
@@ -94,29 +131,6 @@ fn list_subplan_roots(executor: Pointer<pg_sys::EState>) -> Vec<Pointer<PlanStat
             .filter_map(|cell| Pointer::from_nullable(cell.ptr_value.cast()))
             .collect()
     }
-}
-
-/// The planner copies a subquery for each use of the column that contains it, and plans each copy with
-/// other parameter IDs and range indexes. Returns properties that are equal in all of those plans.
-fn compute_signature(root: Pointer<PlanState>) -> Vec<u64> {
-    let (mut stack, mut signature) = (vec![root], Vec::new());
-    while let Some(node) = stack.pop() {
-        let plan = node.read().plan;
-        // SAFETY: A node has a plan, whose tag identifies its type. A sort has `numCols` operators.
-        unsafe {
-            signature.extend([(*plan).type_ as u64, (*plan).total_cost.to_bits()]);
-            let entries = read_list::<pg_sys::TargetEntry>((*plan).targetlist).into_iter();
-            signature.extend(entries.map(|entry| entry.read().resorigcol as u64));
-            if (*plan).type_ == NodeTag::T_Sort {
-                let sort = &*plan.cast::<pg_sys::Sort>();
-                let operators =
-                    (0..sort.numCols as usize).map(|index| *sort.sortOperators.add(index));
-                signature.extend(operators.map(|oid| u64::from(oid.to_u32())));
-            }
-        }
-        stack.extend(list_plan_inputs(node));
-    }
-    signature
 }
 
 /// Returns the strategy of the scan that `node` duplicates, if it is in a subplan of EvalPlanQual.
@@ -145,6 +159,7 @@ fn classify_node(node: Pointer<PlanState>) -> OrderDependence {
     // SAFETY: The tag identifies the types of the node and its plan.
     unsafe {
         match node.read().type_ {
+            NodeTag::T_LimitState if is_indexed_extremum(node) => OrderDependence::Representation,
             NodeTag::T_LimitState | NodeTag::T_WindowAggState => OrderDependence::Choice,
             // `DISTINCT ON`.
             NodeTag::T_UniqueState
@@ -163,6 +178,51 @@ fn classify_node(node: Pointer<PlanState>) -> OrderDependence {
     }
 }
 
+fn list_target_entries(node: Pointer<PlanState>) -> Vec<Pointer<pg_sys::TargetEntry>> {
+    // SAFETY: A node has a plan, with a target list.
+    unsafe { read_list((*node.read().plan).targetlist) }
+}
+
+/// Returns whether the planner has made the `Limit` `node` to read `min` or `max` from an index.
+fn is_indexed_extremum(node: Pointer<PlanState>) -> bool {
+    // SAFETY: The name is null or a C string.
+    let get_name = |entry: pg_sys::TargetEntry| unsafe { read_c_string(entry.resname) };
+    matches!(list_target_entries(node)[..], [entry] if get_name(entry.read()) == "agg_target")
+}
+
+/// Returns whether `node` returns one row, or sorts its rows by keys that identify them.
+fn determines_order(node: Pointer<PlanState>) -> bool {
+    let plan = node.read().plan;
+    // SAFETY: The tag identifies the type of the plan. A sort has an input and `numCols` keys.
+    let (input, key_numbers) = unsafe {
+        match node.read().type_ {
+            NodeTag::T_AggState => {
+                return (*plan.cast::<pg_sys::Agg>()).aggstrategy == pg_sys::AggStrategy::AGG_PLAIN;
+            }
+            NodeTag::T_SortState | NodeTag::T_IncrementalSortState => {
+                let sort = &*plan.cast::<pg_sys::Sort>();
+                let numbers = (0..sort.numCols as usize).map(|index| *sort.sortColIdx.add(index));
+                (Pointer::new(node.read().lefttree), Vec::from_iter(numbers))
+            }
+            _ => return false,
+        }
+    };
+    let (keys, others): (Vec<_>, Vec<_>) = (list_target_entries(input).into_iter())
+        .partition(|entry| key_numbers.contains(&entry.read().resno));
+    if others.is_empty() || !is_columnar_scan(input) {
+        return others.is_empty();
+    }
+    // SAFETY: The input is a ColumnarScan, in whose target list a `Var` names an output of the fragment.
+    unsafe {
+        let fragment = &get_scan(input.as_ptr().cast()).fragment;
+        let outputs: Vec<_> = (keys.iter())
+            .filter_map(|entry| Expr::new(entry.read().expr).downcast::<pg_sys::Var>())
+            .map(|var| fragment.outputs[var.varattno as usize - 1])
+            .collect();
+        is_unique_order(fragment, &outputs)
+    }
+}
+
 impl Analysis {
     fn has_variable_parameter(&self, node: Pointer<PlanState>) -> bool {
         // SAFETY: A node has a plan, with the set of the parameters that are set outside of it.
@@ -170,11 +230,27 @@ impl Analysis {
             .any(|&id| unsafe { pg_sys::bms_is_member(id, (*node.read().plan).extParam) })
     }
 
-    /// Returns whether `node` contains a repeated scan among whose rows a choice is made.
-    fn visit_node(&mut self, node: Pointer<PlanState>, usage: Usage) -> bool {
-        if let Some(&has_choice) = self.results.get(&(node.as_ptr(), usage)) {
-            return has_choice;
-        }
+    fn create_reads(&mut self, table_oids: &[Oid], scan: Option<ScanReference>) -> ReadSet {
+        self.read_count += 1;
+        let reads = table_oids.iter().map(|&table_oid| TableRead {
+            id: self.read_count,
+            table_oid,
+            scan,
+            dependence: OrderDependence::None,
+            is_order_visible: true,
+            is_stored: false,
+        });
+        ReadSet(reads.collect())
+    }
+
+    /// `dependence` is that of `node` itself. `can_recheck` means that a concurrent update can start
+    /// EvalPlanQual, which runs subplans in a second executor.
+    fn visit_node(
+        &mut self,
+        node: Pointer<PlanState>,
+        dependence: OrderDependence,
+        can_recheck: bool,
+    ) -> ReadSet {
         // SAFETY: The function raises an error if the stack is deep. Both lists hold subplans.
         let (init_plans, subplans) = unsafe {
             pg_sys::check_stack_depth();
@@ -183,22 +259,32 @@ impl Analysis {
                 read_list::<SubPlanState>(node.read().subPlan),
             )
         };
-        let (mut inputs, mut has_choice) = (list_plan_inputs(node), false);
+        let (mut inputs, mut subplan_reads) = (list_plan_inputs(node), ReadSet::default());
         for (index, &subplan) in init_plans.iter().chain(&subplans).enumerate() {
             inputs.retain(|input| input.as_ptr() != subplan.read().planstate);
-            has_choice |= self.visit_subplan(subplan, index < init_plans.len(), usage);
+            let is_init_plan = index < init_plans.len();
+            let reads = self.visit_subplan(subplan, is_init_plan);
+            if can_recheck && !is_init_plan {
+                reads.prepare_copies();
+            }
+            subplan_reads = subplan_reads.merge_reads(reads);
         }
-        has_choice |= self.visit_inputs(node, inputs, usage);
-        self.results.insert((node.as_ptr(), usage), has_choice);
-        has_choice
+        let mut reads = (self.visit_inputs(node, inputs, can_recheck)).add_dependence(dependence);
+        if determines_order(node) {
+            reads = reads.hide_order();
+        }
+        reads.merge_reads(subplan_reads)
     }
 
-    fn visit_subplan(
-        &mut self,
-        subplan: Pointer<SubPlanState>,
-        is_init_plan: bool,
-        outer_usage: Usage,
-    ) -> bool {
+    fn visit_subplan_root(&mut self, root: Pointer<PlanState>) -> ReadSet {
+        if !self.subplan_reads.contains_key(&root.as_ptr()) {
+            let reads = self.visit_node(root, classify_node(root), false);
+            self.subplan_reads.insert(root.as_ptr(), reads);
+        }
+        self.subplan_reads[&root.as_ptr()].clone()
+    }
+
+    fn visit_subplan(&mut self, subplan: Pointer<SubPlanState>, is_init_plan: bool) -> ReadSet {
         // SAFETY: A subplan's state has its node and its plan. Both lists hold parameter IDs.
         let (root, definition, output_ids) = unsafe {
             let definition = *subplan.read().subplan;
@@ -210,45 +296,36 @@ impl Analysis {
         let types = unsafe { read_cells((*(*root.read().state).es_plannedstmt).paramExecTypes) };
         // SAFETY: The list holds OIDs.
         let is_void = |&id: &i32| unsafe { types[id as usize].oid_value } == pg_sys::VOIDOID;
-        let is_local_input = output_ids.iter().any(is_void);
+        // A local input is an InitPlan whose parameter is void. It is visited with its scan.
+        if output_ids.iter().any(is_void) {
+            return ReadSet::default();
+        }
         let is_variable = self.has_variable_parameter(root);
         if is_variable {
             self.variable_parameter_ids.extend(output_ids);
         }
-        // A local input is an InitPlan that has no query of its own, and whose parameter is void.
-        if definition.subLinkType != SubLinkType::CTE_SUBLINK && !is_local_input {
-            self.subquery_roots.insert(root.as_ptr());
+        let mut reads = self.visit_subplan_root(root);
+        if definition.subLinkType == SubLinkType::ARRAY_SUBLINK {
+            reads = reads.add_dependence(OrderDependence::Choice);
         }
-        let has_copy = outer_usage.has_copy
-            || (outer_usage.can_recheck && !is_init_plan)
-            || self.copied_roots.contains(&root.as_ptr());
         // Even a hashed subplan runs for each reference, of which the executor can add more at any time.
-        let is_repeated = is_variable || has_copy || !is_init_plan;
-        let usage = Usage {
-            is_repeated,
-            can_recheck: false,
-            has_copy,
-            dependence: match definition.subLinkType {
-                SubLinkType::ARRAY_SUBLINK if is_repeated => OrderDependence::Choice,
-                _ => OrderDependence::None,
-            },
-        };
-        self.visit_node(root, usage)
+        if is_init_plan && !is_variable {
+            reads = reads.mark_stored();
+        }
+        reads.prepare_rescans();
+        reads.hide_order()
     }
 
     fn visit_inputs(
         &mut self,
         node: Pointer<PlanState>,
-        mut inputs: Vec<Pointer<PlanState>>,
-        mut usage: Usage,
-    ) -> bool {
+        inputs: Vec<Pointer<PlanState>>,
+        mut can_recheck: bool,
+    ) -> ReadSet {
         use NodeTag::*;
-        if usage.is_repeated {
-            usage.dependence = usage.dependence.max(classify_node(node));
-        }
-        let can_replay = !usage.has_copy && !self.has_variable_parameter(node);
         let (state, plan) = (node.as_ptr(), node.read().plan);
-        let mut repeated_input = std::ptr::null_mut();
+        let (mut reads, mut repeated_input) = (ReadSet::default(), std::ptr::null_mut());
+        let mut is_stored = false;
         // SAFETY: The tag identifies the types of the node and its plan.
         unsafe {
             match node.read().type_ {
@@ -266,66 +343,100 @@ impl Analysis {
                 }
                 T_MaterialState => {
                     let flags = (*state.cast::<pg_sys::MaterialState>()).eflags;
-                    if can_replay && flags & pg_sys::EXEC_FLAG_REWIND as i32 != 0 {
-                        (usage.is_repeated, usage.dependence) = (false, OrderDependence::None);
-                    }
+                    is_stored = flags & pg_sys::EXEC_FLAG_REWIND as i32 != 0
+                        && !self.has_variable_parameter(node);
                 }
                 T_CteScanState => {
                     let query = Pointer::new((*state.cast::<pg_sys::CteScanState>()).cteplanstate);
-                    inputs.extend(self.has_variable_parameter(query).then_some(query));
+                    is_stored = !self.has_variable_parameter(query);
+                    reads = self.visit_subplan_root(query);
                 }
                 T_ModifyTableState => {
                     let operation = (*plan.cast::<pg_sys::ModifyTable>()).operation;
-                    usage.can_recheck = operation != pg_sys::CmdType::CMD_INSERT;
+                    can_recheck = operation != pg_sys::CmdType::CMD_INSERT;
                 }
-                T_LockRowsState => usage.can_recheck = true,
-                _ if is_columnar_scan(node) => {
-                    return self.visit_scan(node, get_scan(state.cast()), usage, can_replay);
+                T_LockRowsState => can_recheck = true,
+                T_SeqScanState
+                | T_SampleScanState
+                | T_IndexScanState
+                | T_IndexOnlyScanState
+                | T_BitmapHeapScanState
+                | T_TidScanState
+                | T_TidRangeScanState => {
+                    let relation = (*state.cast::<pg_sys::ScanState>()).ss_currentRelation;
+                    reads = self.create_reads(&[(*relation).rd_id], None);
                 }
+                T_BitmapIndexScanState => {}
+                _ if is_columnar_scan(node) => return self.visit_scan(node, can_recheck),
+                _ if inputs.is_empty() => return self.create_reads(&[Oid::INVALID], None),
                 _ => {}
             }
         }
-        inputs.into_iter().fold(false, |has_choice, input| {
-            let input_usage = Usage {
-                is_repeated: usage.is_repeated || input.as_ptr() == repeated_input,
-                ..usage
-            };
-            self.visit_node(input, input_usage) | has_choice
-        })
+        for input in inputs {
+            let input_reads = self.visit_node(input, classify_node(input), can_recheck);
+            if input.as_ptr() == repeated_input {
+                input_reads.prepare_rescans();
+            }
+            reads = reads.merge_reads(input_reads);
+        }
+        match is_stored {
+            true => reads.mark_stored(),
+            false => reads,
+        }
     }
 
-    fn visit_scan(
-        &mut self,
-        node: Pointer<PlanState>,
-        scan: &mut ColumnarScan,
-        usage: Usage,
-        can_replay: bool,
-    ) -> bool {
-        // The row path can replace a later request, and has its own copy of each local input.
-        let mut has_choice = false;
-        for input in scan.fragment.source.list_local_inputs() {
-            // SAFETY: The node has an executor state.
-            let executor = unsafe { Pointer::new(node.read().state) };
-            let input_usage = Usage {
-                dependence: OrderDependence::None,
-                ..usage
-            };
-            let root = super::local_input::get_subplan_state(executor, input.plan_id.get());
-            has_choice |= self.visit_node(root, input_usage);
-        }
-        let dependence = match usage.is_repeated {
-            false => OrderDependence::None,
-            true if has_choice => OrderDependence::Choice,
-            true if has_unique_order(&scan.fragment) => classify_fragment(&scan.fragment),
-            true => classify_fragment(&scan.fragment).max(usage.dependence),
+    fn visit_scan(&mut self, node: Pointer<PlanState>, can_recheck: bool) -> ReadSet {
+        let reference = ScanReference {
+            node: node.as_ptr().cast(),
+            can_replay: !self.has_variable_parameter(node),
         };
-        scan.require_rescan_strategy(match dependence {
-            OrderDependence::None => RescanStrategy::NewRequest,
-            _ if can_replay => RescanStrategy::Replay,
-            OrderDependence::Representation => RescanStrategy::NewRequest,
-            OrderDependence::Choice => RescanStrategy::RowPath,
+        // SAFETY: The node is a ColumnarScan. The borrow ends before its strategy changes.
+        let scan = unsafe { get_scan(reference.node) };
+        let (fragment, row_plan) = (scan.fragment.clone(), scan.row_plan);
+        // The fragment's own top-N counts as part of the `Limit` above the scan.
+        let mut reads = self.visit_fragment(&fragment, reference);
+        // The row path replaces the fragment, so it is no copy of it.
+        (reads.0).extend(
+            self.visit_node(row_plan, classify_node(row_plan), can_recheck)
+                .0,
+        );
+        match has_unique_order(&fragment) {
+            true => reads.hide_order(),
+            false => reads,
+        }
+    }
+
+    /// Omits the top-N of `fragment`.
+    fn visit_fragment(&mut self, fragment: &Fragment, scan: ScanReference) -> ReadSet {
+        let mut parts = Vec::new();
+        fragment.source.walk(&mut |source| match &source.input {
+            Input::Table(table) => parts.push(self.create_reads(&table.leaf_oids, Some(scan))),
+            Input::Subquery(subquery) => parts.extend(subquery.branches.iter().map(|branch| {
+                (self.visit_fragment(branch, scan)).add_dependence(classify_top_n(branch))
+            })),
+            Input::Local(input) => parts.push(self.visit_local_input(input.plan_id.get(), scan)),
+            Input::Join(_) | Input::Elements(_) => {}
         });
-        self.visit_node(scan.row_plan, usage);
-        dependence == OrderDependence::Choice
+        let reads = (parts.into_iter()).fold(ReadSet::default(), ReadSet::merge_reads);
+        // The request contains the input once for each grouping set.
+        if (fragment.grouping.as_ref()).is_some_and(|grouping| grouping.sets.len() > 1) {
+            reads.prepare_copies();
+        }
+        reads.add_dependence(classify_grouping_and_windows(fragment))
+    }
+
+    /// A local input runs once for each request, and not at all for the row path, so its reads count
+    /// as those of `scan`.
+    fn visit_local_input(&mut self, plan_id: i32, scan: ScanReference) -> ReadSet {
+        // SAFETY: The node has an executor state.
+        let executor = unsafe { Pointer::new((*scan.node).ss.ps.state) };
+        let root = super::local_input::get_subplan_state(executor, plan_id);
+        let mut reads = self.visit_subplan_root(root);
+        // The row path can share a CTE or a subplan with the input, so the original reads remain.
+        (reads.0).extend(reads.clone().update_reads(|read| read.scan = Some(scan)).0);
+        // Scan nodes keep no order of the input.
+        let mut table_oids: Vec<_> = reads.0.iter().map(|read| read.table_oid).collect();
+        table_oids.push(Oid::INVALID);
+        (reads.hide_order()).merge_reads(self.create_reads(&table_oids, Some(scan)))
     }
 }

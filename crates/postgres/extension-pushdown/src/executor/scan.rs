@@ -158,7 +158,8 @@ impl ColumnarScan {
     /// The caller must follow the rules of [`crate::unguarded`].
     pub unsafe fn start(&mut self) {
         if self.rescan_strategy == RescanStrategy::RowPath {
-            let reason = "a repeated subquery chooses among rows without a unique order".to_owned();
+            let reason =
+                "a query that may be repeated chooses among rows without a unique order".to_owned();
             self.phase = Phase::RowPath { reason };
             return;
         }
@@ -490,7 +491,13 @@ impl ColumnarScan {
         unsafe {
             // The parent node was initialized for the node's own, virtual slot.
             let target = self.node.read().ss.ps.ps_ResultTupleSlot;
-            fetch_next_row(self.row_plan).map_or(ptr::null_mut(), |slot| {
+            // Parallel workers would return the rows in another order each time.
+            let parallel_flag = &raw mut (*self.node.read().ss.ps.state).es_use_parallel_mode;
+            let is_parallel = *parallel_flag;
+            *parallel_flag &= self.rescan_strategy != RescanStrategy::RowPath;
+            let row = fetch_next_row(self.row_plan);
+            *parallel_flag = is_parallel;
+            row.map_or(ptr::null_mut(), |slot| {
                 run_guarded(|| copy_values(slot, target))
             })
         }

@@ -37,7 +37,8 @@ use pgrx::pg_sys::{
 use self::cursor::is_updatable_cursor;
 use self::describe::JoinInputs;
 pub use self::describe::{
-    OrderDependence, classify_aggregate, classify_fragment, has_unique_order,
+    OrderDependence, classify_aggregate, classify_fragment, classify_grouping_and_windows,
+    classify_top_n, has_unique_order, is_unique_order,
 };
 pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;

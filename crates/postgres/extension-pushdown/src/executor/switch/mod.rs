@@ -23,7 +23,7 @@ use pgrx::pg_sys::{
 };
 
 use self::row_buffer::RowBuffer;
-use super::rescans::{SCAN_COUNT, choose_rescan_strategies};
+use super::rescans::{SCAN_COUNT, choose_rescan_strategies, has_caller_snapshot};
 use super::snapshot::get_scan_lsn;
 use crate::nodes::{Pointer, read_list};
 use crate::planner::{find_attached_query, plan_on_scan_nodes};
@@ -97,19 +97,10 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
     let hook = PREVIOUS_HOOKS.get().and_then(|hooks| hooks.0);
     // SAFETY: The arguments are those of the hook.
     unsafe {
-        // A running query has registered its snapshot twice, and this one once. Only the queries of
-        // a stable or immutable function share their caller's snapshot.
-        let is_in_stable_function =
-            ((*execution).snapshot.as_ref()).is_some_and(|snapshot| snapshot.regd_count > 2);
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
         if SCAN_COUNT.get() != earlier_scan_count {
-            run_guarded(|| {
-                choose_rescan_strategies(
-                    Pointer::new((*execution).planstate),
-                    is_in_stable_function,
-                )
-            });
+            run_guarded(|| choose_rescan_strategies(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
             // A portal keeps the descriptor, so it must outlive the first executor state.
@@ -184,6 +175,8 @@ unsafe fn prepare_trial(execution: Pointer<QueryDesc>) -> bool {
             && !execution.read().already_executed
             && (*execution.read().estate).es_top_eflags & rewind_flags == 0
             && PLAN_SWITCH_DELAY_MILLIS.get() >= 0
+            // A call that switches plans could choose other rows than one that does not.
+            && !(has_caller_snapshot(execution) && run_guarded(|| choose_rescan_strategies(execution)))
             && run_guarded(|| {
                 checkpoints::add_checkpoints(Pointer::new(execution.read().planstate))
             })

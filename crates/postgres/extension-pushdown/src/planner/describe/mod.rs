@@ -39,7 +39,8 @@ pub use self::query::{
     describe_windows, list_init_plan_parameters,
 };
 pub use self::repeatability::{
-    OrderDependence, classify_aggregate, classify_fragment, has_unique_order, is_repeatable,
+    OrderDependence, classify_aggregate, classify_fragment, classify_grouping_and_windows,
+    classify_top_n, has_unique_order, is_repeatable, is_unique_order,
 };
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
 pub use self::subquery::build_subquery_source;

@@ -7,6 +7,7 @@ use super::subplan::is_count;
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, read_c_string, read_expressions};
 use crate::source::Input;
+use crate::window::Window;
 
 /// What the order of its input rows can change in a result.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,32 +27,61 @@ pub fn is_repeatable(fragment: &Fragment) -> bool {
 
 /// A limit or a window chooses among ties, and a group takes its key from any of its rows.
 pub fn classify_fragment(fragment: &Fragment) -> OrderDependence {
-    let classify_sort = |has_visible_ties| match has_visible_ties {
+    let branches = fragment.source.list_branches().into_iter();
+    let dependence = classify_grouping_and_windows(fragment).max(classify_top_n(fragment));
+    branches.map(classify_fragment).fold(dependence, Ord::max)
+}
+
+fn classify_sort(has_visible_ties: bool) -> OrderDependence {
+    match has_visible_ties {
         true => OrderDependence::Choice,
         false => OrderDependence::Representation,
+    }
+}
+
+/// Returns whether `window` treats rows differently that have equal keys, but differ in the result.
+fn has_visible_ties(fragment: &Fragment, window: &Window) -> bool {
+    let mut keys = window.partition_keys.clone();
+    keys.extend(window.clauses.iter().map(|clause| clause.key));
+    let depends_only_on_keys = |output: Expr| {
+        keys.contains(&output)
+            || (output.downcast::<pg_sys::WindowFunc>())
+                .is_some_and(|call| call.args.is_null() && call.aggfilter.is_null())
     };
-    let branches = fragment.source.list_branches().into_iter();
-    let mut dependences: Vec<_> = branches.map(classify_fragment).collect();
+    let mut outputs = (fragment.outputs.iter().copied()).chain(fragment.list_sort_keys());
+    window.breaks_ties()
+        && !is_unique_key(fragment, &keys)
+        && !(fragment.windows.len() == 1 && outputs.all(depends_only_on_keys))
+}
+
+pub fn classify_top_n(fragment: &Fragment) -> OrderDependence {
+    match fragment.top_n {
+        Some(_) => classify_sort(!has_unique_order(fragment)),
+        None => OrderDependence::None,
+    }
+}
+
+/// Omits the subqueries of `fragment`.
+pub fn classify_grouping_and_windows(fragment: &Fragment) -> OrderDependence {
+    let mut dependences = Vec::new();
     if let Some(grouping) = &fragment.grouping {
         dependences.push(classify_values(&grouping.keys));
         dependences.extend(grouping.aggregates.iter().copied().map(classify_aggregate));
     }
     for window in &fragment.windows {
-        let mut keys = window.partition_keys.clone();
-        keys.extend(window.clauses.iter().map(|clause| clause.key));
-        let has_visible_ties = window.distinguishes_peers() && !is_unique_key(fragment, &keys);
-        dependences.push(classify_sort(has_visible_ties));
-    }
-    if fragment.top_n.is_some() {
-        dependences.push(classify_sort(!has_unique_order(fragment)));
+        dependences.push(classify_sort(has_visible_ties(fragment, window)));
     }
     dependences.into_iter().max().unwrap_or_default()
 }
 
 /// Returns whether all result rows of `fragment` that have equal sort keys are equal.
 pub fn has_unique_order(fragment: &Fragment) -> bool {
-    let keys: Vec<_> = fragment.list_sort_keys().collect();
-    is_unique_key(fragment, &keys) || fragment.outputs.iter().all(|output| keys.contains(output))
+    is_unique_order(fragment, &Vec::from_iter(fragment.list_sort_keys()))
+}
+
+/// Returns whether all result rows of `fragment` that have equal `keys` are equal.
+pub fn is_unique_order(fragment: &Fragment, keys: &[Expr]) -> bool {
+    is_unique_key(fragment, keys) || fragment.outputs.iter().all(|output| keys.contains(output))
 }
 
 /// Returns whether `keys` are known to identify a group of `fragment`, or a row if it has no grouping.

@@ -9,17 +9,15 @@ use std::cell::Cell;
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 
-use super::condition::get_clause;
 use super::correlation::{Subquery, remove_correlated_conditions};
 use super::local::{describe_local_query, list_local_origins};
 use super::query::{describe_query_clauses, describe_query_source, find_top_relation};
-use super::{OrderDependence, classify_fragment};
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
 };
 use crate::nodes::{Expr, Pointer, read_expressions, read_integers, read_list};
+use crate::planner::Root;
 use crate::planner::replan::is_single_row;
-use crate::planner::{Root, list_base_relations};
 use crate::source::Source;
 use crate::translate::{Unsupported, has_impure_call};
 
@@ -214,48 +212,6 @@ fn skips_operands(node: Expr) -> bool {
     }
 }
 
-/// The planner copies a condition to each partition or `UNION ALL` branch, and copies the parts of a
-/// join's `OR` to its tables. Returns whether a scan of `source` can get only one of those copies.
-fn is_copied_subplan(root: Root, plan_id: i32, source: &Source) -> bool {
-    let is_reference = |node: Expr| {
-        node.downcast::<SubPlan>()
-            .is_some_and(|plan| plan.plan_id == plan_id)
-    };
-    let has_reference = |conditions| {
-        // SAFETY: Both lists hold `RestrictInfo` nodes.
-        let mut clauses = unsafe { read_list(conditions) }.into_iter().map(get_clause);
-        clauses.any(|clause| clause.contains(is_reference))
-    };
-    let range_indexes = source.list_range_indexes();
-    list_base_relations(root)
-        .into_iter()
-        .map(Pointer::read)
-        .any(|rel| {
-            (!rel.parent.is_null() && range_indexes.contains(&(rel.relid as i32)))
-                || (has_reference(rel.joininfo) && has_reference(rel.baserestrictinfo))
-        })
-}
-
-/// Returns whether another subplan seems to come from the same text as `subroot`. The planner copies a
-/// subquery for each use of the column that contains it.
-fn has_separately_planned_copy(subroot: Root) -> bool {
-    // SAFETY: The list has the planner state of each subplan, whose `parse` is its query.
-    unsafe {
-        let query = &*subroot.read().parse;
-        let location = pg_sys::exprLocation(query.targetList.cast());
-        let levels = read_list::<pg_sys::PlannerInfo>((*subroot.read().glob).subroots);
-        levels
-            .into_iter()
-            .map(|level| &*level.read().parse)
-            .any(|other| {
-                // The query of a view has no locations.
-                !std::ptr::eq(query, other)
-                    && pg_sys::exprLocation(other.targetList.cast()) == location
-                    && (location >= 0 || pg_sys::equal(query.rtable.cast(), other.rtable.cast()))
-            })
-    }
-}
-
 fn lower_subplan(root: Root, plan: SubPlan, source: Source) -> Result<Lowered, Unsupported> {
     let subroot = get_subplan_root(root, plan.plan_id);
     // SAFETY: The list holds parameter IDs.
@@ -269,17 +225,6 @@ fn lower_subplan(root: Root, plan: SubPlan, source: Source) -> Result<Lowered, U
         let fragment = is_list.then(|| describe_local_query(subroot)).flatten();
         Ok((fragment.ok_or(reason)?, Vec::new()))
     })?;
-    let has_choice = || {
-        classify_fragment(&fragment) == OrderDependence::Choice
-            || list_local_origins(&fragment.source).any(|origin| !origin.is_repeatable)
-    };
-    let is_copied = is_copied_subplan(root, plan.plan_id, &source)
-        || (parameter_ids.is_empty() && has_separately_planned_copy(subroot));
-    if is_copied && has_choice() {
-        return Err(Unsupported::new(
-            "a subquery that several scans use and whose rows can differ between evaluations",
-        ));
-    }
     let is_plain = fragment.grouping.is_none();
     let subquery = Subquery {
         root,

@@ -1,0 +1,32 @@
+# Copies of one query chose different rows among ties
+
+**Found by** two independent testers (models) of the [fix for rescans](bug-rescanned-limit.md).
+
+**How it showed.** An `UPDATE` of a view with `id IN (... LIMIT 30)` violated its own `CHECK OPTION`. A self-join of a view, an inlined function or a
+`NOT MATERIALIZED` CTE lost rows. A rule's action got other rows than its command. `f() = f()` was false for a `STABLE` function in PL/pgSQL and in `CALL`.
+
+**Cause.** Each request returns its rows in another order.
+
+**Failed attempts.** Earlier fixes recognized each way of copying a query: equal plan signatures, equal source locations, conditions of partitions, and
+the registration count of a snapshot. Each missed another way. They are deleted.
+
+**Fix.** One pass over the initialized plan collects, from the leaves up, the table reads on whose order a choice depends, on pages and inside fragments.
+
+- A copy of a query reads the same tables, whatever made it. So two parts of a plan that both choose among the rows of one table take the row path.
+- Patch `0504` marks the read-only queries of functions where PostgreSQL starts them. There, and with rules, the unknown consumer counts as a
+  choice, and a query with a choice does not switch plans in a function.
+- A function can repeat a query of its caller, so a statement with any user-defined function takes the row path for its choices too.
+- Only a `Limit` at the root is exempt. Being above all other nodes is no proof for other nodes: the planner pushes a condition with a copy of an
+  aggregate into that aggregate's `HAVING`.
+- These row paths start no parallel workers. A new test showed that they had a `Gather` with default settings, whose order varies as well.
+
+**Rejected.** Pages whenever a table below a choice occurs twice would include `WHERE dealer_id IN (top ten dealers)`. Pages for every nested query would include
+procedures and volatile functions, whose queries are separate statements with their own snapshots.
+
+**Not covered.** Copies can differ in the last digits of a floating-point sum, and in which of two equal values they return. Copies that PostgreSQL itself runs with different
+or parallel plans, or with synchronized scans, can differ as they do without this extension.
+
+**Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. Not measured.
+
+**Tests** in `tests/test_pushdown_rescans.py`: from `test_all_calls_of_a_stable_function_get_the_same_order` on. The last one shows what stays on scan
+nodes. The test of the recheck after a concurrent update passed without its fix with a plain `LIMIT`. It now uses a top-N, and fails on 0.1.0.
