@@ -1,6 +1,8 @@
 """The switch from a slow row plan to a columnar one, and the reasons that EXPLAIN gives."""
 
+import os
 import random
+import socket
 
 import pytest
 from psycopg import errors
@@ -8,6 +10,7 @@ from psycopg import errors
 from bench.plan_choice import SHAPES, Timing, describe_violation, generate_query, load_tables
 from bench.scans.loading import load_ledger_concurrently
 from harness.differential.compare import list_columnar_scans
+from harness.wire_protocol import exchange_messages
 
 SWITCH_LABEL = "First Plan Abandoned After"
 # PostgreSQL expects to find five rows early in the index. Two are, and the others are at its end.
@@ -87,6 +90,37 @@ def test_the_first_plan_is_kept(connection, setup_sql, sql):
     connection.execute(setup_sql)
     assert SWITCH_LABEL not in explain_query(connection, sql)
     connection.rollback()
+
+
+@pytest.mark.parametrize(
+    ("role", "change"),
+    [
+        ("writer", "DELETE FROM staged; ALTER TABLE staged INHERIT postings"),
+        ("writer", "CREATE OR REPLACE FUNCTION get_bound() RETURNS int IMMUTABLE RETURN 49000"),
+        ("reader", "CREATE OR REPLACE FUNCTION get_bound() RETURNS int IMMUTABLE RETURN 49000"),
+    ],
+    ids=["inheritance", "function", "function_on_reader"],
+)
+def test_a_bound_query_ignores_later_ddl(cluster, role, change):
+    cluster.query("""DROP TABLE IF EXISTS postings, staged CASCADE;
+        CREATE TABLE postings (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        CREATE TABLE archived (PRIMARY KEY (id)) INHERITS (postings);
+        INSERT INTO postings SELECT generate_series(1, 50000); ANALYZE postings, archived;
+        CREATE TABLE staged (LIKE postings); INSERT INTO staged VALUES (0);
+        CREATE OR REPLACE FUNCTION get_bound() RETURNS int IMMUTABLE RETURN 49990""")
+    sql = "SELECT id FROM postings WHERE id + 0 NOT BETWEEN 1 AND get_bound() ORDER BY 1 LIMIT 1"
+    with cluster.connect() if role == "writer" else cluster.connect_to_reader() as connection:
+        connection.execute(f"BEGIN; {EAGER_SWITCH_SQL}")
+        assert SWITCH_LABEL in explain_query(connection, sql)
+        with socket.socket(fileno=os.dup(connection.fileno())) as stream:
+            stream.settimeout(60)
+            parse = (b"P", b"\0" + sql.encode() + bytes(3))
+            exchange_messages(stream, parse, (b"B", b"first\0" + bytes(7)))
+            cluster.query(change)
+            # A new lock makes the session accept invalidations.
+            connection.execute("TABLE staged")
+            reply = exchange_messages(stream, (b"E", b"first" + bytes(5)))
+    assert reply.get(b"D", b"").endswith(b"49991"), reply
 
 
 def test_a_streaming_plan_is_tried_below_a_small_limit(connection):

@@ -9,6 +9,7 @@
 //! Everything here follows the rules of [`crate::unguarded`].
 
 mod checkpoints;
+mod invalidation;
 mod row_buffer;
 
 use std::cell::Cell;
@@ -68,6 +69,7 @@ thread_local! {
 }
 
 pub fn install_executor_hooks() {
+    invalidation::register_invalidation_callbacks();
     // SAFETY: The postmaster has one thread.
     PREVIOUS_HOOKS.get_or_init(|| unsafe {
         (
@@ -103,6 +105,7 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
             run_guarded(|| choose_rescan_strategies(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
+            run_guarded(|| invalidation::track_plan(Pointer::new(execution)));
             // A portal keeps the descriptor, so it must outlive the first executor state.
             (*execution).tupDesc =
                 run_guarded(|| pg_sys::CreateTupleDescCopy((*execution).tupDesc));
@@ -246,6 +249,8 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
         let memory = (&raw mut pg_sys::CurrentMemoryContext).replace(trial.outer_memory);
         trial.second_plan = plan_on_scan_nodes(trial.execution);
         pg_sys::CurrentMemoryContext = memory;
+        // Planning takes locks, and so accepts invalidations.
+        invalidation::is_plan_current(trial.execution).then_some(())?;
         let [first_cost, second_cost] = [
             trial.execution.read().plannedstmt,
             trial.second_plan?.as_ptr(),
