@@ -29,10 +29,14 @@ is not enough: by the source of the hash join, it builds its table first if its 
 In each of these queries, pages give the columnar outcome with other `enable_` settings. That is now the only case in which the differential run accepts an
 error on one side. It used to accept any extra error below a `Limit` and any missing error of a condition. 16,935 new queries had no difference.
 
-**Still open.** Those plan-dependent cases, an error after the held rows, and a local input of which a row plan reads only a part. Fixing them
-needs the same plan on both paths.
+**Second fix.** An input that can fail is no local input below a `LIMIT` that streams. And if the row path of a streaming scan has an index, and no small limit
+applies, a request that only counts the rows comes first, so that the row path decides about any error.
 
-**Cost.** One more request for each guarded join input, and a later first row. Not measured.
+**Still open.** The plan-dependent cases above, and an error after the held rows of a join, a cursor or a `LIMIT`. PostgreSQL does not define which rows reach an
+expression, and matching its choice needs the same plan on both paths. Testing all rows first would make each cursor wait for a whole scan.
+
+**Cost.** One more request for each guarded join input and each such scan, and a later first row. Not measured.
 
 **Tests** in `tests/test_pushdown_guards.py`: `test_an_empty_join_input_guards_the_other_one` and `test_a_limit_guards_the_rows_after_it`.
-`test_a_limit_guards_the_later_rows_of_a_local_input` is expected to fail.
+For the second fix, `test_a_limit_guards_the_later_rows_of_a_local_input` and `test_an_index_guards_the_rows_that_it_skips`.
+`test_a_cursor_guards_the_rows_that_it_does_not_fetch` is expected to fail.

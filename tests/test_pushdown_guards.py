@@ -176,11 +176,33 @@ def test_a_limit_guards_the_rows_after_it(cluster, columnar, mode):
         assert assert_same_outcome(cluster, columnar, sql).rows.total() == 12
 
 
-@pytest.mark.xfail(reason="a local input is computed whole", strict=False)
 def test_a_limit_guards_the_later_rows_of_a_local_input(cluster, columnar):
     sql = """SELECT 1 FROM staged_events s JOIN kinds k USING (kind)
         WHERE 1 / (s.id - 30000) <= 0 LIMIT 5000"""
     assert assert_same_outcome(cluster, columnar, sql).sqlstate is None
+
+
+def test_an_index_guards_the_rows_that_it_skips(cluster, columnar):
+    columnar.execute("""CREATE TABLE samples AS SELECT generate_series(1, 600000) AS id;
+        CREATE INDEX ON samples ((id + 0 + 0 + 0 + 0)); ANALYZE samples;
+        SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 0""")
+    # A sequential scan tests the cheaper condition first.
+    sql = """SELECT id FROM samples
+        WHERE 1 / (id - {}) <= 0 AND id + 0 + 0 + 0 + 0 < 100000"""
+    for _ in range(5):
+        assert assert_same_outcome(cluster, columnar, sql.format(599999)).sqlstate is None
+    [scan] = list_columnar_scans(columnar, sql.format(600001))
+    assert "Row Path Reason" not in scan
+
+
+@pytest.mark.xfail(reason="scan nodes read the rows in another order", strict=False)
+def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):
+    columnar.execute("CREATE TABLE measurements AS SELECT generate_series(1, 600000) AS id")
+    for mode in ["off"] + ["require"] * 5:
+        with columnar.transaction():
+            columnar.execute(f"""SET LOCAL lakeshared.columnar = {mode};
+                DECLARE ids CURSOR FOR SELECT id FROM measurements WHERE 1 / (id - 300000) <= 0""")
+            assert columnar.execute("MOVE 299999 IN ids").statusmessage == "MOVE 299999"
 
 
 def assert_parallel_columnar_plan(connection, sql):

@@ -20,19 +20,25 @@ use super::rescans::RescanStrategy;
 use super::row_stream::RowStream;
 use super::rows::OutputLayout;
 use super::snapshot::get_scan_lsn;
-use super::{fetch_next_row, raise_required_error, raise_scan_error};
+use super::{
+    fetch_next_row, get_scan, is_columnar_scan, list_plan_inputs, raise_required_error,
+    raise_scan_error,
+};
 use crate::client::{RemoteScan, ScanEvent};
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, has_security_barrier, read_list};
 use crate::planner::{OrderDependence, classify_fragment};
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE, record_freshness_wait};
 use crate::source::{Input, Source};
-use crate::translate::{ConstantValue, Translation, Unsupported, translate_fragment};
+use crate::translate::{
+    ConstantValue, Translation, Unsupported, build_row_count, translate_fragment,
+};
 use crate::unguarded::{self, run_guarded};
 
 /// After this many starts, a false condition without columns selects the row path, which tests it
 /// without a request. That choice is final, so a few outer rows do not justify it.
 const MAX_UNGATED_START_COUNT: u64 = 16;
+const MAX_PREFETCH_ROW_COUNT: usize = 10_000;
 
 thread_local! {
     /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
@@ -399,15 +405,15 @@ impl ColumnarScan {
                 return Ok(Some(Prerequisite::Constant { index }));
             }
             Translation::Probe { plan, indexes } => {
-                let (mut remote_scan, mut event) = start_remote_scan(lsn, plan)?;
-                while let ScanEvent::Batch(_) = event {
-                    event = remote_scan.receive_event()?;
-                }
+                run_probe(lsn, plan)?;
                 for index in indexes {
                     self.runtime_constants[index].value = ConstantValue::Unreached;
                 }
             }
             Translation::Complete(plan) => {
+                if self.needs_error_probe() {
+                    run_probe(lsn, build_row_count(plan.clone()))?;
+                }
                 self.send_query(lsn, plan)?;
                 count_table_reads(&self.fragment.source, 1, 0);
             }
@@ -415,13 +421,39 @@ impl ColumnarScan {
         Ok(None)
     }
 
+    /// Returns whether scan nodes can fail after their first rows, for a row that an index of the row
+    /// path skips. The rows below a small limit are all prefetched.
+    fn needs_error_probe(&self) -> bool {
+        use NodeTag::{T_BitmapHeapScanState, T_IndexOnlyScanState, T_IndexScanState};
+        let fragment = &self.fragment;
+        let is_streaming = fragment.grouping.is_none()
+            && fragment.windows.is_empty()
+            && fragment.list_sort_keys().next().is_none();
+        let is_prefetched =
+            (1.0..=MAX_PREFETCH_ROW_COUNT as f64).contains(&fragment.tuple_fraction);
+        if !(fragment.can_raise_error && is_streaming && !is_prefetched) {
+            return false;
+        }
+        let mut stack = vec![self.row_plan];
+        while let Some(node) = stack.pop() {
+            match node.read().type_ {
+                T_IndexScanState | T_IndexOnlyScanState | T_BitmapHeapScanState => return true,
+                _ if is_columnar_scan(node) => {
+                    // SAFETY: The node is an initialized ColumnarScan, and is not running.
+                    stack.push(unsafe { get_scan(node.as_ptr().cast()) }.row_plan)
+                }
+                _ => stack.extend(list_plan_inputs(node)),
+            }
+        }
+        false
+    }
+
     /// Returns how many rows are held back. The row path can still decide about an error among them.
     fn get_prefetch_row_count(&self) -> usize {
-        const MAX_ROW_COUNT: usize = 10_000;
         const DEFAULT_ROW_COUNT: usize = 100;
         match self.fragment.tuple_fraction {
             _ if !self.fragment.can_raise_error => 1,
-            row_count @ 1.0.. => MAX_ROW_COUNT.min(row_count as usize),
+            row_count @ 1.0.. => MAX_PREFETCH_ROW_COUNT.min(row_count as usize),
             _ => DEFAULT_ROW_COUNT,
         }
     }
@@ -534,6 +566,15 @@ impl ColumnarScan {
         // SAFETY: The row plan is initialized, and this is its last use.
         unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
     }
+}
+
+/// Runs `plan` only for its error.
+fn run_probe(lsn: Lsn, plan: Plan) -> Result<(), ScanError> {
+    let (mut remote_scan, mut event) = start_remote_scan(lsn, plan)?;
+    while let ScanEvent::Batch(_) = event {
+        event = remote_scan.receive_event()?;
+    }
+    Ok(())
 }
 
 fn start_remote_scan(lsn: Lsn, plan: Plan) -> Result<(RemoteScan, ScanEvent), ScanError> {

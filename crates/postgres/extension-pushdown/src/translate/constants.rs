@@ -59,7 +59,7 @@ impl MissingValues {
     }
 }
 
-pub(super) fn build_row_count(input: Plan) -> Plan {
+pub fn build_row_count(input: Plan) -> Plan {
     Plan::Aggregate {
         input: Box::new(input),
         keys: Vec::new(),

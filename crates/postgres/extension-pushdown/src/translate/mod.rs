@@ -38,7 +38,9 @@ use self::aggregate::check_equality_operator;
 pub use self::aggregate::check_grouping_operator;
 pub use self::allowlist::get_comparison_operator;
 use self::constants::MissingValues;
-pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragment};
+pub use self::constants::{
+    ConstantValue, LocalRows, Translation, build_row_count, translate_fragment,
+};
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
 pub use self::postgres_function::{

@@ -17,7 +17,7 @@ use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
 use crate::planner::local_plan::{LocalOrigin, can_plan_twice, get_subquery_root};
 use crate::planner::path_tree::get_custom_path_depth;
 use crate::planner::volatility::{has_volatile_subplan, is_volatile};
-use crate::planner::{Rel, Root, list_base_relations};
+use crate::planner::{Rel, Root, list_base_relations, list_enclosing_levels};
 use crate::settings::MAX_LOCAL_INPUT_ROW_COUNT;
 use crate::source::{Input, LocalSource, RelationNames, Source};
 use crate::translate::{Unsupported, check_predicate, is_user_function_call};
@@ -105,6 +105,11 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
             _ => node.contains(is_call) && check_predicate(node).unwrap_or(true),
         };
         let needs_guard = may_read_cte || expressions.into_iter().any(is_fallible);
+        if needs_guard && is_below_streaming_limit(root) {
+            return Err(Unsupported::new(
+                "an input that can raise an error for a row after the LIMIT",
+            ));
+        }
         build_local_source(
             origin,
             needs_guard,
@@ -113,6 +118,20 @@ pub fn describe_join_input(root: Root, rel: Rel) -> Result<Source, Unsupported> 
         )
         .ok_or(reason)
     })
+}
+
+/// Returns whether a `LIMIT` lets PostgreSQL read only a part of the `FROM` clause of `root`.
+fn is_below_streaming_limit(root: Root) -> bool {
+    let is_streaming = |query: &pg_sys::Query| {
+        !(query.hasAggs || query.hasWindowFuncs)
+            && [query.groupClause, query.distinctClause, query.sortClause]
+                .iter()
+                .all(|clause| clause.is_null())
+    };
+    // SAFETY: `parse` is the query.
+    (list_enclosing_levels(root).map(|level| unsafe { *level.read().parse }))
+        .take_while(is_streaming)
+        .any(|query| !query.limitCount.is_null())
 }
 
 /// A subquery can choose among ties, a sample is random, and a foreign table ignores the snapshot.
