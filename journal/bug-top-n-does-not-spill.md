@@ -1,11 +1,17 @@
-# A large top-N fails at the memory limit instead of spilling (open)
+# A large top-N fails at the memory limit instead of spilling
 
 **Found by** an independent tester (a model) of the engine.
 
 **How it shows.** `ORDER BY body LIMIT 90000` over texts of 960 bytes fails with a limit of 128 MB. `EXCEPT` over the same rows sometimes fails with 64 MB.
 
-**Cause.** Unconfirmed: the top-N reserves memory for all rows that it keeps.
+**Causes.** A top-N reserves memory for all rows that it keeps. `EXCEPT` failed only from its second run on: a backtrace showed that the aggregate
+cache's results were all reserved at once, unlike computed ones. Any grouping with large cached results was affected.
 
-**Fix.** None attempted.
+**Fix.** Cached results take the same path as computed ones, which spills. A top-N that exceeds the memory is refused, like a window that does. Its row path
+has PostgreSQL's sort, which spills.
 
-**Test.** The expected failure `test_a_large_top_n_spills_at_the_memory_limit`. None covers `EXCEPT`.
+**Rejected.** An external selection on scan nodes would be a new operator.
+
+**Cost.** Such a top-N reads pages, or fails with `0A000` under `require`. Not measured.
+
+**Tests.** `test_a_top_n_above_the_memory_limit_returns_its_rows` and `test_cached_results_above_the_memory_limit_spill`.

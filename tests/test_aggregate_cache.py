@@ -89,3 +89,19 @@ def test_setting_turns_the_cache_off(cluster, connection):
     cached_row_count = count_cached_rows(cluster)
     assert run_queries(connection, "require") == run_queries(connection, "require")
     assert count_cached_rows(cluster) == cached_row_count
+
+
+def test_cached_results_above_the_memory_limit_spill(cluster, connection):
+    connection.execute("""CREATE TABLE documents AS
+        SELECT repeat(md5(id::text), 30) AS body FROM generate_series(1, 80000) id;
+        SET lakeshared.columnar = require""")
+    sql = "SELECT sum(count) FROM (SELECT count(*) FROM documents GROUP BY body) counts"
+
+    def has_cached_most_rows():
+        cached_row_count = count_cached_rows(cluster)
+        connection.execute(sql)
+        return count_cached_rows(cluster) > cached_row_count + 60000
+
+    wait_until(has_cached_most_rows, "the aggregate cache covers documents")
+    connection.execute("SET lakeshared.scan_memory_limit = '24MB'")
+    assert connection.execute(sql).fetchall() == [(80000,)]

@@ -395,8 +395,7 @@ def test_a_range_frame_can_have_one_offset_beyond_int4(columnar, pages):
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
 
 
-@pytest.mark.xfail(reason="a top-N keeps its rows in memory", strict=False)
-def test_a_large_top_n_spills_at_the_memory_limit(columnar, pages):
+def test_a_top_n_above_the_memory_limit_returns_its_rows(columnar, pages):
     columnar.execute("SET lakeshared.scan_memory_limit = '8MB'")
     sql = """SELECT max(body) FROM (
         SELECT repeat(md5(loan_id::text), 30) AS body FROM loans ORDER BY 1 LIMIT 15000) s"""

@@ -7,7 +7,7 @@ use lakeshared_columnar::Value;
 use lakeshared_expression::batch::{Batch, split_into_batches};
 use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, apply_predicates};
 use lakeshared_expression::value::compare_values;
-use lakeshared_plan::{ComparisonOperator, DataType, Expression, SortKey};
+use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanError, SortKey};
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
 use lakeshared_scheduler::{Worker, run_workers};
@@ -65,8 +65,17 @@ impl<'a> TopRows<'a> {
     fn add_batch(&mut self, mut batch: Batch<'_>) -> Result<()> {
         apply_predicates(self.threshold.as_slice(), &mut batch)?;
         self.candidates.append_batch(&batch);
-        self.reservation
-            .grow_to(2 * self.candidates.get_byte_size())?;
+        // PostgreSQL's sort can spill, so the query takes the row path.
+        (self
+            .reservation
+            .grow_to(2 * self.candidates.get_byte_size()))
+        .map_err(|error| match error {
+            ScanError::Overloaded(_) => ScanError::Refused(format!(
+                "a top-N of {} rows exceeds the query's memory on a scan node",
+                self.top_n.row_count
+            )),
+            error => error,
+        })?;
         if self.candidates.row_count / 2 >= self.top_n.row_count {
             self.discard_later_rows()?;
         }

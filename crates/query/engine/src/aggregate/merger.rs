@@ -67,13 +67,17 @@ impl<'a> GroupMerger<'a> {
         Ok(())
     }
 
-    /// Like `add_chunk`, but first reduces the earlier rows to `sink` if memory is short.
+    /// Like `add_chunk`, but first reduces the earlier rows to `sink` if memory is short. A chunk that
+    /// does not fit by itself goes to `sink` unchanged.
     pub fn add_or_reduce(&mut self, chunk: Chunk, sink: &mut ChunkSink<'_>) -> Result<()> {
         // The rest of the memory is for the hash tables of the merge and for other operators.
         if (self.byte_count + chunk.get_byte_size()) * 3 > self.context.get_available_bytes() {
             std::mem::replace(self, GroupMerger::new(self.grouping, self.context)).reduce(sink)?;
         }
-        self.add_chunk(chunk)
+        match chunk.get_byte_size() > self.context.get_available_bytes() {
+            true => sink(chunk),
+            false => self.add_chunk(chunk),
+        }
     }
 
     /// Passes the rows to `sink`, merged unless that would mostly repeat the work of a later merge.

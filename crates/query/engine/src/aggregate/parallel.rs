@@ -34,10 +34,10 @@ pub fn stream_partial_results(
     sink: &mut PartialSink<'_>,
 ) -> Result<()> {
     let mut mergers = create_mergers(&plan.merge_groupings, morsels.context);
-    (cached_results.into_iter()).try_for_each(|chunk| mergers[0].add_chunk(chunk))?;
-    aggregate_morsels(&plan.partial_groupings, morsels, &mut |index, chunk| {
-        mergers[index].add_or_reduce(chunk, &mut |chunk| sink(index, chunk))
-    })?;
+    let mut add_result =
+        |index: usize, chunk| mergers[index].add_or_reduce(chunk, &mut |chunk| sink(index, chunk));
+    (cached_results.into_iter()).try_for_each(|chunk| add_result(0, chunk))?;
+    aggregate_morsels(&plan.partial_groupings, morsels, &mut add_result)?;
     for (index, merger) in mergers.into_iter().enumerate() {
         merger.reduce(&mut |chunk| sink(index, chunk))?;
     }
