@@ -11,4 +11,4 @@ path can be the one that dominates.
 
 **Cost.** A few paths stay allocated until planning ends.
 
-**Test.** None fails without it: a release build does not overwrite freed memory, and no query was found that reuses the chunk in time.
+**Test.** `test_upper_paths_hook_gets_no_freed_input_path`. Its library checks the node tags of the input paths, which `pfree` overwrites with a free list link.

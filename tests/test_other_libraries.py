@@ -46,6 +46,14 @@ def test_other_tables_are_pushed_down(connection):
     assert connection.execute("SELECT count(*) FROM recent").fetchall() == [(ROW_COUNT,)]
 
 
+def test_upper_paths_hook_gets_no_freed_input_path(connection):
+    # The index path needs no sort, but costs more than sorting a sequential scan.
+    connection.execute("""CREATE TEMPORARY TABLE shuffled AS
+            SELECT hashint4(id) AS key, id FROM generate_series(1, 10000) id;
+        CREATE INDEX ON shuffled (key); ANALYZE shuffled; SET random_page_cost = 1000""")
+    assert "Sort" in str(list(connection.execute("EXPLAIN SELECT * FROM shuffled ORDER BY key")))
+
+
 def test_path_hook_never_runs_outside_its_planner_hook(cluster, library_path):
     with cluster.connect() as connection:
         connection.execute(

@@ -2,8 +2,9 @@
 //!
 //! Its path hook needs state that its planner hook sets. It replaces the paths of each table named
 //! `hidden` by a custom path that returns no row. Like TimescaleDB, it registers a `ColumnarScan`.
+//! Its hook for upper relations raises an error if a path of the input relation has been freed.
 
-use std::ffi::{CStr, c_char, c_int};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, List, NodeTag, PlannerInfo, RelOptInfo};
@@ -13,6 +14,7 @@ pgrx::pg_module_magic!();
 
 static mut PREVIOUS_PLANNER_HOOK: pg_sys::planner_hook_type = None;
 static mut PREVIOUS_PATH_HOOK: pg_sys::set_rel_pathlist_hook_type = None;
+static mut PREVIOUS_UPPER_HOOK: pg_sys::create_upper_paths_hook_type = None;
 static mut PLANNER_DEPTH: u32 = 0;
 static mut PATH_METHODS: pg_sys::CustomPathMethods = pg_sys::CustomPathMethods {
     CustomName: c"EmptyScan".as_ptr(),
@@ -31,6 +33,8 @@ pub extern "C-unwind" fn _PG_init() {
         pg_sys::RegisterCustomScanMethods(&raw const SCAN_METHODS);
         PREVIOUS_PLANNER_HOOK = (&raw mut pg_sys::planner_hook).replace(Some(plan_query));
         PREVIOUS_PATH_HOOK = (&raw mut pg_sys::set_rel_pathlist_hook).replace(Some(replace_paths));
+        PREVIOUS_UPPER_HOOK =
+            (&raw mut pg_sys::create_upper_paths_hook).replace(Some(check_input_paths));
     }
 }
 
@@ -79,6 +83,29 @@ unsafe extern "C-unwind" fn replace_paths(
         path.methods = &raw const PATH_METHODS;
         ((*rel).pathlist, (*rel).partial_pathlist) = (null_mut(), null_mut());
         pg_sys::add_path(rel, path.into_pg().cast());
+    }
+}
+
+#[pg_guard]
+unsafe extern "C-unwind" fn check_input_paths(
+    root: *mut PlannerInfo,
+    stage: pg_sys::UpperRelationKind::Type,
+    input_rel: *mut RelOptInfo,
+    rel: *mut RelOptInfo,
+    extra: *mut c_void,
+) {
+    // SAFETY: The arguments are planner structures. A freed path stays in the planner's memory context,
+    // with a free list pointer in place of its node tag.
+    unsafe {
+        if let Some(hook) = PREVIOUS_UPPER_HOOK {
+            pg_sys::ffi::pg_guard_ffi_boundary(|| hook(root, stage, input_rel, rel, extra));
+        }
+        let paths = input_rel.as_ref().map_or(null_mut(), |rel| rel.pathlist);
+        for index in 0..paths.as_ref().map_or(0, |list| list.length) {
+            let tag = *pg_sys::list_nth(paths, index).cast::<u32>();
+            let path_tags = NodeTag::T_Path as u32..=NodeTag::T_LimitPath as u32;
+            assert!(path_tags.contains(&tag), "input path {index} is freed");
+        }
     }
 }
 
