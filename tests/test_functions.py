@@ -355,12 +355,28 @@ def test_oversized_function_results_are_refused(connections):
 def test_oversized_results_of_text_kernels_are_refused(connections):
     create_mixed_table(connections[1])
     for expression, row_count, message in [
-        ("repeat('a', 1000000) || id::text", 100, "for one batch exceed"),
         ("replace(repeat('a', 60), 'a', repeat('b', 999) || id::text)", 4000, "one batch exceed"),
         ("replace(repeat('a', 99), 'a', repeat('b', 999) || id::text)", 1, "replace inserts more"),
     ]:
         sql = f"SELECT FROM mixed WHERE id <= {row_count} AND {expression} = ''"
         assert message in get_outcome(connections[0], sql, set()).message
+
+
+@pytest.mark.parametrize(
+    ("repeat_count", "condition"),
+    [
+        (20000, "body ILIKE '%1%'"),
+        (1900, "'1' = ANY (string_to_array(body, NULL))"),
+        (1, "id <= 100 AND repeat('a', 1000000) || body LIKE '%1x'"),
+    ],
+    ids=["compressed", "function_process", "constant"],
+)
+def test_large_results_of_bounded_functions_are_not_refused(connections, repeat_count, condition):
+    columnar, pages = connections
+    pages.execute(f"""DROP TABLE IF EXISTS bodies; CREATE TABLE bodies AS
+        SELECT id, id || repeat('x', {repeat_count}) AS body FROM generate_series(1, 8000) id""")
+    sql = f"SELECT id FROM bodies WHERE {condition}"
+    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
 
 
 def test_scan_nodes_read_toasted_values(connections):

@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
+from psycopg import errors
 
 from harness.cluster import wait_until
 from harness.ledger import compare_scan_paths
@@ -268,6 +269,30 @@ def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster):
         sql = "SELECT count(*) FROM documents WHERE left(note, 5)::int = id"
         assert connection.execute(sql).fetchall() == [(8000,)]
     assert read_peak_memory_mib(cluster, "storage1") < 350
+
+
+def count_compressed_keys(cluster, row_count):
+    cluster.query(f"""CREATE TABLE bodies AS
+        SELECT id || repeat('a', 150000) AS body FROM generate_series(1, {row_count}) id""")
+    with cluster.connect(columnar="require") as connection:
+        connection.execute("SET lakeshared.scan_memory_limit = '64MB'")
+        return connection.execute("SELECT count(DISTINCT body) FROM bodies").fetchone()[0]
+
+
+def test_compressed_keys_take_bounded_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--config=scan.worker_threads=2",
+        "--config=shard_map.blocks_per_stripe=4096",
+    )
+    with suppress(errors.InsufficientResources):
+        assert count_compressed_keys(cluster, 4096) == 4096
+    assert read_peak_memory_mib(cluster, "scan1") < 700
+
+
+@pytest.mark.xfail(reason="partitions are sized by the stored bytes of their keys", strict=False)
+def test_compressed_keys_above_the_memory_limit_spill(cluster):
+    assert count_compressed_keys(cluster, 600) == 600
 
 
 def create_table_with_large_default(cluster, row_count):

@@ -337,7 +337,9 @@ impl ColumnBuilder {
             validity,
             interpretation,
             has_external_datums: self.has_external_datums,
+            has_compressed_datums: false,
         }
+        .detect_compressed_datums()
     }
 
     /// Tells whether integers with `interpretation` can be appended as they are. A builder without

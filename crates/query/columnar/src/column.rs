@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lakeshared_pgformat::varlena::{Varlena, has_one_byte_header};
 use lakeshared_types::{ColumnDescriptor, Datum, type_oids};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +81,8 @@ pub struct Column {
     pub(crate) validity: Option<Bitmap>,
     pub(crate) interpretation: Interpretation,
     pub(crate) has_external_datums: bool,
+    #[serde(skip)]
+    pub(crate) has_compressed_datums: bool,
 }
 
 impl Column {
@@ -116,6 +119,7 @@ impl Column {
             validity: validity.filter(Bitmap::has_zeros),
             interpretation,
             has_external_datums: false,
+            has_compressed_datums: false,
         }
     }
 
@@ -137,9 +141,23 @@ impl Column {
             validity,
             interpretation,
             has_external_datums,
+            has_compressed_datums: false,
         };
         debug_assert!(column.is_well_formed());
-        column
+        column.detect_compressed_datums()
+    }
+
+    pub(crate) fn detect_compressed_datums(mut self) -> Column {
+        let is_compressed = |datum: &[u8]| {
+            !datum.is_empty()
+                && !has_one_byte_header(datum)
+                && matches!(Varlena::parse(datum), Ok(Varlena::Compressed { .. }))
+        };
+        if let Interpretation::Datums(datums) = &self.interpretation {
+            self.has_compressed_datums =
+                self.class != StorageClass::FixedBytes && datums.iter().any(is_compressed);
+        }
+        self
     }
 
     pub fn get_class(&self) -> StorageClass {
@@ -170,6 +188,11 @@ impl Column {
     /// Tells whether any row holds a TOAST pointer.
     pub fn has_external_datums(&self) -> bool {
         self.has_external_datums
+    }
+
+    /// Returns false only if no row holds a TOAST pointer or a compressed value.
+    pub fn may_have_toasted_datums(&self) -> bool {
+        self.has_external_datums || self.has_compressed_datums
     }
 
     /// Returns the memory that the column occupies.
@@ -245,6 +268,7 @@ impl<'de> Deserialize<'de> for Column {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Column, D::Error> {
         Some(Column::deserialize(deserializer)?)
             .filter(Column::is_well_formed)
+            .map(Column::detect_compressed_datums)
             .ok_or_else(|| serde::de::Error::custom("the column's parts are inconsistent"))
     }
 }

@@ -1,9 +1,12 @@
 //! Pushes morsels through filters, projections and joins.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Column};
 use lakeshared_expression::batch::{Batch, split_into_batches};
+use lakeshared_expression::function::is_result_size_error;
+use lakeshared_expression::kernels::collect_indexes;
 use lakeshared_expression::scalar::{Predicate, Scalar, apply_predicates};
 use lakeshared_expression::vector::Rows;
 use lakeshared_scheduler::ExecutionContext;
@@ -23,6 +26,8 @@ pub struct Pipeline {
     pub morsel_predicates: Vec<Predicate>,
     pub key_filters: Vec<KeyFilter>,
     pub operators: Vec<Arc<Operator>>,
+    /// Whether a batch whose function results are too large is split instead of refused.
+    pub splits_batches: bool,
 }
 
 pub enum Operator {
@@ -86,7 +91,7 @@ impl MorselList<'_> {
             filter.filter_column(column, &mut whole_morsel.selection);
         }
         split_into_batches(&morsel.columns, &whole_morsel.selection, |batch| {
-            self.push_batch(&pipeline.operators, batch, &mut |batch| consume(batch))
+            self.push_batch(pipeline, 0, batch, &mut |batch| consume(batch))
         })
     }
 
@@ -112,7 +117,8 @@ impl MorselList<'_> {
 
     fn push_batch<'s>(
         &'s self,
-        operators: &[Arc<Operator>],
+        pipeline: &Pipeline,
+        operator_index: usize,
         batch: Batch<'s>,
         consume: &mut dyn FnMut(Batch<'s>) -> Result<()>,
     ) -> Result<()> {
@@ -121,13 +127,13 @@ impl MorselList<'_> {
         }
         self.context.check_cancellation()?;
         let mut batch = batch.compact();
-        let Some((operator, later_operators)) = operators.split_first() else {
+        let Some(operator) = pipeline.operators.get(operator_index) else {
             return consume(batch);
         };
-        let mut push_output = |batch| self.push_batch(later_operators, batch, consume);
-        match &**operator {
-            Operator::Filter(predicates) => apply_predicates(predicates, &mut batch)?,
-            Operator::RankFilter(filter) => filter.filter_batch(&mut batch, self.context)?,
+        let mut push_output = |batch| self.push_batch(pipeline, operator_index + 1, batch, consume);
+        let result = match &**operator {
+            Operator::Filter(predicates) => apply_predicates(predicates, &mut batch),
+            Operator::RankFilter(filter) => filter.filter_batch(&mut batch, self.context),
             Operator::Unnest(unnest, array) => {
                 return unnest_batch(unnest, array, &batch, &mut push_output);
             }
@@ -136,13 +142,28 @@ impl MorselList<'_> {
                     Some(index) => Ok(batch.columns[index].clone()),
                     None => scalar.evaluate_column(&batch),
                 };
-                batch.columns = scalars.iter().map(project).collect::<Result<_>>()?;
+                let columns: Result<_> = scalars.iter().map(project).collect();
+                columns.map(|columns| batch.columns = columns)
             }
             Operator::Join(probe) => {
                 let table = &self.join_tables[probe.table_index];
                 return probe.join_batch(table, batch, self.context, &mut push_output);
             }
+        };
+        match result {
+            Ok(()) => push_output(batch),
+            Err(error)
+                if pipeline.splits_batches
+                    && is_result_size_error(&error)
+                    && batch.selection.count_ones() > 1 =>
+            {
+                let rows = collect_indexes(&batch.selection);
+                rows.chunks(rows.len().div_ceil(2)).try_for_each(|half| {
+                    let half = batch.gather(&Rc::new(half.to_vec()));
+                    self.push_batch(pipeline, operator_index, half, consume)
+                })
+            }
+            Err(error) => Err(error),
         }
-        push_output(batch)
     }
 }

@@ -56,6 +56,10 @@ impl<'p> CompiledPlan<'p> {
             ..CompiledPlan::default()
         };
         compiled.output_types = compiled.add_plan(plan)?;
+        // With a lower risk, no check precedes the first row, so a refusal could come too late.
+        for source in &mut compiled.pipelines {
+            source.pipeline.splits_batches = compiled.refusal_risk != RefusalRisk::AnyValue;
+        }
         Ok(compiled)
     }
 

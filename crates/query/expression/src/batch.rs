@@ -20,7 +20,7 @@ pub const BATCH_ROW_COUNT: usize = 4096;
 /// More datums than this exceed the second cache level.
 const MAX_CACHED_DATUM_COUNT: usize = 16_384;
 const MAX_COPIED_BYTES: usize = 1 << 20;
-/// A batch ends when the TOAST values of a column reach this size, since functions copy them.
+/// A batch ends when the external and compressed values of a column expand to this size, since functions copy them.
 const MAX_TOAST_BYTES: usize = 8 << 20;
 const PREFETCH_DISTANCE: usize = 16;
 
@@ -184,7 +184,11 @@ pub fn split_into_batches<'a, E>(
     selection: &Bitmap,
     mut consume: impl FnMut(Batch<'a>) -> Result<(), E>,
 ) -> Result<(), E> {
-    if is_sparse(selection) || columns.iter().any(|column| column.has_external_datums()) {
+    if is_sparse(selection)
+        || columns
+            .iter()
+            .any(|column| column.may_have_toasted_datums())
+    {
         return gather_into_batches(columns, &collect_indexes(selection), consume);
     }
     for start in (0..selection.len()).step_by(BATCH_ROW_COUNT) {
@@ -226,13 +230,18 @@ pub fn gather_into_batches<'a, E>(
 /// Returns how many of the rows at `indexes` go into the next batch.
 fn count_batch_rows(columns: &[Arc<Column>], indexes: &[u32]) -> usize {
     let mut row_count = BATCH_ROW_COUNT.min(indexes.len());
-    for column in columns.iter().filter(|column| column.has_external_datums()) {
+    for column in columns
+        .iter()
+        .filter(|column| column.may_have_toasted_datums())
+    {
         let mut byte_count = 0;
         let reaches_limit = |&row: &u32| {
-            if let Value::Bytes(datum) = column.get_value(row as usize)
-                && let Ok(Varlena::External(pointer)) = Varlena::parse(datum)
-            {
-                byte_count += pointer.raw_size as usize;
+            if let Value::Bytes(datum) = column.get_value(row as usize) {
+                byte_count += match Varlena::parse(datum) {
+                    Ok(Varlena::External(pointer)) => pointer.raw_size as usize,
+                    Ok(Varlena::Compressed { payload_length, .. }) => payload_length,
+                    _ => 0,
+                };
             }
             byte_count >= MAX_TOAST_BYTES
         };

@@ -321,14 +321,21 @@ pub fn create_datum_vector(datums: DatumList, rows: &Bitmap) -> Vector {
     }
 }
 
+const RESULT_SIZE_REASON: &str = "the results of a function for one batch exceed";
+
 #[inline]
 fn check_result_size(byte_count: usize, max_byte_count: usize) -> Result<()> {
     if byte_count <= max_byte_count {
         return Ok(());
     }
     Err(lakeshared_plan::ScanError::Refused(format!(
-        "the results of a function for one batch exceed {max_byte_count} bytes"
+        "{RESULT_SIZE_REASON} {max_byte_count} bytes"
     )))
+}
+
+/// Returns whether a batch with fewer rows can avoid `error`.
+pub fn is_result_size_error(error: &lakeshared_plan::ScanError) -> bool {
+    matches!(error, lakeshared_plan::ScanError::Refused(reason) if reason.starts_with(RESULT_SIZE_REASON))
 }
 
 fn get_word(value: Value<'_>) -> Result<i64> {
