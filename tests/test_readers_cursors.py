@@ -8,6 +8,8 @@ import struct
 import pytest
 from psycopg import errors
 
+from harness.wire_protocol import exchange_messages
+
 ROW_COUNT = 2000
 CURSOR_QUERY = "SELECT count_targets() FROM generate_series(1, 3)"
 CHANGES = [
@@ -88,18 +90,6 @@ def test_function_in_suspended_portal_fails_on_a_redefined_table(writer, reader,
         assert reply[b"D"] == first_reply[b"D"]
     else:
         assert b"C40001\0" in reply.get(b"E", b""), reply
-
-
-def exchange_messages(stream, *messages):
-    """Sends `messages` and Sync. Returns the last body of each message type in the reply."""
-    for message_type, body in [*messages, (b"S", b"")]:
-        stream.sendall(message_type + struct.pack("!i", len(body) + 4) + body)
-    reply = {}
-    with stream.makefile("rb") as input_file:
-        while b"Z" not in reply:
-            message_type, length = struct.unpack("!ci", input_file.read(5))
-            reply[message_type] = input_file.read(length - 4)
-    return reply
 
 
 def test_function_in_cursor_ignores_vacuum_and_changes_to_other_tables(writer, reader):
