@@ -224,6 +224,19 @@ def test_slot_change_is_not_acknowledged_without_a_log_majority(cluster, call):
     cluster.restart_from_empty_disks()
 
 
+def test_decoding_of_earlier_wal_fails_without_the_log_nodes(cluster):
+    create_slot(cluster, "earlier")
+    cluster.restart_from_empty_disks()
+    peek_changes = "SELECT count(*) FROM pg_logical_slot_peek_changes('earlier', NULL, NULL)"
+    with cluster.connect() as connection:
+        connection.execute(peek_changes)
+        connection.execute("SET statement_timeout = '60s'")
+        log_pids = [node.pid for node in cluster.list_nodes("log")]
+        with pause_processes(log_pids), pytest.raises(psycopg.OperationalError, match="majority"):
+            connection.execute(peek_changes)
+    cluster.restart_from_empty_disks()
+
+
 def test_slot_past_the_limit_is_invalidated_and_releases_its_wal(start_cluster):
     cluster = start_cluster(*TRIMMING_OPTIONS, "--set=max_slot_wal_keep_size=16MB")
     create_slot(cluster, "abandoned")

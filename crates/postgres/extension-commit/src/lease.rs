@@ -75,7 +75,8 @@ pub(crate) fn wait_for_writable_log() {
     }
 }
 
-pub(crate) fn wait_for_lease() {
+/// Raises an error unless the lease is live, or is renewed within `writer.majority_timeout`.
+pub fn wait_for_lease() {
     let mut majority_wait = MajorityWait::default();
     while !is_lease_live() {
         if majority_wait.has_timed_out() {

@@ -39,7 +39,7 @@ use pgrx::pg_sys::XactEvent;
 use pgrx::prelude::*;
 
 use crate::ffi::CommitHooks;
-pub use crate::lease::{is_log_stalled, read_leased_visible_lsn};
+pub use crate::lease::{is_log_stalled, read_leased_visible_lsn, wait_for_lease};
 pub use crate::limits::is_write_limit_reached;
 use crate::shared::Shared;
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use lakeshared_config::ClusterConfig;
-use lakeshared_extension_commit::get_term_start_lsn;
+use lakeshared_extension_commit::{get_term_start_lsn, wait_for_lease};
 use lakeshared_log_client::{Subscription, SubscriptionError, SubscriptionOptions};
 use lakeshared_pgformat::wal::{
     WAL_PAGE_SIZE, WAL_SEGMENT_SIZE, encode_page_header, get_segment_file_name,
@@ -52,9 +52,12 @@ pub(crate) unsafe extern "C-unwind" fn read_earlier_wal(
     buffer: *mut c_char,
     start_lsn: pg_sys::XLogRecPtr,
     byte_count: usize,
+    record_lsn: pg_sys::XLogRecPtr,
 ) -> usize {
     let range = Lsn(start_lsn)..get_term_start_lsn().min(Lsn(start_lsn) + byte_count as u64);
-    if range.is_empty() {
+    // For a record of this term, PostgreSQL needs only page headers from that range, and `pg_wal`
+    // has them. A reader of two-phase state holds a lock, so it must not wait for the log nodes.
+    if range.is_empty() || Lsn(record_lsn) >= get_term_start_lsn() {
         return 0;
     }
     let mut reader = READER.take();
@@ -111,7 +114,8 @@ impl LogReader {
             (self.subscription).get_or_insert_with(|| Subscription::new(config, lsn, options));
         match subscription.receive_batch(INTERRUPT_CHECK_INTERVAL) {
             Ok(Some(batch)) => self.buffer.extend_from_slice(&batch.bytes),
-            Ok(None) => {}
+            // Without an error, the consumer would not look for a newer writer.
+            Ok(None) => wait_for_lease(),
             Err(SubscriptionError::Trimmed { log_start_lsn, .. }) => {
                 self.subscription = None;
                 self.log_start_lsn = log_start_lsn.min(get_term_start_lsn());
