@@ -6,8 +6,12 @@
 
 **Cause.** `pg_dump` includes the changed privileges of an extension's objects.
 
-**Fix.** Open. Omitting them would lose the grant in a restore into Lakeshared.
+**Fix.** The release's `pg_dump` wraps the privileges of a built-in extension's members, and the default privileges of its
+schema, in a `DO` block that checks for the extension. A restore into Lakeshared keeps them, and stock PostgreSQL skips them.
 
-**Cost.** None.
+**Rejected.** Recording each grant in `pg_init_privs` would hide it from every build of `pg_dump`, but a restore into
+Lakeshared would then silently lose grants and revocations. Refusing such grants would break scripts that loop over all schemas.
 
-**Test.** The expected failure `test_dump_with_a_monitoring_grant_needs_no_extension`.
+**Cost.** One more patch. Another build of `pg_dump` still writes unconditional commands.
+
+**Test.** `test_dump_with_a_monitoring_grant_needs_no_extension` in `tests/test_dump_restore.py`.

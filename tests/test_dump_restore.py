@@ -145,8 +145,28 @@ def test_dump_has_the_location_of_a_tablespace_on_a_reader_and_after_a_restart(s
             assert f"LOCATION '{location}'" in dump_tablespaces(dsn)
 
 
-@pytest.mark.xfail(reason="pg_dump includes grants on an extension's objects", strict=False)
-def test_dump_with_a_monitoring_grant_needs_no_extension(start_cluster):
-    cluster = start_cluster()
-    cluster.query("GRANT SELECT ON lakeshared.scans TO PUBLIC")
-    assert "lakeshared.scans" not in run_program("pg_dump", cluster.dsn)
+def test_dump_with_a_monitoring_grant_needs_no_extension(cluster, stock_dsn, tmp_path):
+    role = '"operator\'s $$ role"'
+    cluster.query(f"CREATE ROLE {role}")
+    for name in ["granted", "granted_copy"]:
+        cluster.query(f"CREATE DATABASE {name}")
+    with cluster.connect("granted") as connection:
+        connection.execute(
+            f"""GRANT SELECT ON lakeshared.scans TO {role} WITH GRANT OPTION;
+                GRANT SELECT (name) ON lakeshared.nodes TO {role};
+                GRANT EXECUTE ON FUNCTION lakeshared.fetch_status() TO {role};
+                GRANT USAGE ON SCHEMA lakeshared TO {role};
+                REVOKE EXECUTE ON FUNCTION lakeshared.lsn_at FROM PUBLIC;
+                ALTER DEFAULT PRIVILEGES IN SCHEMA lakeshared GRANT SELECT ON TABLES TO {role};
+                SET ROLE {role}; GRANT SELECT ON lakeshared.scans TO PUBLIC"""
+        )
+    source_dsn, copy_dsn = f"{cluster.dsn} dbname=granted", f"{cluster.dsn} dbname=granted_copy"
+    copy_database(source_dsn, stock_dsn, tmp_path / "stock")
+    run_program("pg_dump", f"--file={tmp_path / 'plain.sql'}", source_dsn)
+    run_program("psql", "-X", "--set=ON_ERROR_STOP=1", "-f", tmp_path / "plain.sql", stock_dsn)
+
+    copy_database(source_dsn, copy_dsn, tmp_path / "copy")
+    assert dump_lines(copy_dsn) == dump_lines(source_dsn)
+    get_privileges = """SELECT has_table_privilege('public', 'lakeshared.scans', 'SELECT'),
+        has_function_privilege('public', 'lakeshared.lsn_at(timestamptz)', 'EXECUTE')"""
+    assert fetch_rows(copy_dsn, get_privileges) == [(True, False)]
