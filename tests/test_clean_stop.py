@@ -1,5 +1,6 @@
 """What a writer keeps across a clean stop, a switchover, a crash and an import."""
 
+import tempfile
 import os
 import signal
 import subprocess
@@ -274,6 +275,18 @@ def test_stalled_upload_ends_at_the_shutdown_timeout(start_cluster):
         )
         writer.terminate()
         writer.wait(timeout=35)
+
+
+def test_alter_system_checks_only_the_value_that_it_sets(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    with tempfile.NamedTemporaryFile(suffix=".so") as library:
+        for name in ["session_preload_libraries", "shared_preload_libraries"]:
+            cluster.query(f"ALTER SYSTEM SET {name} = '{library.name}'")
+    cluster.query("ALTER SYSTEM SET work_mem = '5MB'")
+    cluster.query("ALTER SYSTEM RESET session_preload_libraries")
+    cluster.query("ALTER SYSTEM RESET shared_preload_libraries")
+    crash_writers(cluster)
+    assert cluster.query("SHOW work_mem") == [("5MB",)]
 
 
 def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):

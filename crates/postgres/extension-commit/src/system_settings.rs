@@ -18,8 +18,12 @@ pub(crate) unsafe extern "C-unwind" fn store_settings(path: *const c_char) {
     let path = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
     let contents = std::fs::read(path)
         .unwrap_or_else(|error| error!("could not read {}: {error}", path.display()));
+    // A stored value can have become invalid, as when its library was uninstalled.
+    let old_contents = std::fs::read(WriterSettings::SYSTEM_SETTINGS_FILE).unwrap_or_default();
+    let old_text = String::from_utf8_lossy(&old_contents);
     String::from_utf8_lossy(&contents)
         .lines()
+        .filter(|&line| old_text.lines().all(|old_line| old_line != line))
         .for_each(check_line);
     wait_for_writable_log();
     flush_through(store_file(WriterSettings::SYSTEM_SETTINGS_FILE, &contents));
