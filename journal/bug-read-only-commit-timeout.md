@@ -14,5 +14,4 @@ an XID restored it.
 
 **Test.** `test_late_cancellation_ends_a_loop_of_read_only_transactions` in `tests/test_commit_outcome.py`.
 
-**Open.** A deferred cancellation is still lost if only reads, sleeps or rollbacks follow the commit:
-`test_late_cancellation_ends_a_later_sleep` is an expected failure.
+**Follow-up.** Reads, sleeps and rollbacks [still lost it](bug-deferred-cancellation-lost.md).

@@ -79,10 +79,23 @@ def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, s
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
-@pytest.mark.xfail(reason="only a write, a lock wait or a commit restores it", strict=False)
-def test_late_cancellation_ends_a_later_sleep(cluster, session):
-    block = f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; PERFORM pg_sleep(3); END $$"
-    assert isinstance(interrupt_commit(cluster, session, block), errors.QueryCanceled)
+@pytest.mark.parametrize(
+    "step", ["PERFORM pg_sleep(60)", "PERFORM count(*) FROM payments", "ROLLBACK", "NULL"]
+)
+def test_late_cancellation_ends_a_procedure_that_writes_no_more(cluster, session, step):
+    loop = f"""DO $$ BEGIN {INSERT_PAYMENT}; COMMIT;
+                   WHILE clock_timestamp() < statement_timestamp() + '60 s' LOOP {step}; END LOOP;
+               END $$"""
+    assert isinstance(interrupt_commit(cluster, session, loop), errors.QueryCanceled)
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+def test_late_cancellation_applies_only_to_its_request(cluster, session):
+    assert interrupt_commit(cluster, session, INSERT_PAYMENT) is None
+    session.execute("SELECT pg_sleep(2)")
+    statements = f"BEGIN; {INSERT_PAYMENT}; COMMIT; SELECT pg_sleep(60)"
+    assert isinstance(interrupt_commit(cluster, session, statements), errors.QueryCanceled)
+    assert cluster.query(SUM_PAYMENTS) == [(2,)]
 
 
 def test_late_cancellation_ends_a_loop_of_read_only_transactions(cluster, session):
@@ -134,6 +147,19 @@ def test_subscription_is_not_refused_after_it_has_created_its_slot(cluster, sess
 def test_terminated_commit_has_an_unknown_outcome(cluster, session):
     error = interrupt_commit(cluster, session, INSERT_PAYMENT, "pg_terminate_backend")
     assert error.sqlstate == "08007"
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
+@pytest.mark.parametrize("uses_extended_protocol", [False, True])
+def test_terminated_two_phase_commands_have_an_unknown_outcome(
+    cluster, session, uses_extended_protocol
+):
+    options = {"function": "pg_terminate_backend", "prepare": uses_extended_protocol}
+    session.execute(f"BEGIN; {INSERT_PAYMENT}")
+    prepare_error = interrupt_commit(cluster, session, "PREPARE TRANSACTION 'p'", **options)
+    with closing(cluster.connect()) as other_session:
+        commit_error = interrupt_commit(cluster, other_session, "COMMIT PREPARED 'p'", **options)
+    assert (prepare_error.sqlstate, commit_error.sqlstate) == ("08007", "08007")
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 

@@ -14,7 +14,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .header("hooks.h")
         .clang_arg(format!("-I{}", include_directory.trim_end()))
         .allowlist_type("CommitHooks|ExternalStorageRoutine|PQcommMethods|ReaderHooks|SlotHooks")
-        .allowlist_type("TempTableHooks")
+        .allowlist_type("TempTableHooks|TimeoutId")
         .allowlist_var("(First|Last)Private.*")
         .rustified_enum("PrivateXidStatus")
         .wrap_unsafe_ops(true)

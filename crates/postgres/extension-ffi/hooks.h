@@ -8,3 +8,4 @@
 #include "libpq/libpq.h"
 #include "storage/external_storage.h"
 #include "replication/slot_hooks.h"
+#include "utils/timeout.h"

@@ -7,9 +7,9 @@ use std::cell::{Cell, RefCell};
 use pgrx::pg_sys::WaitEventIPC::{WAIT_EVENT_BUFFER_IO, WAIT_EVENT_SYNC_REP};
 use pgrx::pg_sys::{self, PG_WAIT_BUFFERPIN, PG_WAIT_IPC, PG_WAIT_LOCK, PG_WAIT_LWLOCK};
 
+use crate::cancellation::restore_cancellation;
 use crate::ffi::can_process_interrupts;
 use crate::lease::{MajorityWait, raise_majority_error};
-use crate::outcome::restore_cancellation;
 use crate::wait::disconnect_client;
 
 const WAIT_CLASS_MASK: u32 = 0xFF00_0000;

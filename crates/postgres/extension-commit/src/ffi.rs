@@ -3,6 +3,9 @@
 use std::ffi::{c_char, c_int, c_long};
 
 use lakeshared_extension_ffi::assert_layout;
+pub(crate) use lakeshared_extension_ffi::headers::{
+    TimeoutId, TimeoutId_USER_TIMEOUT as USER_TIMEOUT,
+};
 use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
 
 const PROC_ARRAY_LOCK_INDEX: usize = 4;
@@ -79,6 +82,9 @@ unsafe extern "C" {
 
     pub(crate) fn XLogWaitForInsertions(end_lsn: XLogRecPtr);
     pub(crate) fn ProcArrayEndTransactionLocked(process: *mut PGPROC, latest_xid: TransactionId);
+    pub(crate) fn RegisterTimeout(id: TimeoutId, handler: extern "C" fn()) -> TimeoutId;
+    pub(crate) fn enable_timeout_after(id: TimeoutId, delay_ms: c_int);
+    pub(crate) fn get_timeout_indicator(id: TimeoutId, reset_indicator: bool) -> bool;
     fn PostmasterIsAliveInternal() -> bool;
 }
 

@@ -4,6 +4,7 @@ mod background_worker;
 mod blocked_backend;
 mod bulk_rate;
 mod busy_backend;
+mod cancellation;
 mod catalog_scan;
 mod change_estimates;
 mod config_reload;
@@ -118,6 +119,7 @@ fn get_installation() -> &'static Installation {
 
 #[pg_guard]
 extern "C-unwind" fn process_interrupts() {
+    cancellation::check_cancellation_timeout();
     blocked_backend::raise_pending_error();
     throttle::delay_transaction();
 }

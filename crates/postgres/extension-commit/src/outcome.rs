@@ -4,10 +4,10 @@ use std::cell::Cell;
 
 use lakeshared_extension_pages::log_altered_descriptors;
 use pgrx::pg_sys::CommandTag::{CMDTAG_CALL, CMDTAG_DO};
-use pgrx::pg_sys::TimestampTz;
 use pgrx::prelude::*;
 
 use crate::busy_backend;
+use crate::cancellation::{defer_cancellation, restore_cancellation};
 use crate::ffi::{CommitReportPending, has_xid};
 use crate::lease::wait_for_writable_log;
 use crate::wait::disconnect_client;
@@ -16,8 +16,6 @@ thread_local! {
     static IS_COMMITTING: Cell<bool> = const { Cell::new(false) };
     /// Whether the current statement has committed a write. Its last transaction can be empty.
     static HAS_COMMITTED_WRITE: Cell<bool> = const { Cell::new(false) };
-    /// The start time of the last statement that was canceled too late to prevent a commit.
-    static CANCELED_STATEMENT_TIME: Cell<Option<TimestampTz>> = const { Cell::new(None) };
 }
 
 /// Returns whether the transaction may have effects that an abort would not undo.
@@ -72,24 +70,8 @@ pub(crate) fn protect_commit_report() {
         CommitReportPending = running_command.is_none();
         // Any other command that commits while it runs has work left, and is canceled at once.
         let can_be_last_commit = matches!(running_command, None | Some(CMDTAG_CALL | CMDTAG_DO));
-        if can_be_last_commit && pg_sys::QueryCancelPending != 0 {
-            pg_sys::QueryCancelPending = 0;
-            CANCELED_STATEMENT_TIME.set(Some(pg_sys::GetCurrentStatementStartTimestamp()));
-        }
-    }
-}
-
-/// A procedure that commits in a loop spends most of its time where cancellation is too late. So
-/// such a request applies to the statement's next write, lock wait or commit.
-pub(crate) fn restore_cancellation() {
-    // SAFETY: the flags belong to this thread and its signal handlers.
-    unsafe {
-        if let Some(start_time) = CANCELED_STATEMENT_TIME.take()
-            && start_time == pg_sys::GetCurrentStatementStartTimestamp()
-        {
-            pg_sys::QueryCancelPending = 1;
-            pg_sys::InterruptPending = 1;
-            pg_sys::SetLatch(pg_sys::MyLatch);
+        if can_be_last_commit {
+            defer_cancellation();
         }
     }
 }

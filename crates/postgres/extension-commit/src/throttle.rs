@@ -10,9 +10,10 @@ use pgrx::pg_sys::XLogRecPtr;
 use pgrx::prelude::*;
 
 use crate::bulk_rate;
+use crate::cancellation::restore_cancellation;
 use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
-use crate::outcome::{is_committing, restore_cancellation};
+use crate::outcome::is_committing;
 use crate::shared::get_shared;
 
 /// A transaction that has written more WAL than this is a bulk transaction.

@@ -14,7 +14,8 @@ use pgrx::pg_sys::{ReplicationSlotPersistentData, XLogRecPtr};
 struct SlotHooks {
     slot_saved: unsafe extern "C-unwind" fn(*const ReplicationSlotPersistentData),
     slot_dropped: unsafe extern "C-unwind" fn(*const ReplicationSlotPersistentData),
-    read_earlier_wal: unsafe extern "C-unwind" fn(*mut c_char, XLogRecPtr, usize, XLogRecPtr) -> usize,
+    read_earlier_wal:
+        unsafe extern "C-unwind" fn(*mut c_char, XLogRecPtr, usize, XLogRecPtr) -> usize,
 }
 
 assert_layout!(
