@@ -1,9 +1,9 @@
 """What a writer keeps across a clean stop, a switchover, a crash and an import."""
 
-import tempfile
 import os
 import signal
 import subprocess
+import tempfile
 import threading
 import time
 from contextlib import ExitStack, closing
