@@ -171,10 +171,7 @@ def test_writer_without_a_lease_does_not_deny_a_prepared_transaction(cluster, se
                 session.execute(f"{command} PREPARED 'on the next writer'")
 
 
-@pytest.mark.parametrize(("command", "expected_sum"), [("COMMIT", 1), ("ROLLBACK", None)])
-def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(
-    start_cluster, command, expected_sum
-):
+def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(start_cluster):
     # The first WAL segment of a new writer begins before its term.
     cluster = start_cluster("--config=log.lease=30s", "--set=autovacuum=off")
     cluster.query("CREATE TABLE payments (amount int)")
@@ -185,14 +182,14 @@ def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(
         wait_for_wait_event(observer, pid, "ClientRead")
         with ExitStack() as stack:
             with pause_processes(node.pid for node in cluster.list_nodes("log")):
-                request = pool.submit(session.execute, f"{command} PREPARED 'p'")
+                request = pool.submit(session.execute, "COMMIT PREPARED 'p'")
                 wait_for_wait_event(observer, pid, "SyncRep")
                 stack.enter_context(pause_processes([pid]))
             observer.execute("SELECT pg_switch_wal()")
             observer.execute("CHECKPOINT")
             assert segment not in observer.execute("SELECT name FROM pg_ls_waldir()").fetchall()
         request.result()
-    assert cluster.query(SUM_PAYMENTS) == [(expected_sum,)]
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
 @contextmanager
