@@ -11,6 +11,7 @@ from psycopg import sql
 
 from harness.cluster import REPOSITORY_ROOT, get_program, run_program, wait_until
 from harness.stock import run_stock_server
+from harness.writer import pause_log_majority, wait_for_lease_expiry
 
 SELECT_EVENTS = "SELECT id, note FROM events ORDER BY id"
 
@@ -240,6 +241,33 @@ def test_origin_progress_survives_restart(cluster):
         "aborted_prepared": "7/1",
         "advanced": "8/0",
     }
+
+
+def test_refused_commit_does_not_advance_its_origin(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    get_progress = "SELECT pg_replication_origin_progress('sink', true)"
+    cluster.query("CREATE TABLE payments (id int); SELECT pg_replication_origin_create('sink')")
+    with cluster.connect() as connection:
+
+        def begin_payment(payment_id):
+            connection.execute(
+                f"""BEGIN; INSERT INTO payments VALUES ({payment_id});
+                    SELECT pg_replication_origin_xact_setup('0/{payment_id}', now())"""
+            )
+
+        connection.execute("SELECT pg_replication_origin_session_setup('sink')")
+        begin_payment(1)
+        connection.execute("COMMIT")
+        begin_payment(2)
+        with pause_log_majority(cluster):
+            wait_for_lease_expiry(cluster)
+            with pytest.raises(psycopg.errors.CannotConnectNow):
+                connection.execute("COMMIT")
+        assert cluster.query(get_progress) == [("0/1",)]
+        connection.execute("CREATE TABLE failures AS SELECT 2 AS payment_id")
+        assert cluster.query(get_progress) == [("0/1",)]
+    cluster.restart_from_empty_disks()
+    assert cluster.query(get_progress) == [("0/1",)]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
