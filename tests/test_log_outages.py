@@ -17,6 +17,7 @@ from harness.writer import (
     query_when_available,
     wait_for_lease_expiry,
     wait_for_wait_event,
+    wait_for_writer_problem,
 )
 
 BEGIN_SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
@@ -233,7 +234,7 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
         first_error, second_error = (request.exception(REPLY_TIMEOUT) for request in requests)
         assert first_error.sqlstate in ["08007", "57P03"]
         assert second_error.sqlstate == "57P03"
-        assert "accepts new WAL" in cluster.get_node_reports()["writer1"]["problem"]
+        wait_for_writer_problem(cluster, "accepts new WAL")
         faults.is_blocked = False
         query_when_available(cluster, "SELECT pg_current_xact_id()")
 

@@ -17,6 +17,7 @@ from harness.writer import (
     list_postgres_pids,
     pause_processes,
     query_when_available,
+    wait_for_writer_problem,
 )
 
 LIST_IDS = "SELECT array_agg(id ORDER BY id) FROM events"
@@ -146,7 +147,7 @@ def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
             for _ in range(1000):
                 connection.execute(WRITE_WAL)
         assert connection.execute(LIST_IDS).fetchall() == [(None,)]
-    assert "disks are full" in cluster.get_node_reports()["writer1"]["problem"]
+    wait_for_writer_problem(cluster, "disks are full")
     wait_until(
         lambda: cluster.get_node_reports()["log1"]["problem"] == "the data disk is full",
         "log1 is degraded",
