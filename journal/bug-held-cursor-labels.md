@@ -12,8 +12,7 @@ for the cursor itself and for a `FETCH` that was bound before other statements.
 **Regression.** An independent tester (a model) showed that this move raised `40001` if an open `as_of` cursor read a table that was dropped
 since. The view now moves only if one of the cursor's types differs (`test_held_cursor_with_unchanged_types_keeps_the_earlier_view`).
 
-**Still open.** A function's `FETCH` gets the earlier labels, because the view cannot move inside a statement
-(`test_function_gets_the_current_labels_of_a_held_cursor`).
+A function's `FETCH` needed [another fix](bug-held-cursor-in-function.md).
 
 **Cost.** Two moves of the view for each such fetch. Not measured.
 

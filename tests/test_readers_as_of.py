@@ -389,14 +389,33 @@ def test_held_cursor_prints_the_current_names_of_objects(writer, reader):
     assert reader.execute("FETCH names").fetchall() == [("new_branch", ["new_branch.fees"])]
 
 
-@pytest.mark.xfail(reason="the view cannot move inside a statement", strict=False)
-def test_function_gets_the_current_labels_of_a_held_cursor(writer, reader):
+@pytest.mark.parametrize("is_cursor_earlier", [False, True])
+@pytest.mark.parametrize(
+    "fetch",
+    [
+        "FETCH source INTO label",
+        "EXECUTE 'FETCH ' || source INTO label",
+        "label := (xpath('//tier/text()', cursor_to_xml(source, 1, true, true, '')))[1]",
+    ],
+)
+def test_function_fetches_a_held_cursor_only_with_its_labels(
+    writer, reader, fetch, is_cursor_earlier
+):
     lsn = commit_change(
         writer,
-        """CREATE TYPE tier AS ENUM ('old');
-        CREATE FUNCTION fetch_label(source refcursor, OUT label text) LANGUAGE plpgsql
-            AS 'BEGIN FETCH source INTO label; END'""",
+        f"""DROP TYPE IF EXISTS tier; CREATE TYPE tier AS ENUM ('old');
+        CREATE OR REPLACE FUNCTION fetch_label(source refcursor, OUT label text) LANGUAGE plpgsql
+            AS $$BEGIN {fetch}; END$$""",
     )
+    writer.execute("ALTER FUNCTION fetch_label COST 5")
+    cursor_as_of, function_as_of = (lsn, "") if is_cursor_earlier else ("", lsn)
+    reader.execute(f"SET lakeshared.as_of = '{cursor_as_of}'")
+    reader.execute("DECLARE tiers CURSOR WITH HOLD FOR SELECT 'old'::tier FROM generate_series(1, 4)")
+    sql = "SELECT fetch_label('tiers')"
+    assert query_as_of(reader, function_as_of, sql) == [("old",)]
     writer.execute("ALTER TYPE tier RENAME VALUE 'old' TO 'new'")
-    reader.execute("DECLARE tiers CURSOR WITH HOLD FOR SELECT 'new'::tier")
-    assert query_as_of(reader, lsn, "SELECT fetch_label('tiers')") == [("new",)]
+    with pytest.raises(errors.ActiveSqlTransaction, match="top-level FETCH"):
+        reader.execute(sql)
+    reader.execute("DO $$DECLARE source refcursor := 'tiers'; BEGIN MOVE source; END$$")
+    expected_label = "old" if is_cursor_earlier else "new"
+    assert reader.execute("FETCH ALL tiers").fetchall() == [(expected_label,)] * 2

@@ -9,6 +9,7 @@ use lakeshared_types::Lsn;
 use pgrx::PgTupleDesc;
 use pgrx::prelude::*;
 
+use crate::shared::get_shared;
 use crate::{privileges, view};
 
 /// The built-in types whose text depends on users' objects.
@@ -51,8 +52,17 @@ pub(crate) struct HeldCursor {
 }
 
 impl HeldCursor {
+    /// Returns whether the view is an earlier one, in which its values can have another text.
+    pub(crate) fn needs_current_view(&self, view_lsn: Lsn, replay_lsn: Lsn) -> bool {
+        (view_lsn < self.lsn || privileges::is_selected_lsn(view_lsn))
+            && !self.has_equal_types([view_lsn, replay_lsn])
+    }
+
     /// Returns whether its values have the same text at both LSNs, of which the first is the view's.
-    pub(crate) fn has_equal_types(&self, lsns: [Lsn; 2]) -> bool {
+    fn has_equal_types(&self, lsns: [Lsn; 2]) -> bool {
+        if view::are_catalogs_equal(lsns[0], lsns[1]) {
+            return true;
+        }
         // Otherwise a catalog can have another file at the second LSN.
         view::list_invalidated_relations(lsns).is_some()
             && (self.type_oids.iter()).all(|&type_oid| is_type_equal(type_oid, lsns))
@@ -91,6 +101,8 @@ fn is_type_equal(type_oid: pg_sys::Oid, lsns: [Lsn; 2]) -> bool {
             }
             pg_sys::TYPTYPE_BASE => pg_sys::get_element_type(type_oid),
             pg_sys::TYPTYPE_DOMAIN => pg_sys::getBaseType(type_oid),
+            pg_sys::TYPTYPE_RANGE => pg_sys::get_range_subtype(type_oid),
+            pg_sys::TYPTYPE_MULTIRANGE => pg_sys::get_multirange_range(type_oid),
             _ => return false,
         }
     };
@@ -143,4 +155,32 @@ pub(crate) unsafe fn find_cursor(portal: pg_sys::Portal) -> Option<HeldCursor> {
     let (portal, name) = unsafe { (portal.as_ref()?, CStr::from_ptr((*portal).name)) };
     let cursor = CURSORS.with_borrow(|cursors| cursors.get(name).cloned())?;
     (cursor.creation_time == portal.creation_time).then_some(cursor)
+}
+
+/// The view cannot move inside a statement, so this refuses stored rows that need another one.
+#[pg_guard]
+pub(crate) unsafe extern "C-unwind" fn check_nested_fetch(portal: pg_sys::Portal) {
+    // SAFETY: PostgreSQL passes null or an existing portal, and only the latter has a cursor.
+    let cursor = unsafe { find_cursor(portal).filter(|_| (*portal).queryDesc.is_null()) };
+    let Some(cursor) = cursor else {
+        return;
+    };
+    let view_lsn = view::get_view_lsn();
+    let needs_other_view = if cursor.is_earlier {
+        view::hold_earlier_history(cursor.lsn);
+        !cursor.has_equal_types([view_lsn, cursor.lsn])
+    } else {
+        cursor.needs_current_view(view_lsn, get_shared().positions.replay_lsn.get_lsn())
+    };
+    if needs_other_view {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
+            format!(
+                "a function at LSN {view_lsn} cannot fetch from a WITH HOLD cursor of LSN {}",
+                cursor.lsn
+            ),
+            "Its types or object names can differ at the function's LSN. Use a top-level FETCH."
+        );
+    }
 }

@@ -49,6 +49,7 @@ static READER_HOOKS: ReaderHooks = ReaderHooks {
     begin_procedure_transaction: statement::begin_procedure_transaction,
     record_bound_portal: bound_portals::record_bound_portal,
     resume_portal: statement::resume_portal,
+    check_nested_fetch: held_cursors::check_nested_fetch,
     enter_idle_state: statement::enter_idle_state,
     get_snapshot_lsn: statement::get_snapshot_lsn,
     extend_snapshot_path: exported_snapshots::extend_snapshot_path,

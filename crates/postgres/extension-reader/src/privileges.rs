@@ -68,10 +68,6 @@ pub(crate) fn is_superuser() -> bool {
     unsafe { pg_sys::superuser() }
 }
 
-fn are_catalogs_equal(first: Lsn, second: Lsn) -> bool {
-    view::list_invalidations(first, second).is_some_and(|messages| messages.is_empty())
-}
-
 fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
     view::list_invalidations(first, second).is_some_and(|messages| {
         // SAFETY: the union consists of integers.
@@ -161,7 +157,7 @@ pub(crate) fn move_to_transaction_view(snapshot_lsn: Lsn, fresh_lsn: Lsn) {
     let checked_lsn = (approval.find_checked_lsn(SNAPSHOT_APPROVAL.get())).unwrap_or(snapshot_lsn);
     let is_unmoved = view::get_view_lsn() == snapshot_lsn;
     let is_approved = is_unmoved
-        && (are_catalogs_equal(checked_lsn, fresh_lsn)
+        && (view::are_catalogs_equal(checked_lsn, fresh_lsn)
             || is_superuser() && are_roles_equal(checked_lsn, fresh_lsn)
             || !has_access_narrowed(fresh_lsn));
     SNAPSHOT_APPROVAL.set(is_approved.then_some(approval));

@@ -251,9 +251,7 @@ fn use_held_cursor_view(cursor: HeldCursor, replay_lsn: Lsn) {
     if cursor.is_earlier {
         SAVED_VIEW_LSN.set(Some(view_lsn));
         privileges::move_to_earlier_view(cursor.lsn, replay_lsn);
-    } else if (view_lsn < cursor.lsn || privileges::is_selected_lsn(view_lsn))
-        && !cursor.has_equal_types([view_lsn, replay_lsn])
-    {
+    } else if cursor.needs_current_view(view_lsn, replay_lsn) {
         SAVED_VIEW_LSN.set(Some(view_lsn));
         privileges::check_identity(replay_lsn);
         view::move_view(replay_lsn);

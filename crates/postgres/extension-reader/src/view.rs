@@ -143,6 +143,10 @@ pub(crate) fn list_invalidations(
     }
 }
 
+pub(crate) fn are_catalogs_equal(first: Lsn, second: Lsn) -> bool {
+    list_invalidations(first, second).is_some_and(|messages| messages.is_empty())
+}
+
 /// Returns `None` if the messages are lost or a catalog was rewritten.
 pub(crate) fn list_invalidated_relations([first, second]: [Lsn; 2]) -> Option<HashSet<Oid>> {
     let mut relations = HashSet::default();

@@ -1,0 +1,18 @@
+# A function's FETCH used the enum labels of another LSN
+
+**Found by** an independent tester (a model) of the [fix for a top-level `FETCH`](bug-held-cursor-labels.md).
+
+**Symptom.** Under `as_of`, PL/pgSQL got a label from before its rename out of a current `WITH HOLD` cursor. The search for siblings added
+`EXECUTE 'FETCH ...'`, `cursor_to_xml`, and the opposite direction: a current function got the new label out of an `as_of` cursor.
+
+**Cause.** Stored rows are formatted in the view. A top-level `FETCH` moves it, but it cannot move inside a statement.
+
+**Fix.** A hook in SPI's cursor fetch and in a nested `FETCH` compares the cursor's types at both LSNs, and raises `25001` if they can differ.
+It runs before the portal becomes active, so the cursor keeps its position for a top-level `FETCH`. `MOVE` is not checked.
+
+**Rejected.** Formatting the row in the right view does not work, because the function gets the label's OID and converts it at any later time.
+
+**Cost.** Values of `record` and the `reg` types are refused after any catalog change between the LSNs. An `as_of` cursor's LSN must be within
+retention, as for a top-level `FETCH`. Each such fetch scans `pg_enum` or `pg_attribute`. Not measured.
+
+**Test.** `test_function_fetches_a_held_cursor_only_with_its_labels`.
