@@ -361,12 +361,30 @@ def test_writer_and_imported_objects_never_share_an_oid_with_a_temp_table(import
     assert imported_oid == PRIVATE_OIDS.start + 2 < temp_oid < PRIVATE_OIDS.stop <= created_oid
 
 
-@pytest.mark.xfail(reason="opening the index needs its operator class", strict=False)
-def test_table_is_dropped_after_the_operator_class_of_its_index(cluster):
-    cluster.query("CREATE EXTENSION pg_trgm")
-    with cluster.connect_to_reader() as reader:
-        reader.execute("CREATE TEMP TABLE names (name text)")
-        reader.execute("CREATE INDEX ON names USING gist (name gist_trgm_ops)")
-        # A new version of a catalog resets the reader's relation cache.
-        cluster.query("DROP EXTENSION pg_trgm; ANALYZE pg_proc, pg_class")
-        reader.execute("DROP TABLE names")
+@pytest.mark.parametrize("command", ["DROP TABLE names", "DISCARD ALL", "DROP INDEX names_index"])
+@pytest.mark.parametrize(
+    ("extension", "definition"),
+    [("pg_trgm", "gist (name gist_trgm_ops)"), ("bloom", "bloom (name)")],
+)
+def test_index_is_dropped_after_its_operator_class(writer, reader, extension, definition, command):
+    writer.execute(f"CREATE EXTENSION {extension}")
+    reader.execute("CREATE TEMP TABLE names AS SELECT 'first' AS name")
+    reader.execute(f"CREATE INDEX names_index ON names USING {definition}")
+    directory = Path(f"/proc/{reader.info.backend_pid}/cwd").resolve()
+    path = directory / get_value(reader, "SELECT pg_relation_filepath('names_index')")
+    writer.execute(f"DROP EXTENSION {extension}")
+    # A rewrite of a catalog resets the reader's relation cache.
+    writer.execute("VACUUM FULL pg_am")
+    reader.execute("BEGIN; DROP TABLE names; ROLLBACK")
+    assert path.exists()
+    reader.execute(command)
+    assert not path.exists()
+    expected = [("SELECT 1", {("first",): 1})] if "INDEX" in command else "42P01"
+    assert get_outcome(reader, "TABLE names") == expected
+
+
+def test_index_of_an_open_cursor_is_not_dropped(reader):
+    reader.execute("CREATE TEMP TABLE watch (id int); CREATE INDEX watch_ids ON watch (id)")
+    reader.execute("SET enable_seqscan = off; BEGIN; DECLARE ids CURSOR FOR TABLE watch ORDER BY 1")
+    with pytest.raises(errors.ObjectInUse):
+        reader.execute("DROP INDEX watch_ids")

@@ -81,6 +81,7 @@ pub(crate) struct TempTableHooks {
     pub(crate) is_catalog_row_visible:
         unsafe extern "C-unwind" fn(Relation, ItemPointer, Snapshot) -> bool,
     pub(crate) check_backward_scan: unsafe extern "C-unwind" fn(Relation),
+    pub(crate) drop_index_storage: extern "C-unwind" fn(pg_sys::Oid) -> bool,
     pub(crate) end_session: extern "C-unwind" fn(),
 }
 
@@ -97,6 +98,7 @@ assert_layout!(
         fetch_catalog_row,
         is_catalog_row_visible,
         check_backward_scan,
+        drop_index_storage,
         end_session,
     }
 );

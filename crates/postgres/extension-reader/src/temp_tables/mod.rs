@@ -15,6 +15,7 @@ use std::cell::Cell;
 use std::ffi::c_void;
 use std::ptr::null_mut;
 
+use pgrx::PgList;
 use pgrx::pg_sys::{Oid, SubTransactionId, SubXactEvent, XactEvent};
 use pgrx::prelude::*;
 
@@ -33,6 +34,7 @@ static HOOKS: TempTableHooks = TempTableHooks {
     fetch_catalog_row: catalog::fetch_row,
     is_catalog_row_visible: catalog::is_row_visible,
     check_backward_scan: catalog::check_backward_scan,
+    drop_index_storage,
     end_session,
 };
 
@@ -81,6 +83,48 @@ extern "C-unwind" fn observe_subtransaction(
     }
 }
 
+fn get_locator(class: &pg_sys::FormData_pg_class) -> pg_sys::RelFileLocator {
+    // SAFETY: PostgreSQL sets both variables once, when the session starts.
+    unsafe {
+        pg_sys::RelFileLocator {
+            spcOid: match class.reltablespace {
+                Oid::INVALID => pg_sys::MyDatabaseTableSpace,
+                tablespace => tablespace,
+            },
+            dbOid: pg_sys::MyDatabaseId,
+            relNumber: class.relfilenode,
+        }
+    }
+}
+
+/// Opening the index needs its operator classes and access method, which the writer can have dropped.
+#[pg_guard]
+extern "C-unwind" fn drop_index_storage(index: Oid) -> bool {
+    // SAFETY: the list holds open relations. `entry` has the fields that the two functions read.
+    unsafe {
+        let open_entries = PgList::<pg_sys::RelationData>::from_pg(ffi::RelationCacheListOpen());
+        if open_entries.iter_ptr().any(|entry| (*entry).rd_id == index) {
+            return false;
+        }
+        let row = pg_sys::SearchSysCache1(pg_sys::SysCacheIdentifier::RELOID as i32, index.into());
+        assert!(!row.is_null(), "index {index:?} has no pg_class row");
+        let class = pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_class>(row);
+        let mut entry = pg_sys::RelationData {
+            rd_id: index,
+            rd_rel: class,
+            rd_locator: get_locator(&*class),
+            rd_backend: pg_sys::MyProcNumber,
+            ..Default::default()
+        };
+        if entry.rd_locator.relNumber != Oid::INVALID {
+            pg_sys::RelationDropStorage(&mut entry);
+        }
+        pg_sys::pgstat_drop_relation(&mut entry);
+        pg_sys::ReleaseSysCache(row);
+    }
+    true
+}
+
 /// Removes the files and the statistics of each temporary relation. Unlike `DROP`, it reads no
 /// shared catalog, so it works after the view has left retention and while storage is unreachable.
 #[pg_guard]
@@ -92,14 +136,7 @@ extern "C-unwind" fn end_session() {
         // SAFETY: no transaction is open, so each `pg_class` row describes an existing relation.
         unsafe {
             let class = &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_class>(&mut row);
-            let locator = pg_sys::RelFileLocator {
-                spcOid: match class.reltablespace {
-                    Oid::INVALID => pg_sys::MyDatabaseTableSpace,
-                    tablespace => tablespace,
-                },
-                dbOid: pg_sys::MyDatabaseId,
-                relNumber: class.relfilenode,
-            };
+            let locator = get_locator(class);
             if locator.relNumber != Oid::INVALID {
                 let mut storage = pg_sys::smgropen(locator, pg_sys::MyProcNumber);
                 pg_sys::smgrdounlinkall(&mut storage, 1, false);
