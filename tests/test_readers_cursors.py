@@ -286,6 +286,22 @@ def test_cursor_conflicts_with_a_new_index_that_reuses_its_file(writer, reader):
         reader.execute("SELECT 1")
 
 
+@pytest.mark.parametrize("change", ["TRUNCATE targets", "REINDEX INDEX targets_pkey"])
+def test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session(
+    cluster, writer, reader, change
+):
+    with writer.transaction():
+        writer.execute(f"{change}; INSERT INTO targets VALUES (0)")
+        # Another commit moves the visible LSN past the creation of the new file.
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+    reader.execute("DECLARE ids CURSOR FOR SELECT id FROM targets ORDER BY id; SAVEPOINT attempt")
+    with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT 1")
+    reader.execute("ROLLBACK TO attempt")
+    assert reader.execute("FETCH ids").fetchall() == [(0,)]
+
+
 def test_cursor_conflicts_with_a_rewrite_of_its_core_catalog(writer, reader):
     reader.execute("DECLARE names CURSOR FOR TABLE pg_attribute ORDER BY attrelid, attnum")
     reader.execute("FETCH names")

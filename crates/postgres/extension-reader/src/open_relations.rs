@@ -30,14 +30,25 @@ impl OpenRelation {
         (self.storage).is_none_or(|id| versions::has_fork_at(id.with_fork(Fork::Main), lsn))
     }
 
-    /// `ALTER COLUMN TYPE` can drop an index and give its file to a new one.
-    fn has_catalog_row_at(&self, lsn: Lsn) -> bool {
+    /// Returns the file number and tablespace in its `pg_class` row, which can change while the file
+    /// exists: `ALTER COLUMN TYPE` can give an index's file to a new index, and both files of a
+    /// rewrite exist until its commit.
+    fn find_catalog_file(&self, lsn: Lsn) -> Option<[u32; 2]> {
         let column = pg_sys::Anum_pg_class_oid as pg_sys::AttrNumber;
-        !view::list_row_xmins(pg_sys::RelationRelationId, column, self.oid, lsn).is_empty()
+        let get_file = |row| {
+            // SAFETY: the row has the structure of its catalog.
+            let class =
+                unsafe { &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_class>(row) };
+            match class.relfilenode.to_u32() {
+                0 => [0, 0],
+                file_number => [file_number, class.reltablespace.to_u32()],
+            }
+        };
+        view::list_catalog_rows(pg_sys::RelationRelationId, column, self.oid, lsn, get_file).pop()
     }
 
     /// Ends the session if the move has changed the file, because the cursor must not run again.
-    /// That happens if both files exist at the new LSN.
+    /// That happens if both files exist at the new LSN, and `pg_class` could not be compared.
     pub(crate) fn check_storage(&self) {
         if OpenRelation::describe(self.entry).storage != self.storage {
             self.report_conflict(PgLogLevel::FATAL);
@@ -61,7 +72,8 @@ pub(crate) fn check_open_relations(view_lsn: Lsn, new_lsn: Lsn) -> Vec<OpenRelat
     let changed_oids = view::list_invalidated_relations([view_lsn, new_lsn]).unwrap_or_default();
     let conflict = relations.iter().find(|relation| {
         !relation.has_storage_at(new_lsn)
-            || changed_oids.contains(&relation.oid) && !relation.has_catalog_row_at(new_lsn)
+            || changed_oids.contains(&relation.oid)
+                && relation.find_catalog_file(view_lsn) != relation.find_catalog_file(new_lsn)
     });
     if let Some(relation) = conflict {
         if drop_unnamed_portal(new_lsn) {
