@@ -145,6 +145,28 @@ def test_only_cursor_with_whole_rows_fails_on_changed_columns(writer, reader, ch
         reader.execute("FETCH objects")
 
 
+@pytest.mark.parametrize("query", ["SELECT grade FROM other", "TABLE grade_names"])
+@pytest.mark.parametrize(
+    ("fetch", "is_prepared"),
+    [
+        ("FETCH grades", False),
+        ("FETCH grades", True),
+        ("SELECT cursor_to_xml('grades', 1, true, true, '')", False),
+    ],
+)
+def test_only_cursor_that_uses_a_dropped_type_fails(writer, reader, query, fetch, is_prepared):
+    writer.execute("""
+        CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade DEFAULT '1';
+        CREATE VIEW grade_names AS SELECT concat(id::text::grade) FROM generate_series(1, 1) id
+    """)
+    reader.execute(f"DECLARE grades CURSOR FOR {query}; DECLARE ids CURSOR FOR SELECT id FROM other")
+    writer.execute("DROP TYPE grade CASCADE")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH ids").fetchall() == [(1,)]
+    with pytest.raises(errors.SerializationFailure, match="dropped after the snapshot"):
+        reader.execute(fetch, prepare=is_prepared)
+
+
 def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader):
     writer.execute("""
         CREATE TABLE fees AS SELECT generate_series(1, 2) AS id, 5 AS fee;

@@ -6,10 +6,11 @@
 //! only relations that have the same definition at both LSNs. `view.rs` guards those already open.
 
 use std::cell::RefCell;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_void};
 use std::sync::OnceLock;
 
 use foldhash::{HashMap, HashSet};
+use lakeshared_extension_pages::text::read_c_string;
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
@@ -257,21 +258,65 @@ pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
     }
 }
 
+/// Returns the text of the nodes of `plan`, in which a field has the form `:name value`.
+fn format_plan(plan: &pg_sys::PlannedStmt) -> String {
+    // SAFETY: each tree is a node or null, and its text is a new C string.
+    let format_tree = |tree: *mut c_void| unsafe {
+        let pointer = pg_sys::nodeToString(tree);
+        let text = read_c_string(pointer);
+        pg_sys::pfree(pointer.cast());
+        text
+    };
+    [plan.planTree.cast(), plan.subplans.cast()]
+        .map(format_tree)
+        .join(" ")
+}
+
 /// Tells whether a node of `plan` can have the type `type_oid`. Any equal number counts as well.
 fn may_use_type(plan: &pg_sys::PlannedStmt, type_oid: Oid) -> bool {
     let number = type_oid.to_u32().to_string();
-    // SAFETY: each tree is a node or null, and its text is a new C string.
-    [plan.planTree.cast(), plan.subplans.cast()]
-        .into_iter()
-        .any(|tree: *mut c_void| unsafe {
-            let text = pg_sys::nodeToString(tree);
-            let mut numbers = CStr::from_ptr(text)
-                .to_bytes()
-                .split(|byte| !byte.is_ascii_digit());
-            let is_found = numbers.any(|other| other == number.as_bytes());
-            pg_sys::pfree(text.cast());
-            is_found
-        })
+    (format_plan(plan).split(|character: char| !character.is_ascii_digit()))
+        .any(|other| other == number)
+}
+
+/// On the writer, the locks of a cursor delay a `DROP TYPE` that cascades to its relations.
+fn check_dropped_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
+    // SAFETY: the list is not modified or freed.
+    let oids = unsafe { PgList::<()>::from_pg(plan.relationOids) };
+    if oids
+        .iter_oid()
+        .all(|oid| is_property_equal(oid, Property::RowType, lsns))
+    {
+        return;
+    }
+    let text = format_plan(plan);
+    let tokens = text.split([' ', '}']);
+    let mut type_oids = (tokens.clone().zip(tokens.skip(1)))
+        .filter(|(name, _)| name.starts_with(':') && name.ends_with("type"))
+        .filter_map(|(_, value)| value.parse::<u32>().ok())
+        .filter(|&oid| oid >= pg_sys::FirstNormalObjectId);
+    // SAFETY: the caller is in a transaction. A type that the view lacks has the kind 0.
+    if let Some(oid) = type_oids.find(|&oid| unsafe { pg_sys::get_typtype(oid.into()) } == 0) {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_T_R_SERIALIZATION_FAILURE,
+            format!("the type with OID {oid} was dropped after the snapshot of an open cursor")
+        );
+    }
+}
+
+/// A Describe message looks up the result types before the executor runs.
+///
+/// # Safety
+/// [`get_portal_lsn`] must return an LSN for `portal`.
+pub(crate) unsafe fn check_portal_types(portal: pg_sys::Portal) {
+    // SAFETY: the caller's guarantee.
+    unsafe {
+        let query = (*portal).queryDesc;
+        if let Some(lsns) = check_query_lsn(query) {
+            check_dropped_types(&*(*query).plannedstmt, lsns);
+        }
+    }
 }
 
 /// A started query still opens a TOAST table for each value.
@@ -324,6 +369,7 @@ unsafe extern "C-unwind" fn run_executor(
                 });
                 if !is_single_run {
                     check_locked_row_types(plan, lsns);
+                    check_dropped_types(plan, lsns);
                 }
             }
             // Workers do not know the LSNs of TOAST pointers. With this flag, the executor starts none.

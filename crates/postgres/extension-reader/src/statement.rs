@@ -208,6 +208,8 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
                 "a relation of the portal was dropped or rewritten"
             );
         }
+        // SAFETY: the portal exists, and has an LSN.
+        unsafe { cursors::check_portal_types(pg_sys::GetPortalByName(name)) };
         // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
         if unsafe { *name } != 0 {
             NEEDS_FRESHNESS.set(false);
