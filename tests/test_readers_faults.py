@@ -7,6 +7,7 @@ import os
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import psycopg
@@ -185,6 +186,31 @@ def test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires(cluster,
             writer.execute("COMMIT")
             with pause_processes(log_pids), pytest.raises(errors.CannotConnectNow):
                 reader.execute(LIST_EVENTS)
+    query_when_available(cluster, "SELECT 1")
+
+
+def test_parallel_worker_without_pages_fails_when_freshness_is_unknown(cluster, reader):
+    cluster.query("""
+        CREATE FUNCTION count_events() RETURNS bigint STABLE PARALLEL SAFE LANGUAGE plpgsql
+        SET lakeshared.freshness_timeout = '3s' AS
+        'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN (SELECT count(*) FROM events); END';
+        INSERT INTO events VALUES ('old')
+    """)
+    reader.execute("""
+        SET lakeshared.columnar = off; SET debug_parallel_query = on;
+        SET statement_timeout = '60s'
+    """)
+    names = [node.name for node in cluster.list_nodes("writer", "storage")]
+    waiting_sql = """SELECT FROM pg_stat_activity
+                     WHERE backend_type = 'parallel worker' AND wait_event = 'advisory'"""
+    with ThreadPoolExecutor() as executor, cluster.connect_to_reader() as locker:
+        locker.execute("SELECT pg_advisory_lock(1)")
+        result = executor.submit(reader.execute, "SELECT count_events()")
+        wait_until(lambda: locker.execute(waiting_sql).rowcount, "the worker waits for the lock")
+        with pause_processes(list_node_pids(cluster, *names)):
+            locker.close()
+            with pytest.raises(errors.CannotConnectNow, match="parallel worker"):
+                result.result()
     query_when_available(cluster, "SELECT 1")
 
 

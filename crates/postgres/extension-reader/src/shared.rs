@@ -108,6 +108,8 @@ pub(crate) struct Shared {
     pub(crate) private_oid_count: &'static AtomicU32,
     /// By process number: the LSN of the backend's view, and the lowest LSN that it reads at or 0.
     backend_lsns: &'static [[AtomicU64; 2]],
+    /// By process number: 1 if the backend's statement needs a writer, or else 0.
+    pub(crate) freshness_flags: &'static [AtomicU64],
 }
 
 static SHARED: OnceLock<Shared> = OnceLock::new();
@@ -136,6 +138,7 @@ impl Shared {
             later_commits: CommitTimes::create(&node.data_directory)?,
             private_oid_count: share_value(AtomicU32::new(0))?,
             backend_lsns: map_words(2 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
+            freshness_flags: map_words(MAX_BACKEND_COUNT, None)?,
         };
         SHARED.get_or_init(|| shared);
         Ok(())

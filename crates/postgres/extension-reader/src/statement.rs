@@ -13,7 +13,7 @@ use pgrx::prelude::*;
 use crate::bound_portals::check_bound_portal;
 use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
-use crate::storage_wait::{NEEDS_FRESHNESS, wait_for_storage};
+use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_storage};
 use crate::unguarded::{self, run_guarded};
 use crate::{cursors, freshness, held_cursors, index_prefetch, privileges, settings, toast, view};
 
@@ -98,21 +98,13 @@ pub(crate) extern "C-unwind" fn begin_session() {
     extern "C-unwind" fn handle_exit(_code: c_int, _argument: pg_sys::Datum) {
         view::release_hold();
     }
-    // SAFETY: the backend has a `PGPROC`, and a parallel worker has joined its leader's lock group.
-    // The callback runs after those that can read a page, and before the `PGPROC` is reused.
-    let leader_number = unsafe {
-        pg_sys::on_shmem_exit(Some(handle_exit), pg_sys::Datum::null());
-        let (leader, processes) = (
-            (*pg_sys::MyProc).lockGroupLeader,
-            (*pg_sys::ProcGlobal).allProcs,
-        );
-        (!leader.is_null()).then(|| leader.offset_from(processes) as pg_sys::ProcNumber)
-    };
-    match leader_number {
+    // SAFETY: the callback runs after those that can read a page, and before the `PGPROC` is reused.
+    unsafe { pg_sys::on_shmem_exit(Some(handle_exit), pg_sys::Datum::null()) };
+    match find_leader_number() {
         Some(leader_number) => view::copy_leader_view(leader_number),
         None => {
             storage::use_client(|client| client.open_connections(STORAGE_CONNECT_WAIT));
-            NEEDS_FRESHNESS.set(true);
+            set_needs_freshness(true);
             view::initialize_view(freshness::wait_for_fresh_lsn());
         }
     }
@@ -133,7 +125,7 @@ pub(crate) unsafe extern "C-unwind" fn begin_statement(statement: *mut pg_sys::N
             is_repeatable && pg_sys::FirstSnapshotSet,
         )
     };
-    NEEDS_FRESHNESS.set(kind != StatementKind::Control && !has_fixed_snapshot);
+    set_needs_freshness(kind != StatementKind::Control && !has_fixed_snapshot);
     restore_saved_view();
     match kind {
         StatementKind::Query if has_fixed_snapshot => {
@@ -212,7 +204,7 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         unsafe { cursors::check_portal_types(pg_sys::GetPortalByName(name)) };
         // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
         if unsafe { *name } != 0 {
-            NEEDS_FRESHNESS.set(false);
+            set_needs_freshness(false);
             wait_for_storage(lsn);
         }
     } else if let Some(cursor) = held_cursor {

@@ -4,6 +4,8 @@
 //! after a snapshot would leave its transaction or cursor without pages.
 
 use std::cell::{Cell, RefCell};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lakeshared_extension_pages::storage::{get_shard_map, use_client};
@@ -11,16 +13,37 @@ use lakeshared_storage_client::{ReadPosition, Request, Ticket};
 use lakeshared_types::{Lsn, RelationId};
 use pgrx::prelude::*;
 
+use crate::shared::get_shared;
 use crate::{freshness, settings};
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 thread_local! {
     static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
-    /// Whether the current statement needs a writer. A cursor or an open transaction does not.
-    pub(crate) static NEEDS_FRESHNESS: Cell<bool> = const { Cell::new(false) };
     /// The unanswered requests. A cancellation leaves them to the next call.
     static TICKETS: RefCell<Vec<Ticket>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Returns `None` unless this is a parallel worker.
+pub(crate) fn find_leader_number() -> Option<pg_sys::ProcNumber> {
+    // SAFETY: the backend has a `PGPROC`, and a parallel worker has joined its leader's lock group.
+    unsafe {
+        let leader = (*pg_sys::MyProc).lockGroupLeader;
+        (!leader.is_null() && leader != pg_sys::MyProc)
+            .then(|| leader.offset_from((*pg_sys::ProcGlobal).allProcs) as pg_sys::ProcNumber)
+    }
+}
+
+/// A parallel worker gets the flag of its leader.
+fn get_freshness_flag() -> &'static AtomicU64 {
+    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+    let process_number = find_leader_number().unwrap_or(unsafe { pg_sys::MyProcNumber });
+    &get_shared().freshness_flags[process_number as usize]
+}
+
+/// Records whether the current statement needs a writer. A cursor or an open transaction does not.
+pub(crate) fn set_needs_freshness(needs_freshness: bool) {
+    get_freshness_flag().store(needs_freshness.into(), SeqCst);
 }
 
 /// It ends without an error after `lakeshared.freshness_timeout`, because the snapshot may never
@@ -66,7 +89,7 @@ pub(crate) fn check_page_wait(wait_duration: Duration) {
     if wait_duration >= settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
         // SAFETY: this reads the backend's own state.
         && unsafe { pg_sys::IsTransactionState() }
-        && NEEDS_FRESHNESS.get()
+        && get_freshness_flag().load(SeqCst) != 0
     {
         freshness::wait_for_fresh_lsn();
     }
