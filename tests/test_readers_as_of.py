@@ -410,7 +410,9 @@ def test_function_fetches_a_held_cursor_only_with_its_labels(
     writer.execute("ALTER FUNCTION fetch_label COST 5")
     cursor_as_of, function_as_of = (lsn, "") if is_cursor_earlier else ("", lsn)
     reader.execute(f"SET lakeshared.as_of = '{cursor_as_of}'")
-    reader.execute("DECLARE tiers CURSOR WITH HOLD FOR SELECT 'old'::tier FROM generate_series(1, 4)")
+    reader.execute(
+        "DECLARE tiers CURSOR WITH HOLD FOR SELECT 'old'::tier FROM generate_series(1, 4)"
+    )
     sql = "SELECT fetch_label('tiers')"
     assert query_as_of(reader, function_as_of, sql) == [("old",)]
     writer.execute("ALTER TYPE tier RENAME VALUE 'old' TO 'new'")

@@ -159,7 +159,9 @@ def test_only_cursor_that_uses_a_dropped_type_fails(writer, reader, query, fetch
         CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade DEFAULT '1';
         CREATE VIEW grade_names AS SELECT concat(id::text::grade) FROM generate_series(1, 1) id
     """)
-    reader.execute(f"DECLARE grades CURSOR FOR {query}; DECLARE ids CURSOR FOR SELECT id FROM other")
+    reader.execute(
+        f"DECLARE grades CURSOR FOR {query}; DECLARE ids CURSOR FOR SELECT id FROM other"
+    )
     writer.execute("DROP TYPE grade CASCADE")
     reader.execute("SELECT 1")
     assert reader.execute("FETCH ids").fetchall() == [(1,)]

@@ -177,6 +177,24 @@ def test_statements_fail_while_freshness_is_unknown(cluster, reader, role):
     held.close()
 
 
+def test_plain_role_fetches_in_a_log_outage_and_keeps_its_snapshot(cluster, reader):
+    cluster.query("""
+        CREATE ROLE auditor; GRANT SELECT ON events TO auditor; INSERT INTO events VALUES ('old')
+    """)
+    reader.execute("SET ROLE auditor; SET lakeshared.columnar = off")
+    reader.execute(f"""
+        BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE names CURSOR FOR {LIST_EVENTS};
+        SAVEPOINT attempt; SET lakeshared.freshness_timeout = '3s'
+    """)
+    with pause_processes(list_node_pids(cluster, "log1", "log2", "log3")):
+        with pytest.raises(errors.CannotConnectNow):
+            wait_until(lambda: not reader.execute("SELECT 1"), "the writer's lease has expired")
+        reader.execute("ROLLBACK TO attempt")
+        assert reader.execute("FETCH names").fetchall() == [("old",)]
+    query_when_available(cluster, "DELETE FROM events")
+    assert reader.execute(LIST_EVENTS).fetchall() == [("old",)]
+
+
 def test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires(cluster, reader):
     reader.execute("SET lakeshared.freshness_timeout = '3s'; SET statement_timeout = '60s'")
     log_pids = list_node_pids(cluster, "log1", "log2", "log3")
