@@ -92,6 +92,12 @@ ENDLESS_SQL = """
 """
 
 
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    """Tests compare two plans of a query, which new statistics in between could change."""
+    return start_module_cluster("--set=autovacuum=off")
+
+
 @pytest.fixture(scope="module", autouse=True)
 def create_tables(cluster):
     with cluster.connect(columnar="off") as connection:
@@ -312,7 +318,9 @@ def test_ending_a_query_stops_its_work_on_the_scan_nodes(cluster, method):
         future = executor.submit(connection.execute, ENDLESS_SQL)
         wait_until(lambda: read_cpu_seconds(pids) > start_seconds + 0.2, "the scan nodes work")
         if method != "statement_timeout":
-            assert count_running_threads(pids) > 0
+            sql = "SELECT 1 FROM lakeshared.scans WHERE pid = %s AND query LIKE '%%JOIN%%'"
+            wait_until(lambda: cluster.query(sql, [connection.info.backend_pid]), "the join runs")
+            wait_until(lambda: count_running_threads(pids), "a thread of a scan node runs")
             cluster.query(f"SELECT pg_{method}_backend({connection.info.backend_pid})")
         with pytest.raises(errors.AdminShutdown if method == "terminate" else errors.QueryCanceled):
             future.result()

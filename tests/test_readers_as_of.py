@@ -44,6 +44,7 @@ def test_writer_snapshots_under_load_are_reproduced_on_both_paths(cluster, write
     queries, samples = [*QUERIES.values(), *POINT_READS], {}
     with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=8", "--rate=3000", "--time=600"):
         for index in range(9):
+            wait_until(lambda: commit_change(writer, "SELECT") not in samples, "a write commits")
             with writer.transaction():
                 lsn = commit_change(writer, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
                 samples[lsn] = {sql: read_text_rows(writer, sql) for sql in queries}

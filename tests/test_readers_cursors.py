@@ -34,7 +34,7 @@ def writer(cluster):
     with cluster.connect() as connection:
         connection.execute(f"""
             DROP TABLE IF EXISTS targets, other, replaced;
-            CREATE TABLE targets (id int PRIMARY KEY, value int);
+            CREATE TABLE targets (id int PRIMARY KEY, value int) WITH (autovacuum_enabled = off);
             CREATE TABLE other (LIKE targets);
             INSERT INTO targets SELECT generate_series(1, {ROW_COUNT});
             INSERT INTO other VALUES (1);

@@ -272,11 +272,12 @@ def test_statement_waits_for_stalled_replay_and_then_fails(cluster, reader):
     [(replay_pid,)] = reader.execute(
         "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"
     )
-    reader.execute("SET lakeshared.freshness_timeout = '2s'")
+    reader.execute("BEGIN; SET LOCAL lakeshared.freshness_timeout = '2s'")
     with pause_processes([replay_pid]):
         cluster.query("INSERT INTO events VALUES ('new')")
         with pytest.raises(errors.CannotConnectNow):
             reader.execute(LIST_EVENTS)
+    reader.execute("ROLLBACK")
     assert list_events(reader) == ["new"]
 
 
@@ -287,18 +288,20 @@ def test_reader_that_falls_behind_the_retained_log_starts_over(start_cluster):
         [(replay_pid,)] = reader.execute(
             "SELECT pid FROM pg_stat_activity WHERE backend_type = 'startup'"
         )
-    row_count = 0
+    batch_count, batch_row_count = 15, 10_000
+    row_count, flushed_lsns = batch_count * batch_row_count, []
 
     def is_log_trimmed():
-        nonlocal row_count
-        cluster.query("INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 10000)")
-        row_count += 10000
-        cluster.flush()
-        return "log1" in cluster.get_node_reports() and row_count >= 150_000
+        reports = [cluster.wait_for_report_field(name, "log") for name in ["log1", "log2", "log3"]]
+        return all(report["start_lsn"] > flushed_lsns[-2] for report in reports)
 
     with pause_processes([replay_pid]):
-        wait_until(is_log_trimmed, "socket buffers are full and the log is trimmed")
-        time.sleep(5)
+        # This is more WAL than the socket buffers hold.
+        for _ in range(batch_count):
+            sql = "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, %s)"
+            cluster.query(sql, [batch_row_count])
+            flushed_lsns.append(cluster.flush())
+        wait_until(is_log_trimmed, "each log node has trimmed all but the last batch")
 
     def count_rows():
         try:

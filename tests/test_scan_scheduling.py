@@ -259,7 +259,8 @@ def test_role_at_its_scan_count_queues_without_delaying_other_roles(cluster: Clu
             sql = (
                 "SELECT DISTINCT state, count(*) FROM lakeshared.scans GROUP BY node, 1 ORDER BY 1"
             )
-            assert cluster.query(sql) == [("queued", 1), ("running", 1)]
+            rows = wait_until(lambda: cluster.query(sql), "a scan node reports its status")
+            assert rows == [("queued", 1), ("running", 1)]
             with connect_as(cluster.dsn, "analyst") as connection:
                 assert connection.execute(SHORT_SQL).fetchall() == [(ROW_COUNT,)]
         finally:
@@ -304,14 +305,18 @@ def test_view_shows_the_session_and_follows_the_rules_for_query_texts(cluster: C
            GRANT EXECUTE ON FUNCTION lakeshared.fetch_status TO agent, analyst"""
     )
     with run_runaway_joins(cluster, [(cluster.reader_dsn, "agent")]) as [pid]:
-        [(*session, cpu_time, memory_bytes)] = cluster.query(
-            "SELECT usename, server, pid, query, cpu_time, memory_bytes FROM lakeshared.scans"
+        # The view omits a node whose status request times out.
+        sql = "SELECT usename, server, pid, query, cpu_time, memory_bytes FROM lakeshared.scans"
+        [(*session, cpu_time, memory_bytes)] = wait_until(
+            lambda: cluster.query(sql), "the scan is listed"
         )
         assert session == ["agent", "reader1", pid, RUNAWAY_SQL]
         assert cpu_time > timedelta(milliseconds=100)
         assert ROW_COUNT < memory_bytes < 2 * QUERY_MEMORY_BYTES
         for role, expected in [("agent", RUNAWAY_SQL), ("analyst", "<insufficient privilege>")]:
             with connect_as(cluster.dsn, role) as connection:
-                assert connection.execute("SELECT query FROM lakeshared.scans").fetchall() == [
-                    (expected,)
-                ]
+                rows = wait_until(
+                    lambda: connection.execute("SELECT query FROM lakeshared.scans").fetchall(),
+                    "the scan is listed",
+                )
+                assert rows == [(expected,)]
