@@ -10,7 +10,7 @@ so the move gave the cursor's cache entry the other file. Only ending the sessio
 **Fix.** The check compares the file in `pg_class` at both LSNs, so the error precedes the move and the cursor stays usable.
 
 **What remains.** `pg_class` cannot be read at the other LSN after a catalog rewrite, or without the invalidations in between. Such an LSN
-still ends the session, which `docs/readers.md` now says.
+still ends the session, or gives `XX000` inside the table's creation, which `docs/readers.md` now says.
 
 **Cost.** A second scan of `pg_class` for each open relation that was invalidated. Not measured.
 

@@ -10,6 +10,8 @@
 **Fix.** A reader schedules the removal of a temporary index's file and statistics from its `pg_class` row, without opening it. An index
 that a cursor has open takes PostgreSQL's path, which refuses the command.
 
+A table whose own access method was dropped had the same error, so a reader refuses any but `heap` for a temporary table.
+
 **Rejected.** Loading the options lazily would not cover the access method.
 
 **Cost.** One pass over the relation cache for each dropped index. Not measured.

@@ -21,6 +21,7 @@ SETUP_SQL = """
     CREATE TYPE pair AS (x int, y int);
     CREATE DOMAIN pairs AS pair[];
     CREATE SEQUENCE numbers;
+    CREATE ACCESS METHOD other_heap TYPE TABLE HANDLER heap_tableam_handler;
     CREATE ROLE analyst;
     ANALYZE payments
 """
@@ -289,6 +290,8 @@ def test_privileges_and_row_security_apply(writer, reader):
         ("ALTER TABLE watch INHERIT parents", "55000"),
         ("CREATE TEMP TABLE t AS SELECT parents FROM parents", "0A000"),
         ("CREATE TEMP TABLE t OF pair", "0A000"),
+        ("CREATE TEMP TABLE t () USING other_heap", "0A000"),
+        ("ALTER TABLE watch SET ACCESS METHOD other_heap", "0A000"),
         ("ALTER TABLE watch ADD points pairs", "0A000"),
         ("SELECT FROM pg_class WHERE ctid = '(4026531840,4)'", "0A000"),
         ("SELECT FROM pg_class TABLESAMPLE bernoulli (100)", "0A000"),

@@ -171,6 +171,14 @@ fn check_dependency(class: Oid, object: Oid) {
     let relation = match class {
         pg_sys::RelationRelationId => object,
         pg_sys::TypeRelationId => find_row_type_relation(object),
+        // Without its access method, a table cannot be opened, and so cannot be dropped.
+        pg_sys::AccessMethodRelationId => {
+            ereport!(
+                ERROR,
+                PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED,
+                "a temporary table on a reader must use the access method heap"
+            );
+        }
         _ => return,
     };
     // SAFETY: the caller is in a transaction. A relation that is being created has the kind 0.
