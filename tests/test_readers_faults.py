@@ -16,7 +16,12 @@ from psycopg import errors
 
 from harness.cluster import get_program, list_process_tree, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
-from harness.writer import get_active_writer, pause_processes, query_when_available
+from harness.writer import (
+    get_active_writer,
+    pause_processes,
+    query_when_available,
+    wait_for_lease_expiry,
+)
 
 LOAN_COUNT = 20_000
 HOLD_SECONDS = int(os.environ.get("LAKESHARED_HOLD_SECONDS", "20"))
@@ -187,8 +192,9 @@ def test_plain_role_fetches_in_a_log_outage_and_keeps_its_snapshot(cluster, read
         SAVEPOINT attempt; SET lakeshared.freshness_timeout = '3s'
     """)
     with pause_processes(list_node_pids(cluster, "log1", "log2", "log3")):
+        wait_for_lease_expiry(cluster)
         with pytest.raises(errors.CannotConnectNow):
-            wait_until(lambda: not reader.execute("SELECT 1"), "the writer's lease has expired")
+            reader.execute("SELECT 1")
         reader.execute("ROLLBACK TO attempt")
         assert reader.execute("FETCH names").fetchall() == [("old",)]
     query_when_available(cluster, "DELETE FROM events")
