@@ -27,6 +27,7 @@ DIST_DIRECTORY = Path(os.environ.get("LAKESHARED_DIST", REPOSITORY_ROOT / "dist"
 FIRST_PORT = 10000
 LAST_PORT = 15400
 PORTS_PER_CLUSTER = 100
+PORT_RANGE_TIMEOUT_SECONDS = 300
 # The error of a storage node's request ends with its cause, which is empty if it only timed out.
 STATUS_TIMEOUT_PATTERN = re.compile(r"timed out|did not answer within|within \w+: $")
 STORE_TIMEOUT_TEXT = "the object store did not complete a request"
@@ -120,17 +121,23 @@ def is_port_free(port: int) -> bool:
 
 @contextmanager
 def reserve_port_range() -> Iterator[int]:
-    """Yields the first of PORTS_PER_CLUSTER ports that no other caller gets meanwhile."""
-    for base_port in range(FIRST_PORT, LAST_PORT, PORTS_PER_CLUSTER):
-        lock_path = Path(tempfile.gettempdir(), f"lakeshared-ports-{os.getuid()}-{base_port}")
-        with lock_path.open("w") as lock_file:
-            try:
-                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                continue
-            if all(map(is_port_free, range(base_port, base_port + PORTS_PER_CLUSTER))):
-                yield base_port
-                return
+    """Yields the first of PORTS_PER_CLUSTER ports that no other caller gets meanwhile.
+
+    Waits while concurrent tests hold every range.
+    """
+    deadline = time.monotonic() + PORT_RANGE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        for base_port in range(FIRST_PORT, LAST_PORT, PORTS_PER_CLUSTER):
+            lock_path = Path(tempfile.gettempdir(), f"lakeshared-ports-{os.getuid()}-{base_port}")
+            with lock_path.open("w") as lock_file:
+                try:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    continue
+                if all(map(is_port_free, range(base_port, base_port + PORTS_PER_CLUSTER))):
+                    yield base_port
+                    return
+        time.sleep(1)
     raise RuntimeError(f"no free port range between {FIRST_PORT} and {LAST_PORT}")
 
 
