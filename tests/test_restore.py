@@ -290,7 +290,8 @@ def test_restore_needs_an_lsn_if_the_source_refuses_its_login(source, tmp_path):
 
 
 def test_restore_of_a_source_that_rejects_it_needs_a_published_target(start_cluster, tmp_path):
-    source = start_cluster(FAST_STORE, "--retention=1h", "--set=autovacuum=off")
+    options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
+    source = start_cluster(FAST_STORE, *options)
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     source.query("DELETE FROM payments")
