@@ -12,3 +12,4 @@ path can be the one that dominates.
 **Cost.** A few paths stay allocated until planning ends.
 
 **Test.** `test_upper_paths_hook_gets_no_freed_input_path`. Its library checks the node tags of the input paths, which `pfree` overwrites with a free list link.
+On unpatched PostgreSQL, its query fails that check.

@@ -47,11 +47,12 @@ def test_other_tables_are_pushed_down(connection):
 
 
 def test_upper_paths_hook_gets_no_freed_input_path(connection):
-    # The index path needs no sort, but costs more than sorting a sequential scan.
+    # The projection of the index path needs no sort, but costs more than a sorted sequential scan.
     connection.execute("""CREATE TEMPORARY TABLE shuffled AS
             SELECT hashint4(id) AS key, id FROM generate_series(1, 10000) id;
         CREATE INDEX ON shuffled (key); ANALYZE shuffled; SET random_page_cost = 1000""")
-    assert "Sort" in str(list(connection.execute("EXPLAIN SELECT * FROM shuffled ORDER BY key")))
+    sql = "EXPLAIN SELECT id + 1 FROM shuffled ORDER BY key"
+    assert "Sort" in str(list(connection.execute(sql)))
 
 
 def test_path_hook_never_runs_outside_its_planner_hook(cluster, library_path):

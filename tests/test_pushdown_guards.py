@@ -201,8 +201,8 @@ def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):
     for mode in ["off"] + ["require"] * 5:
         with columnar.transaction():
             columnar.execute(f"""SET LOCAL lakeshared.columnar = {mode};
-                DECLARE ids CURSOR FOR SELECT id FROM measurements WHERE 1 / (id - 300000) <= 0""")
-            assert columnar.execute("MOVE 299999 IN ids").statusmessage == "MOVE 299999"
+                DECLARE ids CURSOR FOR SELECT id FROM measurements WHERE 1 / (id - 600000) <= 0""")
+            assert columnar.execute("MOVE 599999 IN ids").statusmessage == "MOVE 599999"
 
 
 def assert_parallel_columnar_plan(connection, sql):
