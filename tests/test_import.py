@@ -66,6 +66,10 @@ def test_import_runs_no_user_function_and_gives_a_login_and_a_portable_dump(star
         directory.run_sql(
             "postgres",
             """ALTER ROLE postgres VALID UNTIL '2001-01-01';
+            CREATE ROLE application;
+            ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO application;
+            ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO application;
+            ALTER DEFAULT PRIVILEGES GRANT CREATE ON SCHEMAS TO application;
             CREATE FUNCTION public.convert_to(name, name) RETURNS bytea LANGUAGE plpgsql
                 AS $$BEGIN RAISE 'the function runs as %', current_user; END$$""",
         )
@@ -73,6 +77,13 @@ def test_import_runs_no_user_function_and_gives_a_login_and_a_portable_dump(star
     assert "lakeshared" not in run_program("pg_dump", cluster.dsn)
     with pytest.raises(psycopg.Error, match="extension lakeshared requires it"):
         cluster.query("DROP VIEW lakeshared.nodes")
+    cluster.query("CREATE TABLE loans (id int)")
+    assert cluster.query(
+        """SELECT has_table_privilege('application', 'loans', 'SELECT'),
+            has_table_privilege('application', 'lakeshared.scans', 'SELECT'),
+            has_function_privilege('application', 'lakeshared.fetch_status()', 'EXECUTE'),
+            has_schema_privilege('application', 'lakeshared', 'CREATE')"""
+    ) == [(True, False, False, False)]
 
 
 def test_reading_a_table_from_minimal_wal_level_logs_no_pages(start_cluster):

@@ -13,7 +13,10 @@ BEGIN
         RAISE 'the schema name lakeshared is reserved; rename that schema';
     END IF;
 END$$;
+-- The extension must not get the default privileges of its owner, the bootstrap superuser (OID 10).
+UPDATE pg_default_acl SET defaclrole = 0 WHERE defaclrole = 10;
 CREATE EXTENSION IF NOT EXISTS lakeshared;
+UPDATE pg_default_acl SET defaclrole = 10 WHERE defaclrole = 0;
 -- pg_dump omits an extension only if its OID is below those of user objects, which start at 16384.
 DO $$
 DECLARE
