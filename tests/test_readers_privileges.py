@@ -288,3 +288,34 @@ def test_open_transaction_loses_the_name_of_its_role(scenario):
     scenario.run_on_writer("ALTER ROLE {user} RENAME TO former_{user}")
     [(name,)] = scenario.reader.execute("SELECT current_user")
     assert name == f"former_{scenario.user}"
+
+
+def test_catalog_scan_leaves_no_page_of_an_old_snapshot_in_the_buffers(start_cluster):
+    """The scan of `pg_class` for `pg_class_oid_index` ends early, with the next blocks pinned."""
+    cluster = start_cluster("--readers=1", "--set=autovacuum=off")
+    list_tables = "SELECT relname, relacl::text FROM pg_class WHERE relname ~ 'fees' ORDER BY oid"
+    with cluster.connect() as writer:
+        writer.execute("CREATE ROLE analyst; CREATE TABLE staging ()")
+        writer.execute("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst")
+        writer.execute("CREATE TABLE loans (id int)")
+        for index in range(200):
+            writer.execute(f"CREATE TABLE fees{index} AS SELECT {index} AS amount")
+        names = writer.execute("""
+            WITH blocks AS (SELECT relname, (ctid::text::point)[0] AS block FROM pg_class)
+            SELECT a.relname FROM blocks a JOIN blocks b ON a.block - b.block IN (1, 2)
+            WHERE a.relname ~ 'fees' AND b.relname = 'pg_class_oid_index' ORDER BY a.block LIMIT 3
+        """).fetchall()
+        assert len(names) == 3
+        with cluster.connect_to_reader() as reader:
+            reader.execute("SET SESSION AUTHORIZATION analyst")
+            reader.execute(f"{BEGIN_SNAPSHOT}; SELECT count(*) FROM loans")
+            writer.execute("DROP TABLE staging")
+            reader.execute("SELECT count(*) FROM loans")
+            cluster.connect_to_reader().close()
+            for (name,) in names:
+                writer.execute(f"REVOKE SELECT ON {name} FROM analyst")
+            # This resets the session's caches, and decides which blocks are buffer misses.
+            writer.execute("ANALYZE pg_class, pg_shdepend, pg_default_acl")
+            reader.execute("SELECT count(*) FROM loans")
+    with cluster.connect_to_reader() as reader:
+        assert reader.execute(list_tables).fetchall() == cluster.query(list_tables)
