@@ -212,6 +212,17 @@ def test_open_transaction_keeps_its_snapshot(scenario, change):
         assert scenario.reader.execute("TABLE counter").fetchall() == [(0,)]
 
 
+@pytest.mark.parametrize("change", ["REINDEX TABLE CONCURRENTLY secrets", "DROP TABLE scratch"])
+def test_index_partitions_and_temporary_children_do_not_narrow_access(scenario, change):
+    scenario.run_on_writer(
+        "CREATE INDEX ON secrets (id); CREATE TEMP TABLE scratch () INHERITS (counter)"
+    )
+    scenario.reader.execute(f"{BEGIN_SNAPSHOT}; SELECT 1")
+    scenario.run_on_writer(change)
+    assert scenario.read_secret() == [(500,)]
+    assert scenario.reader.execute("TABLE counter").fetchall() == [(0,)]
+
+
 def test_copy_after_a_revocation_fails_only_for_a_replaced_table(scenario):
     def copy_rows(table: str) -> list[tuple[str, ...]]:
         with scenario.reader.cursor().copy(f"COPY {table} TO STDOUT") as copy:

@@ -44,7 +44,9 @@ FROM pg_attribute JOIN pg_class ON oid = attrelid
 WHERE attrelid >= 16384 AND attnum > 0 AND NOT attisdropped
       AND relkind NOT IN ('i', 'I', 't') AND relpersistence <> 't'
 UNION ALL
-SELECT 'relation ' || inhparent, 'child ' || inhrelid FROM pg_inherits WHERE NOT inhdetachpending
+SELECT 'relation ' || inhparent, 'child ' || inhrelid
+FROM pg_inherits JOIN pg_class ON oid = inhrelid
+WHERE NOT inhdetachpending AND relkind NOT IN ('i', 'I') AND relpersistence <> 't'
 UNION ALL
 SELECT 'relation ' || ftrelid, ROW(ftserver, ftoptions)::text FROM pg_foreign_table
 UNION ALL
