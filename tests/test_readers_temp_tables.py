@@ -240,6 +240,20 @@ def test_table_is_the_same_at_an_earlier_lsn(writer, reader):
     assert get_value(reader, "TABLE change") == 3
 
 
+def test_deferred_foreign_key_is_checked_at_an_earlier_lsn(writer, reader):
+    reader.execute("""
+        CREATE TEMP TABLE watch (id int PRIMARY KEY);
+        CREATE TEMP TABLE remarks (id int REFERENCES watch INITIALLY DEFERRED)
+    """)
+    lsn = get_value(writer, "SELECT lakeshared.snapshot_lsn()")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    with reader.transaction():
+        reader.execute("INSERT INTO remarks VALUES (1); INSERT INTO watch VALUES (1)")
+    with pytest.raises(errors.ForeignKeyViolation), reader.transaction():
+        reader.execute("INSERT INTO remarks VALUES (2)")
+    assert get_value(reader, "TABLE remarks") == 1
+
+
 def test_cached_and_parallel_plans_see_private_catalog_rows(reader):
     reader.execute("SET debug_parallel_query = on")
     reader.execute("PREPARE count_tables AS SELECT count(*) FROM pg_class WHERE relname = 'mine'")

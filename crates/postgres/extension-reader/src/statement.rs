@@ -372,7 +372,9 @@ unsafe extern "C-unwind" fn start_executor(query: *mut pg_sys::QueryDesc, flags:
     // SAFETY: the arguments are passed on unchanged.
     unsafe {
         run_guarded(|| {
-            if HAS_BEGUN_STATEMENT.get() && !privileges::is_check_running() {
+            // A foreign key's query reads only temporary tables, and can run in `COMMIT`.
+            let is_internal = privileges::is_check_running() || pg_sys::InNoForceRLSOperation();
+            if HAS_BEGUN_STATEMENT.get() && !is_internal {
                 check_as_of_is_unchanged();
             }
             cursors::check_query_start(query);
