@@ -272,6 +272,16 @@ class Cluster:
             raise RuntimeError(f"the report of {name} lacks the field {field}: {report}")
         return report[field]
 
+    def wait_for_node_reports(self, *names: str) -> dict[str, dict[str, Any]]:
+        """Like `get_node_reports`, but repeats the request until `names`, or all nodes, answer."""
+
+        def get_complete_reports() -> dict[str, dict[str, Any]] | None:
+            reports = self.get_node_reports()
+            health_values = {reports[name]["health"] for name in names or reports}
+            return None if "unavailable" in health_values else reports
+
+        return wait_until(get_complete_reports, "the nodes answer a status request")
+
     def set_store_faults(self, **overrides: object) -> None:
         """Overrides `failure_rate`, `block_uploads` or `request_faults` of the object store."""
         path = self.get_node("store").data_directory / "faults.json"

@@ -17,6 +17,7 @@ from harness.cluster import Cluster, get_program
 class LinkFaults:
     reply_delay_seconds: float = 0
     is_blocked: bool = False
+    refuses_new_connections: bool = False
     bytes_per_second: float = float("inf")
 
 
@@ -48,6 +49,8 @@ def run_proxy(target_address: str, faults: LinkFaults) -> Iterator[str]:
 
     class ProxyHandler(BaseRequestHandler):
         def handle(self) -> None:
+            if faults.refuses_new_connections:
+                return
             with suppress(OSError), socket.create_connection((host, int(port))) as target:
                 for connection in [self.request, target]:
                     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

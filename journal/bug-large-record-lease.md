@@ -30,7 +30,7 @@ existing `Hold` request names a writer instead of a ballot, so it also succeeds 
 | 3 million rows into 64 shards, all log nodes on one core | No expiry, since [subscribers have a lower priority](log-overload.md) | No expiry |
 
 **Cost.** A failover from a blocked streamer, such as one behind a hung local disk, starts after 62 s instead of 2 s, and commits wait that
-long. If the disks of a log majority hang, writes fail after 12 s instead of 4 s, and reads continue. Each log node gets ten more
+long. If the disks of a log majority hang, writes failed after 12 s instead of 4 s, [which was fixed later](bug-hung-log-disks.md), and reads continue. Each log node gets ten more
 messages a second, in the unreleased version 2 of the log protocol. Commit latency was not measured.
 
 **Tests.** `test_large_record_does_not_expire_the_lease` and `test_stalled_wal_insertion_does_not_expire_the_lease` in

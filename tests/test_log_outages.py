@@ -239,6 +239,35 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
         query_when_available(cluster, "SELECT pg_current_xact_id()")
 
 
+@pytest.mark.parametrize(
+    ("majority_timeout", "stall_seconds", "expected_sqlstate"),
+    [("2s", 9, "08007"), ("50s", 14, "00000")],
+)
+def test_majority_timeout_applies_to_log_nodes_that_only_renew_the_lease(
+    start_cluster, majority_timeout, stall_seconds, expected_sqlstate
+):
+    cluster = start_cluster(f"--config=writer.majority_timeout={majority_timeout}")
+    faults = LinkFaults()
+    cluster.kill_nodes("writer1")
+    write_message = "SELECT pg_logical_emit_message(true, '', repeat('x', 100000))"
+    with (
+        ThreadPoolExecutor(1) as pool,
+        run_node_behind_proxies(cluster, "writer1", ["log1", "log2", "log3"], faults),
+    ):
+        query_when_available(cluster, write_message)
+        with cluster.connect() as connection:
+            connection.execute(write_message)
+            # As with hung disks, only the small requests that renew the lease get replies.
+            faults.refuses_new_connections, faults.bytes_per_second = True, 1000
+            request = pool.submit(connection.execute, write_message)
+            # Like the writer's timer, short sleeps do not count a pause of the machine.
+            for _ in range(10 * stall_seconds):
+                time.sleep(0.1)
+            faults.refuses_new_connections, faults.bytes_per_second = False, float("inf")
+            error = request.exception(REPLY_TIMEOUT)
+        assert (error.sqlstate if error else "00000") == expected_sqlstate
+
+
 def test_large_record_does_not_expire_the_lease(start_cluster):
     cluster, faults = start_cluster(), LinkFaults(bytes_per_second=4e6)
     cluster.kill_nodes("writer1")

@@ -106,6 +106,11 @@ impl Proposer {
         self.event_loop.get_lease_expiry()
     }
 
+    /// Returns whether the lease would be live without [`Proposer::start_lease_renewal`].
+    pub fn has_recent_acknowledgements(&self) -> bool {
+        read_boot_clock() < self.event_loop.proposer.get_lease_expiry()
+    }
+
     /// Returns how much more a majority of the log nodes can store, as of about 0.2 s ago. It is
     /// `u64::MAX` for a moment after each election.
     pub fn get_free_bytes(&self) -> u64 {

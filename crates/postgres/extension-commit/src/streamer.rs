@@ -29,7 +29,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(10);
 const BATCH_INTERVAL: Duration = Duration::from_micros(100);
 /// Bounds `batch_ends` while the log does not answer.
 const MAX_BATCHES_IN_FLIGHT: usize = 256;
-/// The log is stalled once it has accepted no WAL for this long in addition to `log.lease`.
+/// The log is stalled once it has accepted no WAL for this long in addition to `log.lease`, or for
+/// `writer.majority_timeout` if that is longer. This is the time that a log node gets to catch up.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// More time between two ticks was spent in the streamer, and does not count as a stall of the log.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(1);
@@ -75,6 +76,8 @@ struct Streamer {
     tick_time: Instant,
     /// The visible LSN at the last tick, and for how long the log has been stalling there.
     last_progress: (Lsn, Duration),
+    /// For how much of that time only renewals have kept the lease.
+    renewal_only_duration: Duration,
     has_reported_extension: bool,
     shutdown_wait: MajorityWait,
 }
@@ -101,6 +104,7 @@ impl Streamer {
             oldest_snapshot_lsn: shared.get_visible_lsn(),
             tick_time: Instant::now(),
             last_progress: (Lsn::INVALID, Duration::ZERO),
+            renewal_only_duration: Duration::ZERO,
             has_reported_extension: false,
             shutdown_wait: MajorityWait::default(),
         })
@@ -168,7 +172,8 @@ impl Streamer {
     }
 
     /// A log node that cannot catch up renews the lease without accepting WAL. A committer that
-    /// cannot update the CLOG has the same effect.
+    /// cannot update the CLOG has the same effect. A node with a hung disk acknowledges nothing, and
+    /// delays writes only as long as one that is down.
     fn detect_stall(&mut self, tick_duration: Duration) {
         self.last_progress.1 += tick_duration;
         let visible_lsn = Lsn(self.shared.get_visible_lsn());
@@ -178,8 +183,15 @@ impl Streamer {
         {
             self.last_progress = (visible_lsn, Duration::ZERO);
         }
-        let timeout = self.shared.config.log.lease + STALL_TIMEOUT;
-        let is_stalled = self.last_progress.1 > timeout
+        let config = self.shared.config;
+        let overdue_duration = self.last_progress.1.saturating_sub(config.log.lease);
+        self.renewal_only_duration = match self.proposer.has_recent_acknowledgements() {
+            true => Duration::ZERO,
+            false => overdue_duration.min(self.renewal_only_duration + tick_duration),
+        };
+        let timeout = config.writer.majority_timeout;
+        let is_stalled = (self.renewal_only_duration > timeout
+            || overdue_duration > timeout.max(STALL_TIMEOUT))
             && (self.batch_ends.iter()).all(|&(_, deadline)| self.tick_time > deadline);
         (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
     }
