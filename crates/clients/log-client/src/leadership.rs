@@ -21,7 +21,8 @@ use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, ProposerError};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
-const LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+const MIN_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a standby has to register a term and collect votes, after a lease has expired.
 const ELECTION_DURATION: Duration = Duration::from_secs(5);
 /// A release waits this long for the object store, so only that of a longer lease is recorded there.
@@ -144,7 +145,7 @@ impl Leadership {
 
     /// Lets another writer win at once, instead of after the lease. No process that trusts the
     /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
-    /// within 0.2 s keeps its lease until it expires.
+    /// within a tenth of `log.lease` (0.2 s to 10 s) keeps its lease until it expires.
     pub fn release(self) {
         drop(self.renewal);
         // A heartbeat after the release would renew the lease. A panic has been reported already.
@@ -221,11 +222,11 @@ fn send_lease_request(
     node: &LogNode,
     request: &Request,
 ) -> Result<(), NetError> {
-    let mut connection = open_session(config, node, Purpose::Propose, LEASE_REQUEST_TIMEOUT)?;
+    let timeout =
+        (config.log.lease / 10).clamp(MIN_LEASE_REQUEST_TIMEOUT, MAX_LEASE_REQUEST_TIMEOUT);
+    let mut connection = open_session(config, node, Purpose::Propose, timeout)?;
     connection.sender.send(request)?;
-    let reply = connection
-        .receiver
-        .receive_within::<Reply>(LEASE_REQUEST_TIMEOUT);
+    let reply = connection.receiver.receive_within::<Reply>(timeout);
     reply.map(drop)
 }
 

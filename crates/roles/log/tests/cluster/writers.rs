@@ -11,6 +11,7 @@ use lakeshared_log_client::{
     Leadership, LogRecord, ProposerState, Subscription, list_members, read_boot_clock,
 };
 use lakeshared_types::Term;
+use nix::sys::signal::Signal;
 
 use crate::support::{Cluster, ORIGIN_LSN, TIMEOUT, Writer, assert_log_content, wait_until};
 use crate::wait_for_catch_up;
@@ -152,7 +153,11 @@ fn released_lease_does_not_delay_the_next_writer() {
     }
     let standby = start_standby(&cluster.config);
     drop(writer.proposer);
-    writer.leadership.release();
+    // A node that is slow to answer must still receive the release.
+    (0..3).for_each(|node| cluster.signal_node(node, Signal::SIGSTOP));
+    std::thread::spawn(move || writer.leadership.release());
+    std::thread::sleep(Duration::from_secs(1));
+    (0..3).for_each(|node| cluster.signal_node(node, Signal::SIGCONT));
     wait_until("the standby wins", || standby.is_finished());
 }
 
