@@ -43,7 +43,7 @@ def connection(cluster):
 
 
 def count_cached_rows(cluster):
-    reports = cluster.get_node_reports()
+    reports = cluster.wait_for_node_reports("scan1", "scan2")
     return sum(
         reports[node.name]["scan"]["cached_row_count"] for node in cluster.list_nodes("scan")
     )

@@ -45,7 +45,7 @@ def has_spill_file(pid):
 
 
 def list_coordinators(cluster):
-    reports = cluster.get_node_reports()
+    reports = cluster.wait_for_node_reports(*SCAN_NODES)
     return [name for name in SCAN_NODES if reports[name]["scan"]["queries"]]
 
 

@@ -4,6 +4,7 @@ import json
 import re
 import resource
 import select
+import selectors
 import socket
 import subprocess
 import time
@@ -214,6 +215,20 @@ def test_unfinished_handshakes_of_a_connection_pool_delay_no_connection(cluster)
         # Below it, only the handshake's timeout of 10 s closes one.
         closed_connections = select.select(connections[:1], [], [], 0)[0]
         assert not closed_connections or time.monotonic() - start_time >= 10
+
+
+def test_unfinished_handshakes_take_an_eighth_of_the_descriptor_limit(cluster):
+    node, descriptor_limit = cluster.get_node("storage1"), 1024
+    host, _, port = node.address.rpartition(":")
+    with limit_descriptors(node.pid, descriptor_limit), ExitStack() as stack:
+        selector = stack.enter_context(selectors.DefaultSelector())
+        # A handshake takes two descriptors, so the last one exceeds the limit.
+        for _ in range(descriptor_limit // 8 // 2 + 1):
+            connection = stack.enter_context(socket.create_connection((host, int(port))))
+            assert connection.recv(1) == b"S"
+            selector.register(connection, selectors.EVENT_READ)
+        # Below the limit, the node would close none of them for 10 s.
+        assert {key.fileobj.recv(1) for key, _ in selector.select(timeout=3)} == {b""}
 
 
 def test_views_need_pg_monitor(cluster):

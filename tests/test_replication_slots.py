@@ -65,7 +65,7 @@ def wait_for_trimming(cluster, lsn):
     """Waits until every log node has trimmed all but the last few files below `lsn`."""
 
     def is_trimmed():
-        reports = cluster.get_node_reports()
+        reports = cluster.wait_for_node_reports("log1", "log2", "log3")
         start_lsns = [reports[node.name]["log"]["start_lsn"] for node in cluster.list_nodes("log")]
         return min(start_lsns) > lsn - (3 << 20)
 

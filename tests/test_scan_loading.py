@@ -89,7 +89,7 @@ def test_node_is_degraded_while_a_table_cannot_load(start_cluster: Callable[...,
             with pytest.raises(psycopg.errors.SystemError):
                 connection.execute(queries["total"])
             wait_for_health("degraded")
-            assert "cannot load" in cluster.get_node_reports()["scan1"]["problem"]
+            assert "cannot load" in cluster.wait_for_node_reports("scan1")["scan1"]["problem"]
             repair()
             wait_for_health("healthy")
             assert compare_scan_paths(connection, queries) == []

@@ -30,8 +30,8 @@ def cluster(start_module_cluster):
 
 
 def count_copies(cluster) -> set[int]:
-    reports = cluster.get_node_reports()
-    shards = [shard["shard"] for name in SCAN_NODES for shard in reports[name]["scan"]["shards"]]
+    statuses = [cluster.wait_for_report_field(name, "scan") for name in SCAN_NODES]
+    shards = [shard["shard"] for status in statuses for shard in status["shards"]]
     return set(Counter(shards).values())
 
 

@@ -16,8 +16,8 @@ LOAN_COUNT = 300_000
 
 
 def list_cache_statuses(cluster):
-    reports = cluster.get_node_reports().values()
-    return [report["shards"][0]["cache"] for report in reports if "shards" in report]
+    names = [node.name for node in cluster.list_nodes("storage") if node.pid]
+    return [cluster.wait_for_report_field(name, "shards")[0]["cache"] for name in names]
 
 
 def sum_cache_counter(cluster, name):

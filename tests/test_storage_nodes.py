@@ -3,6 +3,7 @@
 import os
 import random
 import time
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -27,7 +28,7 @@ CHURN_OPTIONS = [
 
 
 def get_shards(cluster, name):
-    return cluster.get_node_reports()[name].get("shards", [])
+    return cluster.wait_for_report_field(name, "shards")
 
 
 def wait_for_owner(cluster, name):
@@ -177,7 +178,8 @@ def test_corrupt_cache_files_are_never_served(start_cluster):
 
     for node in cluster.list_nodes("storage"):
         for path in node.data_directory.glob("files/*"):
-            with path.open("r+b") as file:
+            # The node deletes and renames files concurrently.
+            with suppress(FileNotFoundError), path.open("r+b") as file:
                 for offset in range(10, path.stat().st_size, 500):
                     os.pwrite(file.fileno(), b"\xff\x00", offset)
     assert read_ledger(cluster, "off") == expected_rows
@@ -202,8 +204,11 @@ def test_small_disk_cache_stays_bounded(start_cluster):
         )
     for node in cluster.list_nodes("storage"):
         # Each node serves 40 MiB.
-        paths = node.data_directory.glob("files/*")
-        assert 0 < sum(path.stat().st_blocks * 512 for path in paths) < 9 * MIB
+        byte_count = 0
+        for path in list(node.data_directory.glob("files/*")):
+            with suppress(FileNotFoundError):
+                byte_count += path.stat().st_blocks * 512
+        assert 0 < byte_count < 9 * MIB
 
 
 @pytest.mark.parametrize("stopped_node", [None, "storage1"])

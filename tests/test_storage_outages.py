@@ -55,8 +55,8 @@ def test_scans_stay_fresh_during_outage(start_cluster, outage):
             assert compare_scan_paths(connection, QUERIES) == []
 
 
-def list_degraded_nodes(cluster):
-    reports = cluster.get_node_reports()
+def list_degraded_nodes(cluster, *answering_names):
+    reports = cluster.wait_for_node_reports("storage1", *answering_names)
     return sorted(name for name, report in reports.items() if report["health"] == "degraded")
 
 
@@ -84,7 +84,8 @@ def test_storage_at_its_memory_limit_refuses_transactions(start_cluster):
         with pytest.raises(errors.InsufficientResources):
             for _ in range(100_000):
                 connection.execute("INSERT INTO ticks DEFAULT VALUES")
-        assert list_degraded_nodes(cluster) == ["storage1", "storage2", "writer1"]
+        expected_names = ["storage1", "storage2", "writer1"]
+        assert list_degraded_nodes(cluster, *expected_names) == expected_names
 
         cluster.set_store_faults()
         wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")

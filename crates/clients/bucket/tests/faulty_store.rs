@@ -171,6 +171,11 @@ fn objects_survive_faulty_uploads() {
 #[test]
 fn deleted_objects_are_not_found() {
     let (_store, bucket) = start_store(0.0);
+    // A PUT that times out could land after the deletion.
+    let bucket = bucket.with_retry_policy(RetryPolicy {
+        attempt_timeout: Duration::from_secs(60),
+        ..RetryPolicy::default()
+    });
     bucket.put_object("present", Bytes::new()).unwrap();
     bucket.delete_objects(&["present", "absent"]).unwrap();
     let result = bucket.get_object("present");
@@ -307,11 +312,12 @@ fn download_that_progresses_outlasts_the_attempt_timeout() {
         (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap().is_empty());
         (stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 20\r\n\r\n")).unwrap();
         for _ in 0..20 {
-            std::thread::sleep(Duration::from_millis(100));
+            std::thread::sleep(Duration::from_millis(1500));
             stream.write_all(b"x").unwrap();
         }
     });
     let single_attempt = RetryPolicy {
+        attempt_timeout: Duration::from_secs(15),
         total_timeout: Duration::ZERO,
         ..RetryPolicy::default()
     };

@@ -377,7 +377,7 @@ fn page_is_downloaded_once_and_only_if_no_follower_has_it() {
         let mut config = build_config(&[start_cold_node(), second_node]);
         if expected_count == 0 {
             // A follower that is slow to connect is skipped.
-            config.storage.hedge_delay = Duration::from_secs(1);
+            config.storage.hedge_delay = Duration::from_secs(60);
         }
         read_page(&mut StorageClient::new(&config)).unwrap();
         assert_eq!(DOWNLOAD_COUNT.load(Ordering::SeqCst), expected_count);
