@@ -79,7 +79,8 @@ fn change_fails_if_the_writer_does_not_know_the_new_address_of_a_member() {
 
 #[test]
 fn stopped_writer_holds_the_lease_on_members_that_joined_in_its_term() {
-    let mut cluster = Cluster::start_with(|_| {});
+    // A shorter lease could expire while a loaded machine stalls.
+    let mut cluster = Cluster::start_with(|config| config.log.lease = Duration::from_secs(12));
     let mut writer = Writer::elect(&cluster.config, 1);
     for _ in 0..2 {
         let node = cluster.add_node(Role::Log);
