@@ -3,7 +3,7 @@
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, contextmanager, suppress
 
 import psycopg
 import pytest
@@ -140,3 +140,67 @@ def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
         assert not all(result.done() for result in results)
         assert [result.result() for result in results] == [expected_row] * 4
     cluster.start()
+
+
+@contextmanager
+def fail_disk_writes(directory):
+    moved_directory = directory.rename(directory.with_suffix(".moved"))
+    directory.touch()
+    try:
+        yield
+    finally:
+        directory.unlink()
+        moved_directory.rename(directory)
+
+
+@contextmanager
+def block_disk_probe(directory):
+    """Opening a FIFO for writing blocks until it has a reader."""
+    fifo_path = directory / "fifo"
+    os.mkfifo(fifo_path)
+
+    def link_fifo():
+        with suppress(FileExistsError):
+            os.link(fifo_path, directory / "disk-probe")
+            return True
+
+    wait_until(link_fifo, "the probe file is a FIFO")
+    try:
+        yield
+    finally:
+        with fifo_path.open("r+b", buffering=0):
+            (directory / "disk-probe").unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("inject_fault", [fail_disk_writes, block_disk_probe])
+def test_queries_leave_a_node_whose_disk_has_failed(start_cluster, inject_fault):
+    cluster = start_cluster()
+    cluster.query("CREATE TABLE names AS SELECT id::text FROM generate_series(1, 1000) id")
+
+    def run_function_scans():
+        """A scan node starts a process in its data directory for `quote_ident`."""
+        for index in range(8):
+            with cluster.connect(columnar="require") as connection:
+                sql = f"SELECT count(*) FROM names WHERE quote_ident(id) <> '{index}'"
+                assert connection.execute(sql).fetchall() == [(1000,)]
+
+    def wait_for_problem(expected):
+        wait_until(
+            lambda: cluster.get_node_reports()["scan1"].get("problem") == expected,
+            f"the problem of scan1 is {expected}",
+        )
+
+    wait_for_problem(None)
+    with inject_fault(cluster.get_node("scan1").data_directory):
+        wait_for_problem("writes to the data disk fail or hang")
+        run_function_scans()
+        cluster.kill_nodes("scan2")
+        with (
+            cluster.connect(columnar="require") as connection,
+            pytest.raises(psycopg.Error, match="scan node scan1"),
+        ):
+            connection.execute("SELECT count(*) FROM names")
+        with cluster.connect(columnar="prefer") as connection:
+            assert connection.execute("SELECT count(*) FROM names").fetchall() == [(1000,)]
+    wait_for_problem(None)
+    run_function_scans()

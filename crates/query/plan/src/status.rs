@@ -25,6 +25,8 @@ pub struct ScanNodeStatus {
     /// Local disk space of cached files, evicted columns and spilled queries.
     pub disk_bytes: u64,
     pub is_disk_full: bool,
+    /// Writes to the data disk fail or hang, so the node runs no query.
+    pub has_disk_failed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -110,6 +110,9 @@ fn assess_health(state: &NodeState) -> (Health, Option<String>) {
         {
             Some(format!("shard {} does not follow the log", status.shard))
         }
+        NodeState::Scan(scan) if scan.has_disk_failed => {
+            Some("writes to the data disk fail or hang".to_owned())
+        }
         _ if is_disk_full(state) => Some("the data disk is full".to_owned()),
         NodeState::Shards(shards) => (shards.iter())
             .find(|status| status.job_failure_count >= DEGRADED_JOB_FAILURE_COUNT)

@@ -49,6 +49,10 @@ impl QueryServer {
             &mut |output| send_response(PeerResponse::Output(output)).map_err(convert_send_error);
         let (result, store) = match catch_panic(|| self.run_message(message, is_cancelled, sink)) {
             Ok(Ok((statistics, store))) => (Ok(statistics), store),
+            Ok(Err(CallError::Query(error))) if self.disk_probe.is_disk_error(&error) => (
+                Err(CallError::Node(ScanError::Unavailable(error.to_string()))),
+                None,
+            ),
             Ok(Err(error)) => (Err(error), None),
             Err(panic) => (Err(CallError::Query(panic.into())), None),
         };

@@ -4,6 +4,7 @@ mod admission;
 mod calls;
 mod cluster;
 mod cost_history;
+mod disk_probe;
 mod exchange;
 mod indexed_rows;
 mod local;
@@ -30,6 +31,7 @@ use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
 
 use self::admission::{Admission, AdmissionLimits};
+use self::disk_probe::DiskProbe;
 use self::peer::PeerPool;
 use self::stall_meter::StallMeter;
 use self::warming::ScanHistory;
@@ -50,6 +52,7 @@ pub struct QueryServer {
     hedge_budget: HedgeBudget,
     scan_history: ScanHistory,
     stall_meter: Arc<StallMeter>,
+    disk_probe: Arc<DiskProbe>,
     exchange: Arc<ChunkExchange>,
     pool: Arc<WorkerPool>,
     query_resources: Arc<NodeResources>,
@@ -86,6 +89,7 @@ impl QueryServer {
             hedge_budget: HedgeBudget::default(),
             scan_history: ScanHistory::default(),
             stall_meter: StallMeter::start()?,
+            disk_probe: DiskProbe::start(&node.data_directory)?,
             exchange: ChunkExchange::new(&node.name, memory_limit_bytes),
             node: node.clone(),
             shards,
@@ -152,6 +156,7 @@ impl QueryServer {
             query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
             aggregate_cache_bytes: get_aggregate_cache_bytes(&self.query_resources) as u64,
             is_disk_full: lakeshared_config::is_disk_full(resources.cache.get_directory()),
+            has_disk_failed: self.disk_probe.has_disk_failed(),
             cached_row_count: self.query_resources.get_cached_row_count(),
             disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
         }

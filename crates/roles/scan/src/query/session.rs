@@ -2,6 +2,8 @@
 //!
 //! One thread executes requests. Another reads the socket, so that it can send heartbeats and
 //! cancel the request when the client disconnects.
+//!
+//! A node whose disk has failed appears to be down, except to requests that run no query.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -76,12 +78,19 @@ pub fn serve_connection(
 
 fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), NetError> {
     let runtime = server.peers.get_runtime().clone();
+    let disk_probe = server.disk_probe.clone();
     let handle_message = move |message, responder: &Responder| {
         let mut send_response = |response| responder.send_response(&response);
         server.answer_peer(message, &responder.is_cancelled, &mut send_response)
     };
     // As a task, the connection shares its thread with its calls.
-    let task = runtime.spawn(serve_calls(connection, handle_message));
+    let task = runtime.spawn(async move {
+        tokio::select! {
+            biased;
+            () = disk_probe.wait_for_failure() => Ok(()),
+            result = serve_calls(connection, handle_message) => result,
+        }
+    });
     runtime.block_on(task).map_err(std::io::Error::other)?
 }
 
@@ -116,7 +125,7 @@ impl Session<'_> {
         let Some(mut output) = self.output.try_lock() else {
             return Ok(());
         };
-        match output.is_query_running {
+        match output.is_query_running && !self.server.disk_probe.has_disk_failed() {
             true => output.sender.send(&ScanResponse::Heartbeat),
             false => Ok(()),
         }
@@ -128,12 +137,22 @@ impl Session<'_> {
                 (self.server.shards.resources.holds).renew_hold(holder, oldest_lsn)
             }
             ScanRequest::GetStatus => self.send_last_response(&self.server.get_status()),
+            ScanRequest::Execute(_) | ScanRequest::Offer(_)
+                if self.server.disk_probe.has_disk_failed() =>
+            {
+                self.output.lock().sender.close()
+            }
             ScanRequest::Offer(_) if self.server.should_decline_query() => {
                 self.send_last_response(&ScanResponse::Declined)
             }
             ScanRequest::Execute(query) | ScanRequest::Offer(query) => {
                 self.output.lock().is_query_running = true;
-                self.send_last_response(&self.run_query(&query))
+                match self.run_query(&query) {
+                    ScanResponse::Failed(error) if self.server.disk_probe.is_disk_error(&error) => {
+                        self.output.lock().sender.close()
+                    }
+                    response => self.send_last_response(&response),
+                }
             }
             // It is valid only as the first request.
             ScanRequest::Multiplex => self.output.lock().sender.close(),
