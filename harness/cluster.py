@@ -10,7 +10,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -105,8 +105,10 @@ def get_process_start_time(pid: int) -> int | None:
     return None if fields[0] == "Z" else int(fields[19])
 
 
-def is_process_running(pid: int) -> bool:
-    return get_process_start_time(pid) is not None
+def watch_processes(pids: Iterable[int]) -> Callable[[], bool]:
+    """Returns a test of whether all processes that now have `pids` have exited."""
+    start_times = {pid: start for pid in pids if (start := get_process_start_time(pid))}
+    return lambda: all(get_process_start_time(pid) != start for pid, start in start_times.items())
 
 
 def is_port_free(port: int) -> bool:
@@ -220,14 +222,11 @@ class Cluster:
         if len(nodes) != len(names):
             raise ValueError(f"not all of {names} are nodes")
         pids = [pid for node in nodes if node.pid for pid in list_process_tree(node.pid)]
-        start_times = {pid: start for pid in pids if (start := get_process_start_time(pid))}
+        have_exited = watch_processes(pids)
         for node in nodes:
             if node.pid is not None:
                 os.kill(node.pid, signal.SIGKILL)
-        wait_until(
-            lambda: all(get_process_start_time(pid) != start for pid, start in start_times.items()),
-            f"the processes {pids} have exited",
-        )
+        wait_until(have_exited, f"the processes {pids} have exited")
         wait_until(
             lambda: all(node.pid is None for node in self.list_nodes() if node.name in names),
             f"{names} have exited",

@@ -108,8 +108,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Images took the columns of an aborted `ALTER TABLE`](bug-aborted-alter-in-images.md)
 - [Parquet and Iceberg readers missed an added column's default](bug-added-column-in-images.md)
 - [One `ALTER SYSTEM` could disable every writer](bug-alter-system-disables-writers.md)
+- [A stored value blocked every later `ALTER SYSTEM`](bug-alter-system-stored-value.md)
 - [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
+- [A change of as_of with an open cursor ended the session](bug-as-of-ends-session.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
@@ -117,18 +119,24 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
+- [A catalog scan put pages of an old snapshot in a reader's buffers](bug-catalog-scan-buffers.md)
 - [Reads missed an acknowledged `pg_surgery` change](bug-change-without-xid.md)
 - [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
+- [Compressed keys were expanded outside all memory limits (partly open)](bug-compressed-keys-memory.md)
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
 - [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
+- [Copies of one query chose different rows among ties](bug-copied-choice.md)
 - [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
+- [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
+- [A cancellation during a procedure's COMMIT was lost](bug-deferred-cancellation-lost.md)
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
+- [A deferred foreign key failed COMMIT under as_of](bug-deferred-key-under-as-of.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
 - [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
 - [A domain kept the check of an earlier LSN](bug-domain-check-after-as-of.md)
@@ -142,6 +150,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
 - [A failed repair kept its temporary file](bug-failed-repair-file.md)
+- [A scan node with a failed disk kept taking queries](bug-failed-scan-disk.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
@@ -152,8 +161,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restarted scan node could not start its function server](bug-function-server-restart.md)
 - [Garbage collection did not resume after a fault run](bug-gc-stall-after-faults.md)
 - [GiST index-only scans returned deleted rows](bug-gist-index-only-scan.md)
+- [A function's FETCH used the enum labels of another LSN](bug-held-cursor-in-function.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
+- [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
+- [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
@@ -162,6 +174,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Idle sessions delayed new connections to a storage node](bug-idle-handshakes.md)
 - [`remove-nodes` trusted a partitioned follower of an idle cluster](bug-idle-node-removal.md)
 - [An `IMMUTABLE` function in a reader's cursor saw newer rows](bug-immutable-function-snapshot.md)
+- [Import applied default privileges to the extension](bug-import-default-privileges.md)
 - [Import ignored parts of the source's configuration](bug-import-source-settings.md)
 - [Import guessed the source's configuration directory](bug-import-unknown-configuration.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
@@ -174,7 +187,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
-- [A restart waits for a lease that was lowered](bug-lowered-lease.md)
+- [A restart waited for a lease that was lowered](bug-lowered-lease.md)
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
 - [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)
 - [Membership commands reported success without a working node](bug-membership-commands.md)
@@ -195,11 +208,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A columnar scan omitted rows that another extension supplies](bug-other-extension-scan.md)
 - [An owner whose routine images all failed kept its shard](bug-owner-without-images.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
+- [A reader's parallel worker did not check freshness in a page wait](bug-parallel-worker-page-wait.md)
 - [A partial download disabled a standby](bug-partial-download.md)
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
 - [A scan node that was cut off from the log stopped garbage collection](bug-partitioned-scan-node-pin.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
+- [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
@@ -208,11 +223,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
+- [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
+- [A refused COMMIT advanced its replication origin](bug-refused-commit-advances-origin.md)
 - [A refused `CREATE DATABASE` left its copy in storage](bug-refused-create-database.md)
 - [A refused `DROP TABLESPACE` left the tablespace unusable](bug-refused-drop-tablespace.md)
 - [The regression suite failed intermittently with small buffers](bug-regression-synchronized-scans.md)
+- [REINDEX CONCURRENTLY counted as a revocation on readers](bug-reindex-narrows-access.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
@@ -224,6 +242,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
+- [Tests took a reused process ID for a running process](bug-reused-process-ids.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
@@ -252,11 +271,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
-- [A reader cannot drop a temporary table after its operator class (open)](bug-temporary-index-operator-class.md)
+- [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
+- [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
-- [A large top-N fails at the memory limit instead of spilling (open)](bug-top-n-does-not-spill.md)
+- [A large top-N fails at the memory limit instead of spilling](bug-top-n-does-not-spill.md)
 - [A scan omitted the stripes that VACUUM truncated after its snapshot](bug-truncated-stripe-floor.md)
 - [Waits on the writer without a bound or cancellation](bug-unbounded-writer-waits.md)
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
@@ -265,7 +285,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
-- [An aborted `ALTER TABLE` of 0.1.0 still reaches new images (open)](bug-upgraded-aborted-descriptor.md)
+- [`set-log-members` accepted members of which no majority could take WAL](bug-unwritable-target-majority.md)
+- [An aborted `ALTER TABLE` of 0.1.0 reached new images](bug-upgraded-aborted-descriptor.md)
 - [A rename after the upgrade changed an Iceberg field ID](bug-upgraded-field-ids.md)
 - [Images lacked a column that was added before the upgrade](bug-upgraded-image-columns.md)
 - [An expiry removed the highest LSN that 0.1.0 had published](bug-upgraded-snapshot-order.md)
@@ -274,11 +295,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Status 404 for an upload emptied unlogged tables](bug-upload-status-404.md)
 - [Users' settings, names and passwords broke commands](bug-user-settings-break-tools.md)
 - [After a crash, autovacuum ignored a table of mostly dead rows](bug-vacuum-after-purge.md)
+- [`verify` discarded the problems that it had found](bug-verify-discarded-problems.md)
 - [`verify` reported a database that was dropped while it ran](bug-verify-dropped-database.md)
-- [verify reports a database that is dropped by force](bug-verify-forced-drop.md)
+- [`verify` reported a database that was dropped by force](bug-verify-forced-drop.md)
 - [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)
 - [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)
+- [A vote outlasted the writer's shorter lease](bug-vote-lease.md)
 - [Sessions hung behind a process that waited for the log](bug-waits-without-majority.md)
 - [A read of a warm stripe waited for the object store](bug-warm-stripe.md)
 - [Settings of 0 were accepted](bug-zero-settings.md)

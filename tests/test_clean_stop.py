@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing
 import psycopg
 import pytest
 
-from harness.cluster import get_program, is_process_running, wait_until
+from harness.cluster import get_program, wait_until, watch_processes
 from harness.data_directory import create_data_directory
 from harness.store_proxy import record_store_requests
 from harness.writer import get_active_writer, query_when_available
@@ -56,8 +56,9 @@ def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster)
     unfinished.execute("BEGIN; DELETE FROM scratch")
     # The upload outlasts the lease, and the standby must still wait for it.
     cluster.set_store_faults(block_uploads=True)
+    has_exited = watch_processes([unfinished.info.backend_pid])
     os.kill(cluster.get_node(get_active_writer(cluster, unfinished)).pid, signal.SIGTERM)
-    wait_until(lambda: not is_process_running(unfinished.info.backend_pid), "the shutdown begins")
+    wait_until(has_exited, "the shutdown begins")
     time.sleep(3)
     cluster.set_store_faults()
     unfinished.close()

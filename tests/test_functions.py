@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import is_process_running, list_process_tree, wait_until
+from harness.cluster import list_process_tree, wait_until, watch_processes
 from harness.differential.compare import get_outcome
 from harness.differential.runner import create_database
 from harness.differential.schema import DATABASE_LOCALES
@@ -288,10 +288,11 @@ def test_function_processes_are_replaced_and_stop_with_their_query(cluster, conn
     assert check_outcome(connections, sql) is None
     pids = list_function_pids()
     assert pids
+    have_exited = watch_processes(pids)
     for pid in pids:
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_process_running, pids)), "the processes have ended")
+    wait_until(have_exited, "the processes have ended")
     assert check_outcome(connections, sql) is None
 
     with pytest.raises(psycopg.errors.QueryCanceled), columnar.transaction():

@@ -14,11 +14,11 @@ import pytest
 from harness.cluster import (
     Cluster,
     get_program,
-    is_process_running,
     list_process_tree,
     reserve_port_range,
     run_program,
     wait_until,
+    watch_processes,
 )
 
 
@@ -45,8 +45,9 @@ def test_killing_the_writer_kills_postgres(cluster):
     with cluster.connect() as connection:
         backend_pid = connection.info.backend_pid
         assert backend_pid in list_process_tree(cluster.get_node("writer1").pid)
+        has_exited = watch_processes([backend_pid])
         cluster.kill_nodes("writer1", empty_disks=True)
-        assert not is_process_running(backend_pid)
+        assert has_exited()
     cluster.start()
     assert cluster.query("SELECT 1") == [(1,)]
 

@@ -16,9 +16,9 @@ from harness.cluster import (
     DIST_DIRECTORY,
     Cluster,
     get_program,
-    is_process_running,
     reserve_port_range,
     wait_until,
+    watch_processes,
 )
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.writer import (
@@ -142,8 +142,9 @@ def test_crash_restarts_postgres_within_the_same_node(cluster, process):
         connection.execute("SELECT pg_switch_wal()")
         postgres_pids = list_postgres_pids(cluster, "writer1")
         pid = connection.info.backend_pid if process == "backend" else postgres_pids[0]
+        have_exited = watch_processes(postgres_pids)
         os.kill(pid, signal.SIGKILL)
-    wait_until(lambda: not any(map(is_process_running, postgres_pids)), "PostgreSQL has exited")
+    wait_until(have_exited, "PostgreSQL has exited")
     assert query_when_available(cluster, f"SELECT id FROM {process}") == [(1,)]
     assert cluster.get_node("writer1").pid == node_pid
 
@@ -160,10 +161,9 @@ def test_postgres_and_its_shared_memory_end_with_the_node(cluster, signal_number
         return any(line.split()[1] == segment_id for line in lines)
 
     assert has_segment()
+    have_exited = watch_processes([node.pid, *postgres_pids])
     os.kill(node.pid, signal_number)
-    wait_until(
-        lambda: not any(map(is_process_running, [node.pid, *postgres_pids])), "all have exited"
-    )
+    wait_until(have_exited, "all have exited")
     assert not has_segment()
     cluster.start()
 
@@ -201,11 +201,12 @@ def test_backends_of_a_killed_postmaster_are_ended_before_the_restart(start_clus
     cluster = start_cluster()
     connection = cluster.connect()
     backend_pid = connection.info.backend_pid
+    has_exited = watch_processes([backend_pid])
     # Like one that is busy writing temporary files, a paused backend does not notice the crash.
     with pause_processes([backend_pid]):
         os.kill(list_postgres_pids(cluster, "writer1")[0], signal.SIGKILL)
         wait_until(lambda: "starting over" in cluster.read_log("writer1"), "the writer restarts")
-        assert not is_process_running(backend_pid)
+        assert has_exited()
     connection.close()
     assert query_when_available(cluster, "SELECT 1") == [(1,)]
 
@@ -248,7 +249,7 @@ def test_idle_connection_does_not_delay_an_immediate_shutdown(start_cluster):
     cluster = start_cluster("--set=authentication_timeout=600")
     writer = cluster.get_node("writer1")
     host, _, port = writer.address.rpartition(":")
-    pids = list_postgres_pids(cluster, "writer1")
+    have_exited = watch_processes(list_postgres_pids(cluster, "writer1"))
     connection = cluster.connect()
     # The postmaster accepts connections for the 5 s until it kills the paused backend.
     with pause_processes([connection.info.backend_pid]), socket.socket() as idle_socket:
@@ -259,7 +260,7 @@ def test_idle_connection_does_not_delay_an_immediate_shutdown(start_cluster):
         )
         with suppress(ConnectionRefusedError):
             idle_socket.connect((host, int(port)))
-        wait_until(lambda: not any(map(is_process_running, pids)), "PostgreSQL has exited")
+        wait_until(have_exited, "PostgreSQL has exited")
     connection.close()
 
 
