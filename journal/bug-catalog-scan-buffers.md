@@ -14,6 +14,8 @@ change alone. `systable_endscan` also pushes the scan's snapshot, because it can
 **Rejected.** Reading at the version in the tag fails if that LSN has left retention, as it has for most unchanged pages.
 `ReadBuffersOperation` cannot carry the LSN without a change of the extension ABI.
 
-**Cost.** A scan waits for up to `io_combine_limit` of blocks earlier, while the extension's read-ahead is unchanged. Not measured.
+**Cost.** A scan waits for up to `io_combine_limit` of blocks earlier, while the extension's read-ahead is unchanged. A serial scan
+of 300,000 wide rows with cold buffers took 154 round trips before and after. On a busy machine, eight such scans took 0.35 to 0.56 s before
+and 0.46 to 0.78 s after, so it may be slower; the builds also differed in other fixes.
 
 **Test.** `test_catalog_scan_leaves_no_page_of_an_old_snapshot_in_the_buffers`.
