@@ -14,4 +14,5 @@ still ends the session, or gives `XX000` inside the table's creation, which `doc
 
 **Cost.** A second scan of `pg_class` for each open relation that was invalidated. Not measured.
 
-**Test.** `test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session`.
+**Test.** `test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session`. The remainder has the expected failure
+`test_as_of_inside_the_creation_of_a_cursors_table_conflicts_after_a_catalog_rewrite`.

@@ -326,6 +326,20 @@ def test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session(
     assert reader.execute("FETCH ids").fetchall() == [(0,)]
 
 
+@pytest.mark.xfail(reason="pg_class is not compared across a catalog rewrite", strict=False)
+def test_as_of_inside_the_creation_of_a_cursors_table_conflicts_after_a_catalog_rewrite(
+    cluster, writer, reader
+):
+    with writer.transaction():
+        writer.execute("CREATE TABLE replaced AS SELECT 1")
+        cluster.query("SELECT pg_logical_emit_message(true, '', '')")
+        [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+    writer.execute("VACUUM FULL pg_am")
+    reader.execute("DECLARE numbers CURSOR FOR TABLE replaced")
+    with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT 1")
+
+
 def test_cursor_conflicts_with_a_rewrite_of_its_core_catalog(writer, reader):
     reader.execute("DECLARE names CURSOR FOR TABLE pg_attribute ORDER BY attrelid, attnum")
     reader.execute("FETCH names")
