@@ -312,3 +312,28 @@ def test_restore_of_a_source_that_rejects_it_needs_a_published_target(start_clus
         FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}"
     )
     assert restored.query("TABLE payments") == [(1,)]
+
+
+def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
+    start_cluster, tmp_path
+):
+    options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
+    source = start_cluster(FAST_STORE, *options)
+    source.query("CREATE TABLE payments AS SELECT 1 AS id")
+    lsn = source.run_admin_command("flush").strip()
+    source.query("INSERT INTO payments VALUES (2)")
+    [(last_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.kill_nodes("storage1", "storage2")
+    source_path = tmp_path / "source.toml"
+    text = source.config_path.read_text()
+    source_path.write_text(re.sub(r"(?m)^request_timeout = .*", 'request_timeout = "1s"', text))
+    for target_options in [[], [f"--to-time={last_time}"]]:
+        with pytest.raises(RuntimeError, match="its storage nodes do not publish"):
+            start_cluster(FAST_STORE, f"--restore={source_path}", *target_options)
+    restored = start_cluster(
+        FAST_STORE,
+        "--config=storage.request_timeout=3m",
+        f"--restore={source_path}",
+        f"--to-lsn={lsn}",
+    )
+    assert restored.query("TABLE payments") == [(1,)]

@@ -11,7 +11,7 @@ use lakeshared_sql_client::{SqlError, query_writer};
 use lakeshared_storage::{
     InitialShards, RestoreTarget, has_published_commit_after, restore_cluster,
 };
-use lakeshared_storage_client::StorageClient;
+use lakeshared_storage_client::{ClientError, StorageClient};
 use lakeshared_types::Lsn;
 
 use crate::cluster::{Origin, load_placement};
@@ -84,6 +84,11 @@ pub fn restore_shards(
         if error.downcast_ref().is_some_and(SqlError::is_rejection) && !is_target_published()? {
             return Err(error.context(
                 "a server at a source writer's address refuses the request to publish; if it runs another release of the source, run `lakeshared flush` of that release and pass its result as --to-lsn; if it belongs to another cluster, change that address in the source's configuration",
+            ));
+        }
+        if error.is::<ClientError>() && !is_target_published()? {
+            return Err(error.context(
+                "the source's writer runs, but its storage nodes do not publish its commits; make them reachable, or stop the writer to restore only the published commits",
             ));
         }
         eprintln!("warning: commits that the source has not published are not restored: {error:#}");
