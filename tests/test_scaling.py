@@ -1,6 +1,7 @@
 """Storage and scan nodes join and leave while clients run."""
 
 import subprocess
+import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -10,6 +11,7 @@ import pytest
 from harness.cluster import get_program, parse_lsn, wait_for_node_reports, wait_until
 from harness.hosts import run_deployment
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
+from harness.store_proxy import record_store_requests
 from harness.transfers import create_accounts, read_transfer_count, run_load
 from harness.writer import pause_processes
 
@@ -208,3 +210,25 @@ def test_local_cluster_changes_size_while_running_and_while_down(start_cluster):
     wait_for_shard_counts(cluster.get_node_reports, {"storage1": 4, "storage2": 4, "scan1": 4})
     with cluster.connect() as connection:
         assert read_transfer_count(connection, "require") == load.transfer_count
+
+
+def test_last_storage_node_that_reaches_the_object_store_is_not_removed(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--config=storage.takeover_delay=200ms")
+    has_fault = threading.Event()
+    cluster.kill_nodes("storage1")
+    with (
+        record_store_requests(cluster, lambda _: not has_fault.is_set()) as (config_path, _),
+        cluster.run_node_process("storage1", config_path),
+    ):
+
+        def is_warm():
+            shards = cluster.get_node_reports()["storage1"].get("shards")
+            return shards and all(shard["is_warm"] for shard in shards)
+
+        wait_until(is_warm, "storage1 has loaded its shards")
+        has_fault.set()
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
+            cluster.run_admin_command("remove-nodes", "storage2", "--load-timeout=5s")
+        has_fault.clear()
+        cluster.run_admin_command("remove-nodes", "storage2")
+        cluster.flush()

@@ -19,7 +19,8 @@ pub fn find_max_applied_lsn(reports: &[NodeReport]) -> Lsn {
 }
 
 /// Fails unless each new follower is ready, and each shard that loses a follower keeps a ready one
-/// that has applied `required_lsn`. A small lag alone can be permanent.
+/// that has applied `required_lsn`. A small lag alone can be permanent. A storage node must also
+/// have read a manifest that covers `required_lsn`, or else the newest one that any node has.
 pub fn check_next_followers(
     config: &ClusterConfig,
     placement: &Placement,
@@ -40,8 +41,13 @@ pub fn check_next_followers(
             let followers = next_placement.list_shard_followers(role, shard);
             let previous_followers = placement.list_shard_followers(role, shard);
             let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();
+            let covered_lsns = reports
+                .iter()
+                .filter_map(|report| find_covered_lsn(report, shard));
+            let min_covered_lsn = covered_lsns.max().unwrap_or_default().min(required_lsn);
             let is_ready = |report: &NodeReport| {
                 names.contains(&&*report.name)
+                    && find_covered_lsn(report, shard).is_none_or(|lsn| lsn >= min_covered_lsn)
                     && check_shard(report, shard, committed_lsn)
                         .is_ok_and(|lsn| lsn >= required_lsn)
             };
@@ -56,6 +62,15 @@ pub fn check_next_followers(
         }
     }
     Ok(())
+}
+
+/// Returns `None` unless `report` is from a storage node that has loaded `shard`.
+fn find_covered_lsn(report: &NodeReport, shard: ShardId) -> Option<Lsn> {
+    let NodeState::Shards(shards) = &report.state else {
+        return None;
+    };
+    let status = shards.iter().find(|status| status.shard == shard)?;
+    Some(status.covered_lsn)
 }
 
 /// Returns the applied LSN, or the reason if the node of `report` is not ready to serve `shard`.

@@ -15,6 +15,7 @@ use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, Role,
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_monitor::{NodeState, fetch_cluster_report};
 use lakeshared_sql_client::query_writer;
+use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
 use super::change_lease::ChangeLease;
@@ -31,6 +32,7 @@ const UNRESPONSIVE_NODE_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_MARKER: &str = "SELECT pg_log_standby_snapshot()::text";
 /// A change then proceeds without a writer, which can need the change to start.
 const MARKER_ATTEMPT_COUNT: u32 = 3;
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct ChangeTimeouts {
@@ -299,12 +301,14 @@ impl Change<'_> {
                 Ok(()) if required_lsn.is_some() => break,
                 // Only new WAL shows whether a follower without lag still reaches the log.
                 Ok(()) => {
-                    required_lsn = Some(self.write_marker().unwrap_or_else(|error| {
+                    let lsn = self.write_marker().unwrap_or_else(|error| {
                         self.report_progress(&format!(
                             "Followers are checked without new WAL: {error:#}"
                         ));
                         find_max_applied_lsn(&reports)
-                    }))
+                    });
+                    self.publish_through(lsn);
+                    required_lsn = Some(lsn);
                 }
                 Err(_) if start_time.elapsed() < timeout => {}
                 result => result.context("no shard has moved; repeat the command to go on")?,
@@ -319,6 +323,18 @@ impl Change<'_> {
         let result = (1..MARKER_ATTEMPT_COUNT)
             .fold(run_query(), |result, _| result.or_else(|_| run_query()));
         Ok(result?.get::<_, &str>(0).parse()?)
+    }
+
+    /// Has new manifests written, which show whether a storage follower reaches the object store.
+    /// A failure is no error, because publication can need the change.
+    fn publish_through(&self, lsn: Lsn) {
+        let mut client = StorageClient::new(self.config);
+        client.set_timeout(PUBLICATION_TIMEOUT);
+        if let Err(error) = client.flush_shards(lsn, false) {
+            self.report_progress(&format!(
+                "Followers are checked without new manifests: {error:#}"
+            ));
+        }
     }
 
     /// Releases the previous followers once the scans that can use them have ended.
