@@ -7,7 +7,8 @@ from contextlib import closing
 import psycopg
 import pytest
 
-from harness.cluster import get_program, wait_until
+from harness.cluster import get_program, list_process_tree, run_program, wait_until
+from harness.writer import pause_processes, query_when_available
 
 TOOL_APPLICATION_NAME = "lakeshared-internal:"
 # The function fails if it runs as a superuser, or can become one.
@@ -220,3 +221,22 @@ def test_commands_work_without_the_database_postgres(start_cluster):
     cluster.restart_from_empty_disks()
     cluster.start("--scan-nodes=3")
     wait_for_healthy_servers(cluster)
+
+
+def test_commands_skip_paused_servers(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--standby-writers=1", "--readers=2")
+    cluster.kill_nodes("writer2")
+    query_when_available(cluster, "CREATE TABLE IF NOT EXISTS loans AS SELECT 1 AS id")
+    cluster.start_node("writer2")
+    node_pids = [cluster.get_node(name).pid for name in ["writer1", "reader1"]]
+    with pause_processes(pid for node_pid in node_pids for pid in list_process_tree(node_pid)):
+        query_when_available(cluster, "SELECT pg_current_xact_id()")
+        wait_until(lambda: "server" in cluster.get_node_reports()["reader2"], "reader2 answers")
+        for arguments, expected_text in [
+            (["flush"], "0/"),
+            (["iceberg", "publish", "loans"], "public.loans"),
+        ]:
+            output = run_program(
+                "lakeshared", *arguments, "--config", cluster.config_path, timeout=90
+            )
+            assert expected_text in output

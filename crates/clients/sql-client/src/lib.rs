@@ -2,6 +2,7 @@
 
 mod dsn;
 
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
@@ -29,13 +30,15 @@ const SESSION_OPTIONS: &str = "\
 /// It is no session option, so that `RESET` gives the path by which users name their tables.
 const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
+const NEXT_NODE_DELAY: Duration = Duration::from_secs(10);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// How a session's database is selected. Access rules always match the name in the options.
+/// How a session's database is selected. Access rules always match the requested name.
 #[derive(Clone, Copy)]
 pub enum DatabaseSelector {
     /// One that accepts connections, which the server selects.
     Any,
-    /// The one that the connection options name.
+    /// The one with the requested name.
     Name,
     /// It also selects a database whose name is not UTF-8.
     Oid(u32),
@@ -63,6 +66,8 @@ pub enum SqlError {
     Timeout(Duration),
     #[error("no writer answers")]
     NoWriter,
+    #[error("the configuration has none")]
+    NoNode,
 }
 
 impl SqlError {
@@ -104,39 +109,57 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
     Ok(MakeRustlsConnect::new(tls_config))
 }
 
-/// Connects with `options`, which the caller parses from one of this crate's connection strings.
-pub fn connect_with_options(
+/// Connects to the first of `nodes` that accepts the session. The next attempt starts when one fails
+/// or after [`NEXT_NODE_DELAY`], because a paused server accepts connections and never answers.
+pub fn connect_to_any_node(
     config: &ClusterConfig,
-    options: &postgres::Config,
-    database: DatabaseSelector,
+    nodes: &[&NodeConfig],
+    database_name: &str,
+    selector: DatabaseSelector,
 ) -> Result<postgres::Client, SqlError> {
-    let mut options = options.clone();
-    options.application_name(&database.build_application_name());
-    options.password(derive_tool_password(&config.cluster_secret.0));
-    options.channel_binding(CHANNEL_BINDING);
-    options.options(SESSION_OPTIONS);
-    let mut client = options.connect(build_tls_connector(config)?)?;
-    client.batch_execute(RESTRICT_SEARCH_PATH)?;
-    Ok(client)
+    let (sender, receiver) = mpsc::channel();
+    let mut last_error = SqlError::NoNode;
+    for node in nodes {
+        let mut options: postgres::Config = build_node_dsn(config, node).parse()?;
+        options.dbname(database_name);
+        options.application_name(&selector.build_application_name());
+        options.password(derive_tool_password(&config.cluster_secret.0));
+        options.channel_binding(CHANNEL_BINDING);
+        options.options(SESSION_OPTIONS);
+        let (connector, sender) = (build_tls_connector(config)?, sender.clone());
+        let open_session = move || {
+            let mut client = options.connect(connector)?;
+            client.batch_execute(RESTRICT_SEARCH_PATH)?;
+            Ok(client)
+        };
+        std::thread::spawn(move || drop(sender.send(open_session())));
+        match receiver.recv_timeout(NEXT_NODE_DELAY) {
+            Ok(Ok(client)) => return Ok(client),
+            Ok(Err(error)) => last_error = error,
+            Err(_) => {}
+        }
+    }
+    drop(sender);
+    loop {
+        match receiver.recv_timeout(LOGIN_TIMEOUT) {
+            Ok(Ok(client)) => return Ok(client),
+            Ok(Err(error)) => last_error = error,
+            Err(RecvTimeoutError::Disconnected) => return Err(last_error),
+            Err(RecvTimeoutError::Timeout) => return Err(SqlError::Timeout(LOGIN_TIMEOUT)),
+        }
+    }
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
-    connect_with_options(
-        config,
-        &build_writer_dsn(config).parse()?,
-        DatabaseSelector::Any,
-    )
+    let nodes = config.list_nodes(Role::Writer);
+    connect_to_any_node(config, &nodes, "postgres", DatabaseSelector::Any)
 }
 
 pub fn connect_to_node(
     config: &ClusterConfig,
     node: &NodeConfig,
 ) -> Result<postgres::Client, SqlError> {
-    connect_with_options(
-        config,
-        &build_node_dsn(config, node).parse()?,
-        DatabaseSelector::Any,
-    )
+    connect_to_any_node(config, &[node], "postgres", DatabaseSelector::Any)
 }
 
 /// Like [`query_node`], on the first writer that answers. A rejection precedes other errors.

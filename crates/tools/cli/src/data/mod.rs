@@ -6,9 +6,9 @@ mod verify;
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_sql_client::{DatabaseSelector, build_node_dsn, connect_with_options};
+use lakeshared_sql_client::{DatabaseSelector, connect_to_any_node};
 use tempfile::TempDir;
 
 use crate::admin::ConfigFile;
@@ -104,16 +104,10 @@ fn connect_to_database(
     database: &str,
     selector: DatabaseSelector,
 ) -> anyhow::Result<postgres::Client> {
-    let mut last_error = anyhow!("the configuration has none");
-    for node in roles.iter().flat_map(|&role| config.list_nodes(role)) {
-        let mut options: postgres::Config = build_node_dsn(config, node).parse()?;
-        match connect_with_options(config, options.dbname(database), selector) {
-            Ok(client) => return Ok(client),
-            Err(error) => last_error = error.into(),
-        }
-    }
-    Err(last_error.context(format!(
-        "cannot connect to database {database} on a {}",
-        roles[0]
-    )))
+    let nodes: Vec<_> = roles
+        .iter()
+        .flat_map(|&role| config.list_nodes(role))
+        .collect();
+    connect_to_any_node(config, &nodes, database, selector)
+        .with_context(|| format!("cannot connect to database {database} on a {}", roles[0]))
 }
