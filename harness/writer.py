@@ -52,6 +52,18 @@ def pause_processes(pids: Iterable[int]) -> Iterator[None]:
         send_signal(signal.SIGCONT)
 
 
+@contextmanager
+def fail_disk_writes(directory: Path) -> Iterator[None]:
+    """Makes each path below `directory` invalid. Open files keep working."""
+    moved_directory = directory.rename(directory.with_suffix(".moved"))
+    directory.touch()
+    try:
+        yield
+    finally:
+        directory.unlink()
+        moved_directory.rename(directory)
+
+
 def get_active_writer(cluster: Cluster, connection: Connection) -> str:
     """Returns the name of the node that serves `connection`."""
     port_suffix = f":{connection.info.port}"

@@ -151,8 +151,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed `local up` kept its configuration or placement](bug-failed-local-up.md)
 - [A failed repair kept its temporary file](bug-failed-repair-file.md)
 - [A scan node with a failed disk kept taking queries](bug-failed-scan-disk.md)
+- [An idle server with a failed disk kept its role](bug-failed-server-disk.md)
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
+- [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
@@ -164,6 +166,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A function's FETCH used the enum labels of another LSN](bug-held-cursor-in-function.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
+- [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
@@ -187,6 +190,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
+- [A log node that was slow for 0.2 s missed the release of a long lease](bug-lost-lease-release.md)
 - [A restart waited for a lease that was lowered](bug-lowered-lease.md)
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)
 - [A materialized CTE was evaluated twice, with different rows](bug-materialized-cte.md)

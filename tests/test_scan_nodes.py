@@ -1,7 +1,9 @@
 """Scan nodes that start cold, fail, or run without storage nodes."""
 
+import itertools
 import os
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
@@ -11,7 +13,7 @@ import pytest
 from bench.measurement import read_cpu_seconds
 from harness.cluster import wait_until
 from harness.ledger import FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
-from harness.writer import pause_processes
+from harness.writer import fail_disk_writes, pause_processes
 
 TOTALS = {"totals": "SELECT count(*), sum(id), sum(amount), max(id) FROM entries"}
 
@@ -121,36 +123,32 @@ def test_scans_survive_a_killed_or_paused_scan_node(start_cluster):
 
 @pytest.mark.parametrize("name", ["scan1", "scan2"])
 def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
-    # Each row matches 300 rows, which keeps the nodes busy.
+    # Each row matches 300 rows, which keeps the nodes busy. The filter bypasses cached results.
     sql = """SELECT count(*), sum(a.id::bigint + b.id)
-             FROM entries a JOIN entries b ON a.id % 1000 = b.id % 1000"""
+             FROM entries a JOIN entries b ON a.id % 1000 = b.id % 1000 WHERE a.id > -{}"""
     expected_row = (300_000 * 300, 2 * 300 * sum(range(300_001)))
     pid = cluster.get_node(name).pid
     initial_cpu_seconds = read_cpu_seconds([pid])
+    query_indexes, is_killed = itertools.count(), threading.Event()
 
-    def run_query():
+    def run_queries():
         with cluster.connect(columnar="require") as client:
-            return client.execute(sql).fetchone()
+            rows = set()
+            while not rows or not is_killed.is_set():
+                rows.add(client.execute(sql.format(next(query_indexes))).fetchone())
+            return rows
 
     # Clients choose their coordinators, so the killed node has both roles.
     with ThreadPoolExecutor() as executor:
-        results = [executor.submit(run_query) for _ in range(4)]
-        wait_until(lambda: read_cpu_seconds([pid]) > initial_cpu_seconds + 0.3, "the queries run")
-        os.kill(pid, signal.SIGKILL)
-        assert not all(result.done() for result in results)
-        assert [result.result() for result in results] == [expected_row] * 4
+        results = [executor.submit(run_queries) for _ in range(4)]
+        try:
+            wait_until(lambda: read_cpu_seconds([pid]) > initial_cpu_seconds + 0.3, "queries run")
+            os.kill(pid, signal.SIGKILL)
+        finally:
+            is_killed.set()
+        assert [result.result() for result in results] == [{expected_row}] * 4
+    cluster.kill_nodes(name)
     cluster.start()
-
-
-@contextmanager
-def fail_disk_writes(directory):
-    moved_directory = directory.rename(directory.with_suffix(".moved"))
-    directory.touch()
-    try:
-        yield
-    finally:
-        directory.unlink()
-        moved_directory.rename(directory)
 
 
 @contextmanager

@@ -9,7 +9,14 @@ import pytest
 from psycopg import OperationalError, errors
 
 from harness.cluster import run_program, wait_until
-from harness.ledger import QUERIES, FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
+from harness.ledger import (
+    QUERIES,
+    FreshnessChecker,
+    compare_scan_paths,
+    load_ledger,
+    run_write_mix,
+    warm_buffers,
+)
 from harness.store_proxy import record_store_requests
 
 LOAN_COUNT = 50_000
@@ -24,6 +31,8 @@ def list_data_files(cluster):
 def test_scans_stay_fresh_during_outage(start_cluster, outage):
     cluster = start_cluster()
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    # Without storage nodes, a transaction can change only cached pages.
+    warm_buffers(cluster.dsn)
     with (
         run_write_mix(cluster.dsn, LOAN_COUNT, "--client=4", "--rate=2000", "--time=600") as mix,
         closing(FreshnessChecker(cluster)) as checker,

@@ -9,10 +9,11 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import run_program, wait_until
+from harness.cluster import run_program, wait_until, watch_processes
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.suites import create_public_directory
 from harness.writer import (
+    fail_disk_writes,
     get_active_writer,
     list_postgres_pids,
     pause_processes,
@@ -225,3 +226,17 @@ def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster):
     options = [f"--data-dir={cluster.directory}", "--config=log.lease=2s"]
     run_program("lakeshared", "local", "up", *options, timeout=120)
     assert cluster.query("SELECT 1") == [(1,)]
+
+
+def test_idle_servers_with_failed_disks_are_replaced(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1", "--readers=2")
+    insert_when_available(cluster, 1)
+    with cluster.connect() as connection:
+        names = [get_active_writer(cluster, connection), "reader1"]
+    writer, reader = map(cluster.get_node, names)
+    have_exited = watch_processes([writer.pid, reader.pid])
+    with fail_disk_writes(writer.data_directory), fail_disk_writes(reader.data_directory):
+        wait_until(have_exited, f"{names} have exited")
+    insert_when_available(cluster, 2)
+    with cluster.connect_to_reader() as connection:
+        assert connection.execute(LIST_IDS).fetchall() == [([1, 2],)]

@@ -3,6 +3,7 @@
 mod balance;
 mod cluster;
 mod credentials;
+mod disk_probe;
 mod disk_space;
 mod log;
 mod node;
@@ -16,6 +17,7 @@ mod writeback;
 mod writer;
 
 pub use cluster::{ClusterConfig, ConfigError, LogFormat, NodeConfig, Role, Secret, split_address};
+pub use disk_probe::DiskProbe;
 pub use disk_space::{DiskSpace, MIN_FREE_DISK_BYTES, is_disk_full, measure_disk_space};
 pub use log::LogSettings;
 pub use node::NodeContext;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lakeshared_config::{NodeContext, Placement, Role, WriterSettings, measure_disk_space};
+use lakeshared_config::{
+    DiskProbe, NodeContext, Placement, Role, WriterSettings, measure_disk_space,
+};
 use lakeshared_log_client::{Leadership, announce_term};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -63,6 +65,7 @@ pub fn run_node(
         installation: Installation::locate(&node.data_directory)?,
         settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
         data_directory: node.data_directory.join("pgdata"),
+        disk_probe: DiskProbe::start(&node.data_directory)?,
         failed_start_count: Cell::new(0),
         start_timeout: Cell::new(INITIAL_START_TIMEOUT),
         stop_signals: SignalFd::with_flags(
@@ -90,6 +93,7 @@ struct Supervisor<'a> {
     installation: Installation,
     settings: Settings,
     data_directory: PathBuf,
+    disk_probe: Arc<DiskProbe>,
     /// How many servers in a row have exited by themselves before their first commit.
     failed_start_count: Cell<u32>,
     /// Doubles each time that it expires, so that a slow start finally succeeds.
@@ -139,6 +143,11 @@ impl Supervisor<'_> {
                 && leadership.as_ref().is_some_and(|term| !term.is_resumed())
             {
                 has_timed_out = true;
+                server.kill_postmaster()?;
+            }
+            // An idle server would keep running, and refuse each connection with an error after which
+            // clients try no other host.
+            if self.disk_probe.has_last_probe_failed() {
                 server.kill_postmaster()?;
             }
             Ok(server.get_exit_status()?)

@@ -49,7 +49,7 @@ impl QueryServer {
             &mut |output| send_response(PeerResponse::Output(output)).map_err(convert_send_error);
         let (result, store) = match catch_panic(|| self.run_message(message, is_cancelled, sink)) {
             Ok(Ok((statistics, store))) => (Ok(statistics), store),
-            Ok(Err(CallError::Query(error))) if self.disk_probe.is_disk_error(&error) => (
+            Ok(Err(CallError::Query(error))) if self.is_disk_error(&error) => (
                 Err(CallError::Node(ScanError::Unavailable(error.to_string()))),
                 None,
             ),

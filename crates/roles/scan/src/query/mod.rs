@@ -4,7 +4,6 @@ mod admission;
 mod calls;
 mod cluster;
 mod cost_history;
-mod disk_probe;
 mod exchange;
 mod indexed_rows;
 mod local;
@@ -22,16 +21,15 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use lakeshared_config::NodeContext;
+use lakeshared_config::{DiskProbe, NodeContext};
 use lakeshared_engine::{
     ChunkExchange, ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool,
     get_aggregate_cache_bytes,
 };
-use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
+use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanError, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
 
 use self::admission::{Admission, AdmissionLimits};
-use self::disk_probe::DiskProbe;
 use self::peer::PeerPool;
 use self::stall_meter::StallMeter;
 use self::warming::ScanHistory;
@@ -116,6 +114,15 @@ impl QueryServer {
             load.slowdown = COLD_SLOWDOWN;
         }
         load
+    }
+
+    /// Probes the disk again, because a query can meet its failure first.
+    fn is_disk_error(&self, error: &ScanError) -> bool {
+        if let ScanError::Refused(_) | ScanError::Sql { .. } | ScanError::Cancelled = error {
+            return false;
+        }
+        self.disk_probe.run_probe();
+        self.disk_probe.has_last_probe_failed()
     }
 
     fn should_decline_query(&self) -> bool {

@@ -22,6 +22,7 @@ use super::cluster::QueryCluster;
 use super::local::QueryControl;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The measured size of the thread stacks, current chunk, batch and frame of a result with several batches.
 const CURSOR_BUFFER_BYTES: usize = 1 << 20;
 
@@ -79,6 +80,11 @@ pub fn serve_connection(
 fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), NetError> {
     let runtime = server.peers.get_runtime().clone();
     let disk_probe = server.disk_probe.clone();
+    let disk_failure = async move {
+        while !disk_probe.has_disk_failed() {
+            tokio::time::sleep(DISK_POLL_INTERVAL).await;
+        }
+    };
     let handle_message = move |message, responder: &Responder| {
         let mut send_response = |response| responder.send_response(&response);
         server.answer_peer(message, &responder.is_cancelled, &mut send_response)
@@ -87,7 +93,7 @@ fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), Ne
     let task = runtime.spawn(async move {
         tokio::select! {
             biased;
-            () = disk_probe.wait_for_failure() => Ok(()),
+            () = disk_failure => Ok(()),
             result = serve_calls(connection, handle_message) => result,
         }
     });
@@ -148,7 +154,7 @@ impl Session<'_> {
             ScanRequest::Execute(query) | ScanRequest::Offer(query) => {
                 self.output.lock().is_query_running = true;
                 match self.run_query(&query) {
-                    ScanResponse::Failed(error) if self.server.disk_probe.is_disk_error(&error) => {
+                    ScanResponse::Failed(error) if self.server.is_disk_error(&error) => {
                         self.output.lock().sender.close()
                     }
                     response => self.send_last_response(&response),

@@ -1,13 +1,12 @@
 //! Notices that writes to the data disk fail or hang.
 //!
-//! Heartbeats need no disk, so such a node would look alive to the clients whose queries it blocks.
+//! Heartbeats and lease renewals need no disk, so such a node would keep its work.
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lakeshared_plan::ScanError;
 use nix::errno::Errno;
 use parking_lot::Mutex;
 
@@ -37,42 +36,29 @@ pub struct DiskProbe {
 
 impl DiskProbe {
     pub fn start(data_directory: &Path) -> io::Result<Arc<DiskProbe>> {
+        std::fs::create_dir_all(data_directory)?;
         let probe = Arc::new(DiskProbe {
             path: Mutex::new(data_directory.join("disk-probe")),
             state: Mutex::default(),
         });
         let weak_probe = Arc::downgrade(&probe);
-        let builder = std::thread::Builder::new().name("scan-disk-probe".to_owned());
+        let builder = std::thread::Builder::new().name("disk-probe".to_owned());
         builder.spawn(move || repeat_probes(&weak_probe))?;
         Ok(probe)
     }
 
+    pub fn has_last_probe_failed(&self) -> bool {
+        self.state.lock().has_last_probe_failed
+    }
+
+    /// Returns true also while a probe hangs.
     pub fn has_disk_failed(&self) -> bool {
-        let state = self.state.lock();
-        state.has_last_probe_failed
-            || (state.start_time).is_some_and(|time| time.elapsed() > PROBE_TIMEOUT)
-    }
-
-    /// Returns true if a failed disk can have caused `error`. It probes again, because a query can
-    /// meet the failure first.
-    pub fn is_disk_error(&self, error: &ScanError) -> bool {
-        matches!(
-            error,
-            ScanError::Overloaded(_) | ScanError::Unavailable(_) | ScanError::Internal(_)
-        ) && {
-            self.run_probe();
-            self.has_disk_failed()
-        }
-    }
-
-    pub async fn wait_for_failure(&self) {
-        while !self.has_disk_failed() {
-            tokio::time::sleep(PROBE_INTERVAL).await;
-        }
+        self.has_last_probe_failed()
+            || (self.state.lock().start_time).is_some_and(|time| time.elapsed() > PROBE_TIMEOUT)
     }
 
     /// It does not sync the file, because that takes long on a disk that is only busy.
-    fn run_probe(&self) {
+    pub fn run_probe(&self) {
         let path = &*self.path.lock();
         self.state.lock().start_time = Some(Instant::now());
         let result = std::fs::write(path, [0]).and_then(|()| std::fs::remove_file(path));
