@@ -217,6 +217,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
 - [A scan node that was cut off from the log stopped garbage collection](bug-partitioned-scan-node-pin.md)
+- [Commands hung on a paused writer or reader](bug-paused-server-blocks-commands.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
 - [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
 - [Polling waits hung without a log majority](bug-polling-waits.md)
@@ -236,10 +237,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The regression suite failed intermittently with small buffers](bug-regression-synchronized-scans.md)
 - [REINDEX CONCURRENTLY counted as a revocation on readers](bug-reindex-narrows-access.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
+- [`remove-nodes` removed the last storage node that reached the object store](bug-removal-without-store.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
+- [A restore omitted the commits of a running writer](bug-restore-after-failed-flush.md)
 - [A restore accepted a time before an expired ROLLBACK PREPARED](bug-restore-expired-time.md)
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
