@@ -17,6 +17,8 @@ cause them on all nodes at once.
 With the thread alone, one of 20 queries still failed, before the next probe. So a node also probes before it returns an
 error that its disk can have caused.
 
+A tester of the fix found that `remove-nodes` counted such a node as a ready follower. It no longer does.
+
 **Cost.** Such a node also refuses queries that need no disk. The probe does not sync, so it misses a fault that the
 page cache hides.
 

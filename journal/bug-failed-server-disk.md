@@ -11,6 +11,9 @@ after `57P03`.
 **Fix.** The supervisor uses the [scan nodes' probe](bug-failed-scan-disk.md), and kills PostgreSQL when a test write
 fails. The node then exits, because it cannot build a new data directory.
 
+A tester of that fix found that one failed write ended the node: the restart was faster than the next probe, so the old
+result killed the new server too. The supervisor now probes before each start.
+
 **Cost.** A transient write error restarts the server as a crash does. A probe that hangs does not, because a busy disk
 must not end the writer.
 

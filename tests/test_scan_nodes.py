@@ -192,6 +192,8 @@ def test_queries_leave_a_node_whose_disk_has_failed(start_cluster, inject_fault)
     with inject_fault(cluster.get_node("scan1").data_directory):
         wait_for_problem("writes to the data disk fail or hang")
         run_function_scans()
+        with pytest.raises(RuntimeError, match="no ready follower among scan1"):
+            cluster.run_admin_command("remove-nodes", "scan2", "--load-timeout=3s")
         cluster.kill_nodes("scan2")
         with (
             cluster.connect(columnar="require") as connection,

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -240,3 +241,22 @@ def test_idle_servers_with_failed_disks_are_replaced(start_cluster):
     insert_when_available(cluster, 2)
     with cluster.connect_to_reader() as connection:
         assert connection.execute(LIST_IDS).fetchall() == [([1, 2],)]
+
+
+def test_writer_restarts_after_a_transient_disk_error(start_cluster):
+    cluster = start_event_cluster(start_cluster)
+    writer = cluster.get_node("writer1")
+    have_exited = watch_processes(list_postgres_pids(cluster, "writer1"))
+    # A write through this link fails until the restart has deleted its target, a directory.
+    target = writer.data_directory / "pgdata" / "probe-target"
+    target.mkdir()
+
+    def link_probe_file():
+        with suppress(FileExistsError):
+            (writer.data_directory / "disk-probe").symlink_to(target)
+            return True
+
+    wait_until(link_probe_file, "the probe file is a link")
+    wait_until(have_exited, "PostgreSQL has exited")
+    insert_when_available(cluster, 1)
+    assert cluster.get_node("writer1").pid == writer.pid

@@ -124,6 +124,8 @@ impl Supervisor<'_> {
             }
             return Err(error.context(format!("cannot build {}", self.data_directory.display())));
         }
+        // The result that ended the previous server must not end this one.
+        self.disk_probe.run_probe();
         let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
             .context("cannot start PostgreSQL")?;
         let start_time = Instant::now();

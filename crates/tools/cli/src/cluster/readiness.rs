@@ -82,7 +82,7 @@ fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyho
                 .filter(|status| status.is_warm)
                 .map(|status| status.applied_lsn)
         }
-        NodeState::Scan(node) => (node.shards.iter())
+        NodeState::Scan(node) if !node.has_disk_failed => (node.shards.iter())
             .find(|status| status.shard == shard && status.applied_lsn != Lsn::INVALID)
             .filter(|status| {
                 status.problem.is_none()
