@@ -254,6 +254,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
+- [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)

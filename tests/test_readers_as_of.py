@@ -1,13 +1,15 @@
 """Reads as of an LSN, and the lookup of an LSN by time."""
 
+import shutil
 import time
 from datetime import timedelta
 
 import pytest
 from psycopg import errors
 
-from harness.cluster import run_program, wait_until
+from harness.cluster import REPOSITORY_ROOT, run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, read_text_rows, run_write_mix
+from harness.suites import create_public_directory
 
 LOAN_COUNT = 5_000
 POINT_READS = [
@@ -36,6 +38,24 @@ def query_as_of(reader, lsn, sql):
 def restart_reader(cluster):
     cluster.kill_nodes("reader1", empty_disks=True)
     cluster.start()
+
+
+def test_scan_with_snapshot_self_ignores_a_later_commit(cluster, writer, reader):
+    with create_public_directory() as directory:
+        path = shutil.copy(REPOSITORY_ROOT / "build/other_library.so", directory)
+        writer.execute(
+            f"""CREATE FUNCTION count_self_visible_rows(oid) RETURNS bigint LANGUAGE c
+                    AS '{path}', 'count_self_visible_rows_wrapper';
+                CREATE TABLE chunks AS SELECT generate_series(1, 10) AS id"""
+        )
+        with writer.transaction():
+            writer.execute("DELETE FROM chunks WHERE id > 3")
+            with cluster.connect() as other_writer:
+                lsn = commit_change(other_writer, "INSERT INTO chunks VALUES (11)")
+            writer.execute("DELETE FROM chunks WHERE id = 1")
+        sql = "SELECT count_self_visible_rows('chunks'::regclass)"
+        assert reader.execute(sql).fetchall() == [(3,)]
+        assert query_as_of(reader, lsn, sql) == [(11,)]
 
 
 def test_writer_snapshots_under_load_are_reproduced_on_both_paths(cluster, writer):

@@ -3,6 +3,7 @@
 //! Its path hook needs state that its planner hook sets. It replaces the paths of each table named
 //! `hidden` by a custom path that returns no row. Like TimescaleDB, it registers a `ColumnarScan`.
 //! Its hook for upper relations raises an error if a path of the input relation has been freed.
+//! Its SQL function scans a table with `SnapshotSelf`, as TimescaleDB scans its catalog.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -125,5 +126,21 @@ unsafe extern "C-unwind" fn create_empty_plan(
         let condition = pg_sys::makeBoolConst(false, false);
         result.resconstantqual = pg_sys::lappend(null_mut(), condition.cast()).cast();
         result.into_pg().cast()
+    }
+}
+
+#[pg_extern]
+fn count_self_visible_rows(table_oid: pg_sys::Oid) -> i64 {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    // SAFETY: The table is open and locked during the scan.
+    unsafe {
+        let table = pg_sys::table_open(table_oid, lock_mode);
+        let snapshot = &raw mut pg_sys::SnapshotSelfData;
+        let scan =
+            pg_sys::systable_beginscan(table, pg_sys::InvalidOid, false, snapshot, 0, null_mut());
+        let row_count = std::iter::from_fn(|| pg_sys::systable_getnext(scan).as_ref()).count();
+        pg_sys::systable_endscan(scan);
+        pg_sys::table_close(table, lock_mode);
+        row_count as i64
     }
 }
