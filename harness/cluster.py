@@ -1,6 +1,7 @@
 """A local cluster, managed through the `lakeshared` command."""
 
 import fcntl
+import glob
 import json
 import os
 import re
@@ -86,12 +87,17 @@ def parse_lsn(text: str) -> int:
     return int(high, 16) << 32 | int(low, 16)
 
 
+def list_paths(directory: Path, pattern: str) -> list[Path]:
+    """Unlike `Path.glob` in Python 3.11, skips a directory that is removed during the call."""
+    return [directory / name for name in glob.glob(pattern, root_dir=directory)]
+
+
 def list_process_tree(pid: int) -> list[int]:
     """Returns `pid` and its descendants."""
     pids = [pid]
-    with suppress(FileNotFoundError, ProcessLookupError):
-        for task in Path(f"/proc/{pid}/task").iterdir():
-            for child in (task / "children").read_text().split():
+    for path in list_paths(Path(f"/proc/{pid}"), "task/*/children"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            for child in path.read_text().split():
                 pids += list_process_tree(int(child))
     return pids
 
@@ -311,7 +317,7 @@ class Cluster:
         [(path,)] = self.query("SELECT pg_relation_filepath(%s)", [table])
         database, relfilenumber = path.split("/")[-2:]
         pattern = f"shards/*/tables/*/{database}/{relfilenumber}/*.parquet"
-        return list(self.bucket_directory.glob(pattern))
+        return list_paths(self.bucket_directory, pattern)
 
     def read_log(self, name: str) -> str:
         return (self.directory / "logs" / f"{name}.log").read_text(errors="replace")

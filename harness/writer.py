@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psycopg
 
-from harness.cluster import Cluster, Connection, Row, list_process_tree, wait_until
+from harness.cluster import Cluster, Connection, Row, list_paths, list_process_tree, wait_until
 
 
 def list_postgres_pids(cluster: Cluster, name: str) -> list[int]:
@@ -28,7 +28,7 @@ def find_streamer_pid(cluster: Cluster, name: str) -> int:
 
 def are_threads_stopped(pid: int) -> bool:
     states = []
-    for path in Path(f"/proc/{pid}").glob("task/*/stat"):
+    for path in list_paths(Path(f"/proc/{pid}"), "task/*/stat"):
         with suppress(FileNotFoundError, ProcessLookupError):
             states.append(path.read_text().rpartition(") ")[2][0])
     return set(states) <= {"T", "Z", "X"}

@@ -11,7 +11,7 @@ from contextlib import ExitStack, closing
 import psycopg
 import pytest
 
-from harness.cluster import get_program, wait_until, watch_processes
+from harness.cluster import get_program, list_paths, wait_until, watch_processes
 from harness.data_directory import create_data_directory
 from harness.store_proxy import record_store_requests
 from harness.writer import get_active_writer, query_when_available
@@ -38,7 +38,7 @@ def count_by_indexes(cluster):
 
 
 def list_saved_objects(cluster):
-    return list(cluster.bucket_directory.glob("writer/*/*"))
+    return list_paths(cluster.bucket_directory, "writer/*/*")
 
 
 def crash_writers(cluster):

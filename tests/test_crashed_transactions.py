@@ -7,7 +7,7 @@ from contextlib import ExitStack, closing
 
 import psycopg
 
-from harness.cluster import wait_until
+from harness.cluster import list_paths, wait_until
 from harness.features.checks import check_node_logs
 from harness.suites import check_databases
 from harness.writer import (
@@ -49,14 +49,14 @@ def test_interrupted_creations_are_dropped_and_all_others_kept(start_cluster):
         cluster.query(f"BEGIN; SAVEPOINT nested; CREATE TABLE committed AS {ROWS}; COMMIT")
         cluster.flush(image_all_stripes=True)
         pattern = f"shards/*/tables/*/*/{number}/*.parquet"
-        assert any(cluster.bucket_directory.glob(pattern))
+        assert list_paths(cluster.bucket_directory, pattern)
         cluster.restart_from_empty_disks()
 
     cluster.query("COMMIT PREPARED 'creation'")
     assert cluster.query(UNLISTED_BYTES)[0][0] < MAX_METADATA_BYTES
     cluster.query("DROP TABLESPACE archive")
     wait_until(
-        lambda: not any(cluster.bucket_directory.glob(pattern)), "the table's files are deleted"
+        lambda: not list_paths(cluster.bucket_directory, pattern), "the table's files are deleted"
     )
     for connect in [cluster.connect, cluster.connect_to_reader]:
         for columnar in ["off", "require"]:

@@ -9,7 +9,7 @@ import pyarrow.compute
 import pyarrow.parquet
 import pytest
 
-from harness.cluster import wait_until
+from harness.cluster import list_paths, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 
 LOAN_COUNT = 50_000
@@ -95,7 +95,7 @@ def remove_covered_history(cluster):
 
     def are_log_files_removed():
         cluster.flush(image_all_stripes=True)
-        paths = cluster.bucket_directory.glob("shards/*/log/*")
+        paths = list_paths(cluster.bucket_directory, "shards/*/log/*")
         return all(int(path.name.partition("-")[0], 16) >= last_change_lsn for path in paths)
 
     wait_until(is_wal_removed, "the log is trimmed")

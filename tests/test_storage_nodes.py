@@ -8,7 +8,7 @@ from contextlib import suppress
 import psycopg
 import pytest
 
-from harness.cluster import parse_lsn, wait_until
+from harness.cluster import list_paths, parse_lsn, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
 from harness.writer import pause_processes
 
@@ -260,7 +260,7 @@ def test_idle_cluster_deletes_a_replaced_file(start_cluster):
     time.sleep(17)
     cluster.flush(image_all_stripes=True)
     directory = cluster.bucket_directory
-    wait_until(lambda: not any(directory.glob("shards/*/log/*")), "the log files are deleted")
+    wait_until(lambda: not list_paths(directory, "shards/*/log/*"), "the log files are deleted")
 
 
 @pytest.mark.xfail(reason="only a shard's two followers can publish it", strict=False)
