@@ -75,8 +75,13 @@ def test_interrupted_database_is_dropped(start_cluster):
         connection.execute("CREATE TABLE sparse (id int, padding text) WITH (fillfactor = 10)")
         connection.execute("INSERT INTO sparse SELECT generate_series(1, 8000), repeat('x', 500)")
     # The copy then has to read each page from storage.
-    cluster.restart_from_empty_disks()
+    names = [node.name for node in cluster.list_nodes("writer", "reader", "storage", "scan")]
+    cluster.kill_nodes(*names, empty_disks=True)
+    cluster.start("--config=writer.bulk_publication_lag_mib=6")
     [(initial_size,)] = cluster.query(tablespace_size)
+    # Backpressure then stops the copy after 6 MiB of WAL, so it cannot commit before the kill.
+    cluster.flush()
+    cluster.set_store_faults(block_uploads=True)
     with (
         ThreadPoolExecutor() as executor,
         closing(cluster.connect()) as creator,
@@ -87,6 +92,7 @@ def test_interrupted_database_is_dropped(start_cluster):
         while observer.execute(tablespace_size).fetchone()[0] < initial_size + (4 << 20):
             assert not creation.done()
         os.kill(backend_pid, signal.SIGKILL)
+    cluster.set_store_faults()
     assert isinstance(creation.exception(), psycopg.OperationalError)
     wait_until(lambda: "starting over" in cluster.read_log("writer1"), "the writer restarts")
     [(final_size,)] = query_when_available(cluster, tablespace_size)
