@@ -103,8 +103,10 @@ def remove_covered_history(cluster):
 
 
 def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):
+    # A failed upload can be stored 3 s later. That must precede the file's deletion, which takes
+    # twice the retention, because only the next owner would delete the file again.
     cluster = start_cluster(
-        "--retention=1s", "--config=log.segment_bytes=1048576", "--set=autovacuum=off"
+        "--retention=2s", "--config=log.segment_bytes=1048576", "--set=autovacuum=off"
     )
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
     with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=8", "--transactions=3000") as write_mix:
@@ -145,9 +147,12 @@ def test_heap_pages_are_rebuilt_from_parquet_alone(start_cluster):
 
 def test_corrupt_image_is_reported_by_name_on_both_paths(start_cluster):
     cluster = start_cluster("--config=storage.request_timeout=10s")
+    # An upload that fails and is stored seconds later would repair the corrupted image.
+    cluster.set_store_faults(failure_rate=0)
     cluster.query("CREATE TABLE entries AS SELECT generate_series(1, 10000) AS id")
     cluster.query("VACUUM (FREEZE, ANALYZE) entries")
     cluster.flush(image_all_stripes=True)
+    cluster.set_store_faults()
     contents = {path: path.read_bytes() for path in cluster.list_parquet_files("entries")}
     for path, content in contents.items():
         index = len(content) // 2
