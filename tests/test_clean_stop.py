@@ -48,12 +48,21 @@ def crash_writers(cluster):
 
 def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster):
     cluster = start_cluster(FAST_STORE, "--standby-writers=1", "--config=log.lease=1s")
+    # A running standby would take over, and lose the rows, if the load delayed a renewal by 1 s.
+    with cluster.connect() as connection:
+        [standby_name] = {"writer1", "writer2"} - {get_active_writer(cluster, connection)}
+    cluster.kill_nodes(standby_name)
     cluster.query(f"{CREATE_SCRATCH}; {FILL_SCRATCH}; CREATE SEQUENCE logged_counter")
     assert cluster.query("SELECT nextval('logged_counter')") == [(1,)]
     expected_summary = cluster.query(SUMMARIZE_SCRATCH)
 
     unfinished = cluster.connect()
     unfinished.execute("BEGIN; DELETE FROM scratch")
+    cluster.start_node(standby_name)
+    wait_until(
+        lambda: cluster.get_node_reports()[standby_name]["health"] == "standby",
+        f"{standby_name} is a standby",
+    )
     # The upload outlasts the lease, and the standby must still wait for it.
     cluster.set_store_faults(block_uploads=True)
     has_exited = watch_processes([unfinished.info.backend_pid])

@@ -119,9 +119,12 @@ def test_autovacuum_resumes_without_the_statistics_of_the_previous_writer(start_
         cluster.query(f"VACUUM ANALYZE {table}")
         cluster.query(f"DELETE FROM {table} WHERE id > 50000")
     cluster.kill_nodes("writer1")
-    cluster.start("--set=autovacuum=on")
+    cluster.start()
     cluster.query("ANALYZE recounted")
-    cluster.query("DELETE FROM modified")
+    cluster.query("DELETE FROM modified; SELECT pg_stat_force_next_flush()")
+    # A concurrent autovacuum could overwrite those counts, or be cancelled before its truncation.
+    cluster.query("ALTER SYSTEM SET autovacuum = on")
+    cluster.query("SELECT pg_reload_conf()")
     query = """SELECT pg_relation_size('modified') = 0
         AND pg_relation_size('recounted') < 2 ^ 21"""
     wait_until(lambda: cluster.query(query) == [(True,)], "autovacuum has truncated both tables")

@@ -77,8 +77,12 @@ def test_writes_fail_without_a_majority_and_resume_with_it(start_cluster):
     cluster = start_event_cluster(start_cluster)
     with cluster.connect() as connection:
         connection.execute("INSERT INTO events VALUES (1)")
+        log_length = len(cluster.read_log("writer1"))
         cluster.kill_nodes("log1", "log2")
-        wait_until(lambda: "no majority" in cluster.read_log("writer1"), "the lease has expired")
+        wait_until(
+            lambda: "no majority" in cluster.read_log("writer1")[log_length:],
+            "the lease has expired",
+        )
         with pytest.raises(errors.CannotConnectNow, match="no majority of log nodes"):
             connection.execute("INSERT INTO events VALUES (2)")
         with pytest.raises(psycopg.OperationalError, match="no majority of log nodes"):
@@ -216,9 +220,12 @@ def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):
         cluster.start_node("writer2")
         try:
             insert_when_available(cluster, 1)
+            wait_until(
+                lambda: "did not start within" in cluster.read_log("writer1"),
+                "writer1 logs the timeout",
+            )
         finally:
             os.close(os.open(directory / "pid", os.O_RDWR))
-    assert "did not start within" in cluster.read_log("writer1")
 
 
 def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster):
