@@ -257,7 +257,8 @@ def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster):
         "--scan-nodes=1",
         "--storage-nodes=1",
         "--set=autovacuum=off",
-        "--config=storage.disk_cache_mib=8",
+        # With a disk cache, the reads start a background hydration that takes another 220 MiB.
+        "--config=storage.disk_cache_mib=0",
     )
     cluster.query("""
         CREATE TABLE documents (id int, note text COMPRESSION lz4);
