@@ -13,3 +13,18 @@ checked by reading where the table says so. The original failures' logs no longe
 | 7cbf4f9 | `test_long_scans.py` flushed once more after its writes | By reading: the old test was wrong. It expects every image to be replaced, but only a flush guarantees that, and its last one could precede the writes | Kept; no assertion changed |
 | 7cbf4f9 | `test_restore_after_every_node_is_lost` ran its `UPDATE` once before the fault | By reading: the old test was wrong. It assumed that the writer had cached every page, and a read without both followers of a shard has to wait | Kept; no assertion changed |
 | 1b296fb | The OID test started 120 OIDs before wraparound instead of 40 | The old test was wrong. With 40, the import succeeds and wraps the counter, so the counter has passed the tables' numbers before they are dropped. Only the assertion that those are reused fails | Kept; no assertion changed |
+
+## Set-ups changed to remove races
+
+A later review (by a model) looked for interleavings that fail a test although the product is right. These changes touch a set-up; no limit was raised.
+
+| Test | Interleaving | Change |
+|---|---|---|
+| `test_page_reads_of_compressed_values_take_bounded_memory` | The sample raced with a background hydration: 105 MiB before it, up to 334 MiB after it, with a limit of 350 | No disk cache: about 100 MiB, and 742 and 838 MiB on 0.1.0 |
+| `test_page_reads_of_a_table_with_a_large_default_take_bounded_memory` | The same: 307 to 774 MiB, with a limit of 750 | No disk cache: 109 to 239 MiB, and 992 MiB in one run on 0.1.0. The limit is 600 |
+| `test_corrupt_image_is_reported_by_name_on_both_paths` | By reading: a failed upload that is stored up to 3 s later repairs the image | No upload faults until the image exists |
+| `test_heap_pages_are_rebuilt_from_parquet_alone` | By reading: such an upload recreates a deleted log file, which only the next owner deletes | A retention of 2 s instead of 1 s |
+| `test_unlogged_relations_survive_a_switchover_and_a_clean_stop` | The standby takes the lease of 1 s while the table is filled | The standby starts after that |
+| `test_interrupted_database_is_dropped` | The copy commits before the signal | Backpressure holds the copy |
+
+No test bounds the memory of hydration now.

@@ -303,14 +303,20 @@ def create_table_with_large_default(cluster, row_count):
 
 
 def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cluster):
-    cluster = start_cluster("--scan-nodes=1", "--storage-nodes=1", "--set=autovacuum=off")
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--storage-nodes=1",
+        "--set=autovacuum=off",
+        # With a disk cache, a background hydration adds up to 650 MiB before or after the sample.
+        "--config=storage.disk_cache_mib=0",
+    )
     create_table_with_large_default(cluster, 500_000)
     cluster.flush(image_all_stripes=True)
     cluster.restart_from_empty_disks()
     with cluster.connect(columnar="off") as connection:
         rows = connection.execute("SELECT sum(id) FROM documents").fetchall()
     assert rows == [(sum(range(500_001)),)]
-    assert read_peak_memory_mib(cluster, "storage1") < 750
+    assert read_peak_memory_mib(cluster, "storage1") < 600
 
 
 def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):
