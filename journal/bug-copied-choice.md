@@ -15,18 +15,23 @@ the registration count of a snapshot. Each missed another way. They are deleted.
 - A copy of a query reads the same tables, whatever made it. So two parts of a plan that both choose among the rows of one table take the row path.
 - Patch `0504` marks the read-only queries of functions where PostgreSQL starts them. There, and with rules, the unknown consumer counts as a
   choice, and a query with a choice does not switch plans in a function.
-- A function can repeat a query of its caller, so a statement with any user-defined function takes the row path for its choices too.
+- A function can repeat a query of its caller, so a statement with any user-defined function takes the row path for its choices too. That first included
+  `lakeshared.snapshot_lsn()`, so the history checkers read pages and missed a seeded bug. The extension's own C functions are now exempt.
 - Only a `Limit` at the root is exempt. Being above all other nodes is no proof for other nodes: the planner pushes a condition with a copy of an
   aggregate into that aggregate's `HAVING`.
+- Another tester found that the root can be a view's `Limit`: `WITH claim AS (INSERT INTO claims TABLE batch) TABLE batch` returned other rows than it
+  inserted. The enclosing query then computes nothing, so the exemption now ends with a data-modifying CTE.
+- A plan includes no constraint or trigger, so those of its target tables are searched for functions too.
 - These row paths start no parallel workers. A new test showed that they had a `Gather` with default settings, whose order varies as well.
 
 **Rejected.** Pages whenever a table below a choice occurs twice would include `WHERE dealer_id IN (top ten dealers)`. Pages for every nested query would include
 procedures and volatile functions, whose queries are separate statements with their own snapshots.
 
 **Not covered.** Copies can differ in the last digits of a floating-point sum, and in which of two equal values they return. Copies that PostgreSQL itself runs with different
-or parallel plans, or with synchronized scans, can differ as they do without this extension.
+or parallel plans, or with synchronized scans, can differ as they do without this extension. A function that reads tables goes unnoticed in an index
+expression, a generated column, a cast to a domain, and a constraint or trigger of only one partition of an `INSERT`'s target.
 
 **Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. Not measured.
 
 **Tests** in `tests/test_pushdown_rescans.py`: from `test_all_calls_of_a_stable_function_get_the_same_order` on. The last one shows what stays on scan
-nodes. The test of the recheck after a concurrent update passed without its fix with a plain `LIMIT`. It now uses a top-N, and fails on 0.1.0.
+nodes. The test of the recheck after a concurrent update passed without its fix with a plain `LIMIT`. It now also uses a top-N, and checks the row path's reason.

@@ -143,9 +143,14 @@ def test_all_grouping_sets_use_the_same_rows(columnar, name):
         assert_count(columnar, sql, 0)
 
 
-def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, columnar):
-    columnar.execute("CREATE TABLE tickets AS TABLE orders")
-    sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS['top_n'].format('true')})"
+@pytest.mark.parametrize("name", ["limit", "top_n"])
+def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, columnar, name):
+    columnar.execute("CREATE TABLE IF NOT EXISTS tickets AS TABLE orders")
+    sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS[name].format('true')})"
+    # Two requests for a plain LIMIT often return the same rows, so the counts alone prove little.
+    with columnar.transaction(force_rollback=True):
+        scan = list_job_scans(columnar, sql)[-1]
+    assert "chooses among rows" in scan["Row Path Reason"]
     blockers_sql = f"SELECT unnest(pg_blocking_pids({columnar.info.backend_pid}))"
     with ThreadPoolExecutor() as executor, cluster.connect() as other:
         for _ in range(10):
@@ -273,6 +278,42 @@ def test_all_uses_of_a_column_with_a_correlated_subquery_get_the_same_row(column
     assert all("Row Path Reason" in scan for scan in list_job_scans(columnar, sql))
 
 
+def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar):
+    columnar.execute("""CREATE TEMPORARY VIEW first_jobs AS
+        SELECT id, priority FROM jobs ORDER BY priority LIMIT 30;
+        CREATE TEMPORARY TABLE claims (LIKE first_jobs)""")
+    sql = "WITH claim AS (INSERT INTO claims TABLE first_jobs) TABLE first_jobs"
+    for _ in range(10):
+        with columnar.transaction(force_rollback=True):
+            assert set(columnar.execute(sql)) == set(columnar.execute("TABLE claims"))
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "CREATE TABLE claims (id int CHECK (is_chosen(id)))",
+        "CREATE DOMAIN job_id int CHECK (is_chosen(VALUE)); CREATE TABLE claims (id job_id)",
+        """CREATE TABLE claims (id int); CREATE TRIGGER check_claim BEFORE INSERT ON claims
+            FOR EACH ROW EXECUTE FUNCTION check_claim()""",
+        "CREATE TABLE claims (id int, ids int[] DEFAULT list_chosen_ids() CHECK (id = ANY (ids)))",
+        """CREATE TABLE claims (id int); ALTER TABLE claims ENABLE ROW LEVEL SECURITY;
+            CREATE POLICY chosen ON claims WITH CHECK (is_chosen(id)); CREATE ROLE claimant;
+            GRANT ALL ON claims, chosen_jobs TO claimant; SET ROLE claimant""",
+    ],
+    ids=["constraint", "domain", "trigger", "default", "policy"],
+)
+def test_a_function_of_the_target_table_gets_the_inserted_rows(columnar, definition):
+    columnar.execute(f"""DROP SCHEMA IF EXISTS dispatch CASCADE; CREATE SCHEMA dispatch;
+        GRANT USAGE ON SCHEMA dispatch TO PUBLIC; SET search_path = dispatch, public;
+        CREATE VIEW chosen_jobs AS SELECT id FROM jobs ORDER BY priority LIMIT 5;
+        CREATE FUNCTION list_chosen_ids() RETURNS int[] STABLE RETURN ARRAY(TABLE chosen_jobs);
+        CREATE FUNCTION is_chosen(id int) RETURNS bool STABLE RETURN id IN (TABLE chosen_jobs);
+        CREATE FUNCTION check_claim() RETURNS trigger STABLE LANGUAGE plpgsql
+        AS 'BEGIN ASSERT is_chosen(NEW.id); RETURN NEW; END'; {definition}""")
+    for _ in range(10):
+        assert columnar.execute("INSERT INTO claims TABLE chosen_jobs").rowcount == 5
+
+
 def test_a_check_option_accepts_the_rows_that_its_view_has_chosen(columnar):
     columnar.execute(f"""CREATE VIEW chosen_orders AS SELECT * FROM orders
         WHERE id IN ({SELECTIONS["top_n"].format("true")}) WITH CHECK OPTION""")
@@ -311,6 +352,7 @@ def test_a_repeated_choice_uses_no_parallel_workers(columnar):
     [
         "SELECT queue, sum(id) AS total FROM jobs GROUP BY 1 ORDER BY total DESC LIMIT 10",
         "SELECT format_id(id) FROM jobs ORDER BY priority LIMIT 10",
+        "SELECT lakeshared.snapshot_lsn(), ARRAY(SELECT id FROM jobs WHERE is_new)",
         """SELECT id FROM jobs WHERE queue IN (SELECT queue FROM jobs ORDER BY priority LIMIT 3)
             ORDER BY priority LIMIT 10""",
         """WITH batch AS (SELECT id, queue FROM jobs ORDER BY priority LIMIT 30)
@@ -327,6 +369,7 @@ def test_a_repeated_choice_uses_no_parallel_workers(columnar):
     ids=[
         "top_n",
         "function",
+        "snapshot_lsn",
         "nested",
         "shared_cte",
         "unique_order",
