@@ -15,3 +15,5 @@ discards the position that its transaction set. One from an earlier statement st
 **Cost.** Unlike in stock PostgreSQL, `ROLLBACK` cannot skip a remote transaction. A commit or `pg_replication_origin_advance()` can.
 
 **Test.** `test_refused_commit_does_not_advance_its_origin` in `tests/test_logical_replication.py`.
+
+**Follow-up.** A rollback to a savepoint, and a disconnect, [still advanced it](bug-savepoint-advances-origin.md).

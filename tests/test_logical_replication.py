@@ -9,7 +9,7 @@ import psycopg
 import pytest
 from psycopg import sql
 
-from harness.cluster import REPOSITORY_ROOT, get_program, run_program, wait_until
+from harness.cluster import REPOSITORY_ROOT, get_program, run_program, wait_until, watch_processes
 from harness.stock import run_stock_server
 from harness.writer import pause_log_majority, wait_for_lease_expiry
 
@@ -268,6 +268,46 @@ def test_refused_commit_does_not_advance_its_origin(start_cluster):
         assert cluster.query(get_progress) == [("0/1",)]
     cluster.restart_from_empty_disks()
     assert cluster.query(get_progress) == [("0/1",)]
+
+
+def format_origin_change(position):
+    return f"""SELECT pg_replication_origin_xact_setup('0/{position}', now());
+               INSERT INTO origin_changes VALUES ({position})"""
+
+
+def test_rolled_back_change_does_not_advance_its_origin(cluster):
+    first, second, third = map(format_origin_change, [1, 2, 3])
+    handled_error = f"""DO $$ BEGIN {second.replace("SELECT", "PERFORM")}; RAISE 'refused';
+                        EXCEPTION WHEN raise_exception THEN END $$"""
+    reset = "SELECT pg_replication_origin_xact_reset()"
+    setup, insert = first.split(";")
+    cluster.query("CREATE TABLE origin_changes (id int)")
+    for statements, expected_progress in [
+        (["BEGIN; SAVEPOINT a", first, "ROLLBACK TO a; COMMIT"], None),
+        ([handled_error], None),
+        (["BEGIN", first, handled_error, "COMMIT"], "0/1"),
+        (["BEGIN", first, "SAVEPOINT a", reset, "ROLLBACK TO a; COMMIT"], "0/1"),
+        (["BEGIN; SAVEPOINT a", first, "RELEASE a; SAVEPOINT b; ROLLBACK TO b; COMMIT"], "0/1"),
+        (
+            [
+                f"BEGIN; {first}; SAVEPOINT a; SAVEPOINT b; {second}; RELEASE b",
+                f"{third}; ROLLBACK TO a; COMMIT",
+            ],
+            "0/1",
+        ),
+        (["BEGIN; SAVEPOINT a", first, "RELEASE a; ROLLBACK", insert], None),
+        (["CREATE TEMP TABLE staging ()", setup, "BEGIN", insert, "ROLLBACK"], None),
+    ]:
+        with cluster.connect() as connection:
+            has_exited = watch_processes([connection.info.backend_pid])
+            connection.execute("SELECT pg_replication_origin_create('sink')")
+            connection.execute("SELECT pg_replication_origin_session_setup('sink')")
+            for statement in statements:
+                connection.execute(statement)
+        wait_until(has_exited, "the backend has exited")
+        [(progress,)] = cluster.query("SELECT pg_replication_origin_progress('sink', true)")
+        cluster.query("SELECT pg_replication_origin_drop('sink')")
+        assert progress == expected_progress, statements
 
 
 @pytest.mark.parametrize("restarts", [False, True])
