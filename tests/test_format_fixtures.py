@@ -6,12 +6,15 @@ import tarfile
 import tomllib
 from contextlib import contextmanager
 
+import psycopg
 import pytest
+from psycopg import sql
 from pyarrow.parquet import read_schema
 
 from harness.cluster import REPOSITORY_ROOT, Cluster, reserve_port_range, run_program, wait_until
 from harness.format_fixture import PREPARED_TRANSACTION_ID, Samples
 from harness.iceberg import open_table
+from harness.stock import run_stock_server
 
 ARCHIVE_PATHS = sorted((REPOSITORY_ROOT / "tests" / "fixtures").glob("format-*.tar.xz"))
 ADDED_COLUMN_ARCHIVE_PATH = REPOSITORY_ROOT / "tests" / "fixtures" / "added-column-1.tar.xz"
@@ -201,3 +204,23 @@ def test_upgrade_rewrites_images_only_after_the_writer_has_logged_descriptors(st
 
         wait_until(has_new_image, "the image is rewritten without a request")
         assert list_image_columns(cluster, "dealers") == [["id"]] * (len(old_paths) + 1)
+
+
+@pytest.mark.parametrize("stopped_cluster", [ADDED_COLUMN_ARCHIVE_PATH], indirect=True)
+def test_descriptor_upgrade_leaves_the_last_worker_slot_to_a_subscription(stopped_cluster):
+    cluster = stopped_cluster
+    with run_stock_server() as dsn, run_cluster(cluster, "--set=max_worker_processes=3"):
+        wait_until(
+            lambda: "no worker slot is free" in cluster.read_log("writer1"), "the upgrade fails"
+        )
+        with psycopg.connect(dsn, autocommit=True) as publisher:
+            publisher.execute(
+                "CREATE TABLE events (id int); CREATE PUBLICATION feed FOR ALL TABLES"
+            )
+            cluster.query("CREATE TABLE events (id int)")
+            cluster.query(
+                f"""CREATE SUBSCRIPTION feed CONNECTION {sql.quote(dsn)} PUBLICATION feed
+                    WITH (copy_data = false)"""
+            )
+            publisher.execute("INSERT INTO events VALUES (1)")
+        assert wait_until(lambda: cluster.query("TABLE events"), "the row is replicated") == [(1,)]

@@ -2,10 +2,11 @@
 //! aborted transactions.
 //!
 //! A leader runs a worker in one database after another, and then stores
-//! [`VERIFIED_DESCRIPTORS_PATH`]. After a failure, the postmaster starts the leader again.
+//! [`VERIFIED_DESCRIPTORS_PATH`]. After a failure, the streamer starts another leader.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use lakeshared_extension_pages::log_table_descriptor;
 use lakeshared_extension_pages::stored_files::store_file;
@@ -16,16 +17,58 @@ use pgrx::prelude::*;
 
 use crate::background_worker::{accept_signals, build_worker, has_stopped, wait_until};
 use crate::catalog_scan::list_catalog_oids;
+use crate::shared::get_shared;
 
 const WORKER_NAME: &str = "lakeshared descriptor upgrade";
+const NO_SLOT_MESSAGE: &str =
+    "no worker slot is free to log table descriptors; raise max_worker_processes";
 const RESTART_DELAY: Duration = Duration::from_secs(2);
 
-/// The postmaster calls this once, while it preloads libraries.
-pub(crate) fn register_leader() {
-    if !Path::new(VERIFIED_DESCRIPTORS_PATH).exists() {
-        build_worker(WORKER_NAME, "lakeshared_run_descriptor_leader")
-            .set_restart_time(Some(RESTART_DELAY))
-            .load();
+/// Starts leaders from the streamer. A worker that the postmaster restarts would keep its slot
+/// between attempts, although a subscription may need it.
+pub(crate) struct DescriptorUpgrade {
+    /// Null unless a leader may be running.
+    leader: *mut pg_sys::BackgroundWorkerHandle,
+    /// `None` if an earlier writer has completed the upgrade.
+    next_check_time: Option<Instant>,
+}
+
+impl DescriptorUpgrade {
+    pub(crate) fn new() -> DescriptorUpgrade {
+        DescriptorUpgrade {
+            leader: std::ptr::null_mut(),
+            next_check_time: (!Path::new(VERIFIED_DESCRIPTORS_PATH).exists()).then(Instant::now),
+        }
+    }
+
+    pub(crate) fn start_leader_if_due(&mut self, now: Instant) {
+        if self.next_check_time.is_none_or(|time| now < time) {
+            return;
+        }
+        self.next_check_time = Some(now + RESTART_DELAY);
+        if self.check_leader_exit() && !get_shared().positions.has_logged_descriptors.load(SeqCst) {
+            let builder = build_worker(WORKER_NAME, "lakeshared_run_descriptor_leader");
+            let mut worker: pg_sys::BackgroundWorker = (&builder).into();
+            // SAFETY: PostgreSQL copies `worker`, and sets the handle only on success. Unlike the
+            // handle of `load_dynamic`, this one can be freed.
+            if !unsafe { pg_sys::RegisterDynamicBackgroundWorker(&mut worker, &mut self.leader) } {
+                warning!("{NO_SLOT_MESSAGE}");
+            }
+        }
+    }
+
+    /// Frees the handle of a leader that has exited. Returns whether none is running.
+    fn check_leader_exit(&mut self) -> bool {
+        // SAFETY: the handle is in the streamer's memory context, which is never reset.
+        unsafe {
+            if !self.leader.is_null()
+                && pg_sys::GetBackgroundWorkerPid(self.leader, &mut 0)
+                    == pg_sys::BgwHandleStatus::BGWH_STOPPED
+            {
+                pg_sys::pfree(std::mem::take(&mut self.leader).cast());
+            }
+        }
+        self.leader.is_null()
     }
 }
 
@@ -56,11 +99,7 @@ extern "C-unwind" fn lakeshared_run_descriptor_leader(_argument: pg_sys::Datum) 
         let worker = build_worker(WORKER_NAME, "lakeshared_run_descriptor_worker")
             .set_argument(Some(database.into()))
             .load_dynamic()
-            .unwrap_or_else(|_| {
-                error!(
-                    "no worker slot is free to log table descriptors; raise max_worker_processes"
-                )
-            });
+            .unwrap_or_else(|_| error!("{NO_SLOT_MESSAGE}"));
         wait_until(|| has_stopped(&worker));
         if !get_completion_path(database).exists() {
             let oid = u32::from(database);
@@ -68,6 +107,7 @@ extern "C-unwind" fn lakeshared_run_descriptor_leader(_argument: pg_sys::Datum) 
         }
     }
     flush_through(store_file(VERIFIED_DESCRIPTORS_PATH, &[]));
+    (get_shared().positions.has_logged_descriptors).store(true, SeqCst);
     log!("finished logging the descriptors of all tables");
 }
 

@@ -105,7 +105,6 @@ pub fn install_hooks(node: &'static NodeContext) {
     worker.bgw_flags |= ffi::BGWORKER_FLUSHES_WAL;
     // SAFETY: PostgreSQL copies the structure.
     unsafe { pg_sys::RegisterBackgroundWorker(&mut worker) };
-    descriptor_upgrade::register_leader();
 }
 
 /// Returns the end of the WAL of earlier writers.

@@ -41,6 +41,8 @@ pub(crate) struct Positions {
     pub(crate) lease_expiry: Padded<AtomicU64>,
     /// Set while a majority renews the lease but has long accepted no WAL.
     pub(crate) is_log_stalled: Padded<AtomicBool>,
+    /// Set once this writer has completed the descriptor upgrade.
+    pub(crate) has_logged_descriptors: AtomicBool,
     /// Bulk transactions wait once their WAL passes this LSN.
     pub(crate) bulk_limit_lsn: Padded<AtomicU64>,
     /// All transactions wait once their WAL passes this LSN.

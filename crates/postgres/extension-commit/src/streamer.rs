@@ -14,6 +14,7 @@ use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
 use crate::bulk_rate::CommitCounter;
+use crate::descriptor_upgrade::DescriptorUpgrade;
 use crate::ffi::{exit_as_crash, exit_if_postmaster_died};
 use crate::lease::MajorityWait;
 use crate::limits::WriteLimits;
@@ -66,6 +67,7 @@ struct Streamer {
     publisher: Publisher,
     write_limits: WriteLimits,
     commit_counter: CommitCounter,
+    descriptor_upgrade: DescriptorUpgrade,
     /// The end of each unacknowledged batch, and until when the log nodes may be receiving it.
     batch_ends: VecDeque<(Lsn, Instant)>,
     batch_time: Instant,
@@ -97,6 +99,7 @@ impl Streamer {
             publisher: Publisher::default(),
             write_limits: WriteLimits::start(shared)?,
             commit_counter: CommitCounter::new(),
+            descriptor_upgrade: DescriptorUpgrade::new(),
             batch_ends: VecDeque::new(),
             batch_time: Instant::now(),
             busy_poll: BusyPoll::new(shared.config.log.busy_poll, get_cpu_count()),
@@ -164,6 +167,7 @@ impl Streamer {
         self.write_limits.update(self.proposer.get_free_bytes());
         self.detect_stall(tick_duration);
         self.commit_counter.publish_frequency(self.shared);
+        self.descriptor_upgrade.start_leader_if_due(self.tick_time);
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);
         self.announce();
