@@ -8,10 +8,14 @@
 the newer catalogs.
 
 **Fix.** If the columns of one of the plan's relations changed, each fetch checks that the plan's types still exist, and raises `40001`.
-It also runs at Parse and Bind of a `FETCH`, because Describe precedes the executor. No lock protects a type that no relation of the cursor
-depends on, so that case is left as in PostgreSQL.
+It also runs at Parse and Bind of a `FETCH`, because Describe precedes the executor.
 
-**Cost.** After such a change of columns, each fetch formats the plan. A scan that passes all columns to its parent fails although the
-query does not name the dropped one. Not measured.
+**Regression.** An independent tester (a model) showed that `sum(id)` failed after the drop of another column's type, because a scan passes all
+columns to an aggregate. A column that a node only passes on now counts only if it is in the result.
 
-**Test.** `test_only_cursor_that_uses_a_dropped_type_fails`.
+**Siblings.** The same tester got `XX000` for a row constructor's type, a collation and a function. While a query runs in catalogs that changed after its
+snapshot, an error context callback now gives each failed cache lookup the code `40001`. It changes only errors, so it fails no working query.
+
+**Cost.** After such a change of columns, each fetch formats the plan. Not measured.
+
+**Tests.** `test_only_cursor_that_uses_a_dropped_type_fails` and `test_cursor_that_looks_up_a_dropped_object_conflicts`.

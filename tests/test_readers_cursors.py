@@ -156,17 +156,45 @@ def test_only_cursor_with_whole_rows_fails_on_changed_columns(writer, reader, ch
 )
 def test_only_cursor_that_uses_a_dropped_type_fails(writer, reader, query, fetch, is_prepared):
     writer.execute("""
-        CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade DEFAULT '1';
+        CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade;
+        UPDATE other SET grade = '1';
         CREATE VIEW grade_names AS SELECT concat(id::text::grade) FROM generate_series(1, 1) id
     """)
     reader.execute(
         f"DECLARE grades CURSOR FOR {query}; DECLARE ids CURSOR FOR SELECT id FROM other"
     )
+    reader.execute("DECLARE totals CURSOR FOR SELECT sum(id) FROM other")
     writer.execute("DROP TYPE grade CASCADE")
     reader.execute("SELECT 1")
+    assert reader.execute("FETCH totals").fetchall() == [(1,)]
     assert reader.execute("FETCH ids").fetchall() == [(1,)]
     with pytest.raises(errors.SerializationFailure, match="dropped after the snapshot"):
         reader.execute(fetch, prepare=is_prepared)
+
+
+@pytest.mark.parametrize(
+    ("name", "definition", "expression"),
+    [
+        ("TYPE id_row", "AS (id int)", "to_json(ROW(id)::id_row)"),
+        ("COLLATION bytewise", 'FROM "C"', "id::text < '5' COLLATE bytewise"),
+        (
+            "FUNCTION get_fee()",
+            "RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'",
+            "get_fee()",
+        ),
+    ],
+)
+def test_cursor_that_looks_up_a_dropped_object_conflicts(
+    writer, reader, name, definition, expression
+):
+    writer.execute(
+        f"CREATE {name} {definition}; CREATE VIEW results AS SELECT {expression} FROM other"
+    )
+    reader.execute("DECLARE results CURSOR FOR TABLE results")
+    writer.execute(f"DROP {name} CASCADE")
+    reader.execute("SELECT 1")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("FETCH results")
 
 
 def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader):

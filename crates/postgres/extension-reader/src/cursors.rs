@@ -14,10 +14,10 @@ use lakeshared_extension_pages::text::read_c_string;
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
-use pgrx::{PgList, PgRelation};
+use pgrx::{PgList, PgRelation, PgTupleDesc};
 
 use crate::unguarded::{self, run_guarded};
-use crate::{held_cursors, temp_tables, toast, versions, view};
+use crate::{held_cursors, lookup_errors, temp_tables, toast, versions, view};
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
 
@@ -52,6 +52,7 @@ enum Property {
 
 struct Comparison {
     lsns: [Lsn; 2],
+    are_catalogs_equal: bool,
     /// `None` prevents a comparison.
     invalidated_relations: Option<HashSet<Oid>>,
     results: HashMap<(Oid, Property), bool>,
@@ -82,6 +83,7 @@ fn with_comparison<T>(lsns: [Lsn; 2], operation: impl FnOnce(&mut Comparison) ->
         comparison.take_if(|comparison| comparison.lsns != lsns);
         operation(comparison.get_or_insert_with(|| Comparison {
             lsns,
+            are_catalogs_equal: view::are_catalogs_equal(lsns[0], lsns[1]),
             invalidated_relations: view::list_invalidated_relations(lsns),
             results: HashMap::default(),
         }))
@@ -280,7 +282,17 @@ fn may_use_type(plan: &pg_sys::PlannedStmt, type_oid: Oid) -> bool {
 }
 
 /// On the writer, the locks of a cursor delay a `DROP TYPE` that cascades to its relations.
-fn check_dropped_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
+///
+/// # Safety
+/// `query` must have been started.
+unsafe fn check_dropped_types(query: *mut pg_sys::QueryDesc, lsns: [Lsn; 2]) {
+    // SAFETY: a started query has a plan and a row type.
+    let (plan, columns) = unsafe {
+        (
+            &*(*query).plannedstmt,
+            PgTupleDesc::from_pg_unchecked((*query).tupDesc),
+        )
+    };
     // SAFETY: the list is not modified or freed.
     let oids = unsafe { PgList::<()>::from_pg(plan.relationOids) };
     if oids
@@ -290,10 +302,15 @@ fn check_dropped_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
         return;
     }
     let text = format_plan(plan);
-    let tokens = text.split([' ', '}']);
+    // A node that only passes a column on does not look up its type, and a scan can pass all columns.
+    let mut parts = text.split("{TARGETENTRY :expr {VAR ");
+    let prefix = parts.next().into_iter();
+    let tokens = (prefix.chain(parts.filter_map(|part| Some(part.split_once('}')?.1))))
+        .flat_map(|part| part.split([' ', '}']));
     let mut type_oids = (tokens.clone().zip(tokens.skip(1)))
         .filter(|(name, _)| name.starts_with(':') && name.ends_with("type"))
         .filter_map(|(_, value)| value.parse::<u32>().ok())
+        .chain(columns.iter().map(|column| column.atttypid.to_u32()))
         .filter(|&oid| oid >= pg_sys::FirstNormalObjectId);
     // SAFETY: the caller is in a transaction. A type that the view lacks has the kind 0.
     if let Some(oid) = type_oids.find(|&oid| unsafe { pg_sys::get_typtype(oid.into()) } == 0) {
@@ -314,7 +331,7 @@ pub(crate) unsafe fn check_portal_types(portal: pg_sys::Portal) {
     unsafe {
         let query = (*portal).queryDesc;
         if let Some(lsns) = check_query_lsn(query) {
-            check_dropped_types(&*(*query).plannedstmt, lsns);
+            check_dropped_types(query, lsns);
         }
     }
 }
@@ -359,8 +376,9 @@ unsafe extern "C-unwind" fn run_executor(
 ) {
     // SAFETY: the arguments are passed on unchanged.
     unsafe {
-        run_guarded(|| {
-            if let Some(lsns) = check_query_lsn(query) {
+        let has_other_catalogs = run_guarded(|| {
+            let lsns = check_query_lsn(query);
+            if let Some(lsns) = lsns {
                 toast::record_source_lsns(lsns);
                 let plan = &*(*query).plannedstmt;
                 check_relations(plan, |relation| {
@@ -369,7 +387,7 @@ unsafe extern "C-unwind" fn run_executor(
                 });
                 if !is_single_run {
                     check_locked_row_types(plan, lsns);
-                    check_dropped_types(plan, lsns);
+                    check_dropped_types(query, lsns);
                 }
             }
             // Workers do not know the LSNs of TOAST pointers. With this flag, the executor starts none.
@@ -379,9 +397,15 @@ unsafe extern "C-unwind" fn run_executor(
                 (*query).already_executed = true;
             }
             held_cursors::record_cursor(query);
+            lsns.is_some_and(|lsns| !with_comparison(lsns, |cache| cache.are_catalogs_equal))
         });
         let hook = PREVIOUS_RUN_HOOK.get().copied().flatten();
-        hook.unwrap_or(unguarded::standard_ExecutorRun)(query, direction, row_count, is_single_run);
+        let hook = hook.unwrap_or(unguarded::standard_ExecutorRun);
+        let run_query = || hook(query, direction, row_count, is_single_run);
+        match has_other_catalogs {
+            true => lookup_errors::convert_lookup_errors(run_query),
+            false => run_query(),
+        }
     }
 }
 

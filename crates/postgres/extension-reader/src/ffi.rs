@@ -151,4 +151,6 @@ unsafe extern "C-unwind" {
     ) -> pg_sys::RelFileNumber;
     pub(crate) fn toast_flatten_tuple(row: HeapTuple, descriptor: pg_sys::TupleDesc) -> HeapTuple;
     pub(crate) fn HandleStartupProcInterrupts();
+    pub(crate) fn geterrcode() -> c_int;
+    pub(crate) fn errcode(code: c_int) -> c_int;
 }

@@ -18,6 +18,7 @@ mod held_cursors;
 mod history;
 mod index_prefetch;
 mod invalidations;
+mod lookup_errors;
 mod open_relations;
 mod privileges;
 mod relation_maps;
