@@ -13,6 +13,13 @@ It runs before the portal becomes active, so the cursor keeps its position for a
 **Rejected.** Formatting the row in the right view does not work, because the function gets the label's OID and converts it at any later time.
 
 **Cost.** Values of `record` and the `reg` types are refused after any catalog change between the LSNs. An `as_of` cursor's LSN must be within
-retention, as for a top-level `FETCH`. Each such fetch scans `pg_enum` or `pg_attribute`. Not measured.
+retention, as for a top-level `FETCH`. The comparison scans `pg_enum` or `pg_attribute`.
+
+**Regression.** It first ran for each row, as another independent tester (a model) found. Its result is now cached until the catalogs change, and a loop over
+50,000 rows takes 0.04 s (`test_function_compares_the_types_of_a_held_cursor_once`).
+
+**Siblings.** That tester also got earlier labels from the `anyarray` columns of `pg_stats`, and from a procedure's loop, whose rows `COMMIT` stores without
+`WITH HOLD`. Both now count as held rows that depend on the catalogs (`test_held_statistics_have_the_current_labels`,
+`test_procedure_loop_continues_after_commit_only_with_its_labels`).
 
 **Test.** `test_function_fetches_a_held_cursor_only_with_its_labels`.

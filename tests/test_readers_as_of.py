@@ -442,3 +442,50 @@ def test_function_fetches_a_held_cursor_only_with_its_labels(
     reader.execute("DO $$DECLARE source refcursor := 'tiers'; BEGIN MOVE source; END$$")
     expected_label = "old" if is_cursor_earlier else "new"
     assert reader.execute("FETCH ALL tiers").fetchall() == [(expected_label,)] * 2
+
+
+def test_function_compares_the_types_of_a_held_cursor_once(writer, reader):
+    row_count = 1000
+    lsn = commit_change(writer, f"CREATE TABLE quotes AS SELECT generate_series(1, {row_count})")
+    writer.execute("CREATE TABLE later_quotes ()")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("DECLARE quotes CURSOR WITH HOLD FOR SELECT quotes FROM quotes")
+    reader.execute("RESET lakeshared.as_of")
+    with reader.transaction():
+        reader.execute("""DO $$DECLARE source refcursor := 'quotes'; quote record;
+            BEGIN LOOP FETCH source INTO quote; EXIT WHEN NOT FOUND; END LOOP; END$$""")
+        [(scan_count,)] = reader.execute(
+            "SELECT pg_stat_get_xact_numscans('pg_attribute'::regclass)"
+        )
+    assert 0 < scan_count < row_count
+
+
+def test_held_statistics_have_the_current_labels(writer, reader):
+    lsn = commit_change(
+        writer,
+        """CREATE TYPE rating AS ENUM ('old');
+        CREATE TABLE ratings AS SELECT 'old'::rating FROM generate_series(1, 9); ANALYZE ratings""",
+    )
+    writer.execute("ALTER TYPE rating RENAME VALUE 'old' TO 'new'")
+    reader.execute("""DECLARE ratings CURSOR WITH HOLD FOR
+        SELECT most_common_vals FROM pg_stats WHERE tablename = 'ratings'
+    """)
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    assert reader.execute("FETCH ratings").fetchall() == [("{new}",)]
+
+
+def test_procedure_loop_continues_after_commit_only_with_its_labels(writer, reader):
+    lsn = commit_change(writer, "CREATE TYPE stage AS ENUM ('old')")
+    writer.execute("CREATE TABLE stages AS SELECT 'old'::stage FROM generate_series(1, 2)")
+    sql = f"""DO $$DECLARE item record; BEGIN FOR item IN TABLE stages LOOP
+        INSERT INTO labels VALUES (item.stage); SET lakeshared.as_of = '{lsn}'; COMMIT;
+        END LOOP; END$$"""
+    reader.execute("CREATE TEMP TABLE labels (label text)")
+    reader.execute(sql)
+    assert reader.execute("DELETE FROM labels RETURNING label").fetchall() == [("old",)] * 2
+    writer.execute("ALTER TYPE stage RENAME VALUE 'old' TO 'new'")
+    reader.execute("RESET lakeshared.as_of")
+    with pytest.raises(errors.ActiveSqlTransaction, match="cannot fetch"):
+        reader.execute(sql)
+    assert reader.execute("TABLE labels").fetchall() == [("new",)]

@@ -1,8 +1,9 @@
 //! `WITH HOLD` cursors. Their stored rows have no snapshot, but output functions still
 //! look up enum labels and row types in the view.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ffi::{CStr, CString};
+use std::rc::Rc;
 
 use foldhash::HashMap;
 use lakeshared_types::Lsn;
@@ -13,7 +14,8 @@ use crate::shared::get_shared;
 use crate::{privileges, view};
 
 /// The built-in types whose text depends on users' objects.
-const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 26] = [
+const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 27] = [
+    pg_sys::ANYARRAYOID,
     pg_sys::RECORDOID,
     pg_sys::RECORDARRAYOID,
     pg_sys::ACLITEMOID,
@@ -46,6 +48,8 @@ const CATALOG_DEPENDENT_TYPES: [pg_sys::Oid; 26] = [
 pub(crate) struct HeldCursor {
     type_oids: Vec<pg_sys::Oid>,
     creation_time: pg_sys::TimestampTz,
+    /// The LSNs of the last comparison that found equal types, because a function fetches row by row.
+    equal_type_lsns: Rc<Cell<Option<[Lsn; 2]>>>,
     pub(crate) lsn: Lsn,
     /// Whether `lakeshared.as_of` selected `lsn`.
     pub(crate) is_earlier: bool,
@@ -60,12 +64,16 @@ impl HeldCursor {
 
     /// Returns whether its values have the same text at both LSNs, of which the first is the view's.
     fn has_equal_types(&self, lsns: [Lsn; 2]) -> bool {
-        if view::are_catalogs_equal(lsns[0], lsns[1]) {
-            return true;
-        }
-        // Otherwise a catalog can have another file at the second LSN.
-        view::list_invalidated_relations(lsns).is_some()
-            && (self.type_oids.iter()).all(|&type_oid| is_type_equal(type_oid, lsns))
+        let is_cached = self.equal_type_lsns.get().is_some_and(|[first, second]| {
+            view::are_catalogs_equal(first, lsns[0]) && view::are_catalogs_equal(second, lsns[1])
+        });
+        // Without the list of relations, a catalog can have another file at the second LSN.
+        let is_equal = is_cached
+            || view::are_catalogs_equal(lsns[0], lsns[1])
+            || view::list_invalidated_relations(lsns).is_some()
+                && (self.type_oids.iter()).all(|&type_oid| is_type_equal(type_oid, lsns));
+        self.equal_type_lsns.set(is_equal.then_some(lsns));
+        is_equal
     }
 }
 
@@ -124,7 +132,9 @@ pub(crate) unsafe fn record_cursor(query: *mut pg_sys::QueryDesc) {
     unsafe {
         if let Some(portal) = pg_sys::ActivePortal.as_ref()
             && portal.queryDesc == query
-            && portal.cursorOptions & pg_sys::CURSOR_OPT_HOLD as i32 != 0
+            // `COMMIT` in a procedure also stores the rows of a loop's cursor.
+            && (portal.cursorOptions & pg_sys::CURSOR_OPT_HOLD as i32 != 0
+                || !portal.holdStore.is_null())
         {
             let (name, lsn) = (CStr::from_ptr(portal.name), Lsn((*(*query).snapshot).lsn));
             let mut cursors = CURSORS.take();
@@ -136,6 +146,7 @@ pub(crate) unsafe fn record_cursor(query: *mut pg_sys::QueryDesc) {
                 let cursor = HeldCursor {
                     type_oids: columns.iter().map(|column| column.atttypid).collect(),
                     creation_time: portal.creation_time,
+                    equal_type_lsns: Rc::default(),
                     lsn,
                     is_earlier: privileges::is_selected_lsn(lsn),
                 };
