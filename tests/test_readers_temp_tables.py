@@ -254,6 +254,26 @@ def test_deferred_foreign_key_is_checked_at_an_earlier_lsn(writer, reader):
     assert get_value(reader, "TABLE remarks") == 1
 
 
+def test_deferred_constraints_use_the_catalogs_of_an_earlier_lsn(writer, reader):
+    writer.execute("""
+        CREATE DOMAIN watch_id AS int;
+        CREATE FUNCTION negate_id(id int) RETURNS int IMMUTABLE SET search_path = '' RETURN -id
+    """)
+    lsn = get_value(writer, "SELECT lakeshared.snapshot_lsn()")
+    writer.execute("DROP DOMAIN watch_id; DROP FUNCTION negate_id")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("""
+        CREATE TEMP TABLE watch (id watch_id PRIMARY KEY);
+        CREATE TEMP TABLE remarks (
+            id watch_id REFERENCES watch INITIALLY DEFERRED, is_draft bool,
+            EXCLUDE (negate_id(id) WITH =) INITIALLY DEFERRED)
+    """)
+    with reader.transaction():
+        reader.execute("INSERT INTO remarks VALUES (1, true), (1, false)")
+        reader.execute("DELETE FROM remarks WHERE is_draft; INSERT INTO watch VALUES (1)")
+    assert reader.execute("TABLE remarks").fetchall() == [(1, False)]
+
+
 def test_cached_and_parallel_plans_see_private_catalog_rows(reader):
     reader.execute("SET debug_parallel_query = on")
     reader.execute("PREPARE count_tables AS SELECT count(*) FROM pg_class WHERE relname = 'mine'")

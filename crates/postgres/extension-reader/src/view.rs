@@ -48,6 +48,15 @@ pub(crate) fn has_hold() -> bool {
     HELD_LSN.get().is_some()
 }
 
+/// Returns whether the session has a snapshot other than the catalog snapshot, which it discards.
+pub(crate) fn has_snapshot() -> bool {
+    // SAFETY: this reads the backend's own state. Only active and registered snapshots keep `xmin` set.
+    unsafe {
+        pg_sys::InvalidateCatalogSnapshot();
+        (*pg_sys::MyProc).xmin != pg_sys::TransactionId::INVALID
+    }
+}
+
 /// Keeps the history from `lsn` on, or raises an error if it is gone.
 pub(crate) fn hold_history(lsn: Lsn) {
     let previous_lsn = HELD_LSN.get();

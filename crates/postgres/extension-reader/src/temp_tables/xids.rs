@@ -62,7 +62,10 @@ pub(super) fn assign_current_xid() -> TransactionId {
 #[pg_guard]
 pub(super) unsafe extern "C-unwind" fn assign_xid(relation: pg_sys::Relation) -> TransactionId {
     // SAFETY: PostgreSQL passes an open relation.
-    unsafe { crate::smgr::check_heap_write(relation) };
+    unsafe {
+        crate::smgr::check_heap_write(relation);
+        crate::statement::record_deferred_checks(relation);
+    }
     assign_current_xid()
 }
 
