@@ -21,7 +21,7 @@ Each is settled here, from the current documents, code and tests:
 | Writer | A backend that stalls in a WAL insertion causes a failover, and one that stalls in a commit delays later ones | Limit | The failover now [comes only after 60 s](bug-large-record-lease.md). The delay follows from snapshots being prefixes of the log, and waiting clients [get an error](bug-unbounded-writer-waits.md) |
 | Writer | A bulk transaction waits without a timeout | Fixed | [Entry](bug-unbounded-writer-waits.md) |
 | Writer | Without a majority, a written `COMMIT` gets 08007 and keeps its locks | Limit | The record can be on a majority, so neither outcome may be reported. It is never acknowledged, and `pg_xact_status` [resolves it](bug-reused-xids.md) |
-| Writer | A page read under a buffer lock cannot be cancelled | Limit | [Fixed on the writer](bug-unbounded-writer-waits.md). On a reader it ends at `storage.request_timeout`, and reads may be delayed |
+| Writer | A page read under a buffer lock cannot be cancelled | Fixed | On [the writer](bug-unbounded-writer-waits.md) and on [readers](bug-reader-locked-page-read.md) |
 | Writer | A restart loses replication slots | Fixed | [Entry](replication-slots.md) |
 | Writer | A clean stop loses unlogged rows, `ALTER SYSTEM` values and statistics | Fixed | [Entry](clean-stop.md) |
 | Writer | Extensions that bypass WAL or the storage manager do not work, and custom resource managers keep only their pages | Limit | Neither is table data that the log holds. [Compatibility](../docs/compatibility.md) lists the tested extensions |

@@ -115,7 +115,6 @@ fn raise_held_cancellation() {
             && pg_sys::InterruptHoldoffCount != 0
             && pg_sys::CritSectionCount == 0
             && pg_sys::IsTransactionState()
-            && get_page_source().is_writer()
         {
             pg_sys::QueryCancelPending = 0;
             let message =
