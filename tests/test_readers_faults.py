@@ -16,12 +16,7 @@ from psycopg import errors
 
 from harness.cluster import get_program, list_process_tree, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, read_text_rows, run_write_mix
-from harness.writer import (
-    get_active_writer,
-    pause_processes,
-    query_when_available,
-    wait_for_lease_expiry,
-)
+from harness.writer import get_active_writer, pause_processes, query_when_available
 
 LOAN_COUNT = 20_000
 HOLD_SECONDS = int(os.environ.get("LAKESHARED_HOLD_SECONDS", "20"))
@@ -189,16 +184,68 @@ def test_plain_role_fetches_in_a_log_outage_and_keeps_its_snapshot(cluster, read
     reader.execute("SET ROLE auditor; SET lakeshared.columnar = off")
     reader.execute(f"""
         BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE names CURSOR FOR {LIST_EVENTS};
-        SAVEPOINT attempt; SET lakeshared.freshness_timeout = '3s'
+        SAVEPOINT attempt; SET lakeshared.freshness_timeout = '3s'; SET statement_timeout = '60s'
     """)
-    with pause_processes(list_node_pids(cluster, "log1", "log2", "log3")):
-        wait_for_lease_expiry(cluster)
+    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
+    with cluster.connect() as writer:
+        for index in range(5):
+            writer.execute(f"CREATE TABLE unrelated_{index} ()")
+    with pause_processes(log_pids):
         with pytest.raises(errors.CannotConnectNow):
-            reader.execute("SELECT 1")
+            wait_until(lambda: not reader.execute("SELECT 1"), "the writer's lease has expired")
         reader.execute("ROLLBACK TO attempt")
         assert reader.execute("FETCH names").fetchall() == [("old",)]
     query_when_available(cluster, "DELETE FROM events")
     assert reader.execute(LIST_EVENTS).fetchall() == [("old",)]
+
+
+@pytest.mark.parametrize(
+    ("begin", "end"),
+    [
+        ("BEGIN", "COMMIT"),
+        ("BEGIN", "ROLLBACK TO ddl; COMMIT"),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; SET ROLE pg_read_all_data", "COMMIT"),
+    ],
+)
+def test_cursor_survives_a_log_outage_with_ddl_that_storage_lacks(cluster, reader, begin, end):
+    cluster.query("INSERT INTO events VALUES ('first'), ('second')")
+    reader.execute("SET lakeshared.columnar = off; SET statement_timeout = '60s'")
+    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
+    with cluster.connect() as writer:
+        reader.execute(f"{begin}; DECLARE names CURSOR FOR {LIST_EVENTS}")
+        reader.execute("SET lakeshared.freshness_timeout = '3s'; SAVEPOINT attempt")
+        assert reader.execute("FETCH names").fetchall() == [("first",)]
+        writer.execute("""
+            BEGIN; INSERT INTO events VALUES ('third');
+            SAVEPOINT ddl; GRANT USAGE ON TYPE text TO PUBLIC
+        """)
+        with pause_processes(list_node_pids(cluster, "storage1", "storage2")):
+            writer.execute(end)
+            with pause_processes(log_pids):
+                with pytest.raises(errors.CannotConnectNow):
+                    reader.execute("SELECT")
+                reader.execute("ROLLBACK TO attempt")
+                assert reader.execute("FETCH names").fetchall() == [("second",)]
+    query_when_available(cluster, "SELECT 1")
+
+
+def test_page_read_under_a_buffer_lock_can_be_canceled(cluster, reader):
+    cluster.query("""
+        ALTER TABLE events ADD tags int[], SET (autovacuum_enabled = off);
+        CREATE INDEX ON events USING gin (tags)
+    """)
+    sql = "SELECT name FROM events WHERE tags @> '{1}'"
+    reader.execute(f"SET lakeshared.columnar = off; SET enable_seqscan = off; {sql}")
+    cluster.query("INSERT INTO events VALUES ('old', '{1}')")
+    # The planner reads the metapage. The scan locks it while it reads the pending list.
+    reader.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; EXPLAIN {sql}; SAVEPOINT attempt")
+    with (
+        pause_processes(list_node_pids(cluster, "storage1", "storage2")),
+        pytest.raises(errors.QueryCanceled, match="under a buffer lock"),
+    ):
+        reader.execute(f"SET statement_timeout = '3s'; {sql}")
+    reader.execute("ROLLBACK TO attempt")
+    assert reader.execute(sql).fetchall() == [("old",)]
 
 
 def test_statement_whose_wal_storage_lacks_fails_when_the_lease_expires(cluster, reader):

@@ -142,7 +142,11 @@ impl Follower {
             self.apply_effect(effect, record)?;
         }
         for change in record.list_block_changes() {
-            (self.shared.written_lsns).advance(LsnKey::Page(change?.page), record.end_lsn);
+            let page = change?.page;
+            (self.shared.written_lsns).advance(LsnKey::Page(page), record.end_lsn);
+            if page.fork.relation.relfilenumber < pg_sys::FirstNormalObjectId {
+                (self.shared.positions.catalog_write_lsn).set_lsn(record.end_lsn);
+            }
         }
         match record.resource_manager {
             ResourceManager::Clog | ResourceManager::MultiXact => self.apply_status_record(record),

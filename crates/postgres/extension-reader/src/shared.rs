@@ -78,6 +78,8 @@ pub(crate) struct Positions {
     pub(crate) replay_lsn: AtomicLsn,
     /// The next full XID at `replay_lsn` or later.
     pub(crate) next_xid: AtomicU64,
+    /// The end of the last record that changed a page in the original file of a system catalog.
+    pub(crate) catalog_write_lsn: AtomicLsn,
     /// No new view may be below this LSN.
     pub(crate) history_floor: AtomicLsn,
     /// Set once the floor has been lowered to cover the retained log before `start_lsn`.

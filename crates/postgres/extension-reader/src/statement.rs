@@ -281,7 +281,9 @@ fn continue_transaction() {
     let snapshot_lsn = Lsn(unsafe { (*pg_sys::GetTransactionSnapshot()).lsn });
     // It completes a move that an error interrupted.
     view::move_view(view::get_view_lsn());
-    let fresh_lsn = match privileges::is_superuser() {
+    let is_superuser = privileges::is_superuser();
+    set_needs_freshness(!is_superuser);
+    let fresh_lsn = match is_superuser {
         true => freshness::wait_for_newest_known_lsn(),
         false => freshness::wait_for_fresh_lsn(),
     };
@@ -289,6 +291,7 @@ fn continue_transaction() {
         true => privileges::move_to_earlier_view(snapshot_lsn, fresh_lsn),
         false => privileges::move_to_transaction_view(snapshot_lsn, fresh_lsn),
     }
+    set_needs_freshness(false);
 }
 
 fn begin_query() {

@@ -17,6 +17,8 @@ use crate::shared::get_shared;
 use crate::{freshness, settings};
 
 const INTERRUPT_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A shorter wait for storage, such as a read from the object store, must not depend on the writer.
+const MIN_WAIT_DURATION: Duration = Duration::from_secs(3);
 
 thread_local! {
     static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
@@ -49,9 +51,25 @@ pub(crate) fn set_needs_freshness(needs_freshness: bool) {
 /// It ends without an error after `lakeshared.freshness_timeout`, because the snapshot may never
 /// need a page of the shard that lags.
 pub(crate) fn wait_for_storage(lsn: Lsn) {
-    if lsn <= AWAITED_LSN.get() {
-        return;
+    if lsn > AWAITED_LSN.get() {
+        wait_for_shards(lsn, settings::get_freshness_timeout());
+        AWAITED_LSN.set(lsn);
     }
+}
+
+/// Like [`wait_for_storage`], but raises an error after the timeout unless a writer has a valid lease.
+pub(crate) fn require_storage_or_writer(lsn: Lsn) {
+    if !wait_for_shards(lsn, get_freshness_check_delay()) {
+        freshness::wait_for_fresh_lsn();
+    }
+}
+
+fn get_freshness_check_delay() -> Duration {
+    settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
+}
+
+/// Returns whether each shard answered within `timeout`.
+fn wait_for_shards(lsn: Lsn, timeout: Duration) -> bool {
     cancel_requests();
     // A shard answers this from memory, once it has applied `lsn`.
     let request = Request::Descriptor {
@@ -68,7 +86,7 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
             .map(|shard| client.enqueue_request(shard, request.clone()))
             .collect()
     }));
-    let deadline = Instant::now() + settings::get_freshness_timeout();
+    let deadline = Instant::now() + timeout;
     while let Some(ticket) = TICKETS.with_borrow(|tickets| tickets.last().copied())
         && Instant::now() < deadline
     {
@@ -77,16 +95,15 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
         }
         check_for_interrupts!();
     }
+    let is_answered = TICKETS.with_borrow(Vec::is_empty);
     cancel_requests();
-    AWAITED_LSN.set(lsn);
+    is_answered
 }
 
 /// A statement can get its LSN between the start of a log outage and the end of the writer's lease.
 /// If it then waits for WAL that storage lacks, it fails like the statements that arrive later.
 pub(crate) fn check_page_wait(wait_duration: Duration) {
-    /// Ordinary reads from the object store must not depend on the writer.
-    const MIN_WAIT_DURATION: Duration = Duration::from_secs(3);
-    if wait_duration >= settings::get_freshness_timeout().max(MIN_WAIT_DURATION)
+    if wait_duration >= get_freshness_check_delay()
         // SAFETY: this reads the backend's own state.
         && unsafe { pg_sys::IsTransactionState() }
         && get_freshness_flag().load(SeqCst) != 0

@@ -14,7 +14,7 @@ use pgrx::prelude::*;
 use crate::invalidations::Message;
 use crate::open_relations::{self, OpenRelation};
 use crate::shared::get_shared;
-use crate::{ffi, freshness};
+use crate::{ffi, freshness, storage_wait};
 
 thread_local! {
     static VIEW_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
@@ -291,6 +291,14 @@ pub(crate) fn move_view(lsn: Lsn) {
     let has_changes = messages
         .as_ref()
         .is_none_or(|messages| !messages.is_empty());
+    // In a log outage, an open cursor could not read a catalog page whose WAL storage lacks.
+    // Uncommitted DDL changes such pages without a message.
+    if lsn > HIGHEST_VIEW_LSN.get()
+        && (has_changes || get_shared().positions.catalog_write_lsn.get_lsn() > VIEW_LSN.get())
+        && has_snapshot()
+    {
+        storage_wait::require_storage_or_writer(lsn);
+    }
     let open_relations = if has_changes {
         open_relations::check_open_relations(VIEW_LSN.get(), lsn)
     } else {
