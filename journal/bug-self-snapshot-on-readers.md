@@ -11,6 +11,9 @@ hint bits, while the pages were those of the statement's LSN.
 **Fix.** On a reader, `SnapshotSelf` is an MVCC snapshot at the pages' LSN, except for temporary tables. Changing
 `TransactionIdIsInProgress` instead would miss hint bits, which sessions at later LSNs set in shared buffers.
 
+**Regression.** The first version also covered the catalog rows of temporary tables, so `CREATE TEMP TABLE` missed its own row type.
+`tests/test_readers_temp_tables.py` showed it.
+
 **Cost.** None.
 
 **Test.** `test_scan_with_snapshot_self_ignores_a_later_commit` in `tests/test_readers_as_of.py`.
