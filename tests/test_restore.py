@@ -1,17 +1,17 @@
 """`lakeshared restore` and `local up --restore`."""
 
 import re
-import socket
 import time
 import tomllib
 
 import pytest
 from pyarrow.parquet import read_table
 
-from harness.cluster import parse_lsn, wait_until
+from harness.cluster import list_process_tree, parse_lsn, wait_until
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
+from harness.writer import pause_processes
 
 FAST_STORE = "--store-latency-ms=0..2"
 QUERIES = [
@@ -289,29 +289,19 @@ def test_restore_needs_an_lsn_if_the_source_refuses_its_login(source, tmp_path):
         assert "Restored to LSN" in deployment.run_command(*arguments, f"--to-lsn={lsn}")
 
 
-def test_restore_of_a_source_that_rejects_it_needs_a_published_target(start_cluster, tmp_path):
+def test_restore_has_the_commits_of_a_writer_that_rejects_it_or_is_stopped(start_cluster):
     options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
     source = start_cluster(FAST_STORE, *options)
+    restore_option = f"--restore={source.config_path}"
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
+    source.query("ALTER FUNCTION lakeshared.snapshot_lsn RENAME TO renamed")
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
-    source.query("DELETE FROM payments")
-    source.flush()
-    with source.connect() as connection:
-        connection.execute("ALTER ROLE postgres NOLOGIN")
-        [(last_time,)] = connection.execute("SELECT clock_timestamp()::text")
-    with pytest.raises(RuntimeError, match="refuses the request to publish"):
-        start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-time={last_time}")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        address = f"127.0.0.1:{listener.getsockname()[1]}"
-        standby = f'\n[[nodes]]\nname = "unresponsive"\nrole = "writer"\naddress = "{address}"\n'
-        source_path = tmp_path / "source.toml"
-        source_path.write_text(source.config_path.read_text() + standby)
-        with pytest.raises(RuntimeError, match="refuses the request to publish"):
-            start_cluster(FAST_STORE, f"--restore={source_path}")
-    restored = start_cluster(
-        FAST_STORE, f"--restore={source.config_path}", f"--to-time={target_time}"
-    )
+    restored = start_cluster(FAST_STORE, restore_option, f"--to-time={target_time}")
     assert restored.query("TABLE payments") == [(1,)]
+    restored.stop()
+    source.query("UPDATE payments SET id = 2")
+    source.run_local_command("stop", "writer1")
+    assert start_cluster(FAST_STORE, restore_option).query("TABLE payments") == [(2,)]
 
 
 def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
@@ -320,7 +310,9 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
     options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
     source = start_cluster(FAST_STORE, *options)
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
-    lsn = source.run_admin_command("flush").strip()
+    [(published_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.query("CREATE TABLE fees ()")
+    source.flush()
     source.query("INSERT INTO payments VALUES (2)")
     [(last_time,)] = source.query("SELECT clock_timestamp()::text")
     source.kill_nodes("storage1", "storage2")
@@ -330,10 +322,21 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
     for target_options in [[], [f"--to-time={last_time}"]]:
         with pytest.raises(RuntimeError, match="its storage nodes do not publish"):
             start_cluster(FAST_STORE, f"--restore={source_path}", *target_options)
-    restored = start_cluster(
-        FAST_STORE,
-        "--config=storage.request_timeout=3m",
-        f"--restore={source_path}",
-        f"--to-lsn={lsn}",
-    )
-    assert restored.query("TABLE payments") == [(1,)]
+    with (
+        pause_processes(list_process_tree(source.get_node("writer1").pid)),
+        pytest.raises(RuntimeError, match="not published, and its writer runs"),
+    ):
+        start_cluster(FAST_STORE, f"--restore={source_path}", f"--to-time={last_time}")
+    source.kill_nodes("writer1")
+    with pytest.raises(RuntimeError, match="a majority of its log nodes runs") as error:
+        start_cluster(FAST_STORE, f"--restore={source_path}")
+    [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
+    for target_option in [f"--to-lsn={lsn}", f"--to-time={published_time}"]:
+        restored = start_cluster(
+            FAST_STORE,
+            "--config=storage.request_timeout=3m",
+            f"--restore={source_path}",
+            target_option,
+        )
+        assert restored.query("TABLE payments") == [(1,)]
+        restored.stop()

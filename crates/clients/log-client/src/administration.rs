@@ -7,6 +7,7 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_consensus::NodeId;
 use lakeshared_net::NetError;
+use lakeshared_types::Lsn;
 
 use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, NodeStatus};
@@ -44,6 +45,20 @@ pub enum MembershipError {
 
 pub fn fetch_node_status(config: &ClusterConfig, node: &LogNode) -> Result<NodeStatus, NetError> {
     request_status(config, node, Purpose::Status)
+}
+
+/// Returns an LSN at or above every acknowledged commit, or `None` unless a majority of the members
+/// answers. A member that is not verified can have lost WAL, so it does not count.
+pub fn fetch_log_end_lsn(config: &ClusterConfig) -> Option<Lsn> {
+    let record = LogRecord::read(&Bucket::connect(&config.object_store).ok()?).ok()?;
+    let member_ids = &record.registry.membership.members;
+    let flush_lsns: Vec<Lsn> = (member_ids.iter())
+        .filter_map(|id| fetch_node_status(config, &record.nodes[id.0 as usize]).ok())
+        .filter(|status| status.is_verified)
+        .map(|status| status.flush_lsn)
+        .collect();
+    let has_majority = flush_lsns.len() * 2 > member_ids.len();
+    flush_lsns.into_iter().max().filter(|_| has_majority)
 }
 
 /// Returns the members of the log, including those that are being added or removed.
@@ -150,32 +165,43 @@ fn validate_members(
     Ok(members)
 }
 
-/// Fails if the change would stop writes. If they have stopped already, it can be a step of the
-/// repair. `statuses` has the nodes that answer.
+/// Fails if the change would stop writes. If full disks have stopped them already, it can be a step
+/// of the repair. `statuses` has the nodes that answer; the others may still accept WAL.
 fn check_writable_majority(
     current_names: &[&str],
     new_names: &[&str],
     statuses: &HashMap<String, NodeStatus>,
 ) -> Result<(), MembershipError> {
     let has_writer = statuses.values().any(|status| status.has_writer);
+    let newest_status = statuses.values().max_by_key(|status| status.flush_lsn);
+    let count_missing_bytes = |status: &NodeStatus| {
+        newest_status.map_or(0, |newest| {
+            (newest.flush_lsn).bytes_since(newest.start_lsn.max(status.flush_lsn))
+        })
+    };
     let find_problem = |name: &&str| match statuses.get(*name) {
         None => Some(format!("{name} does not answer")),
         Some(status) if status.is_disk_full => Some(format!("the disk of {name} is full")),
+        Some(status) if status.available_bytes <= count_missing_bytes(status) => {
+            Some(format!("{name} has no space for the retained log"))
+        }
         Some(status) if has_writer && !status.has_writer && current_names.contains(name) => {
             Some(format!("the writer does not reach {name}"))
         }
         Some(_) => None,
     };
-    let check_majority = |names: &[&str]| {
-        let problems: Vec<String> = names.iter().filter_map(find_problem).collect();
-        match problems.len() * 2 < names.len() {
-            true => Ok(()),
-            false => Err(MembershipError::NoWritableMajority(problems)),
-        }
+    let is_full = |name: &&&str| {
+        statuses
+            .get(**name)
+            .is_some_and(|status| status.is_disk_full)
     };
-    match check_majority(current_names) {
-        Ok(()) => check_majority(new_names),
-        Err(_) => Ok(()),
+    let is_repair = current_names.iter().filter(is_full).count() * 2 >= current_names.len();
+    let problems: Vec<String> = new_names.iter().filter_map(find_problem).collect();
+    let is_unchanged = new_names.len() == current_names.len()
+        && new_names.iter().all(|name| current_names.contains(name));
+    match is_repair || is_unchanged || problems.len() * 2 < new_names.len() {
+        true => Ok(()),
+        false => Err(MembershipError::NoWritableMajority(problems)),
     }
 }
 

@@ -23,7 +23,9 @@ mod requester;
 mod shard_batch;
 mod subscription;
 
-pub use administration::{MembershipError, change_members, fetch_node_status, list_members};
+pub use administration::{
+    MembershipError, change_members, fetch_log_end_lsn, fetch_node_status, list_members,
+};
 pub use background::spawn_without_signals;
 pub use busy_poll::{BusyPoll, get_cpu_count};
 pub use clock::read_boot_clock;

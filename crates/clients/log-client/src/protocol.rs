@@ -141,6 +141,8 @@ pub struct NodeStatus {
     pub corrupt_segment_count: usize,
     /// The node has at most `writer.min_log_reserve_mib` of space for WAL.
     pub is_disk_full: bool,
+    /// The space for WAL beyond that reserve.
+    pub available_bytes: u64,
 }
 
 /// Connects to `node` and sends [`Hello`]. `timeout` bounds each step.

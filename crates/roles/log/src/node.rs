@@ -99,6 +99,8 @@ impl Node {
         let reserve_bytes = u64::from(self.config.writer.min_log_reserve_mib) << 20;
         let _status_guard = self.status_lock.lock();
         let acceptor = self.acceptor.lock();
+        let available_bytes =
+            (acceptor.get_storage().get_free_bytes()).saturating_sub(reserve_bytes);
         NodeStatus {
             term: acceptor.get_ballot().term,
             generation: acceptor.get_membership().generation,
@@ -109,7 +111,8 @@ impl Node {
             is_verified: acceptor.is_verified(),
             has_writer: contact_time.is_some_and(|time| time.elapsed() < self.config.log.lease),
             corrupt_segment_count,
-            is_disk_full: is_disk_full || acceptor.get_storage().get_free_bytes() <= reserve_bytes,
+            is_disk_full: is_disk_full || available_bytes == 0,
+            available_bytes,
         }
     }
 

@@ -38,6 +38,6 @@ mod version;
 pub use creation::{InitialShards, ProgressCallback};
 pub use import::upload_data_directory;
 pub use node::run_node;
-pub use restore::{RestoreReport, RestoreTarget, has_published_commit_after, restore_cluster};
+pub use restore::{RestoreReport, RestoreTarget, find_published_position, restore_cluster};
 pub use subscriptions::DetachedSubscription;
 pub use verify::{ObjectReport, verify_objects};

@@ -181,6 +181,30 @@ fn change_to_a_majority_that_the_writer_does_not_reach_is_refused() {
     writer.commit(10_000);
 }
 
+#[test]
+fn unreachable_removed_member_does_not_allow_a_change_to_a_full_majority() {
+    let mut cluster = Cluster::start_with(|config| config.writer.min_log_reserve_mib = 1);
+    cluster.config.log.max_bytes = Some(1_000_000);
+    cluster.kill_node(0);
+    cluster.start_node(0);
+    cluster.kill_node(2);
+    let error = change_members(&cluster.config, &["log0", "log1"], Duration::ZERO).unwrap_err();
+    assert!(error.to_string().contains("log0 is full"), "{error}");
+}
+
+#[test]
+fn change_to_a_majority_without_space_for_the_retained_log_is_refused() {
+    let mut cluster = Cluster::start_with(|config| config.writer.min_log_reserve_mib = 1);
+    let mut writer = Writer::elect(&cluster.config, 1);
+    writer.commit(100_000);
+    cluster.config.log.max_bytes = Some((1 << 20) + 50_000);
+    cluster.add_node(Role::Log);
+    cluster.start_node(3);
+    let error = change_members(&cluster.config, &["log0", "log3"], Duration::ZERO).unwrap_err();
+    assert!(error.to_string().contains("log3 has no space"), "{error}");
+    writer.commit(10_000);
+}
+
 /// Restarts `node`, one of three, at an address that running processes do not know.
 fn change_node_address(cluster: &mut Cluster, node: usize) {
     cluster.kill_node(node);

@@ -33,18 +33,22 @@ pub struct RestoreReport {
     pub newest_lsn: Lsn,
 }
 
-/// Returns whether every shard of `source` has published a commit that is later than `time`.
+/// Returns the LSN that all shards of `source` have published, and the time of its last commit.
 /// `work_directory` receives a cache.
-pub fn has_published_commit_after(
+pub fn find_published_position(
     source: &ClusterConfig,
-    time: SystemTime,
     work_directory: &Path,
-) -> anyhow::Result<bool> {
+) -> anyhow::Result<(Lsn, SystemTime)> {
     let bucket = Bucket::connect(&source.object_store)?;
     let pin = HistoryPin::acquire(&bucket, source.shard_map, "restore")?;
     let context = Context::new(source, "restore", bucket, work_directory)?;
-    let position = find_position(&context, &pin.read_manifests()?, RestoreTarget::Newest)?;
-    Ok(decode_timestamp(position.last_commit_time) > time)
+    let manifests = pin.read_manifests()?;
+    let position = find_position(&context, &manifests, RestoreTarget::Newest)?;
+    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
+    Ok((
+        covered_lsns.min().unwrap_or_default(),
+        decode_timestamp(position.last_commit_time),
+    ))
 }
 
 /// Copies the cluster of `source` as it was at `target` into `bucket`. It reads only the source's

@@ -2,6 +2,7 @@
 
 mod iceberg;
 pub mod restore;
+mod restore_source;
 mod verify;
 
 use std::path::PathBuf;

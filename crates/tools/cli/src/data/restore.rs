@@ -7,13 +7,10 @@ use anyhow::{Context, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_sql_client::{SqlError, query_writer};
-use lakeshared_storage::{
-    InitialShards, RestoreTarget, has_published_commit_after, restore_cluster,
-};
-use lakeshared_storage_client::{ClientError, StorageClient};
+use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_types::Lsn;
 
+use super::restore_source::publish_target;
 use crate::cluster::{Origin, load_placement};
 use crate::progress::Progress;
 
@@ -74,25 +71,7 @@ pub fn restore_shards(
     target: RestoreTarget,
     work_directory: &Path,
 ) -> anyhow::Result<InitialShards> {
-    if let Err(error) = flush_source(source) {
-        let is_target_published = || match target {
-            RestoreTarget::Newest => Ok(false),
-            // The restore refuses an LSN that is not published.
-            RestoreTarget::Lsn(_) => Ok(true),
-            RestoreTarget::Time(time) => has_published_commit_after(source, time, work_directory),
-        };
-        if error.downcast_ref().is_some_and(SqlError::is_rejection) && !is_target_published()? {
-            return Err(error.context(
-                "a server at a source writer's address refuses the request to publish; if it runs another release of the source, run `lakeshared flush` of that release and pass its result as --to-lsn; if it belongs to another cluster, change that address in the source's configuration",
-            ));
-        }
-        if error.is::<ClientError>() && !is_target_published()? {
-            return Err(error.context(
-                "the source's writer runs, but its storage nodes do not publish its commits; make them reachable, or stop the writer to restore only the published commits",
-            ));
-        }
-        eprintln!("warning: commits that the source has not published are not restored: {error:#}");
-    }
+    publish_target(source, target, work_directory)?;
     let (bucket, progress) = (
         Bucket::connect(&config.object_store)?,
         Progress::new("Restoring"),
@@ -112,15 +91,6 @@ pub fn restore_shards(
         report.newest_lsn
     );
     Ok(report.shards)
-}
-
-/// Makes a running source publish every commit that it has acknowledged.
-fn flush_source(source: &ClusterConfig) -> anyhow::Result<()> {
-    const SELECT_LSN: &str = "SELECT lakeshared.snapshot_lsn()::text";
-    let lsn = query_writer(source, SELECT_LSN)?
-        .get::<_, &str>(0)
-        .parse()?;
-    Ok(StorageClient::new(source).flush_shards(lsn, false)?)
 }
 
 #[cfg(test)]
