@@ -232,3 +232,30 @@ def test_last_storage_node_that_reaches_the_object_store_is_not_removed(start_cl
         has_fault.clear()
         cluster.run_admin_command("remove-nodes", "storage2")
         cluster.flush()
+
+
+def test_storage_node_is_not_removed_before_it_replaces_an_owner_without_the_store(start_cluster):
+    options = ["--config=shard_map.shard_count=1", "--config=storage.flush_interval=1h"]
+    cluster = start_cluster("--store-latency-ms=0..2", *options)
+    has_fault = threading.Event()
+    cluster.kill_nodes("storage1", "storage2")
+    with (
+        record_store_requests(cluster, lambda _: not has_fault.is_set()) as (config_path, _),
+        cluster.run_node_process("storage1", config_path),
+    ):
+        cluster.query("CREATE TABLE payments ()")
+        cluster.flush()
+        cluster.start_node("storage2")
+
+        def are_followers_warm():
+            reports = cluster.get_node_reports().values()
+            shards = [shard for report in reports for shard in report.get("shards", [])]
+            return sum(shard["is_warm"] for shard in shards) == 2
+
+        wait_until(are_followers_warm, "both storage nodes have loaded the shard")
+        has_fault.set()
+        with pytest.raises(RuntimeError, match=r"no shard has moved.*no ready follower"):
+            cluster.run_admin_command("remove-nodes", "storage2", "--load-timeout=5s")
+        has_fault.clear()
+        cluster.run_admin_command("remove-nodes", "storage2")
+        cluster.flush()

@@ -20,7 +20,8 @@ pub fn find_max_applied_lsn(reports: &[NodeReport]) -> Lsn {
 
 /// Fails unless each new follower is ready, and each shard that loses a follower keeps a ready one
 /// that has applied `required_lsn`. A small lag alone can be permanent. A storage node must also
-/// have read a manifest that covers `required_lsn`, or else the newest one that any node has.
+/// have read a manifest that covers `required_lsn`. Publication can need a new follower, so for that
+/// the newest manifest that any node has is sufficient.
 pub fn check_next_followers(
     config: &ClusterConfig,
     placement: &Placement,
@@ -44,8 +45,13 @@ pub fn check_next_followers(
             let covered_lsns = reports
                 .iter()
                 .filter_map(|report| find_covered_lsn(report, shard));
-            let min_covered_lsn = covered_lsns.max().unwrap_or_default().min(required_lsn);
+            let max_covered_lsn = covered_lsns.max().unwrap_or_default();
             let is_ready = |report: &NodeReport| {
+                let is_serving = (previous_followers.iter()).any(|node| node.name == report.name);
+                let min_covered_lsn = match is_serving {
+                    true => required_lsn,
+                    false => required_lsn.min(max_covered_lsn),
+                };
                 names.contains(&&*report.name)
                     && find_covered_lsn(report, shard).is_none_or(|lsn| lsn >= min_covered_lsn)
                     && check_shard(report, shard, committed_lsn)

@@ -15,7 +15,7 @@ use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement, Role,
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_monitor::{NodeState, fetch_cluster_report};
 use lakeshared_sql_client::query_writer;
-use lakeshared_storage_client::StorageClient;
+use lakeshared_storage_client::{ClientError, StorageClient};
 use lakeshared_types::Lsn;
 
 use super::change_lease::ChangeLease;
@@ -285,7 +285,7 @@ impl Change<'_> {
             }
         }
         let start_time = Instant::now();
-        let mut required_lsn = None;
+        let (mut required_lsn, mut unpublished_lsn) = (None, None);
         let mut reports = fetch_cluster_report(self.config);
         loop {
             let committed_lsn = reports.iter().find_map(|report| report.committed_lsn);
@@ -307,10 +307,17 @@ impl Change<'_> {
                         ));
                         find_max_applied_lsn(&reports)
                     });
-                    self.publish_through(lsn);
+                    if let Err(error) = self.publish_through(lsn) {
+                        self.report_progress(&format!(
+                            "Not every shard has published {lsn}: {error:#}"
+                        ));
+                        unpublished_lsn = Some(lsn);
+                    }
                     required_lsn = Some(lsn);
                 }
-                Err(_) if start_time.elapsed() < timeout => {}
+                Err(_) if start_time.elapsed() < timeout => {
+                    unpublished_lsn.take_if(|lsn| self.publish_through(*lsn).is_ok());
+                }
                 result => result.context("no shard has moved; repeat the command to go on")?,
             }
         }
@@ -326,15 +333,10 @@ impl Change<'_> {
     }
 
     /// Has new manifests written, which show whether a storage follower reaches the object store.
-    /// A failure is no error, because publication can need the change.
-    fn publish_through(&self, lsn: Lsn) {
+    fn publish_through(&self, lsn: Lsn) -> Result<(), ClientError> {
         let mut client = StorageClient::new(self.config);
         client.set_timeout(PUBLICATION_TIMEOUT);
-        if let Err(error) = client.flush_shards(lsn, false) {
-            self.report_progress(&format!(
-                "Followers are checked without new manifests: {error:#}"
-            ));
-        }
+        client.flush_shards(lsn, false)
     }
 
     /// Releases the previous followers once the scans that can use them have ended.
