@@ -177,10 +177,19 @@ def test_verify_skips_a_database_that_is_dropped_by_force(start_cluster):
     assert "No problem found" in verification.result()
 
 
-@pytest.mark.parametrize("statement", ["DROP TABLE loans", "ALTER TABLE loans RENAME TO debts"])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "DROP TABLE loans",
+        "ALTER TABLE loans RENAME TO debts",
+        "ALTER TABLE loans RENAME TO debts; ALTER TABLE fees RENAME TO loans",
+        "REFRESH MATERIALIZED VIEW balances WITH NO DATA",
+    ],
+)
 def test_verify_follows_a_table_that_changes_while_it_waits(start_cluster, statement):
     cluster = start_cluster("--store-latency-ms=0..2")
-    cluster.query("CREATE TABLE loans (id int)")
+    cluster.query("CREATE TABLE loans (id int); CREATE TABLE fees AS SELECT 1 AS id")
+    cluster.query("CREATE MATERIALIZED VIEW balances AS SELECT 1 AS id")
     with ThreadPoolExecutor(1) as executor, cluster.connect() as lock_holder:
         lock_holder.execute(f"BEGIN; {statement}")
         verification = executor.submit(cluster.run_admin_command, "verify")
@@ -240,3 +249,23 @@ def test_commands_skip_paused_servers(start_cluster):
                 "lakeshared", *arguments, "--config", cluster.config_path, timeout=90
             )
             assert expected_text in output
+
+
+def test_flush_follows_a_failover_from_a_paused_writer(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--standby-writers=1")
+    cluster.kill_nodes("writer1")
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+    cluster.start_node("writer1")
+    with pause_processes(list_process_tree(cluster.get_node("writer2").pid)):
+        output = run_program("lakeshared", "flush", "--config", cluster.config_path, timeout=90)
+    assert "0/" in output
+
+
+def test_verify_lists_database_names_of_another_encoding(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    options = "ENCODING WIN1252 TEMPLATE template0 LOCALE_PROVIDER libc LOCALE 'C'"
+    cluster.query(f"CREATE DATABASE legacy {options}")
+    cluster.query('CREATE DATABASE "счета"')
+    with cluster.connect("legacy") as connection:
+        connection.execute("DROP DATABASE postgres WITH (FORCE)")
+    assert "No problem found" in cluster.run_admin_command("verify")

@@ -2,8 +2,8 @@
 
 mod dsn;
 
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
 use lakeshared_net::{
@@ -31,6 +31,7 @@ const SESSION_OPTIONS: &str = "\
 const RESTRICT_SEARCH_PATH: &str = "SET search_path = pg_catalog, pg_temp";
 const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_NODE_DELAY: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How a session's database is selected. Access rules always match the requested name.
@@ -111,6 +112,7 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
 
 /// Connects to the first of `nodes` that accepts the session. The next attempt starts when one fails
 /// or after [`NEXT_NODE_DELAY`], because a paused server accepts connections and never answers.
+/// While a first attempt is pending, failed ones are repeated, because a standby can take over.
 pub fn connect_to_any_node(
     config: &ClusterConfig,
     nodes: &[&NodeConfig],
@@ -118,9 +120,8 @@ pub fn connect_to_any_node(
     selector: DatabaseSelector,
 ) -> Result<postgres::Client, SqlError> {
     let (sender, receiver) = mpsc::channel();
-    let mut last_error = SqlError::NoNode;
-    for node in nodes {
-        let mut options: postgres::Config = build_node_dsn(config, node).parse()?;
+    let start_attempt = |index: usize| -> Result<(), SqlError> {
+        let mut options: postgres::Config = build_node_dsn(config, nodes[index]).parse()?;
         options.dbname(database_name);
         options.application_name(&selector.build_application_name());
         options.password(derive_tool_password(&config.cluster_secret.0));
@@ -132,22 +133,33 @@ pub fn connect_to_any_node(
             client.batch_execute(RESTRICT_SEARCH_PATH)?;
             Ok(client)
         };
-        std::thread::spawn(move || drop(sender.send(open_session())));
-        match receiver.recv_timeout(NEXT_NODE_DELAY) {
-            Ok(Ok(client)) => return Ok(client),
-            Ok(Err(error)) => last_error = error,
-            Err(_) => {}
+        std::thread::spawn(move || drop(sender.send((index, open_session()))));
+        Ok(())
+    };
+    let mut last_error = SqlError::NoNode;
+    let mut has_failed = vec![false; nodes.len()];
+    let (mut untried_indexes, mut retry_indexes) = (0..nodes.len(), Vec::new());
+    let mut last_start_time = Instant::now();
+    while has_failed.contains(&false) {
+        let mut timeout = RETRY_DELAY;
+        if let Some(index) = untried_indexes.next() {
+            start_attempt(index)?;
+            (timeout, last_start_time) = (NEXT_NODE_DELAY, Instant::now());
+        }
+        match receiver.recv_timeout(timeout) {
+            Ok((_, Ok(client))) => return Ok(client),
+            Ok((index, Err(error))) => {
+                (has_failed[index], last_error) = (true, error);
+                retry_indexes.push(index);
+            }
+            Err(_) if !untried_indexes.is_empty() => {}
+            Err(_) if last_start_time.elapsed() > LOGIN_TIMEOUT => {
+                return Err(SqlError::Timeout(LOGIN_TIMEOUT));
+            }
+            Err(_) => retry_indexes.drain(..).try_for_each(start_attempt)?,
         }
     }
-    drop(sender);
-    loop {
-        match receiver.recv_timeout(LOGIN_TIMEOUT) {
-            Ok(Ok(client)) => return Ok(client),
-            Ok(Err(error)) => last_error = error,
-            Err(RecvTimeoutError::Disconnected) => return Err(last_error),
-            Err(RecvTimeoutError::Timeout) => return Err(SqlError::Timeout(LOGIN_TIMEOUT)),
-        }
-    }
+    Err(last_error)
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {

@@ -21,19 +21,20 @@ use crate::progress::Progress;
 /// A reader keeps the page scans away from the writer.
 const SERVER_ROLES: [Role; 2] = [Role::Reader, Role::Writer];
 /// Scan nodes refuse a table that was just rewritten, until it has Parquet images. The other states
-/// mean that the table was renamed or dropped after the snapshot; then its name prints as a number.
-const RETRIED_STATES: [SqlState; 3] = [
+/// mean that the table was renamed, replaced, emptied by `REFRESH` or dropped after the snapshot. The
+/// name of a dropped table prints as a number.
+const RETRIED_STATES: [SqlState; 5] = [
     SqlState::FEATURE_NOT_SUPPORTED,
     SqlState::UNDEFINED_TABLE,
+    SqlState::WRONG_OBJECT_TYPE,
+    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
     SqlState::SYNTAX_ERROR,
 ];
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
-/// A name has the encoding of the database in which it was created, so it must not be validated.
 const SELECT_DATABASES: &str = "
-    SELECT CASE getdatabaseencoding() WHEN 'SQL_ASCII' THEN convert_to(datname, 'SQL_ASCII')
-        ELSE namesend(datname) END, oid
+    SELECT namesend(datname), oid
     FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 /// A name in a SQL_ASCII database need not be UTF-8, so only the server puts it into a query.
 const SELECT_TABLES: &str = "
@@ -43,11 +44,19 @@ const SELECT_TABLES: &str = "
     WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence = 'p' AND relispopulated
         AND relam = (SELECT oid FROM pg_am WHERE amname = 'heap')";
 /// `query_to_xml` runs dynamic SQL without PL/pgSQL, which a database can lack.
+/// The first column is whether the name still meant the table once the query had its lock.
 const SELECT_SUMMARY: &str = r#"
-    SELECT (xpath('concat(/row/row_count, " rows with hash ", /row/hash)', query_to_xml(
-        format('SELECT count(*) AS row_count, sum(hashtextextended(ROW(source.*)::text, 0)) AS hash
-            FROM ONLY %s AS source', $1::oid::regclass),
-        nulls => false, tableforest => true, targetns => '')))[1]::text"#;
+    SELECT (xpath('string(/row/oid)', summary))[1]::text::oid = $1::oid,
+        (xpath('concat(/row/row_count, " rows with hash ", /row/hash)', summary))[1]::text
+    FROM query_to_xml(
+        format('SELECT %1$L::regclass::oid AS oid, count(*) AS row_count,
+                sum(hashtextextended(ROW(source.*)::text, 0)) AS hash
+            FROM ONLY %1$s AS source', $1::oid::regclass::text),
+        nulls => false, tableforest => true, targetns => '') AS summary"#;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another relation took its name during the comparison")]
+struct RenameError;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the pages have {pages}, but the columns have {columns}")]
@@ -132,6 +141,8 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
 
 fn list_databases(config: &ClusterConfig) -> anyhow::Result<Vec<postgres::Row>> {
     let mut client = connect_to_database(config, &SERVER_ROLES, "postgres", DatabaseSelector::Any)?;
+    // A name has the encoding of the database that created it. This disables its conversion.
+    client.batch_execute("SET client_encoding = SQL_ASCII")?;
     Ok(client.query(SELECT_DATABASES, &[])?)
 }
 
@@ -168,7 +179,8 @@ fn compare_with_retries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
         let result = compare_table(client, oid);
         let error = result.as_ref().err();
         let state = error.and_then(|error| error.downcast_ref::<postgres::Error>()?.code());
-        let is_retried = state.is_some_and(|state| RETRIED_STATES.contains(state));
+        let is_retried = state.is_some_and(|state| RETRIED_STATES.contains(state))
+            || error.is_some_and(anyhow::Error::is::<RenameError>);
         if !is_retried || start_time.elapsed() > IMAGE_TIMEOUT {
             return result;
         }
@@ -187,7 +199,9 @@ fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
     }
     let mut summarize_rows = |mode: &str| -> anyhow::Result<String> {
         transaction.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
-        Ok(transaction.query_one(SELECT_SUMMARY, &[&oid])?.get(0))
+        let row = transaction.query_one(SELECT_SUMMARY, &[&oid])?;
+        ensure!(row.get::<_, bool>(0), RenameError);
+        Ok(row.get(1))
     };
     let (pages, columns) = (summarize_rows("off")?, summarize_rows("require")?);
     ensure!(pages == columns, MismatchError { pages, columns });
