@@ -92,6 +92,22 @@ def test_the_first_plan_is_kept(connection, setup_sql, sql):
     connection.rollback()
 
 
+def assert_bound_query_ignores_change(cluster, role, sql, change):
+    """`change` commits between Bind and Execute of `sql`, whose result is 49991."""
+    with cluster.connect() if role == "writer" else cluster.connect_to_reader() as connection:
+        connection.execute(f"BEGIN; {EAGER_SWITCH_SQL}")
+        assert SWITCH_LABEL in explain_query(connection, sql)
+        with socket.socket(fileno=os.dup(connection.fileno())) as stream:
+            stream.settimeout(60)
+            parse = (b"P", b"\0" + sql.encode() + bytes(3))
+            exchange_messages(stream, parse, (b"B", b"first\0" + bytes(7)))
+            cluster.query(change)
+            # A new lock makes the session accept invalidations.
+            connection.execute("TABLE staged")
+            reply = exchange_messages(stream, (b"E", b"first" + bytes(5)))
+    assert reply.get(b"D", b"").endswith(b"49991"), reply
+
+
 @pytest.mark.parametrize(
     ("role", "change"),
     [
@@ -109,18 +125,29 @@ def test_a_bound_query_ignores_later_ddl(cluster, role, change):
         CREATE TABLE staged (LIKE postings); INSERT INTO staged VALUES (0);
         CREATE OR REPLACE FUNCTION get_bound() RETURNS int IMMUTABLE RETURN 49990""")
     sql = "SELECT id FROM postings WHERE id + 0 NOT BETWEEN 1 AND get_bound() ORDER BY 1 LIMIT 1"
-    with cluster.connect() if role == "writer" else cluster.connect_to_reader() as connection:
-        connection.execute(f"BEGIN; {EAGER_SWITCH_SQL}")
-        assert SWITCH_LABEL in explain_query(connection, sql)
-        with socket.socket(fileno=os.dup(connection.fileno())) as stream:
-            stream.settimeout(60)
-            parse = (b"P", b"\0" + sql.encode() + bytes(3))
-            exchange_messages(stream, parse, (b"B", b"first\0" + bytes(7)))
-            cluster.query(change)
-            # A new lock makes the session accept invalidations.
-            connection.execute("TABLE staged")
-            reply = exchange_messages(stream, (b"E", b"first" + bytes(5)))
-    assert reply.get(b"D", b"").endswith(b"49991"), reply
+    assert_bound_query_ignores_change(cluster, role, sql, change)
+
+
+@pytest.mark.parametrize("role", ["writer", "reader"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        """ALTER SCHEMA live RENAME TO retired; CREATE SCHEMA live;
+            CREATE TABLE live.postings AS TABLE retired.postings; ANALYZE live.postings""",
+        "ALTER DOMAIN live.posting_id ADD CHECK (VALUE < 5)",
+    ],
+    ids=["schema", "domain"],
+)
+def test_a_bound_query_ignores_later_ddl_on_other_objects(cluster, role, change):
+    cluster.query("""DROP SCHEMA IF EXISTS live, retired CASCADE; CREATE SCHEMA live;
+        CREATE TABLE live.postings (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        INSERT INTO live.postings SELECT generate_series(1, 50000); ANALYZE live.postings;
+        CREATE DOMAIN live.posting_id AS int; CREATE TABLE IF NOT EXISTS staged ();
+        CREATE FUNCTION live.list_postings() RETURNS TABLE (id int) STABLE
+        LANGUAGE sql AS 'TABLE live.postings'""")
+    sql = """SELECT id::live.posting_id FROM live.list_postings() p
+        WHERE id + 0 NOT BETWEEN 1 AND 49990 ORDER BY p.id LIMIT 1"""
+    assert_bound_query_ignores_change(cluster, role, sql, change)
 
 
 def test_a_streaming_plan_is_tried_below_a_small_limit(connection):

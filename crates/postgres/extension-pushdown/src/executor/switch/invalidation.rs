@@ -1,7 +1,8 @@
 //! Whether the catalogs that a second plan would use are still those of the first plan.
 //!
 //! A query's locks allow a new partition, index or function definition, none of which need apply to
-//! the rows of its snapshot.
+//! the rows of its snapshot. Planning also resolves the names in an inlined function again. So a change
+//! to any cached catalog counts, except for those that `VACUUM` and `ANALYZE` make to other relations.
 
 use std::cell::RefCell;
 use std::ffi::c_int;
@@ -33,14 +34,23 @@ pub fn register_invalidation_callbacks() {
             }
         });
     }
-    extern "C-unwind" fn invalidate_function(argument: Datum, _cache_id: c_int, _hash: u32) {
+    extern "C-unwind" fn invalidate_catalog(argument: Datum, _cache_id: c_int, _hash: u32) {
         invalidate_relation(argument, Oid::INVALID);
     }
-    // SAFETY: The callbacks raise no error.
+    use pg_sys::SysCacheIdentifier::{
+        RELNAMENSP, RELOID, STATEXTDATASTXOID, STATRELATTINH, ZEXTENSIONOID as LAST_CACHE_ID,
+    };
+    let statistics_cache_ids = [RELNAMENSP, RELOID, STATEXTDATASTXOID, STATRELATTINH];
+    // SAFETY: The callbacks raise no error. Patch 0505 allows one for each cache.
     unsafe {
         pg_sys::CacheRegisterRelcacheCallback(Some(invalidate_relation), Datum::null());
-        let cache_id = pg_sys::SysCacheIdentifier::PROCOID as c_int;
-        pg_sys::CacheRegisterSyscacheCallback(cache_id, Some(invalidate_function), Datum::null());
+        for cache_id in (0..=LAST_CACHE_ID).filter(|id| !statistics_cache_ids.contains(id)) {
+            pg_sys::CacheRegisterSyscacheCallback(
+                cache_id as c_int,
+                Some(invalidate_catalog),
+                Datum::null(),
+            );
+        }
     }
 }
 

@@ -242,6 +242,8 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
     // SAFETY: The frame of `jump_target` is live while its executor runs.
     unsafe {
         if trial.second_plan.is_some() {
+            // The start of an executor reads catalogs too, such as the constraints of a domain.
+            invalidation::is_plan_current(trial.execution).then_some(())?;
             TRIAL.set(Some(trial));
             siglongjmp(trial.jump_target, 1);
         }
