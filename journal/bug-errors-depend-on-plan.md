@@ -32,6 +32,10 @@ error on one side. It used to accept any extra error below a `Limit` and any mis
 **Second fix.** An input that can fail is no local input below a `LIMIT` that streams. And if the row path of a streaming scan has an index, and no small limit
 applies, a request that only counts the rows comes first, so that the row path decides about any error.
 
+**Its regression.** Another tester found that `SELECT INTO` and Execute with a row limit then waited for a count of a whole join, over 15 s instead of 0.4 s.
+Now only a scan of one table is tested first, which takes no longer than a filter that no row passes. A small limit no longer omits the test if PostgreSQL
+filters the scan's rows.
+
 **Still open.** The plan-dependent cases above, and an error after the held rows of a join, a cursor or a `LIMIT`. PostgreSQL does not define which rows reach an
 expression, and matching its choice needs the same plan on both paths. Testing all rows first would make each cursor wait for a whole scan.
 
@@ -39,4 +43,5 @@ expression, and matching its choice needs the same plan on both paths. Testing a
 
 **Tests** in `tests/test_pushdown_guards.py`: `test_an_empty_join_input_guards_the_other_one` and `test_a_limit_guards_the_rows_after_it`.
 For the second fix, `test_a_limit_guards_the_later_rows_of_a_local_input` and `test_an_index_guards_the_rows_that_it_skips`.
+For its regression, `test_the_first_row_of_a_join_does_not_wait_for_all_pairs`.
 `test_a_cursor_guards_the_rows_that_it_does_not_fetch` is expected to fail.

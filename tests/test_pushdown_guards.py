@@ -185,14 +185,31 @@ def test_a_limit_guards_the_later_rows_of_a_local_input(cluster, columnar):
 def test_an_index_guards_the_rows_that_it_skips(cluster, columnar):
     columnar.execute("""CREATE TABLE samples AS SELECT generate_series(1, 600000) AS id;
         CREATE INDEX ON samples ((id + 0 + 0 + 0 + 0)); ANALYZE samples;
+        CREATE FUNCTION copy_value(int) RETURNS int STABLE
+        LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
         SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 0""")
     # A sequential scan tests the cheaper condition first.
     sql = """SELECT id FROM samples
         WHERE 1 / (id - {}) <= 0 AND id + 0 + 0 + 0 + 0 < 100000"""
-    for _ in range(5):
-        assert assert_same_outcome(cluster, columnar, sql.format(599999)).sqlstate is None
-    [scan] = list_columnar_scans(columnar, sql.format(600001))
-    assert "Row Path Reason" not in scan
+    # PostgreSQL evaluates the last filter, so the scan must return more rows than the LIMIT.
+    for template in [sql, sql + " AND copy_value(id) = 30000 LIMIT 5000"]:
+        for failing_id in [300000] * 4 + [450000, 599999]:
+            outcome = assert_same_outcome(cluster, columnar, template.format(failing_id))
+            assert outcome.sqlstate is None
+        [scan] = list_columnar_scans(columnar, template.format(600001))
+        assert "Row Path Reason" not in scan
+
+
+def test_the_first_row_of_a_join_does_not_wait_for_all_pairs(columnar):
+    # The join has 40 billion pairs, and its row path uses the index.
+    columnar.execute("""CREATE TABLE accounts AS
+        SELECT id, id % 2 AS kind FROM generate_series(1, 800000) id;
+        CREATE INDEX ON accounts (id); ANALYZE accounts; SET statement_timeout = '30s';
+        SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 0""")
+    columnar.execute("""DO 'DECLARE pair record; BEGIN
+        SELECT a.id, b.id AS other_id INTO pair FROM accounts a JOIN accounts b USING (kind)
+        WHERE a.id < 100000 AND b.id / a.id > 2;
+        ASSERT pair.other_id / pair.id > 2; END'""")
 
 
 @pytest.mark.xfail(reason="scan nodes read the rows in another order", strict=False)
