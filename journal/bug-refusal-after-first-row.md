@@ -7,11 +7,12 @@
 **Cause.** A function refuses a batch whose results are too large. The check before the first row covers only TOAST pointers and functions with unbounded results.
 Compressed values, long constants and `string_to_array` of plain 2 kB values all exceeded the limits without being checked.
 
-**Fix.** In a plan that does not check all morsels, a filter or a projection halves such a batch until its results fit.
+**Fix.** In a plan that does not check all morsels, a filter or a projection halves such a batch until its results fit. Another tester showed the same
+error for the array of `unnest`. That, a probe key and a join condition are now split too. No batch is repeated once it has had any output.
 
 **Rejected.** Checking every morsel for each text function would run most scans twice.
 
-**Not covered.** A join's own condition is not split, and a single result above the limits is still refused.
+**Not covered.** A single result above the limits is still refused.
 
 **Cost.** Each oversized batch is partly computed more than once. Not measured.
 

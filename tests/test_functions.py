@@ -11,7 +11,7 @@ import psycopg
 import pytest
 
 from harness.cluster import list_process_tree, wait_until, watch_processes
-from harness.differential.compare import get_outcome
+from harness.differential.compare import get_outcome, list_columnar_scans
 from harness.differential.runner import create_database
 from harness.differential.schema import DATABASE_LOCALES
 from harness.function_sweep import VALUE_EXPRESSIONS, find_fallback_reason, list_calls
@@ -363,21 +363,30 @@ def test_oversized_results_of_text_kernels_are_refused(connections):
         assert message in get_outcome(connections[0], sql, set()).message
 
 
+SUFFIXES = "(VALUES (0, 'a'), (1, 'a'), (1, 'a'), (1, 'b')) suffixes (remainder, suffix)"
+LONG_BODY = "repeat('a', 50000) || body"
+
+
 @pytest.mark.parametrize(
-    ("repeat_count", "condition"),
+    ("repeat_count", "clauses"),
     [
-        (20000, "body ILIKE '%1%'"),
-        (1900, "'1' = ANY (string_to_array(body, NULL))"),
-        (1, "id <= 100 AND repeat('a', 1000000) || body LIKE '%1x'"),
+        (20000, "WHERE body ILIKE '%1%'"),
+        (1900, "WHERE '1' = ANY (string_to_array(body, NULL))"),
+        (1, "WHERE id <= 100 AND repeat('a', 1000000) || body LIKE '%1x'"),
+        (1900, ", unnest(string_to_array(body, NULL)) letter WHERE letter = '7'"),
+        (1, f"LEFT JOIN {SUFFIXES} ON remainder = id % 2 AND {LONG_BODY} || suffix LIKE '%1xa'"),
+        (1, f"JOIN {SUFFIXES} ON remainder = length({LONG_BODY}) % 2"),
     ],
-    ids=["compressed", "function_process", "constant"],
+    ids=["compressed", "function_process", "constant", "unnest", "join_condition", "join_key"],
 )
-def test_large_results_of_bounded_functions_are_not_refused(connections, repeat_count, condition):
+def test_large_results_of_bounded_functions_are_not_refused(connections, repeat_count, clauses):
     columnar, pages = connections
     pages.execute(f"""DROP TABLE IF EXISTS bodies; CREATE TABLE bodies AS
         SELECT id, id || repeat('x', {repeat_count}) AS body FROM generate_series(1, 8000) id""")
-    sql = f"SELECT id FROM bodies WHERE {condition}"
-    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    sql = f"SELECT id FROM bodies {clauses}"
+    assert sorted(columnar.execute(sql)) == sorted(pages.execute(sql)) != []
+    [scan] = list_columnar_scans(columnar, sql)
+    assert "Row Path Reason" not in scan
 
 
 def test_scan_nodes_read_toasted_values(connections):

@@ -399,4 +399,15 @@ def test_a_top_n_above_the_memory_limit_returns_its_rows(columnar, pages):
     columnar.execute("SET lakeshared.scan_memory_limit = '8MB'")
     sql = """SELECT max(body) FROM (
         SELECT repeat(md5(loan_id::text), 30) AS body FROM loans ORDER BY 1 LIMIT 15000) s"""
-    assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+    assert columnar.execute(sql).fetchall() == pages.execute(sql).fetchall()
+
+
+def test_a_top_n_of_groups_returns_its_rows_at_each_memory_limit(columnar):
+    columnar.execute("""CREATE TABLE documents AS
+        SELECT repeat(md5((id % 70000)::text), 30) AS body FROM generate_series(1, 90000) id;
+        ANALYZE documents""")
+    sql = """SELECT count(body) FROM (
+        SELECT body, count(*) FROM documents GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20000) s"""
+    for limit_mib in range(45, 50):
+        columnar.execute(f"SET lakeshared.scan_memory_limit = '{limit_mib}MB'")
+        assert columnar.execute(sql).fetchall() == [(20000,)]

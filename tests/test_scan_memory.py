@@ -272,22 +272,27 @@ def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster):
     assert read_peak_memory_mib(cluster, "storage1") < 350
 
 
-def count_compressed_keys(cluster, row_count):
+def count_compressed_keys(cluster, row_count, source="bodies"):
     cluster.query(f"""CREATE TABLE bodies AS
-        SELECT id || repeat('a', 150000) AS body FROM generate_series(1, {row_count}) id""")
+        SELECT id, id || repeat('a', 150000) AS body FROM generate_series(1, {row_count}) id""")
     with cluster.connect(columnar="require") as connection:
         connection.execute("SET lakeshared.scan_memory_limit = '64MB'")
-        return connection.execute("SELECT count(DISTINCT body) FROM bodies").fetchone()[0]
+        return connection.execute(f"SELECT count(DISTINCT body) FROM {source}").fetchone()[0]
 
 
-def test_compressed_keys_take_bounded_memory(start_cluster):
+@pytest.mark.parametrize(
+    "source", ["bodies", "bodies JOIN messages USING (id)"], ids=["table", "join"]
+)
+def test_compressed_keys_take_bounded_memory(start_cluster, source):
     cluster = start_cluster(
         "--scan-nodes=1",
         "--config=scan.worker_threads=2",
         "--config=shard_map.blocks_per_stripe=4096",
     )
+    cluster.query("""CREATE TABLE messages AS
+        SELECT 1 + number % 4096 AS id FROM generate_series(1, 300000) number; ANALYZE messages""")
     with suppress(errors.InsufficientResources):
-        assert count_compressed_keys(cluster, 4096) == 4096
+        assert count_compressed_keys(cluster, 4096, source) == 4096
     assert read_peak_memory_mib(cluster, "scan1") < 700
 
 

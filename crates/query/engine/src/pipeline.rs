@@ -131,11 +131,17 @@ impl MorselList<'_> {
             return consume(batch);
         };
         let mut push_output = |batch| self.push_batch(pipeline, operator_index + 1, batch, consume);
+        let mut has_output = false;
+        // A join or an `unnest` repeats values, so its output can exceed the size limit of a batch.
+        let mut push_expanded_output = |batch: Batch<'s>| {
+            has_output = true;
+            batch.split_by_toast_size(&mut push_output)
+        };
         let result = match &**operator {
             Operator::Filter(predicates) => apply_predicates(predicates, &mut batch),
             Operator::RankFilter(filter) => filter.filter_batch(&mut batch, self.context),
             Operator::Unnest(unnest, array) => {
-                return unnest_batch(unnest, array, &batch, &mut push_output);
+                unnest_batch(unnest, array, &batch, &mut push_expanded_output)
             }
             Operator::Project(scalars) => {
                 let project = |scalar: &Scalar| match scalar.as_column() {
@@ -147,13 +153,15 @@ impl MorselList<'_> {
             }
             Operator::Join(probe) => {
                 let table = &self.join_tables[probe.table_index];
-                return probe.join_batch(table, batch, self.context, &mut push_output);
+                probe.join_batch(table, &batch, self.context, &mut push_expanded_output)
             }
         };
         match result {
+            Ok(()) if matches!(**operator, Operator::Join(_) | Operator::Unnest(..)) => Ok(()),
             Ok(()) => push_output(batch),
             Err(error)
                 if pipeline.splits_batches
+                    && !has_output
                     && is_result_size_error(&error)
                     && batch.selection.count_ones() > 1 =>
             {

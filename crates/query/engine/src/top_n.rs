@@ -22,6 +22,16 @@ pub struct TopN<'p> {
     pub row_count: usize,
 }
 
+impl TopN<'_> {
+    /// PostgreSQL's sort can spill, so the query takes the row path.
+    pub fn create_memory_refusal(&self) -> ScanError {
+        ScanError::Refused(format!(
+            "a top-N of {} rows exceeds the query's memory on a scan node",
+            self.row_count
+        ))
+    }
+}
+
 /// Collects candidate rows, and discards the later ones whenever it holds twice as many as needed.
 pub struct TopRows<'a> {
     top_n: TopN<'a>,
@@ -65,15 +75,11 @@ impl<'a> TopRows<'a> {
     fn add_batch(&mut self, mut batch: Batch<'_>) -> Result<()> {
         apply_predicates(self.threshold.as_slice(), &mut batch)?;
         self.candidates.append_batch(&batch);
-        // PostgreSQL's sort can spill, so the query takes the row path.
         (self
             .reservation
             .grow_to(2 * self.candidates.get_byte_size()))
         .map_err(|error| match error {
-            ScanError::Overloaded(_) => ScanError::Refused(format!(
-                "a top-N of {} rows exceeds the query's memory on a scan node",
-                self.top_n.row_count
-            )),
+            ScanError::Overloaded(_) => self.top_n.create_memory_refusal(),
             error => error,
         })?;
         if self.candidates.row_count / 2 >= self.top_n.row_count {

@@ -164,6 +164,40 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// Passes the selected rows to `consume` in their order, in batches that end at `MAX_TOAST_BYTES`.
+    pub fn split_by_toast_size<E>(
+        self,
+        mut consume: impl FnMut(Batch<'a>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let toasted_columns: Vec<_> = (self.columns.iter())
+            .filter_map(|column| match column {
+                BatchColumn::Stored { column, rows, .. } if column.may_have_toasted_datums() => {
+                    Some((*column, rows))
+                }
+                _ => None,
+            })
+            .collect();
+        if toasted_columns.is_empty() || !self.selection.has_ones() {
+            return consume(self);
+        }
+        let (mut positions, mut byte_counts) = (Vec::new(), vec![0; toasted_columns.len()]);
+        for position in self.selection.iter_ones() {
+            if byte_counts.iter().any(|&count| count >= MAX_TOAST_BYTES) {
+                consume(self.gather(&Rc::new(std::mem::take(&mut positions))))?;
+                byte_counts.fill(0);
+            }
+            positions.push(position as u32);
+            for (byte_count, (column, rows)) in byte_counts.iter_mut().zip(&toasted_columns) {
+                let row = match rows {
+                    Rows::Range { start, .. } => (start + position) as u32,
+                    Rows::Indexes(indexes) => indexes[position],
+                };
+                *byte_count += count_toast_bytes(column, row);
+            }
+        }
+        consume(self.gather(&Rc::new(positions)))
+    }
+
     /// Drops the unselected rows if that makes later operators cheaper.
     pub fn compact(self) -> Batch<'a> {
         if !is_sparse(&self.selection) {
@@ -236,13 +270,7 @@ fn count_batch_rows(columns: &[Arc<Column>], indexes: &[u32]) -> usize {
     {
         let mut byte_count = 0;
         let reaches_limit = |&row: &u32| {
-            if let Value::Bytes(datum) = column.get_value(row as usize) {
-                byte_count += match Varlena::parse(datum) {
-                    Ok(Varlena::External(pointer)) => pointer.raw_size as usize,
-                    Ok(Varlena::Compressed { payload_length, .. }) => payload_length,
-                    _ => 0,
-                };
-            }
+            byte_count += count_toast_bytes(column, row);
             byte_count >= MAX_TOAST_BYTES
         };
         row_count = indexes[..row_count]
@@ -251,6 +279,18 @@ fn count_batch_rows(columns: &[Arc<Column>], indexes: &[u32]) -> usize {
             .map_or(row_count, |index| index + 1);
     }
     row_count
+}
+
+/// Returns the expanded size of an external or compressed value, and 0 for any other.
+fn count_toast_bytes(column: &Column, row: u32) -> usize {
+    let Value::Bytes(datum) = column.get_value(row as usize) else {
+        return 0;
+    };
+    match Varlena::parse(datum) {
+        Ok(Varlena::External(pointer)) => pointer.raw_size as usize,
+        Ok(Varlena::Compressed { payload_length, .. }) => payload_length,
+        _ => 0,
+    }
 }
 
 /// Operators read datums one row at a time, and would wait for a cache miss in each scattered row.

@@ -26,7 +26,7 @@ pub use kernel::{ThreadClass, set_thread_class};
 pub use load::PoolLoad;
 pub use node::{NodeLimits, NodeResources};
 pub use pool::WorkerPool;
-pub use reservation::Reservation;
+pub use reservation::{Reservation, is_memory_limit_error};
 pub use slice::{
     YieldCounter, charge_current_query, check_current_query, run_blocking, yield_if_due,
 };

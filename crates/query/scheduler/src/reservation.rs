@@ -17,6 +17,13 @@ const SPILL_RESERVE_DIVISOR: usize = 8;
 /// A query spills the rows between its stages beyond this part of its memory limit.
 const RETAINED_MEMORY_DIVISOR: usize = 4;
 
+const MEMORY_LIMIT_REASON: &str = "the query needs more than its memory limit";
+
+/// Returns whether `error` reports that a query has reached its own memory limit.
+pub fn is_memory_limit_error(error: &ScanError) -> bool {
+    matches!(error, ScanError::Overloaded(reason) if reason.starts_with(MEMORY_LIMIT_REASON))
+}
+
 #[derive(Debug)]
 pub enum Resource {
     Granted(Grant),
@@ -69,7 +76,7 @@ impl Account {
         };
         if !add_within_limit(self.get_query_total(), byte_count, query_limit_bytes) {
             return Err(ScanError::Overloaded(format!(
-                "the query needs more than its memory limit of {query_limit_bytes} bytes on a scan node"
+                "{MEMORY_LIMIT_REASON} of {query_limit_bytes} bytes on a scan node"
             )));
         }
         let result = match &self.resource {

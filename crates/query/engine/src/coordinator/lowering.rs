@@ -232,6 +232,13 @@ impl<'a> Coordinator<'a> {
                 let chunk = output.part.get_chunk()?;
                 chunk.check_types(&types)?;
                 rows.add_chunk(&chunk)
+            })
+            // The candidate rows can also take the memory that the next input needs.
+            .map_err(|error| {
+                match lakeshared_scheduler::is_memory_limit_error(&error) {
+                    true => top_n.create_memory_refusal(),
+                    false => error,
+                }
             })?;
         }
         let parts = vec![Part::from_chunk(rows.take_rows()?, 0)];

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_expression::batch::{BATCH_ROW_COUNT, Batch, BatchColumn, is_sparse};
+use lakeshared_expression::function::is_result_size_error;
 use lakeshared_expression::kernels::{
     collect_indexes, fill_masked, gather_values, subtract_rows, zip_values,
 };
@@ -59,33 +60,35 @@ impl JoinProbe {
     pub fn join_batch<'a>(
         &self,
         table: &'a JoinTable,
-        mut batch: Batch<'a>,
+        batch: &Batch<'a>,
         context: &ExecutionContext,
         consume: Consumer<'_, 'a>,
     ) -> Result<()> {
         let (mut matched_rows, mut slots) =
-            table.find_matches(&self.keys, &batch, self.needs_build_rows())?;
+            table.find_matches(&self.keys, batch, self.needs_build_rows())?;
         if self.needs_build_rows() && matched_rows.has_ones() {
             if self.kind == JoinKind::RightSemi {
                 return self.output_build_rows(
                     table,
-                    &batch,
+                    batch,
                     &matched_rows,
                     &slots,
                     context,
                     consume,
                 );
             }
-            matched_rows = match table.list_pending_pairs(&batch, &matched_rows, &slots)? {
+            matched_rows = match table.list_pending_pairs(batch, &matched_rows, &slots)? {
                 None if self.kind == JoinKind::Left && self.conditions.is_empty() => {
                     fill_masked(&mut slots, &matched_rows, false, table.null_row);
+                    let mut batch = batch.clone();
                     append_build_columns(&mut batch, table, slots);
                     return consume(batch);
                 }
-                None => self.join_unique(table, &batch, matched_rows, slots, consume)?,
-                Some(pending) => self.join_repeated(table, &batch, pending, context, consume)?,
+                None => self.join_unique(table, batch, matched_rows, slots, consume)?,
+                Some(pending) => self.join_repeated(table, batch, pending, context, consume)?,
             };
         }
+        let mut batch = batch.clone();
         let row_count = batch.selection.len();
         match self.kind {
             JoinKind::Semi => batch.selection = matched_rows,
@@ -131,7 +134,7 @@ impl JoinProbe {
             if !self.conditions.is_empty() {
                 let mut pairs = batch.gather(&Rc::new(probe_rows));
                 append_build_columns(&mut pairs, table, build_rows.clone());
-                apply_predicates(&self.conditions, &mut pairs)?;
+                self.apply_conditions(&mut pairs)?;
                 build_rows = gather_values(&build_rows, &collect_indexes(&pairs.selection));
             }
             // Two threads can both find a flag unset, which only repeats the row.
@@ -270,9 +273,26 @@ impl JoinProbe {
         Ok(())
     }
 
+    /// Tests each half of the selected `pairs` separately if the results of a function are too large.
+    fn apply_conditions(&self, pairs: &mut Batch<'_>) -> Result<()> {
+        match apply_predicates(&self.conditions, pairs) {
+            Err(error) if is_result_size_error(&error) && pairs.selection.count_ones() > 1 => {}
+            result => return result,
+        }
+        let rows = collect_indexes(&pairs.selection);
+        for half_rows in rows.chunks(rows.len().div_ceil(2)) {
+            let mut half = pairs.gather(&Rc::new(half_rows.to_vec()));
+            self.apply_conditions(&mut half)?;
+            for (index, &row) in half_rows.iter().enumerate() {
+                pairs.selection.set(row as usize, half.selection.get(index));
+            }
+        }
+        Ok(())
+    }
+
     /// Applies the conditions, outputs the pairs if the join does, and returns the passing ones.
     fn process_pairs<'a>(&self, mut pairs: Batch<'a>, consume: Consumer<'_, 'a>) -> Result<Bitmap> {
-        apply_predicates(&self.conditions, &mut pairs)?;
+        self.apply_conditions(&mut pairs)?;
         let selection = pairs.selection.clone();
         if self.outputs_pairs() {
             consume(pairs)?;
