@@ -255,7 +255,8 @@ def test_writer_restarts_after_a_transient_disk_error(start_cluster):
     writer = cluster.get_node("writer1")
     have_exited = watch_processes(list_postgres_pids(cluster, "writer1"))
     # A write through this link fails until the restart has deleted its target, a directory.
-    target = writer.data_directory / "pgdata" / "probe-target"
+    # Directly in pgdata, a probe could recreate it as a file while pgdata is being removed.
+    target = writer.data_directory / "pgdata" / "pg_snapshots" / "probe-target"
     target.mkdir()
 
     def link_probe_file():
