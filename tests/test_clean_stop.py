@@ -308,6 +308,12 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
         ("hba_file = '/nonexistent'", "must be"),
         ("ident_file = '/nonexistent'", "must be"),
         ("port = 1", "must be"),
+        ("dynamic_library_path = '/nonexistent'", "must be"),
+        ("dynamic_library_path = ''", "must be"),
+        ("dynamic_library_path = '$libdir/plugins'", "must be"),
+        ("dynamic_library_path = '$libdir:'", "must be"),
+        ("dynamic_library_path = '$libdir:relative'", "must be"),
+        ("dynamic_library_path = '$libdir:$libdirs'", "must be"),
         ("\"HBA_FILE\" = '/nonexistent'", "must be"),
         ("shared_preload_libraries = 'pg_stat_statements,auto_explain'", "is not installed"),
         ("session_preload_libraries = absent", "is not installed"),
@@ -317,6 +323,7 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
     ]:
         with pytest.raises(psycopg.OperationalError, match=message):
             cluster.query(f"ALTER SYSTEM SET {setting}")
+    cluster.query("ALTER SYSTEM SET dynamic_library_path = '/nonexistent:$libdir/plugins:$libdir/'")
     cluster.query("ALTER SYSTEM SET session_preload_libraries = auto_explain")
     cluster.query("ALTER SYSTEM SET shared_preload_libraries = ''")
     cluster.query("ALTER SYSTEM SET shared_preload_libraries = '$libdir/auto_explain.so'")

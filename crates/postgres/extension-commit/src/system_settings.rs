@@ -45,6 +45,7 @@ fn check_line(line: &str) {
             return check_libraries(value, "");
         }
         "local_preload_libraries" => return check_libraries(value, "plugins"),
+        "dynamic_library_path" => return check_library_path(value),
         _ => {}
     }
     let c_name = CString::new(name).unwrap_or_default();
@@ -69,13 +70,33 @@ fn check_line(line: &str) {
     }
 }
 
-/// Raises an error unless each library in the quoted list `value` is installed.
-fn check_libraries(value: &str, subdirectory: &str) {
+fn unquote_value(value: &str) -> String {
     let text = value
         .strip_prefix('\'')
         .and_then(|text| text.strip_suffix('\''))
         .unwrap_or(value);
-    let text = text.replace("''", "'").replace("\\\\", "\\");
+    text.replace("''", "'").replace("\\\\", "\\")
+}
+
+/// Raises an error unless PostgreSQL finds the installed libraries through the quoted path `value`.
+/// Its search fails at a component that is not absolute.
+fn check_library_path(value: &str) {
+    let path = unquote_value(value);
+    let is_library_directory = |component: &str| component.trim_end_matches('/') == "$libdir";
+    let is_absolute =
+        |component: &str| component.starts_with('/') || Path::new(component).starts_with("$libdir");
+    if !(path.split(':').any(is_library_directory) && path.split(':').all(is_absolute)) {
+        ereport!(
+            ERROR,
+            PgSqlErrorCode::ERRCODE_CANT_CHANGE_RUNTIME_PARAM,
+            "parameter \"dynamic_library_path\" must be a list of absolute paths that includes $libdir"
+        );
+    }
+}
+
+/// Raises an error unless each library in the quoted list `value` is installed.
+fn check_libraries(value: &str, subdirectory: &str) {
+    let text = unquote_value(value);
     let mut bytes = CString::new(text).unwrap_or_default().into_bytes_with_nul();
     let mut list = std::ptr::null_mut();
     // SAFETY: `bytes` is a writable C string, and the function returns a list of C strings.
