@@ -19,7 +19,6 @@ from harness.writer import (
     list_postgres_pids,
     pause_processes,
     query_when_available,
-    wait_for_writer_problem,
 )
 
 LIST_IDS = "SELECT array_agg(id ORDER BY id) FROM events"
@@ -153,7 +152,7 @@ def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
             for _ in range(1000):
                 connection.execute(WRITE_WAL)
         assert connection.execute(LIST_IDS).fetchall() == [(None,)]
-    wait_for_writer_problem(cluster, "disks are full")
+    assert "disks are full" in cluster.wait_for_report_field("writer1", "problem")
     wait_until(
         lambda: cluster.get_node_reports()["log1"]["problem"] == "the data disk is full",
         "log1 is degraded",
@@ -228,8 +227,16 @@ def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):
             os.close(os.open(directory / "pid", os.O_RDWR))
 
 
-def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster):
+@pytest.mark.parametrize("stops_during_start", [False, True])
+def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster, stops_during_start):
     cluster = start_cluster("--config=log.lease=10m")
+    if stops_during_start:
+        cluster.run_local_command("stop", "writer1")
+        # Without storage nodes, the elected writer cannot start PostgreSQL.
+        cluster.kill_nodes("storage1", "storage2")
+        log_length = len(cluster.read_log("writer1"))
+        cluster.start_node("writer1")
+        wait_until(lambda: "elected" in cluster.read_log("writer1")[log_length:], "writer1 wins")
     cluster.stop()
     options = [f"--data-dir={cluster.directory}", "--config=log.lease=2s"]
     run_program("lakeshared", "local", "up", *options, timeout=120)

@@ -21,6 +21,7 @@ use crate::protocol::{Purpose, open_session};
 use crate::{LogNode, LogRecord, ProposerError};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
+const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a standby has to register a term and collect votes, after a lease has expired.
@@ -47,7 +48,7 @@ impl Handover {
 }
 
 /// A won election. A thread renews the lease until a [`crate::Proposer`] resumes the term, another
-/// writer wins, or this value is dropped.
+/// writer wins, or this value is released or dropped.
 pub struct Leadership {
     handover: Handover,
     config: ClusterConfig,
@@ -59,6 +60,7 @@ pub struct Leadership {
 /// What the launcher shares with the thread that renews its lease.
 struct Renewal {
     is_deposed: AtomicBool,
+    is_released: AtomicBool,
     election_time: Instant,
     /// See [`Leadership::limit_lease`].
     timeout: Mutex<Duration>,
@@ -95,6 +97,7 @@ impl Leadership {
         let nodes = event_loop.list_known_nodes();
         let renewal = Arc::new(Renewal {
             is_deposed: false.into(),
+            is_released: false.into(),
             election_time: Instant::now(),
             timeout: Duration::MAX.into(),
             suspension_duration: config.log.lease + ELECTION_DURATION,
@@ -121,7 +124,7 @@ impl Leadership {
         *current_timeout = timeout.min(*current_timeout);
     }
 
-    /// Returns whether the term was lost before it was resumed.
+    /// Returns whether the term was lost or released before it was resumed.
     pub fn is_deposed(&self) -> bool {
         self.renewal.is_deposed.load(Ordering::Relaxed)
     }
@@ -146,10 +149,12 @@ impl Leadership {
     /// Lets another writer win at once, instead of after the lease. No process that trusts the
     /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
     /// within a tenth of `log.lease` (0.2 s to 10 s) keeps its lease until it expires.
-    pub fn release(self) {
-        drop(self.renewal);
-        // A heartbeat after the release would renew the lease. A panic has been reported already.
-        let _ = self.lease_thread.join();
+    pub fn release(&self) {
+        self.renewal.is_released.store(true, Ordering::Relaxed);
+        // A heartbeat after the release would renew the lease.
+        while !self.lease_thread.is_finished() {
+            std::thread::sleep(THREAD_POLL_INTERVAL);
+        }
         // This comes first, so that it does not conflict with a standby's registration.
         if self.config.log.lease > RELEASE_RECORD_TIMEOUT
             && let Some(takeover_term) = self.handover.term.takeover_term
@@ -258,6 +263,7 @@ fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, Proposer
 
 fn renew_lease(mut event_loop: EventLoop, renewal: &Weak<Renewal>) {
     while let Some(renewal) = renewal.upgrade()
+        && !renewal.is_released.load(Ordering::Relaxed)
         && !event_loop.proposer.is_finished()
     {
         if renewal.is_suspended() {

@@ -68,6 +68,7 @@ pub fn run_node(
         disk_probe: DiskProbe::start(&node.data_directory)?,
         failed_start_count: Cell::new(0),
         start_timeout: Cell::new(INITIAL_START_TIMEOUT),
+        has_stop_signal: Cell::new(false),
         stop_signals: SignalFd::with_flags(
             &stop_signals,
             SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC,
@@ -99,24 +100,22 @@ struct Supervisor<'a> {
     /// Doubles each time that it expires, so that a slow start finally succeeds.
     start_timeout: Cell<Duration>,
     stop_signals: SignalFd,
+    has_stop_signal: Cell<bool>,
 }
 
 impl Supervisor<'_> {
     fn run_server(&self) -> anyhow::Result<Outcome> {
         self.prepare_configuration()?;
         self.check_disk_space()?;
-        let node = self.node.clone();
-        let preparation = std::thread::spawn(move || match node.role {
-            Role::Reader => Ok((None, StartState::fetch_latest(&node.config)?)),
-            _ => win_term(&node).map(|(leadership, state)| (Some(leadership), state)),
-        });
-        if self
-            .wait_until(|| Ok(preparation.is_finished().then_some(())))?
-            .is_none()
-        {
+        let preparation = match self.node.role {
+            Role::Reader => self
+                .run_on_thread(|node| StartState::fetch_latest(&node.config))?
+                .map(|state| (None, state)),
+            _ => (self.win_term()?).map(|(leadership, state)| (Some(leadership), state)),
+        };
+        let Some((leadership, start_state)) = preparation else {
             return Ok(Outcome::Stop);
-        }
-        let (leadership, start_state) = preparation.join().expect("a panic aborts the process")?;
+        };
         let mut placement = self.node.config.get_placement();
         if let Err(error) = self.write_start_files(start_state, &placement) {
             if let Some(leadership) = leadership {
@@ -126,7 +125,7 @@ impl Supervisor<'_> {
         }
         // The result that ended the previous server must not end this one.
         self.disk_probe.run_probe();
-        let mut server = Server::start(self.build_server_command(leadership.as_ref())?)
+        let mut server = Server::start(self.build_server_command(leadership.as_deref())?)
             .context("cannot start PostgreSQL")?;
         let start_time = Instant::now();
         let mut start_lsn = leadership
@@ -185,6 +184,64 @@ impl Supervisor<'_> {
         );
         tracing::warn!(%status, "PostgreSQL exited; starting over");
         Ok(Outcome::Restart)
+    }
+
+    /// A standby stays in this function for as long as another writer holds the lease. Returns `None`
+    /// if the node must stop.
+    fn win_term(&self) -> anyhow::Result<Option<(Arc<Leadership>, StartState)>> {
+        let (mut timeout, mut previous_log_end) = (INITIAL_FETCH_TIMEOUT, None);
+        let run_campaign = |node: &NodeContext| {
+            tracing::info!("campaigning");
+            Ok(Arc::new(Leadership::campaign(&node.config)?))
+        };
+        while let Some(leadership) = self.run_on_thread(run_campaign)? {
+            let handover = leadership.get_handover();
+            tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
+            announce_term(&handover);
+            // While no writer starts, elections become rare, and a slow start finally succeeds.
+            let log_end = handover.get_log_end();
+            timeout = match previous_log_end.replace(log_end) == Some(log_end) {
+                true => MAX_FETCH_TIMEOUT.min(timeout * 2),
+                false => INITIAL_FETCH_TIMEOUT,
+            };
+            leadership.limit_lease(timeout * SLOW_START_FACTOR);
+            let term = leadership.clone();
+            match self.run_on_thread(move |node| StartState::fetch(node, &term, timeout)) {
+                Ok(Some(Some(start_state))) if !self.is_stop_requested()? => {
+                    return Ok(Some((leadership, start_state)));
+                }
+                // Another writer has won.
+                Ok(Some(None)) => {}
+                result => {
+                    leadership.release();
+                    return result.map(|_| None);
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns `None` if the node must stop before `action` has finished.
+    fn run_on_thread<T: Send + 'static>(
+        &self,
+        action: impl FnOnce(&NodeContext) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<Option<T>> {
+        if self.is_stop_requested()? {
+            return Ok(None);
+        }
+        let node = self.node.clone();
+        let thread = std::thread::spawn(move || action(&node));
+        self.wait_until(|| Ok(thread.is_finished().then_some(())))?;
+        (thread.is_finished())
+            .then(|| thread.join().expect("a panic aborts the process"))
+            .transpose()
+    }
+
+    fn is_stop_requested(&self) -> anyhow::Result<bool> {
+        if self.stop_signals.read_signal()?.is_some() {
+            self.has_stop_signal.set(true);
+        }
+        Ok(self.has_stop_signal.get())
     }
 
     /// Shuts a writer's server down if it still runs, and saves its local files.
@@ -322,34 +379,12 @@ impl Supervisor<'_> {
         &self,
         mut get_result: impl FnMut() -> anyhow::Result<Option<T>>,
     ) -> anyhow::Result<Option<T>> {
-        while self.stop_signals.read_signal()?.is_none() {
+        while !self.is_stop_requested()? {
             if let Some(result) = get_result()? {
                 return Ok(Some(result));
             }
             std::thread::sleep(POLL_INTERVAL);
         }
         Ok(None)
-    }
-}
-
-/// A standby stays in this function for as long as another writer holds the lease.
-fn win_term(node: &NodeContext) -> anyhow::Result<(Leadership, StartState)> {
-    let (mut timeout, mut previous_log_end) = (INITIAL_FETCH_TIMEOUT, None);
-    loop {
-        tracing::info!("campaigning");
-        let leadership = Leadership::campaign(&node.config)?;
-        let handover = leadership.get_handover();
-        tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
-        announce_term(&handover);
-        // While no writer starts, elections become rare, and a slow start finally succeeds.
-        let log_end = handover.get_log_end();
-        timeout = match previous_log_end.replace(log_end) == Some(log_end) {
-            true => MAX_FETCH_TIMEOUT.min(timeout * 2),
-            false => INITIAL_FETCH_TIMEOUT,
-        };
-        leadership.limit_lease(timeout * SLOW_START_FACTOR);
-        if let Some(start_state) = StartState::fetch(node, &leadership, timeout)? {
-            return Ok((leadership, start_state));
-        }
     }
 }
