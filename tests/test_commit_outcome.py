@@ -1,5 +1,7 @@
 """An error other than 08007 means a rollback, and a client can resolve 08007."""
 
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 
@@ -80,22 +82,60 @@ def test_late_cancellation_aborts_the_next_transaction_of_a_procedure(cluster, s
 
 
 @pytest.mark.parametrize(
-    "step", ["PERFORM pg_sleep(60)", "PERFORM count(*) FROM payments", "ROLLBACK", "NULL"]
+    "step", ["PERFORM pg_sleep(0.1)", "PERFORM count(*) FROM payments", "ROLLBACK", "NULL"]
 )
 def test_late_cancellation_ends_a_procedure_that_writes_no_more(cluster, session, step):
-    loop = f"""DO $$ BEGIN {INSERT_PAYMENT}; COMMIT;
-                   WHILE clock_timestamp() < statement_timestamp() + '60 s' LOOP {step}; END LOOP;
+    # The limit is 3 s. A stall of the machine uses up only one of its 30 intervals.
+    loop = f"""DO $$ DECLARE end_time timestamptz; BEGIN {INSERT_PAYMENT}; COMMIT;
+                   FOR interval_index IN 1..30 LOOP
+                       end_time := clock_timestamp() + '100 ms';
+                       WHILE clock_timestamp() < end_time LOOP {step}; END LOOP;
+                   END LOOP;
                END $$"""
     assert isinstance(interrupt_commit(cluster, session, loop), errors.QueryCanceled)
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
-def test_late_cancellation_applies_only_to_its_request(cluster, session):
+@pytest.mark.parametrize("sleep", ["pg_sleep(60)", "pg_sleep(0.1) FROM generate_series(1, 30)"])
+def test_late_cancellation_applies_only_to_its_request(cluster, session, sleep):
     assert interrupt_commit(cluster, session, INSERT_PAYMENT) is None
     session.execute("SELECT pg_sleep(2)")
-    statements = f"BEGIN; {INSERT_PAYMENT}; COMMIT; SELECT pg_sleep(60)"
+    statements = f"BEGIN; {INSERT_PAYMENT}; COMMIT; SELECT {sleep}"
     assert isinstance(interrupt_commit(cluster, session, statements), errors.QueryCanceled)
     assert cluster.query(SUM_PAYMENTS) == [(2,)]
+
+
+def test_late_cancellation_ends_a_page_wait_under_a_buffer_lock(start_cluster):
+    cluster = start_cluster(
+        "--config=log.lease=30s", "--config=storage.request_timeout=30s", "--set=autovacuum=off"
+    )
+    cluster.query(
+        """CREATE EXTENSION pg_buffercache; CREATE TABLE loans (tags int[]);
+           CREATE INDEX loans_tags ON loans USING gin (tags);
+           INSERT INTO loans SELECT '{7}' FROM generate_series(1, 2000)"""
+    )
+    # A scan of GIN's pending list locks each page until it has read the next one.
+    block = """DO $$ BEGIN PERFORM pg_logical_emit_message(true, '', ''); COMMIT;
+                   PERFORM count(*) FROM loans WHERE tags @> '{7}';
+               END $$"""
+    with cluster.connect(columnar="off") as session, cluster.connect() as observer:
+        pid = session.info.backend_pid
+        session.execute("SET enable_seqscan = off")
+        session.execute(block)
+        wait_for_wait_event(observer, pid, "ClientRead")
+        evict_pages = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+            WHERE relblocknumber > 2 AND relfilenode = pg_relation_filenode('loans_tags')"""
+        wait_until(lambda: not cluster.query(evict_pages), "the index pages are evicted")
+        with (
+            ThreadPoolExecutor(1) as pool,
+            pause_processes(node.pid for node in cluster.list_nodes("storage")),
+        ):
+            with pause_processes(node.pid for node in cluster.list_nodes("log")):
+                request = pool.submit(session.execute, block)
+                wait_for_wait_event(observer, pid, "SyncRep")
+                os.kill(pid, signal.SIGINT)
+            with pytest.raises(errors.QueryCanceled, match="under a buffer lock"):
+                request.result()
 
 
 def test_late_cancellation_ends_a_loop_of_read_only_transactions(cluster, session):
@@ -171,25 +211,40 @@ def test_writer_without_a_lease_does_not_deny_a_prepared_transaction(cluster, se
                 session.execute(f"{command} PREPARED 'on the next writer'")
 
 
-def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(start_cluster):
+@pytest.mark.parametrize(("command", "expected_sum"), [("COMMIT", 1), ("ROLLBACK", None)])
+def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(
+    start_cluster, command, expected_sum
+):
     # The first WAL segment of a new writer begins before its term.
     cluster = start_cluster("--config=log.lease=30s", "--set=autovacuum=off")
     cluster.query("CREATE TABLE payments (amount int)")
     cluster.query(f"BEGIN; {INSERT_PAYMENT}; PREPARE TRANSACTION 'p'")
     [segment] = cluster.query("SELECT pg_walfile_name(pg_current_wal_lsn())")
-    with cluster.connect() as session, cluster.connect() as observer, ThreadPoolExecutor(1) as pool:
+    find_delay = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'CheckpointDelayStart'"
+    with cluster.connect() as session, cluster.connect() as observer, ThreadPoolExecutor(2) as pool:
+
+        def remove_segment():
+            observer.execute("SELECT pg_switch_wal()")
+            observer.execute("CHECKPOINT")
+            assert segment not in observer.execute("SELECT name FROM pg_ls_waldir()").fetchall()
+
         pid = session.info.backend_pid
         wait_for_wait_event(observer, pid, "ClientRead")
         with ExitStack() as stack:
             with pause_processes(node.pid for node in cluster.list_nodes("log")):
-                request = pool.submit(session.execute, "COMMIT PREPARED 'p'")
+                request = pool.submit(session.execute, f"{command} PREPARED 'p'")
                 wait_for_wait_event(observer, pid, "SyncRep")
                 stack.enter_context(pause_processes([pid]))
-            observer.execute("SELECT pg_switch_wal()")
-            observer.execute("CHECKPOINT")
-            assert segment not in observer.execute("SELECT name FROM pg_ls_waldir()").fetchall()
+            removal = pool.submit(remove_segment)
+            # A rollback delays checkpoints, but only after it has read the transaction's state.
+            wait_until(
+                lambda: removal.done() or (command == "ROLLBACK" and cluster.query(find_delay)),
+                "the checkpoint has finished, or waits for the rollback",
+            )
+        removal.result()
         request.result()
-    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+    assert cluster.query(SUM_PAYMENTS) == [(expected_sum,)]
+    assert cluster.query("TABLE pg_prepared_xacts") == []
 
 
 @contextmanager

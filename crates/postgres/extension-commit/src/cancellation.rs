@@ -90,3 +90,11 @@ pub(crate) fn check_cancellation_timeout() {
         schedule_cancellation(cancellation.remaining_interval_count - 1);
     }
 }
+
+/// A wait for storage under a buffer lock processes no interrupts, so it counts the intervals here.
+pub(crate) fn check_storage_wait() {
+    // SAFETY: the function only reads a variable of this thread.
+    if unsafe { pg_sys::IsTransactionState() } {
+        check_cancellation_timeout();
+    }
+}

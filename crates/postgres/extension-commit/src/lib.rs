@@ -93,6 +93,7 @@ pub fn install_hooks(node: &'static NodeContext) {
         pg_sys::shmem_startup_hook = Some(initialize_shared_memory);
         pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     }
+    lakeshared_extension_pages::set_storage_wait_callback(cancellation::check_storage_wait);
     bulk_rate::define_setting();
     busy_backend::define_settings();
     let builder = BackgroundWorkerBuilder::new("lakeshared streamer")

@@ -33,7 +33,7 @@ use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
 pub use shutdown::begin_shutdown;
 pub use smgr::{add_usage, choose_chunk_size};
-pub use source::PageSource;
+pub use source::{PageSource, set_storage_wait_callback};
 
 /// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
 pub fn install_hooks(node: &'static NodeContext) {

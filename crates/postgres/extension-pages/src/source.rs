@@ -1,5 +1,6 @@
 //! The choice of page versions, which differs between the writer and readers.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use lakeshared_storage_client::ReadPosition;
@@ -8,6 +9,14 @@ use pgrx::pg_sys;
 
 use crate::shared_state::get_shared_state;
 use crate::{forks, shutdown, wal};
+
+static STORAGE_WAIT_CALLBACK: OnceLock<fn()> = OnceLock::new();
+
+/// The writer calls `callback` repeatedly while a response from storage is late, also while
+/// interrupts are held off.
+pub fn set_storage_wait_callback(callback: fn()) {
+    STORAGE_WAIT_CALLBACK.get_or_init(|| callback);
+}
 
 /// A read of a page accepts any version from `get_page_lsn` through `get_max_lsn`.
 pub trait PageSource: Sync {
@@ -43,6 +52,9 @@ impl PageSource for NewestPages {
 
     fn check_wait(&self, wait_duration: Duration) {
         shutdown::check_storage_wait(wait_duration);
+        if let Some(callback) = STORAGE_WAIT_CALLBACK.get() {
+            callback();
+        }
     }
 
     fn get_page_lsn(&self, page: PageId) -> Lsn {
