@@ -107,11 +107,3 @@ def wait_for_lease_expiry(cluster: Cluster) -> None:
         return False
 
     wait_until(is_connection_refused, "the writer refuses connections")
-
-
-def wait_for_writer_problem(cluster: Cluster, expected_text: str) -> None:
-    """A status request that times out under load reports another problem."""
-    wait_until(
-        lambda: expected_text in (cluster.get_node_reports()["writer1"].get("problem") or ""),
-        f"writer1 reports {expected_text!r}",
-    )

@@ -3,7 +3,7 @@
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 
 import pytest
 from psycopg import errors, sql
@@ -12,12 +12,12 @@ from harness.cluster import get_program, run_program, wait_until
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.stock import run_stock_server
 from harness.writer import (
+    get_active_writer,
     pause_log_majority,
     pause_processes,
     query_when_available,
     wait_for_lease_expiry,
     wait_for_wait_event,
-    wait_for_writer_problem,
 )
 
 BEGIN_SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
@@ -234,7 +234,7 @@ def test_log_node_that_cannot_catch_up_refuses_writes(start_cluster):
         first_error, second_error = (request.exception(REPLY_TIMEOUT) for request in requests)
         assert first_error.sqlstate in ["08007", "57P03"]
         assert second_error.sqlstate == "57P03"
-        wait_for_writer_problem(cluster, "accepts new WAL")
+        assert "accepts new WAL" in cluster.wait_for_report_field("writer1", "problem")
         faults.is_blocked = False
         query_when_available(cluster, "SELECT pg_current_xact_id()")
 
@@ -278,32 +278,63 @@ def test_large_record_does_not_expire_the_lease(start_cluster):
         cluster.query("SELECT pg_logical_emit_message(true, '', repeat('x', 56000000))")
 
 
+def stall_wal_insertion(writer, observer, action):
+    """Calls `action` while the backend of `writer` is paused in a WAL insertion.
+
+    That blocks the streamer. Returns the future of the backend's statement.
+    """
+    pid = writer.info.backend_pid
+    get_wait_event = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
+    observer.execute(get_wait_event)
+
+    def is_inserting():
+        # The backend writes WAL only to free a buffer for its insertion.
+        return observer.execute(get_wait_event).fetchone() == ("WalWrite",)
+
+    def try_stall():
+        statement = "SELECT pg_logical_emit_message(true, '', repeat('x', 20000000))"
+        request = pool.submit(writer.execute, statement)
+        while not request.done():
+            if is_inserting():
+                with pause_processes([pid]):
+                    if is_inserting():
+                        action()
+                        return request
+        request.result()
+        return None
+
+    with ThreadPoolExecutor(1) as pool:
+        return wait_until(try_stall, "a backend stalls in its insertion")
+
+
 def test_stalled_wal_insertion_does_not_expire_the_lease(start_cluster):
     cluster = start_cluster("--set=wal_buffers=64kB", "--set=autovacuum=off")
-    with ThreadPoolExecutor(1) as pool, cluster.connect() as writer, cluster.connect() as observer:
-        pid = writer.info.backend_pid
-        get_wait_event = f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}"
-        observer.execute(get_wait_event)
+    with cluster.connect() as writer, cluster.connect() as observer:
 
         def read_during_stall():
-            with pause_processes([pid]):
-                # The backend writes WAL only to free a buffer for its insertion.
-                if observer.execute(get_wait_event).fetchone() != ("WalWrite",):
-                    return False
-                # Longer than `log.lease` plus `writer.majority_timeout`.
-                time.sleep(5)
-                return observer.execute("SELECT true").fetchone()[0]
+            # Longer than `log.lease` plus `writer.majority_timeout`.
+            time.sleep(5)
+            assert observer.execute("SELECT true").fetchone() == (True,)
 
-        def stall_insertion():
-            sql = "SELECT pg_logical_emit_message(true, '', repeat('x', 20000000))"
-            request, has_stalled = pool.submit(writer.execute, sql), False
-            while not (has_stalled or request.done()):
-                if observer.execute(get_wait_event).fetchone() == ("WalWrite",):
-                    has_stalled = read_during_stall()
-            request.result()
-            return has_stalled
+        stall_wal_insertion(writer, observer, read_during_stall).result()
 
-        wait_until(stall_insertion, "a backend stalls in its insertion")
+
+@pytest.mark.xfail(reason="a blocked streamer's lease is renewed for 60 s", strict=False)
+def test_standby_replaces_a_writer_with_a_blocked_streamer(start_cluster):
+    cluster = start_cluster("--standby-writers=1", "--set=wal_buffers=64kB", "--set=autovacuum=off")
+    with closing(cluster.connect()) as writer, closing(cluster.connect()) as observer:
+        [standby] = {"writer1", "writer2"} - {get_active_writer(cluster, writer)}
+        log_length = len(cluster.read_log(standby))
+
+        def wait_for_election():
+            wait_until(
+                lambda: "elected" in cluster.read_log(standby)[log_length:],
+                f"{standby} wins",
+                timeout=20,
+            )
+
+        stall_wal_insertion(writer, observer, wait_for_election)
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
 
 
 def test_lock_wait_with_frequent_connection_checks_gets_an_error(cluster, open_session):
