@@ -30,7 +30,8 @@ LAST_PORT = 15400
 PORTS_PER_CLUSTER = 100
 PORT_RANGE_TIMEOUT_SECONDS = 300
 # The error of a storage node's request ends with its cause, which is empty if it only timed out.
-STATUS_TIMEOUT_PATTERN = re.compile(r"timed out|did not answer within|within \w+: $")
+STATUS_TIMEOUT_PATTERN = re.compile(r"timed out|did not answer within|within \w+: *$", re.MULTILINE)
+# When its retries time out, a request reports its last error, which can be an injected failure.
 STORE_TIMEOUT_TEXT = "the object store did not complete a request"
 
 Row = tuple[Any, ...]

@@ -243,6 +243,7 @@ def test_commands_skip_paused_servers(start_cluster):
         wait_until(lambda: "server" in cluster.get_node_reports()["reader2"], "reader2 answers")
         for arguments, expected_text in [
             (["flush"], "0/"),
+            (["verify"], "No problem found"),
             (["iceberg", "publish", "loans"], "public.loans"),
         ]:
             output = run_program(
@@ -269,3 +270,32 @@ def test_verify_lists_database_names_of_another_encoding(start_cluster):
     with cluster.connect("legacy") as connection:
         connection.execute("DROP DATABASE postgres WITH (FORCE)")
     assert "No problem found" in cluster.run_admin_command("verify")
+
+
+def test_flush_selects_another_database_if_one_is_dropped_during_its_login(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--set=autovacuum=off")
+    cluster.query("CREATE DATABASE ledger")
+    with (
+        cluster.connect("ledger") as connection,
+        ThreadPoolExecutor(2) as executor,
+        cluster.connect("ledger") as lock_holder,
+    ):
+
+        def wait_for_lock_request(mode):
+            sql = "SELECT 1 FROM pg_locks WHERE NOT granted AND mode = %s"
+            wait_until(lambda: lock_holder.execute(sql, [mode]).fetchall(), f"a {mode} is pending")
+
+        lock_holder.execute("BEGIN; COMMENT ON DATABASE postgres IS 'locked'")
+        drop = executor.submit(connection.execute, "DROP DATABASE postgres")
+        wait_for_lock_request("AccessExclusiveLock")
+        flush = executor.submit(cluster.flush)
+        wait_for_lock_request("RowExclusiveLock")
+    drop.result()
+    assert flush.result() > 0
+
+
+@pytest.mark.xfail(reason="commands call the extension in the selected database", strict=False)
+def test_flush_works_after_the_extension_is_dropped(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2")
+    cluster.query("DROP EXTENSION lakeshared")
+    assert cluster.flush() > 0

@@ -33,6 +33,8 @@ const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_NODE_DELAY: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
+/// The database that a server selects can be dropped before the login has locked it.
+const LOGIN_ATTEMPT_COUNT: u32 = 5;
 
 /// How a session's database is selected. Access rules always match the requested name.
 #[derive(Clone, Copy)]
@@ -110,6 +112,10 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
     Ok(MakeRustlsConnect::new(tls_config))
 }
 
+fn is_database_missing<T>(login_result: &Result<T, postgres::Error>) -> bool {
+    (login_result.as_ref()).is_err_and(|error| error.code() == Some(&SqlState::UNDEFINED_DATABASE))
+}
+
 /// Connects to the first of `nodes` that accepts the session. The next attempt starts when one fails
 /// or after [`NEXT_NODE_DELAY`], because a paused server accepts connections and never answers.
 /// While a first attempt is pending, failed ones are repeated, because a standby can take over.
@@ -129,7 +135,13 @@ pub fn connect_to_any_node(
         options.options(SESSION_OPTIONS);
         let (connector, sender) = (build_tls_connector(config)?, sender.clone());
         let open_session = move || {
-            let mut client = options.connect(connector)?;
+            let mut result = options.connect(connector.clone());
+            for _ in 1..LOGIN_ATTEMPT_COUNT {
+                if is_database_missing(&result) {
+                    result = options.connect(connector.clone());
+                }
+            }
+            let mut client = result?;
             client.batch_execute(RESTRICT_SEARCH_PATH)?;
             Ok(client)
         };
@@ -200,7 +212,14 @@ pub fn query_node(
         options.password(derive_tool_password(&config.cluster_secret.0));
         options.channel_binding(CHANNEL_BINDING);
         options.options(SESSION_OPTIONS);
-        let (client, connection) = options.connect(build_tls_connector(config)?).await?;
+        let connector = build_tls_connector(config)?;
+        let mut result = options.connect(connector.clone()).await;
+        for _ in 1..LOGIN_ATTEMPT_COUNT {
+            if is_database_missing(&result) {
+                result = options.connect(connector.clone()).await;
+            }
+        }
+        let (client, connection) = result?;
         let connection = tokio::spawn(connection);
         client.batch_execute(RESTRICT_SEARCH_PATH).await?;
         let row = client.query_one(sql, &[]).await?;
