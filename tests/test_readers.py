@@ -1,10 +1,11 @@
 """Freshness, snapshots and cursors on a reader while the writer changes data and definitions."""
 
+import select
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from psycopg import errors
+from psycopg import errors, pq
 
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, compare_scan_paths, load_ledger, run_write_mix
@@ -206,6 +207,28 @@ def test_databases_and_rewritten_catalogs_are_followed(cluster, writer):
         idle.execute("SELECT 1")
     assert idle.closed
     held.close()
+
+
+def test_session_that_connects_during_the_drop_of_its_database_ends(cluster, writer):
+    writer.execute("CREATE DATABASE dropped")
+    connection = pq.PGconn.connect_start(f"{cluster.reader_dsn} dbname=dropped".encode())
+
+    def poll_connection():
+        status = connection.connect_poll()
+        assert status != pq.PollingStatus.FAILED, connection.error_message
+        if status == pq.PollingStatus.READING:
+            select.select([connection.socket], [], [])
+        return status
+
+    # The session selects its first view before it requests the password.
+    while not connection.used_password:
+        assert poll_connection() != pq.PollingStatus.OK
+    writer.execute("DROP DATABASE dropped")
+    cluster.connect_to_reader().close()
+    while connection.status != pq.ConnStatus.OK:
+        poll_connection()
+    with pytest.raises(errors.DatabaseDropped), psycopg.Connection(connection) as reader:
+        reader.execute("SELECT count(*) FROM pg_class")
 
 
 def test_new_tablespace_is_followed(writer, reader):

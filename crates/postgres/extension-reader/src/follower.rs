@@ -20,7 +20,7 @@ use lakeshared_pgstate::{Effect, SystemState};
 use lakeshared_types::{Fork, ForkId, FullXid, Lsn, RelationId, Xid};
 use pgrx::prelude::*;
 
-use crate::invalidations::Message;
+use crate::invalidations::{Message, build_database_drop_message};
 use crate::shared::{Shared, get_shared};
 use crate::{ffi, freshness, history, relation_maps, retention};
 
@@ -164,6 +164,8 @@ impl Follower {
             }
             ResourceManager::Database => {
                 if let Some(Event::DropDatabase { database, .. }) = record.decode_event()? {
+                    let message = build_database_drop_message(database);
+                    (self.shared.invalidations).add_message(record.end_lsn, message);
                     let reason = pg_sys::ProcSignalReason::PROCSIG_RECOVERY_CONFLICT_DATABASE;
                     // SAFETY: the function only signals the database's backends.
                     unsafe { pg_sys::CancelDBBackends(database.into(), reason, true) };

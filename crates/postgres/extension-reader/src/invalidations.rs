@@ -5,13 +5,27 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use lakeshared_extension_ffi::shared_memory::{map_words, share_value};
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, Oid};
+use pgrx::pg_sys;
 
 const CAPACITY: u64 = 1 << 16;
 const WORDS_PER_ENTRY: usize = 3;
 
 /// The bytes of a `SharedInvalidationMessage`.
 pub(crate) type Message = [u64; 2];
+
+/// Returns the message for the removal of the files of `database`: a `SharedInvalCatalogMsg`
+/// without a catalog, which PostgreSQL never sends.
+pub(crate) fn build_database_drop_message(database: Oid) -> Message {
+    let kind = u32::from_ne_bytes([pg_sys::SHAREDINVALCATALOG_ID as u8, 0, 0, 0]);
+    bytemuck::cast([kind, database, 0, 0])
+}
+
+pub(crate) fn is_database_drop(message: &pg_sys::SharedInvalidationMessage) -> bool {
+    // SAFETY: the union consists of integers.
+    let message = unsafe { message.cat };
+    i32::from(message.id) == pg_sys::SHAREDINVALCATALOG_ID && message.catId == pg_sys::Oid::INVALID
+}
 
 /// A ring with one writer, which never waits for the backends that read it.
 pub(crate) struct InvalidationLog {

@@ -11,7 +11,7 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{Oid, SharedInvalidationMessage};
 use pgrx::prelude::*;
 
-use crate::invalidations::Message;
+use crate::invalidations::{Message, is_database_drop};
 use crate::open_relations::{self, OpenRelation};
 use crate::shared::get_shared;
 use crate::{ffi, freshness, storage_wait};
@@ -283,6 +283,18 @@ fn requires_reset(message: &SharedInvalidationMessage) -> bool {
     }
 }
 
+/// Ends a session that was still connecting when the startup process signaled its database's backends.
+fn check_database_drop(lsn: Lsn) {
+    let messages = list_invalidations(HIGHEST_VIEW_LSN.get().min(lsn), lsn);
+    if messages.iter().flatten().any(is_database_drop) {
+        ereport!(
+            PgLogLevel::FATAL,
+            PgSqlErrorCode::ERRCODE_DATABASE_DROPPED,
+            "terminating connection because its database was dropped or moved"
+        );
+    }
+}
+
 /// Moves the view forward or backward. It must run in a transaction, while no scan is executing.
 pub(crate) fn move_view(lsn: Lsn) {
     hold_history(lsn);
@@ -291,6 +303,9 @@ pub(crate) fn move_view(lsn: Lsn) {
     let has_changes = messages
         .as_ref()
         .is_none_or(|messages| !messages.is_empty());
+    if has_changes {
+        check_database_drop(lsn);
+    }
     // In a log outage, an open cursor could not read a catalog page whose WAL storage lacks.
     // Uncommitted DDL changes such pages without a message.
     if lsn > HIGHEST_VIEW_LSN.get()
