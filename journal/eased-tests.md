@@ -26,5 +26,6 @@ A later review (by a model) looked for interleavings that fail a test although t
 | `test_heap_pages_are_rebuilt_from_parquet_alone` | By reading: such an upload recreates a deleted log file, which only the next owner deletes | A retention of 2 s instead of 1 s |
 | `test_unlogged_relations_survive_a_switchover_and_a_clean_stop` | The standby takes the lease of 1 s while the table is filled | The standby starts after that |
 | `test_interrupted_database_is_dropped` | The copy commits before the signal | Backpressure holds the copy |
+| `test_saved_files_are_not_used_after_a_later_crash` | It failed once without the checksum error. At a higher fault rate, an upload that is stored late repaired the object | No upload faults during the stop |
 
 No test bounds the memory of hydration now.

@@ -85,7 +85,10 @@ def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster)
 def test_saved_files_are_not_used_after_a_later_crash(start_cluster):
     cluster = start_cluster(FAST_STORE)
     cluster.query(f"{CREATE_SCRATCH}; INSERT INTO scratch (note) VALUES ('old')")
+    # An upload that fails and is stored later would repair the corrupted object.
+    cluster.set_store_faults(failure_rate=0)
     cluster.run_local_command("stop", "writer1")
+    cluster.set_store_faults()
     path = max(list_saved_objects(cluster))
     content = path.read_bytes()
 
