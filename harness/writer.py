@@ -64,6 +64,26 @@ def fail_disk_writes(directory: Path) -> Iterator[None]:
         moved_directory.rename(directory)
 
 
+@contextmanager
+def block_disk_probe(directory: Path) -> Iterator[None]:
+    """Opening a FIFO for writing blocks until it has a reader."""
+    fifo_path = directory / "fifo"
+    os.mkfifo(fifo_path)
+
+    def link_fifo() -> bool:
+        with suppress(FileExistsError):
+            os.link(fifo_path, directory / "disk-probe")
+            return True
+        return False
+
+    wait_until(link_fifo, "the probe file is a FIFO")
+    try:
+        yield
+    finally:
+        with fifo_path.open("r+b", buffering=0):
+            (directory / "disk-probe").unlink(missing_ok=True)
+
+
 def get_active_writer(cluster: Cluster, connection: Connection) -> str:
     """Returns the name of the node that serves `connection`."""
     port_suffix = f":{connection.info.port}"

@@ -116,6 +116,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
 - [Row locks grew the base backup until no writer could start](bug-base-backup-size.md)
 - [A reader kept a base backup that an election had discarded](bug-base-backup-terms.md)
+- [A failover from a blocked streamer takes over a minute](bug-blocked-streamer-failover.md)
 - [A bound write ran its old plan on newer rows](bug-bound-portal-plan.md)
 - [A copied database's BRIN index omitted rows](bug-brin-database-copy.md)
 - [A cancelled `COMMIT` failed although it committed](bug-cancelled-commit.md)
@@ -130,15 +131,18 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Copies of one query chose different rows among ties](bug-copied-choice.md)
 - [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
+- [A log outage right after DDL blocked a reader's FETCH](bug-cursor-after-ddl-and-log-outage.md)
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
 - [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
+- [A deferred cancellation did not end a page wait under a buffer lock](bug-deferred-cancellation-buffer-lock.md)
 - [A cancellation during a procedure's COMMIT was lost](bug-deferred-cancellation-lost.md)
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
 - [A deferred foreign key failed COMMIT under as_of](bug-deferred-key-under-as-of.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
 - [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
+- [The descriptor upgrade kept a subscription's worker slot](bug-descriptor-upgrade-worker-slot.md)
 - [A domain kept the check of an earlier LSN](bug-domain-check-after-as-of.md)
 - [A dump by a role other than a superuser lost rows and definitions](bug-dump-after-revocation.md)
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
@@ -155,6 +159,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
+- [`flush` missed a failover](bug-flush-during-failover.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
@@ -166,6 +171,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A function's FETCH used the enum labels of another LSN](bug-held-cursor-in-function.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
+- [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
@@ -188,7 +194,9 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The lease expired with every node healthy](bug-large-record-lease.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
+- [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
+- [`set-log-members` accepted nodes that filled while they caught up](bug-log-members-without-space.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
 - [A log node that was slow for 0.2 s missed the release of a long lease](bug-lost-lease-release.md)
 - [A restart waited for a lease that was lowered](bug-lowered-lease.md)
@@ -204,6 +212,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Nodes hold all multixacts in memory (open)](bug-multixact-memory.md)
 - [A local input inside another one crashed the writer](bug-nested-local-input.md)
 - [A notification failed a saved `COMMIT`](bug-notification-error-after-commit.md)
+- [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
@@ -228,6 +237,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
+- [A reader's page read under a buffer lock ignored cancellation](bug-reader-locked-page-read.md)
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
@@ -237,11 +247,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The regression suite failed intermittently with small buffers](bug-regression-synchronized-scans.md)
 - [REINDEX CONCURRENTLY counted as a revocation on readers](bug-reindex-narrows-access.md)
 - [Backpressure ignored a reloaded max_wal_size](bug-reloaded-max-wal-size.md)
+- [`remove-nodes` kept only an owner that had lost the object store](bug-removal-before-takeover.md)
 - [`remove-nodes` removed the last storage node that reached the object store](bug-removal-without-store.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)
+- [A restore omitted the commits of a writer whose logins waited](bug-restore-after-blocked-login.md)
 - [A restore omitted the commits of a running writer](bug-restore-after-failed-flush.md)
 - [A restore accepted a time before an expired ROLLBACK PREPARED](bug-restore-expired-time.md)
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
@@ -252,6 +264,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Tests took a reused process ID for a running process](bug-reused-process-ids.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
+- [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
 - [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
@@ -270,6 +283,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
 - [A starting writer without storage held the lease](bug-start-without-storage-holds-lease.md)
+- [A stop just after an election kept the lease](bug-stop-after-election.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
 - [`set-log-members` accepted members of which no majority ran](bug-stopped-target-majority.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
@@ -306,6 +320,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`verify` discarded the problems that it had found](bug-verify-discarded-problems.md)
 - [`verify` reported a database that was dropped while it ran](bug-verify-dropped-database.md)
 - [`verify` reported a database that was dropped by force](bug-verify-forced-drop.md)
+- [`verify` failed on an intact cluster](bug-verify-swapped-names.md)
 - [verify needed PL/pgSQL](bug-verify-without-plpgsql.md)
 - [A view's `ORDER BY` was dropped](bug-view-order.md)
 - [Volatile functions ran for other rows than in PostgreSQL](bug-volatile-functions.md)

@@ -21,7 +21,9 @@ SCAN_SETTINGS = [
 
 
 def test_each_scan_method_is_exact_under_eviction_and_the_loss_of_a_log_node(start_cluster):
-    cluster = start_cluster("--readers=1", "--retention=3s", *TINY_CACHES)
+    cluster = start_cluster(
+        "--readers=1", "--retention=3s", *TINY_CACHES, "--set=synchronize_seqscans=on"
+    )
     writer = cluster.connect(columnar="off")
     writer.execute(f"""
         CREATE TABLE accounts AS SELECT id, id AS amount, repeat(md5(id::text), 8) AS label

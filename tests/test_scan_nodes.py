@@ -4,8 +4,9 @@ import itertools
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -13,7 +14,7 @@ import pytest
 from bench.measurement import read_cpu_seconds
 from harness.cluster import wait_until
 from harness.ledger import FreshnessChecker, compare_scan_paths, load_ledger, run_write_mix
-from harness.writer import fail_disk_writes, pause_processes
+from harness.writer import block_disk_probe, fail_disk_writes, pause_processes
 
 TOTALS = {"totals": "SELECT count(*), sum(id), sum(amount), max(id) FROM entries"}
 
@@ -129,13 +130,15 @@ def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
     expected_row = (300_000 * 300, 2 * 300 * sum(range(300_001)))
     pid = cluster.get_node(name).pid
     initial_cpu_seconds = read_cpu_seconds([pid])
-    query_indexes, is_killed = itertools.count(), threading.Event()
+    query_indexes, is_killed, intervals = itertools.count(), threading.Event(), []
 
     def run_queries():
         with cluster.connect(columnar="require") as client:
             rows = set()
             while not rows or not is_killed.is_set():
+                start_time = time.monotonic()
                 rows.add(client.execute(sql.format(next(query_indexes))).fetchone())
+                intervals.append((start_time, time.monotonic()))
             return rows
 
     # Clients choose their coordinators, so the killed node has both roles.
@@ -144,30 +147,13 @@ def test_running_queries_survive_a_killed_scan_node(cluster, connection, name):
         try:
             wait_until(lambda: read_cpu_seconds([pid]) > initial_cpu_seconds + 0.3, "queries run")
             os.kill(pid, signal.SIGKILL)
+            kill_time = time.monotonic()
         finally:
             is_killed.set()
         assert [result.result() for result in results] == [{expected_row}] * 4
+    assert any(start_time < kill_time < end_time for start_time, end_time in intervals)
     cluster.kill_nodes(name)
     cluster.start()
-
-
-@contextmanager
-def block_disk_probe(directory):
-    """Opening a FIFO for writing blocks until it has a reader."""
-    fifo_path = directory / "fifo"
-    os.mkfifo(fifo_path)
-
-    def link_fifo():
-        with suppress(FileExistsError):
-            os.link(fifo_path, directory / "disk-probe")
-            return True
-
-    wait_until(link_fifo, "the probe file is a FIFO")
-    try:
-        yield
-    finally:
-        with fifo_path.open("r+b", buffering=0):
-            (directory / "disk-probe").unlink(missing_ok=True)
 
 
 @pytest.mark.parametrize("inject_fault", [fail_disk_writes, block_disk_probe])

@@ -8,7 +8,7 @@ from http import HTTPStatus
 import pytest
 from psycopg import OperationalError, errors
 
-from harness.cluster import run_program, wait_until
+from harness.cluster import list_paths, run_program, wait_until
 from harness.ledger import (
     QUERIES,
     FreshnessChecker,
@@ -24,7 +24,7 @@ OUTAGE_SECONDS = 60
 
 
 def list_data_files(cluster):
-    return set(cluster.bucket_directory.glob("shards/*/log/*"))
+    return set(list_paths(cluster.bucket_directory, "shards/*/log/*"))
 
 
 @pytest.mark.parametrize("outage", ["blocked uploads", "stopped storage nodes"])

@@ -14,6 +14,7 @@ from harness.cluster import run_program, wait_until, watch_processes
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.suites import create_public_directory
 from harness.writer import (
+    block_disk_probe,
     fail_disk_writes,
     get_active_writer,
     list_postgres_pids,
@@ -257,21 +258,36 @@ def test_idle_servers_with_failed_disks_are_replaced(start_cluster):
         assert connection.execute(LIST_IDS).fetchall() == [([1, 2],)]
 
 
+def test_writers_with_hung_disks_give_up_the_lease(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    writers = cluster.list_nodes("writer")
+    with block_disk_probe(writers[0].data_directory):
+        with block_disk_probe(writers[1].data_directory):
+            wait_until(
+                lambda: all(
+                    "waiting until the data disk" in cluster.read_log(node.name) for node in writers
+                ),
+                "both writers have released the lease",
+            )
+        insert_when_available(cluster, 1)
+        with cluster.connect() as connection:
+            assert get_active_writer(cluster, connection) == writers[1].name
+
+
 def test_writer_restarts_after_a_transient_disk_error(start_cluster):
     cluster = start_event_cluster(start_cluster)
     writer = cluster.get_node("writer1")
     have_exited = watch_processes(list_postgres_pids(cluster, "writer1"))
-    # A write through this link fails until the restart has deleted its target, a directory.
-    # Directly in pgdata, a probe could recreate it as a file while pgdata is being removed.
-    target = writer.data_directory / "pgdata" / "pg_snapshots" / "probe-target"
-    target.mkdir()
+    probe_path = writer.data_directory / "disk-probe"
 
-    def link_probe_file():
+    def create_probe_directory():
         with suppress(FileExistsError):
-            (writer.data_directory / "disk-probe").symlink_to(target)
+            probe_path.mkdir()
             return True
 
-    wait_until(link_probe_file, "the probe file is a link")
+    wait_until(create_probe_directory, "the probe file is a directory")
     wait_until(have_exited, "PostgreSQL has exited")
+    wait_until(lambda: "waiting until the data" in cluster.read_log("writer1"), "the node waits")
+    probe_path.rmdir()
     insert_when_available(cluster, 1)
     assert cluster.get_node("writer1").pid == writer.pid

@@ -53,8 +53,12 @@ impl DiskProbe {
 
     /// Returns true also while a probe hangs.
     pub fn has_disk_failed(&self) -> bool {
+        self.has_failed_or_exceeded(PROBE_TIMEOUT)
+    }
+
+    pub fn has_failed_or_exceeded(&self, timeout: Duration) -> bool {
         self.has_last_probe_failed()
-            || (self.state.lock().start_time).is_some_and(|time| time.elapsed() > PROBE_TIMEOUT)
+            || (self.state.lock().start_time).is_some_and(|time| time.elapsed() > timeout)
     }
 
     /// It does not sync the file, because that takes long on a disk that is only busy.

@@ -49,6 +49,8 @@ const INITIAL_START_TIMEOUT: Duration = Duration::from_secs(30);
 /// A standby can replace a writer whose requests for its start state still fail after this long.
 const INITIAL_FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(3600);
+/// Ending a server costs more than skipping a scan node, so its disk may hang for longer.
+const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A writer that reports no failure, such as one with a blocked disk, gets this many times as long.
 const SLOW_START_FACTOR: u32 = 10;
 
@@ -107,6 +109,9 @@ impl Supervisor<'_> {
     fn run_server(&self) -> anyhow::Result<Outcome> {
         self.prepare_configuration()?;
         self.check_disk_space()?;
+        if !self.can_write_to_disk()? {
+            self.wait_for_disk()?;
+        }
         let preparation = match self.node.role {
             Role::Reader => self
                 .run_on_thread(|node| StartState::fetch_latest(&node.config))?
@@ -123,8 +128,6 @@ impl Supervisor<'_> {
             }
             return Err(error.context(format!("cannot build {}", self.data_directory.display())));
         }
-        // The result that ended the previous server must not end this one.
-        self.disk_probe.run_probe();
         let mut server = Server::start(self.build_server_command(leadership.as_deref())?)
             .context("cannot start PostgreSQL")?;
         let start_time = Instant::now();
@@ -148,7 +151,7 @@ impl Supervisor<'_> {
             }
             // An idle server would keep running, and refuse each connection with an error after which
             // clients try no other host.
-            if self.disk_probe.has_last_probe_failed() {
+            if self.disk_probe.has_failed_or_exceeded(HUNG_DISK_TIMEOUT) {
                 server.kill_postmaster()?;
             }
             Ok(server.get_exit_status()?)
@@ -198,6 +201,11 @@ impl Supervisor<'_> {
             let handover = leadership.get_handover();
             tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
             announce_term(&handover);
+            if !self.can_write_to_disk()? {
+                leadership.release();
+                self.wait_for_disk()?;
+                continue;
+            }
             // While no writer starts, elections become rare, and a slow start finally succeeds.
             let log_end = handover.get_log_end();
             timeout = match previous_log_end.replace(log_end) == Some(log_end) {
@@ -273,6 +281,27 @@ impl Supervisor<'_> {
                 std::thread::sleep(PLACEMENT_RETRY_DELAY);
             }
         }
+    }
+
+    /// Probes on another thread, because a write can hang. Returns false also if the node must stop.
+    fn can_write_to_disk(&self) -> anyhow::Result<bool> {
+        let probe = self.disk_probe.clone();
+        let thread = std::thread::spawn(move || probe.run_probe());
+        let result = self.wait_until(|| {
+            let (is_finished, has_failed) =
+                (thread.is_finished(), self.disk_probe.has_disk_failed());
+            Ok((is_finished || has_failed).then_some(!has_failed))
+        })?;
+        Ok(result.unwrap_or(false))
+    }
+
+    /// Returns also if the node must stop.
+    fn wait_for_disk(&self) -> anyhow::Result<()> {
+        if self.disk_probe.has_disk_failed() {
+            tracing::error!("waiting until the data disk accepts writes");
+        }
+        self.wait_until(|| Ok((!self.disk_probe.has_disk_failed()).then_some(())))
+            .map(drop)
     }
 
     fn check_disk_space(&self) -> io::Result<()> {

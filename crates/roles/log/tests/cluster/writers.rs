@@ -155,9 +155,10 @@ fn released_lease_does_not_delay_the_next_writer() {
     drop(writer.proposer);
     // A node that is slow to answer must still receive the release.
     (0..3).for_each(|node| cluster.signal_node(node, Signal::SIGSTOP));
-    std::thread::spawn(move || writer.leadership.release());
+    let release = std::thread::spawn(move || writer.leadership.release());
     std::thread::sleep(Duration::from_secs(1));
     (0..3).for_each(|node| cluster.signal_node(node, Signal::SIGCONT));
+    release.join().unwrap();
     wait_until("the standby wins", || standby.is_finished());
 }
 
