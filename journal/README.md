@@ -267,7 +267,9 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
+- [Commands failed if their database was dropped during the login](bug-selected-database-dropped.md)
 - [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
+- [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
@@ -296,6 +298,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
+- [Commands fail after `DROP EXTENSION lakeshared` (open)](bug-tools-need-extension.md)
 - [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A large top-N fails at the memory limit instead of spilling](bug-top-n-does-not-spill.md)
