@@ -149,6 +149,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
+- [A stop made a subscription skip a transaction](bug-exit-advances-origin.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
 - [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)
 - [A failed listing made garbage collection delete pinned and held files](bug-failed-listing.md)

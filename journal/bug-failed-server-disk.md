@@ -13,6 +13,7 @@ fails or has hung for 60 s, and starts no server until a test write succeeds.
 
 The first attempt ignored hung probes and standbys. One failed write also ended the node: the restart was faster than
 the next probe, so the old result killed the new server too.
+The second attempt left a standby whose data directory was deleted waiting forever; it now exits.
 
 **Cost.** A transient write error restarts the server as a crash does. The killed postmaster leaves its dynamic shared
 memory, 104 MB in the tester's run, until the node starts on the same disk.

@@ -310,6 +310,33 @@ def test_rolled_back_change_does_not_advance_its_origin(cluster):
         assert progress == expected_progress, statements
 
 
+def test_stop_during_a_trigger_with_a_temporary_table_skips_no_transaction(cluster, stock_dsn):
+    subscriber, publisher = create_databases(cluster, stock_dsn, "stopped")
+    run_sql(
+        subscriber,
+        """CREATE FUNCTION stage_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+               CREATE TEMP TABLE IF NOT EXISTS staging ();
+               PERFORM pg_advisory_xact_lock(1);
+               RETURN NULL;
+           END $$;
+           CREATE CONSTRAINT TRIGGER stage_event AFTER INSERT ON events
+               DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION stage_event();
+           ALTER TABLE events ENABLE ALWAYS TRIGGER stage_event""",
+    )
+    subscribe(publisher, subscriber, "stopped")
+    insert_events(publisher, 1, 1)
+    assert_replicated(publisher, subscriber, 1)
+    with psycopg.connect(subscriber, autocommit=True) as lock_holder:
+        lock_holder.execute("SELECT pg_advisory_lock(1)")
+        insert_events(publisher, 2, 2)
+        stop_worker = """SELECT pg_terminate_backend(pid, 120000) FROM pg_locks
+                         WHERE locktype = 'advisory' AND NOT granted"""
+        wait_until(lambda: run_sql(subscriber, stop_worker), "the waiting worker has stopped")
+    insert_events(publisher, 3, 3)
+    assert_replicated(publisher, subscriber, 3)
+    run_sql(subscriber, "DROP SUBSCRIPTION stopped")
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_failed_deferred_trigger_skips_no_transaction(cluster, stock_dsn, restarts):
     name = f"deferred_{int(restarts)}"

@@ -274,6 +274,25 @@ def test_writers_with_hung_disks_give_up_the_lease(start_cluster):
             assert get_active_writer(cluster, connection) == writers[1].name
 
 
+def test_elected_standby_with_a_failed_disk_exits(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    cluster.kill_nodes("writer2")
+    insert_when_available(cluster, 1)
+    campaign_count = cluster.read_log("writer2").count("campaigning")
+    cluster.start_node("writer2")
+    wait_until(
+        lambda: cluster.read_log("writer2").count("campaigning") > campaign_count,
+        "writer2 campaigns",
+    )
+    standby = cluster.get_node("writer2")
+    has_exited = watch_processes([standby.pid])
+    with fail_disk_writes(standby.data_directory):
+        cluster.kill_nodes("writer1")
+        wait_until(has_exited, "writer2 has exited")
+    cluster.start_node("writer2")
+    assert query_when_available(cluster, LIST_IDS) == [([1],)]
+
+
 def test_writer_restarts_after_a_transient_disk_error(start_cluster):
     cluster = start_event_cluster(start_cluster)
     writer = cluster.get_node("writer1")

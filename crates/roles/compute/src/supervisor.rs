@@ -203,6 +203,12 @@ impl Supervisor<'_> {
             announce_term(&handover);
             if !self.can_write_to_disk()? {
                 leadership.release();
+                // Only a new start recreates a data directory that was lost.
+                ensure!(
+                    !self.disk_probe.has_last_probe_failed(),
+                    "cannot write to {}",
+                    self.node.data_directory.display()
+                );
                 self.wait_for_disk()?;
                 continue;
             }
