@@ -258,6 +258,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore omitted the commits of a running writer](bug-restore-after-failed-flush.md)
 - [A restore accepted a time before an expired ROLLBACK PREPARED](bug-restore-expired-time.md)
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
+- [The restore's check of its source read too much, and counted nodes that are not members](bug-restore-source-check.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)

@@ -25,7 +25,7 @@ Each is settled here, from the current documents, code and tests:
 | Writer | A restart loses replication slots | Fixed | [Entry](replication-slots.md) |
 | Writer | A clean stop loses unlogged rows, `ALTER SYSTEM` values and statistics | Fixed | [Entry](clean-stop.md) |
 | Writer | Extensions that bypass WAL or the storage manager do not work, and custom resource managers keep only their pages | Limit | Neither is table data that the log holds. [Compatibility](../docs/compatibility.md) lists the tested extensions |
-| Writer | The descriptor of an aborted `ALTER TABLE` stays the newest | Open | [Fixed](bug-aborted-alter-in-images.md), except for descriptors that 0.1.0 left, which need an upgrade step |
+| Writer | The descriptor of an aborted `ALTER TABLE` stays the newest | Fixed | [Entry](bug-aborted-alter-in-images.md), and [for descriptors that 0.1.0 left](bug-upgraded-aborted-descriptor.md) |
 | Writer | A crashed transaction's relation stays in storage, and blocks `DROP TABLESPACE` | Fixed | [Entry](crashed-transactions.md). Those that 0.1.0 left stay, as such files do in PostgreSQL |
 | Storage | A record that cannot be applied stops both followers | Limit | Skipping it would give wrong pages. The known cause, damaged local WAL, [is fixed](bug-damaged-local-wal.md) |
 | Storage | A malformed Parquet file with a recomputed checksum can exhaust memory | Limit | That takes deliberate writes to the bucket, which could as well delete the data |
@@ -46,7 +46,7 @@ Each is settled here, from the current documents, code and tests:
 | Readers | Any narrowing of access denies all earlier LSNs | Fixed | `as_of` needs a [grant](../docs/readers.md#privileges) instead |
 | Readers | Revocations do not reach an open transaction, and dropped objects stay readable under `as_of` | Fixed | They apply to its next statement. Only roles with that grant read the past |
 | Readers | An idle transaction retains files and memory, and a full disk restarts PostgreSQL | Limit | Long scans are promised their files. `transaction_timeout` bounds it, and a reader's disk has nothing durable |
-| Tools | A restore without the source's writer omits unpublished commits | Limit | It warns. While a log majority survives, restarting the source loses nothing |
+| Tools | A restore without the source's writer omits unpublished commits | Limit | Only if its log majority is lost too, and it warns. Otherwise it includes them or refuses |
 | Tools | A restored cluster consumes its source's slots | Fixed | Its [subscriptions](../docs/restore.md#subscriptions) are disabled and have no slot |
 | Tools | `iceberg expire` fails a client that still reads the snapshot | Limit | The operator asks for it, and `--min-age` leaves time. Compaction never deletes such files |
 | Tools | `verify` repairs nothing | Limit | The object store is the durable copy, and is assumed to lose nothing |

@@ -7,7 +7,7 @@ import tomllib
 import pytest
 from pyarrow.parquet import read_table
 
-from harness.cluster import list_process_tree, parse_lsn, wait_until
+from harness.cluster import list_paths, list_process_tree, parse_lsn, reserve_port_range, wait_until
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
@@ -330,6 +330,15 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
     source.kill_nodes("writer1")
     with pytest.raises(RuntimeError, match="a majority of its log nodes runs") as error:
         start_cluster(FAST_STORE, f"--restore={source_path}")
+    with reserve_port_range() as port:
+        extended_path = tmp_path / "extended.toml"
+        spare_nodes = [
+            f'[[nodes]]\nname = "spare{index}"\nrole = "log"\naddress = "127.0.0.1:{port + index}"'
+            for index in range(3)
+        ]
+        extended_path.write_text("\n".join([source_path.read_text(), *spare_nodes]))
+        with pytest.raises(RuntimeError, match="a majority of its log nodes runs"):
+            start_cluster(FAST_STORE, f"--restore={extended_path}")
     [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
     for target_option in [f"--to-lsn={lsn}", f"--to-time={published_time}"]:
         restored = start_cluster(
@@ -340,3 +349,23 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
         )
         assert restored.query("TABLE payments") == [(1,)]
         restored.stop()
+
+
+def test_restore_to_an_earlier_lsn_needs_no_later_state_object(start_cluster):
+    options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
+    source = start_cluster(FAST_STORE, *options)
+    source.query("CREATE TABLE payments AS SELECT 1 AS id")
+    lsn = source.run_admin_command("flush").strip()
+    for payment_id in (2, 3):
+        old_paths = set(list_paths(source.bucket_directory, "shards/*/state/header_*"))
+        source.query("INSERT INTO payments VALUES (%s)", [payment_id])
+        source.flush()
+    source.kill_nodes(
+        *(node.name for node in source.list_nodes("writer", "log", "storage", "scan"))
+    )
+    new_paths = set(list_paths(source.bucket_directory, "shards/*/state/header_*")) - old_paths
+    assert new_paths
+    for path in new_paths:
+        path.unlink()
+    restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
+    assert restored.query("TABLE payments") == [(1,)]

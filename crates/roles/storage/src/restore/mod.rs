@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{HistoryPin, ImageEntry, ImageKind, Manifest};
@@ -20,6 +20,7 @@ use crate::creation::{
     ClusterBuilder, InitialShards, ProgressCallback, StripeContent, StripeSource, decode_timestamp,
 };
 use crate::rebuild::PageBuilder;
+use crate::state_history::HISTORY_SHARD;
 use crate::version::Version;
 pub use position::RestoreTarget;
 pub(crate) use position::find_position;
@@ -33,22 +34,32 @@ pub struct RestoreReport {
     pub newest_lsn: Lsn,
 }
 
-/// Returns the LSN that all shards of `source` have published, and the time of its last commit.
-/// `work_directory` receives a cache.
+/// Returns the LSN that all shards of `source` have published, and whether `target` is known to be
+/// at or below it. `work_directory` receives a cache.
 pub fn find_published_position(
     source: &ClusterConfig,
+    target: RestoreTarget,
     work_directory: &Path,
-) -> anyhow::Result<(Lsn, SystemTime)> {
+) -> anyhow::Result<(Lsn, bool)> {
     let bucket = Bucket::connect(&source.object_store)?;
     let pin = HistoryPin::acquire(&bucket, source.shard_map, "restore")?;
-    let context = Context::new(source, "restore", bucket, work_directory)?;
     let manifests = pin.read_manifests()?;
-    let position = find_position(&context, &manifests, RestoreTarget::Newest)?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
-    Ok((
-        covered_lsns.min().unwrap_or_default(),
-        decode_timestamp(position.last_commit_time),
-    ))
+    let published_lsn = covered_lsns.min().context("the source has no shard")?;
+    let is_target_published = match target {
+        RestoreTarget::Newest => false,
+        RestoreTarget::Lsn(lsn) => lsn <= published_lsn,
+        RestoreTarget::Time(time) => {
+            let context = Context::new(source, "restore", bucket, work_directory)?;
+            let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+            time < decode_timestamp(position::find_last_commit_time(
+                &context,
+                manifest,
+                published_lsn,
+            )?)
+        }
+    };
+    Ok((published_lsn, is_target_published))
 }
 
 /// Copies the cluster of `source` as it was at `target` into `bucket`. It reads only the source's

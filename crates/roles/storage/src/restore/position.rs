@@ -102,7 +102,11 @@ fn list_commit_times(manifest: &Manifest) -> anyhow::Result<BTreeSet<Checkpoint>
 }
 
 /// `manifest` is that of [`HISTORY_SHARD`], because no other shard sees every commit.
-fn find_last_commit_time(context: &Context, manifest: &Manifest, lsn: Lsn) -> anyhow::Result<i64> {
+pub(super) fn find_last_commit_time(
+    context: &Context,
+    manifest: &Manifest,
+    lsn: Lsn,
+) -> anyhow::Result<i64> {
     let checkpoint = (list_commit_times(manifest)?.into_iter()).rfind(|item| item.lsn <= lsn);
     let checkpoint = checkpoint.with_context(|| format!("LSN {lsn} is outside retention"))?;
     let mut timestamp = checkpoint.last_commit_time;

@@ -33,18 +33,17 @@ pub(super) fn publish_target(
         },
         Err(error) => (None, error.context("its writer does not report an LSN")),
     };
-    let (published_lsn, last_commit_time) = find_published_position(source, work_directory)?;
-    let is_target_published = match target {
-        RestoreTarget::Newest => false,
-        RestoreTarget::Lsn(lsn) => lsn <= published_lsn,
-        RestoreTarget::Time(time) => time < last_commit_time,
-    };
+    let (published_lsn, is_target_published) =
+        find_published_position(source, target, work_directory)?;
     if is_target_published || end_lsn.is_some_and(|lsn| lsn <= published_lsn) {
         return Ok(());
     }
     client.set_timeout(LOG_PUBLICATION_TIMEOUT.min(source.storage.request_timeout));
-    if end_lsn.is_none()
-        && let Some(lsn) = fetch_log_end_lsn(source)
+    let log_end_lsn = end_lsn
+        .is_none()
+        .then(|| fetch_log_end_lsn(source))
+        .flatten();
+    if let Some(lsn) = log_end_lsn
         && (lsn <= published_lsn || client.flush_shards(lsn, false).is_ok())
     {
         return Ok(());
@@ -53,7 +52,7 @@ pub(super) fn publish_target(
     if matches!(target, RestoreTarget::Lsn(_)) {
         return Ok(());
     }
-    if let Some(nodes) = describe_running_nodes(source) {
+    if let Some(nodes) = describe_running_nodes(source, log_end_lsn.is_some()) {
         return Err(error.context(format!(
             "the source can have commits that are not published, and {nodes}; start its writer and storage nodes, or pass --to-lsn {published_lsn} to restore only the published commits; if it runs another release of Lakeshared, pass the result of that release's `lakeshared flush` as --to-lsn; if another cluster uses its addresses, change them in the source's configuration",
         )));
@@ -68,13 +67,15 @@ fn fetch_writer_lsn(source: &ClusterConfig) -> anyhow::Result<Lsn> {
 }
 
 /// Returns `None` unless a writer or a majority of the log nodes accepts connections.
-fn describe_running_nodes(source: &ClusterConfig) -> Option<&'static str> {
+/// `has_log_answered` also counts, because the configuration can list nodes that are not members.
+fn describe_running_nodes(source: &ClusterConfig, has_log_answered: bool) -> Option<&'static str> {
     if (source.list_nodes(Role::Writer).into_iter()).any(accepts_connections) {
         return Some("its writer runs");
     }
     let log_nodes = source.list_nodes(Role::Log);
     let running_nodes = log_nodes.iter().filter(|node| accepts_connections(node));
-    (running_nodes.count() * 2 > log_nodes.len()).then_some("a majority of its log nodes runs")
+    (has_log_answered || running_nodes.count() * 2 > log_nodes.len())
+        .then_some("a majority of its log nodes runs")
 }
 
 /// It is also true of a paused or blocked process, and of another release.
