@@ -475,6 +475,26 @@ def test_held_statistics_have_the_current_labels(writer, reader):
     assert reader.execute("FETCH ratings").fetchall() == [("{new}",)]
 
 
+def test_held_whole_rows_of_statistics_have_the_current_labels(writer, reader):
+    lsn = commit_change(
+        writer,
+        """CREATE TYPE outlook AS ENUM ('old');
+        CREATE TABLE outlooks AS SELECT 'old'::outlook FROM generate_series(1, 9);
+        ANALYZE outlooks""",
+    )
+    writer.execute("ALTER TYPE outlook RENAME VALUE 'old' TO 'new'")
+    expressions = {"whole_rows": "pg_stats", "row_arrays": "ARRAY[pg_stats]"}
+    for name, expression in expressions.items():
+        reader.execute(f"""DECLARE {name} CURSOR WITH HOLD FOR
+            SELECT {expression} FROM pg_stats WHERE tablename = 'outlooks'
+        """)
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    for name in expressions:
+        [(text,)] = reader.execute(f"FETCH {name}")
+        assert "{new}" in text
+
+
 def test_procedure_loop_continues_after_commit_only_with_its_labels(writer, reader):
     lsn = commit_change(writer, "CREATE TYPE stage AS ENUM ('old')")
     writer.execute("CREATE TABLE stages AS SELECT 'old'::stage FROM generate_series(1, 2)")

@@ -77,9 +77,29 @@ impl HeldCursor {
     }
 }
 
+/// Returns whether the text of a value of `type_oid` can depend on users' objects.
+fn is_catalog_dependent(type_oid: pg_sys::Oid) -> bool {
+    if type_oid == pg_sys::Oid::INVALID {
+        return false;
+    } else if type_oid.to_u32() >= pg_sys::FirstNormalObjectId
+        || CATALOG_DEPENDENT_TYPES.contains(&type_oid)
+    {
+        return true;
+    }
+    // SAFETY: the caller is in a transaction, and only a row type's descriptor is looked up.
+    unsafe {
+        match pg_sys::type_is_rowtype(type_oid) {
+            true => PgTupleDesc::from_pg(pg_sys::lookup_rowtype_tupdesc(type_oid, -1))
+                .iter()
+                .any(|column| is_catalog_dependent(column.atttypid)),
+            false => is_catalog_dependent(pg_sys::get_element_type(type_oid)),
+        }
+    }
+}
+
 fn is_type_equal(type_oid: pg_sys::Oid, lsns: [Lsn; 2]) -> bool {
     if type_oid.to_u32() < pg_sys::FirstNormalObjectId {
-        return !CATALOG_DEPENDENT_TYPES.contains(&type_oid);
+        return !is_catalog_dependent(type_oid);
     }
     let are_rows_equal = |catalog, column: u32, key| {
         let [first, second] =
@@ -124,10 +144,8 @@ thread_local! {
 /// # Safety
 /// `query` must be the argument of `ExecutorRun`.
 pub(crate) unsafe fn record_cursor(query: *mut pg_sys::QueryDesc) {
-    let is_dependent = |column: &pg_sys::FormData_pg_attribute| {
-        column.atttypid.to_u32() >= pg_sys::FirstNormalObjectId
-            || CATALOG_DEPENDENT_TYPES.contains(&column.atttypid)
-    };
+    let is_dependent =
+        |column: &pg_sys::FormData_pg_attribute| is_catalog_dependent(column.atttypid);
     // SAFETY: a portal has a name, and its running query has a snapshot and a row type.
     unsafe {
         if let Some(portal) = pg_sys::ActivePortal.as_ref()
