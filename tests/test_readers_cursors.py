@@ -173,6 +173,30 @@ def test_only_cursor_that_uses_a_dropped_type_fails(writer, reader, query, fetch
 
 
 @pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id FROM other ORDER BY span",
+        "SELECT count(*) FROM other GROUP BY span",
+        "SELECT spans FROM (SELECT span FROM other OFFSET 0) spans",
+        "SELECT ROW(id)::span::text FROM other",
+        "SELECT * FROM list_spans(); FETCH results",
+    ],
+)
+def test_cursor_conflicts_on_a_dropped_type_of_a_key_or_stored_row(writer, reader, query):
+    writer.execute("""
+        CREATE TYPE span AS (days int); ALTER TABLE other ADD span span;
+        UPDATE other SET span = ROW(1); INSERT INTO other (id, span) VALUES (2, ROW(2));
+        CREATE FUNCTION list_spans() RETURNS SETOF span[] STABLE LANGUAGE plpgsql AS
+        'BEGIN RETURN QUERY SELECT ARRAY[span] FROM other; END'
+    """)
+    reader.execute(f"DECLARE results CURSOR FOR {query}")
+    writer.execute("DROP TYPE span CASCADE")
+    reader.execute("SELECT 1")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("FETCH results")
+
+
+@pytest.mark.parametrize(
     ("name", "definition", "expression"),
     [
         ("TYPE id_row", "AS (id int)", "to_json(ROW(id)::id_row)"),

@@ -297,6 +297,7 @@ unsafe fn check_dropped_types(query: *mut pg_sys::QueryDesc, lsns: [Lsn; 2]) {
     let oids = unsafe { PgList::<()>::from_pg(plan.relationOids) };
     if oids
         .iter_oid()
+        .chain(list_locked_relations(lsns))
         .all(|oid| is_property_equal(oid, Property::RowType, lsns))
     {
         return;
@@ -305,10 +306,18 @@ unsafe fn check_dropped_types(query: *mut pg_sys::QueryDesc, lsns: [Lsn; 2]) {
     // A node that only passes a column on does not look up its type, and a scan can pass all columns.
     let mut parts = text.split("{TARGETENTRY :expr {VAR ");
     let prefix = parts.next().into_iter();
-    let tokens = (prefix.chain(parts.filter_map(|part| Some(part.split_once('}')?.1))))
-        .flat_map(|part| part.split([' ', '}']));
+    // Sort keys, group keys and the fields of a subquery's whole row have their types only there.
+    let has_record = text.contains(&format!(":vartype {} ", pg_sys::RECORDOID.to_u32()));
+    let parts = parts.filter_map(|part| {
+        let suffix = part.split_once('}')?.1;
+        let is_key = !suffix.split_once(" :ressortgroupref ")?.1.starts_with('0');
+        Some(if is_key || has_record { part } else { suffix })
+    });
+    let tokens = prefix.chain(parts).flat_map(|part| part.split([' ', '}']));
     let mut type_oids = (tokens.clone().zip(tokens.skip(1)))
-        .filter(|(name, _)| name.starts_with(':') && name.ends_with("type"))
+        .filter(|(name, _)| {
+            name.starts_with(':') && name.ends_with("type") || *name == ":row_typeid"
+        })
         .filter_map(|(_, value)| value.parse::<u32>().ok())
         .chain(columns.iter().map(|column| column.atttypid.to_u32()))
         .filter(|&oid| oid >= pg_sys::FirstNormalObjectId);
@@ -356,14 +365,15 @@ fn check_row_type(plan: &pg_sys::PlannedStmt, relation: &PgRelation, lsns: [Lsn;
     }
 }
 
+/// Returns the relations that this backend has locked and that were invalidated between `lsns`.
+fn list_locked_relations(lsns: [Lsn; 2]) -> impl Iterator<Item = Oid> {
+    let oids = with_comparison(lsns, |cache| cache.invalidated_relations.clone());
+    (oids.into_iter().flatten()).filter(|&oid| view::is_relation_locked(oid))
+}
+
 /// A plan also stores rows of the tables that its functions have read, and so locked.
 fn check_locked_row_types(plan: &pg_sys::PlannedStmt, lsns: [Lsn; 2]) {
-    let oids = with_comparison(lsns, |cache| cache.invalidated_relations.clone());
-    let locked_oids = oids
-        .into_iter()
-        .flatten()
-        .filter(|&oid| view::is_relation_locked(oid));
-    for relation in locked_oids.filter_map(open_relation) {
+    for relation in list_locked_relations(lsns).filter_map(open_relation) {
         check_row_type(plan, &relation, lsns);
     }
 }
