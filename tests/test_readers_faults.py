@@ -229,6 +229,27 @@ def test_cursor_survives_a_log_outage_with_ddl_that_storage_lacks(cluster, reade
     query_when_available(cluster, "SELECT 1")
 
 
+def test_as_of_cursor_survives_a_log_outage_with_a_role_that_storage_lacks(cluster, reader):
+    cluster.query("INSERT INTO events VALUES ('first'), ('second')")
+    reader.execute("SET lakeshared.columnar = off; SET statement_timeout = '60s'")
+    log_pids = list_node_pids(cluster, "log1", "log2", "log3")
+    with cluster.connect() as writer, cluster.connect_to_reader() as observer:
+        observer.execute("SET lakeshared.freshness_timeout = '2min'; SELECT")
+        [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()")
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+        reader.execute(f"BEGIN; DECLARE names CURSOR FOR {LIST_EVENTS}")
+        reader.execute("SET lakeshared.freshness_timeout = '3s'")
+        assert reader.execute("FETCH names").fetchall() == [("first",)]
+        writer.execute("BEGIN; CREATE ROLE unrelated")
+        with pause_processes(list_node_pids(cluster, "storage1", "storage2")):
+            writer.execute("COMMIT")
+            # It waits until the reader has replayed the commit.
+            observer.execute("SELECT")
+            with pause_processes(log_pids):
+                assert reader.execute("FETCH names").fetchall() == [("second",)]
+    query_when_available(cluster, "SELECT 1")
+
+
 def test_page_read_under_a_buffer_lock_can_be_canceled(cluster, reader):
     cluster.query("""
         ALTER TABLE events ADD tags int[], SET (autovacuum_enabled = off);

@@ -178,6 +178,11 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
     // A fetch must work without a writer, so it checks privileges at the replay LSN.
     let replay_lsn = get_shared().positions.replay_lsn.get_lsn();
     if let Some(lsn) = portal_lsn {
+        // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
+        let is_named = unsafe { *name } != 0;
+        if is_named {
+            set_needs_freshness(false);
+        }
         restore_saved_view();
         // SAFETY: this reads the backend's own state.
         if unsafe { pg_sys::XactIsoLevel } < pg_sys::XACT_REPEATABLE_READ as c_int {
@@ -204,12 +209,11 @@ pub(crate) unsafe extern "C-unwind" fn resume_portal(name: *const c_char) {
         }
         // SAFETY: the portal exists, and has an LSN.
         unsafe { cursors::check_portal_types(pg_sys::GetPortalByName(name)) };
-        // SAFETY: `name` is a C string. Drivers name the portals that they suspend.
-        if unsafe { *name } != 0 {
-            set_needs_freshness(false);
+        if is_named {
             wait_for_storage(lsn);
         }
     } else if let Some(cursor) = held_cursor {
+        set_needs_freshness(false);
         use_held_cursor_view(cursor, replay_lsn);
     } else {
         // SAFETY: the first function reads the backend's own state, and `name` is a C string.

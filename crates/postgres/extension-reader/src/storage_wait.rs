@@ -58,8 +58,10 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
 }
 
 /// Like [`wait_for_storage`], but raises an error after the timeout unless a writer has a valid lease.
+/// It does nothing in a statement that needs no writer, whose privilege check can use cached rows.
 pub(crate) fn require_storage_or_writer(lsn: Lsn) {
-    if !wait_for_shards(lsn, get_freshness_check_delay()) {
+    if get_freshness_flag().load(SeqCst) != 0 && !wait_for_shards(lsn, get_freshness_check_delay())
+    {
         freshness::wait_for_fresh_lsn();
     }
 }
