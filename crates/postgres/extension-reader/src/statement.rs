@@ -31,8 +31,6 @@ thread_local! {
     static HAS_BEGUN_STATEMENT: Cell<bool> = const { Cell::new(false) };
     /// The view's LSN before a fetch from a `WITH HOLD` cursor moved it. Its history is held.
     static SAVED_VIEW_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
-    /// The last transaction for which [`record_deferred_checks`] found a deferrable constraint.
-    static DEFERRING_TRANSACTION: Cell<Option<pg_sys::LocalTransactionId>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -332,35 +330,9 @@ fn check_as_of_is_unchanged() {
     }
 }
 
-fn get_local_transaction_id() -> pg_sys::LocalTransactionId {
-    // SAFETY: this reads the backend's own state.
-    unsafe { (*pg_sys::MyProc).vxid.lxid }
-}
-
-/// Keeps an earlier view for `COMMIT` if a write to `relation` can defer a constraint check, which
-/// needs the types and functions of that view.
-///
-/// # Safety
-/// `relation` must be open.
-pub(crate) unsafe fn record_deferred_checks(relation: pg_sys::Relation) {
-    // SAFETY: the caller's guarantee. A descriptor has `numtriggers` triggers.
-    unsafe {
-        if IS_VIEW_EARLIER.get()
-            && let Some(descriptor) = (*relation).trigdesc.as_ref()
-            && std::slice::from_raw_parts(descriptor.triggers, descriptor.numtriggers as usize)
-                .iter()
-                .any(|trigger| trigger.tgdeferrable)
-        {
-            DEFERRING_TRANSACTION.set(Some(get_local_transaction_id()));
-        }
-    }
-}
-
 #[pg_guard]
 pub(crate) extern "C-unwind" fn enter_idle_state() {
-    let has_deferred_checks =
-        IS_VIEW_EARLIER.get() && DEFERRING_TRANSACTION.get() == Some(get_local_transaction_id());
-    if !view::has_snapshot() && !has_deferred_checks {
+    if !view::has_snapshot() {
         SAVED_VIEW_LSN.set(None);
         privileges::clear_selected_lsns();
         toast::clear_source_lsns();

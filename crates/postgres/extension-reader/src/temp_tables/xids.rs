@@ -62,10 +62,7 @@ pub(super) fn assign_current_xid() -> TransactionId {
 #[pg_guard]
 pub(super) unsafe extern "C-unwind" fn assign_xid(relation: pg_sys::Relation) -> TransactionId {
     // SAFETY: PostgreSQL passes an open relation.
-    unsafe {
-        crate::smgr::check_heap_write(relation);
-        crate::statement::record_deferred_checks(relation);
-    }
+    unsafe { crate::smgr::check_heap_write(relation) };
     assign_current_xid()
 }
 
