@@ -7,14 +7,19 @@ row, which had never been in its table. A replaced function changed the result i
 
 **Cause.** The second plan was made with the newest catalogs. A query's locks do not prevent a new child, index or function definition.
 
-**Fix.** From the start of the executor, invalidations of the first plan's relations and of all system caches are tracked, except for the four that
+**Fix.** During planning and from before the start of the executor, invalidations of the first plan's relations and of all system caches are tracked, except for the four that
 `VACUUM` and `ANALYZE` change. After one, the second plan is discarded. Patch `0505` raises PostgreSQL's limit on callbacks.
 
 **Failed attempt.** The first fix tracked only relations and functions. Another tester renamed the schema in the body of an inlined function, so that the
 second plan read a table from after the snapshot and returned no row. A new domain constraint raised an error in the same way.
 
+**Third fix.** Tracking began after the executor had started. A third tester let a prepared query wait there for an index lock, which accepted the invalidations
+earlier, and the deleted row came back. A wait in the planner did the same. And a `SET search_path` or `SET TimeZone` between Bind and Execute changed the meaning
+of an inlined function, so the role and the settings that affect parsing must now be unchanged too.
+
 **Rejected.** Comparing the relations of both plans would miss a new unique index, which lets the planner remove a join.
 
 **Cost.** A slow first plan runs to its end if any DDL in its database, also on temporary tables, or `ANALYZE` of its tables finishes meanwhile, or if another query that can switch starts in the same session. Not measured.
 
-**Tests.** `test_a_bound_query_ignores_later_ddl` and `test_a_bound_query_ignores_later_ddl_on_other_objects`.
+**Tests.** `test_a_bound_query_ignores_later_ddl`, `test_a_bound_query_ignores_later_ddl_on_other_objects`,
+`test_a_bound_query_ignores_later_settings` and `test_a_query_ignores_ddl_during_its_wait_for_an_index`.

@@ -3,12 +3,14 @@
 import os
 import random
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
 
 from bench.plan_choice import SHAPES, Timing, describe_violation, generate_query, load_tables
 from bench.scans.loading import load_ledger_concurrently
+from harness.cluster import wait_until
 from harness.differential.compare import list_columnar_scans
 from harness.wire_protocol import exchange_messages
 
@@ -92,8 +94,8 @@ def test_the_first_plan_is_kept(connection, setup_sql, sql):
     connection.rollback()
 
 
-def assert_bound_query_ignores_change(cluster, role, sql, change):
-    """`change` commits between Bind and Execute of `sql`, whose result is 49991."""
+def assert_bound_query_ignores_change(cluster, role, sql, change, is_same_session=False):
+    """`change` runs between Bind and Execute of `sql`, whose result is 49991."""
     with cluster.connect() if role == "writer" else cluster.connect_to_reader() as connection:
         connection.execute(f"BEGIN; {EAGER_SWITCH_SQL}")
         assert SWITCH_LABEL in explain_query(connection, sql)
@@ -101,7 +103,7 @@ def assert_bound_query_ignores_change(cluster, role, sql, change):
             stream.settimeout(60)
             parse = (b"P", b"\0" + sql.encode() + bytes(3))
             exchange_messages(stream, parse, (b"B", b"first\0" + bytes(7)))
-            cluster.query(change)
+            (connection.execute if is_same_session else cluster.query)(change)
             # A new lock makes the session accept invalidations.
             connection.execute("TABLE staged")
             reply = exchange_messages(stream, (b"E", b"first" + bytes(5)))
@@ -148,6 +150,40 @@ def test_a_bound_query_ignores_later_ddl_on_other_objects(cluster, role, change)
     sql = """SELECT id::live.posting_id FROM live.list_postings() p
         WHERE id + 0 NOT BETWEEN 1 AND 49990 ORDER BY p.id LIMIT 1"""
     assert_bound_query_ignores_change(cluster, role, sql, change)
+
+
+@pytest.mark.parametrize("change", ["search_path = tenant, public", "TimeZone = 'Etc/GMT-14'"])
+def test_a_bound_query_ignores_later_settings(cluster, change):
+    cluster.query("""DROP TABLE IF EXISTS invoices; DROP SCHEMA IF EXISTS tenant CASCADE;
+        CREATE TABLE invoices (id int PRIMARY KEY, due_time timestamptz DEFAULT '2020-01-01')
+        WITH (autovacuum_enabled = off); INSERT INTO invoices SELECT generate_series(1, 50000);
+        CREATE SCHEMA tenant; CREATE TABLE tenant.invoices (LIKE invoices);
+        ANALYZE invoices; CREATE TABLE IF NOT EXISTS staged ();
+        CREATE OR REPLACE FUNCTION list_invoices() RETURNS TABLE (id int) STABLE
+        LANGUAGE sql AS $$SELECT id FROM invoices WHERE due_time = '2020-01-01'$$""")
+    sql = "SELECT id FROM list_invoices() WHERE id + 0 NOT BETWEEN 1 AND 49990 ORDER BY 1 LIMIT 1"
+    assert_bound_query_ignores_change(cluster, "writer", sql, f"SET {change}", is_same_session=True)
+
+
+@pytest.mark.parametrize("plan_cache_mode", ["force_generic_plan", "force_custom_plan"])
+def test_a_query_ignores_ddl_during_its_wait_for_an_index(cluster, connection, plan_cache_mode):
+    """A generic plan waits for the lock in the executor, and a custom plan in the planner."""
+    connection.execute(f"""DROP TABLE IF EXISTS receipts, drafts CASCADE;
+        CREATE TABLE receipts (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        INSERT INTO receipts SELECT generate_series(1, 50000); ANALYZE receipts;
+        CREATE TABLE drafts (LIKE receipts); INSERT INTO drafts VALUES (0);
+        SET plan_cache_mode = {plan_cache_mode}; PREPARE find_receipt (int) AS
+        SELECT id FROM receipts WHERE id + 0 NOT BETWEEN 1 AND $1 ORDER BY 1 LIMIT 1""")
+    sql = "EXECUTE find_receipt(49990)"
+    assert connection.execute(sql).fetchall() == [(49991,)]
+    with ThreadPoolExecutor() as executor, cluster.connect() as migration:
+        with migration.transaction():
+            migration.execute("""REINDEX INDEX receipts_pkey;
+                DELETE FROM drafts; ALTER TABLE drafts INHERIT receipts""")
+            result = executor.submit(connection.execute, sql)
+            waiting_sql = f"SELECT unnest(pg_blocking_pids({connection.info.backend_pid}))"
+            wait_until(lambda: cluster.query(waiting_sql), "the query waits for the index lock")
+        assert result.result().fetchall() == [(49991,)]
 
 
 def test_a_streaming_plan_is_tried_below_a_small_limit(connection):

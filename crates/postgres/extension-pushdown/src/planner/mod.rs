@@ -43,6 +43,7 @@ pub use self::describe::{
 pub use self::local_plan::LocalOrigin;
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, plan_on_scan_nodes};
+use crate::executor::{get_invalidation_count, record_planning_invalidations};
 use crate::nodes::Pointer;
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
 use crate::unguarded::{self, run_guarded};
@@ -175,6 +176,7 @@ unsafe extern "C-unwind" fn plan_query(
         let kind = copy.map_or(PlanKind::Only, |copy| PlanKind::First {
             query: copy.cast(),
         });
+        let invalidation_count = get_invalidation_count();
         let outer_state = replan::begin_planning(kind);
         let statement = run_planner(query, query_text, cursor_options, parameters);
         let statement =
@@ -185,6 +187,7 @@ unsafe extern "C-unwind" fn plan_query(
             copy,
         ) {
             run_guarded(|| {
+                record_planning_invalidations(Pointer::new(statement), invalidation_count);
                 replan::attach_query(Pointer::new(statement), Pointer::new(copy.cast()))
             });
         }

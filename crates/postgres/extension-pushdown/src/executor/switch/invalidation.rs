@@ -1,30 +1,56 @@
-//! Whether the catalogs that a second plan would use are still those of the first plan.
+//! Whether the catalogs and settings that a second plan would use are still those of the first plan.
 //!
 //! A query's locks allow a new partition, index or function definition, none of which need apply to
 //! the rows of its snapshot. Planning also resolves the names in an inlined function again. So a change
 //! to any cached catalog counts, except for those that `VACUUM` and `ANALYZE` make to other relations.
 
-use std::cell::RefCell;
-use std::ffi::c_int;
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, c_int};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
-use pgrx::pg_sys::{self, Datum, Oid, QueryDesc};
+use pgrx::pg_sys::{self, Datum, Oid, PlannedStmt, QueryDesc};
 
 use crate::nodes::{Pointer, read_cells};
+
+/// The settings that affect how the body of an inlined function is parsed and rewritten.
+const PARSER_SETTING_NAMES: [&CStr; 10] = [
+    c"search_path",
+    c"row_security",
+    c"TimeZone",
+    c"timezone_abbreviations",
+    c"DateStyle",
+    c"IntervalStyle",
+    c"lc_monetary",
+    c"array_nulls",
+    c"standard_conforming_strings",
+    c"transform_null_equals",
+];
+const OID_BUCKET_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct TrackedPlan {
     /// `None` after an invalidation.
     execution: Option<*mut QueryDesc>,
     relation_oids: Vec<Oid>,
+    settings_hash: u64,
 }
 
 thread_local! {
     static TRACKED_PLAN: RefCell<TrackedPlan> = RefCell::default();
+    static INVALIDATION_COUNT: Cell<u64> = const { Cell::new(0) };
+    /// For each bucket of relation OIDs, `INVALIDATION_COUNT` after its last invalidation.
+    static LAST_INVALIDATIONS: RefCell<[u64; OID_BUCKET_COUNT]> =
+        const { RefCell::new([0; OID_BUCKET_COUNT]) };
+    static IS_NEXT_PLAN_OUTDATED: Cell<bool> = const { Cell::new(false) };
 }
 
 pub fn register_invalidation_callbacks() {
     /// An invalid OID stands for all relations.
     extern "C-unwind" fn invalidate_relation(_argument: Datum, relation_oid: Oid) {
+        INVALIDATION_COUNT.set(get_invalidation_count() + 1);
+        LAST_INVALIDATIONS.with_borrow_mut(|counts| {
+            counts[get_bucket_index(relation_oid)] = get_invalidation_count()
+        });
         // The value is already destroyed if this runs in an exit handler.
         let _ = TRACKED_PLAN.try_with(|plan| {
             let mut plan = plan.borrow_mut();
@@ -54,18 +80,59 @@ pub fn register_invalidation_callbacks() {
     }
 }
 
+fn get_bucket_index(relation_oid: Oid) -> usize {
+    u32::from(relation_oid) as usize % OID_BUCKET_COUNT
+}
+
+pub fn get_invalidation_count() -> u64 {
+    INVALIDATION_COUNT.get()
+}
+
+fn list_relation_oids(statement: Pointer<PlannedStmt>) -> impl Iterator<Item = Oid> {
+    // SAFETY: The statement has a list of OIDs.
+    unsafe { (read_cells(statement.read().relationOids).iter()).map(|cell| cell.oid_value) }
+}
+
+/// The next execution keeps its first plan if `statement` was invalidated during its planning, which
+/// can wait for a lock. `start_count` is the result of [`get_invalidation_count`] before planning.
+pub fn record_planning_invalidations(statement: Pointer<PlannedStmt>, start_count: u64) {
+    let mut relation_oids = list_relation_oids(statement).chain([Oid::INVALID]);
+    if LAST_INVALIDATIONS
+        .with_borrow(|counts| relation_oids.any(|oid| counts[get_bucket_index(oid)] > start_count))
+    {
+        IS_NEXT_PLAN_OUTDATED.set(true);
+    }
+}
+
+/// Includes the current role, on which the search path and row security depend.
+fn hash_parser_settings() -> u64 {
+    let mut hasher = DefaultHasher::new();
+    // SAFETY: The settings exist, so each value is a C string, which is valid until the next call.
+    unsafe {
+        pg_sys::GetUserId().hash(&mut hasher);
+        for name in PARSER_SETTING_NAMES {
+            CStr::from_ptr(pg_sys::GetConfigOption(name.as_ptr(), false, false)).hash(&mut hasher);
+        }
+    }
+    hasher.finish()
+}
+
 /// Stops tracking any earlier execution, which then keeps its first plan.
 pub fn track_plan(execution: Pointer<QueryDesc>) {
-    // SAFETY: The statement has a list of OIDs.
-    let cells = unsafe { read_cells((*execution.read().plannedstmt).relationOids) };
+    // SAFETY: The field is the statement.
+    let statement = unsafe { Pointer::new(execution.read().plannedstmt) };
+    let settings_hash = hash_parser_settings();
     TRACKED_PLAN.with_borrow_mut(|plan| {
-        plan.execution = Some(execution.as_ptr());
+        plan.execution = (!IS_NEXT_PLAN_OUTDATED.take()).then_some(execution.as_ptr());
+        plan.settings_hash = settings_hash;
         plan.relation_oids.clear();
-        // SAFETY: As above.
-        (plan.relation_oids).extend(cells.iter().map(|cell| unsafe { cell.oid_value }));
+        plan.relation_oids.extend(list_relation_oids(statement));
     });
 }
 
 pub fn is_plan_current(execution: Pointer<QueryDesc>) -> bool {
-    TRACKED_PLAN.with_borrow(|plan| plan.execution == Some(execution.as_ptr()))
+    let settings_hash = hash_parser_settings();
+    TRACKED_PLAN.with_borrow(|plan| {
+        plan.execution == Some(execution.as_ptr()) && plan.settings_hash == settings_hash
+    })
 }

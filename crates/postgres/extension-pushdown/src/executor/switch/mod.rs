@@ -23,6 +23,7 @@ use pgrx::pg_sys::{
     self, EState, MemoryContext, PlannedStmt, QueryDesc, RangeTblEntry, ScanDirection,
 };
 
+pub use self::invalidation::{get_invalidation_count, record_planning_invalidations};
 use self::row_buffer::RowBuffer;
 use super::rescans::{SCAN_COUNT, choose_rescan_strategies, has_caller_snapshot};
 use super::snapshot::get_scan_lsn;
@@ -99,13 +100,16 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
     let hook = PREVIOUS_HOOKS.get().and_then(|hooks| hooks.0);
     // SAFETY: The arguments are those of the hook.
     unsafe {
+        // The executor locks indexes, and so accepts invalidations.
+        if has_attached_query(Pointer::new(execution)) {
+            run_guarded(|| invalidation::track_plan(Pointer::new(execution)));
+        }
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
         if SCAN_COUNT.get() != earlier_scan_count {
             run_guarded(|| choose_rescan_strategies(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
-            run_guarded(|| invalidation::track_plan(Pointer::new(execution)));
             // A portal keeps the descriptor, so it must outlive the first executor state.
             (*execution).tupDesc =
                 run_guarded(|| pg_sys::CreateTupleDescCopy((*execution).tupDesc));
@@ -243,7 +247,7 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
     unsafe {
         if trial.second_plan.is_some() {
             // The start of an executor reads catalogs too, such as the constraints of a domain.
-            invalidation::is_plan_current(trial.execution).then_some(())?;
+            run_guarded(|| invalidation::is_plan_current(trial.execution)).then_some(())?;
             TRIAL.set(Some(trial));
             siglongjmp(trial.jump_target, 1);
         }
@@ -252,7 +256,7 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
         trial.second_plan = plan_on_scan_nodes(trial.execution);
         pg_sys::CurrentMemoryContext = memory;
         // Planning takes locks, and so accepts invalidations.
-        invalidation::is_plan_current(trial.execution).then_some(())?;
+        run_guarded(|| invalidation::is_plan_current(trial.execution)).then_some(())?;
         let [first_cost, second_cost] = [
             trial.execution.read().plannedstmt,
             trial.second_plan?.as_ptr(),
