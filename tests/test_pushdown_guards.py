@@ -191,8 +191,15 @@ def test_an_index_guards_the_rows_that_it_skips(cluster, columnar):
     # A sequential scan tests the cheaper condition first.
     sql = """SELECT id FROM samples
         WHERE 1 / (id - {}) <= 0 AND id + 0 + 0 + 0 + 0 < 100000"""
-    # PostgreSQL evaluates the last filter, so the scan must return more rows than the LIMIT.
-    for template in [sql, sql + " AND copy_value(id) = 30000 LIMIT 5000"]:
+    for template in [
+        sql,
+        # PostgreSQL evaluates the last filter, so the scan must return more rows than the LIMIT.
+        sql + " AND copy_value(id) = 30000 LIMIT 5000",
+        sql + " AND id % 5 IN (VALUES (1), (2))",
+        sql + " AND id % 5 IN (TABLE kinds)",
+        sql.replace("samples", "samples, unnest(string_to_array(id::text, '77')) part"),
+        sql.replace("samples", "samples LEFT JOIN kinds ON kind = id % 5"),
+    ]:
         for failing_id in [300000] * 4 + [450000, 599999]:
             outcome = assert_same_outcome(cluster, columnar, template.format(failing_id))
             assert outcome.sqlstate is None

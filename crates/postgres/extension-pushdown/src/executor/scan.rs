@@ -424,8 +424,8 @@ impl ColumnarScan {
     /// Returns whether scan nodes can fail after their first rows, for a row that an index of the row
     /// path skips. The rows below a small limit are all prefetched, unless PostgreSQL filters them.
     ///
-    /// The probe delays the first row. For one table, that takes as long as a filter that no row passes.
-    /// A join has no such bound, so it gets no probe.
+    /// The probe delays the first row. Its time is linear in the size of the inputs, except for a
+    /// many-to-many join, which therefore gets no probe.
     fn needs_error_probe(&self) -> bool {
         use NodeTag::{T_BitmapHeapScanState, T_IndexOnlyScanState, T_IndexScanState};
         let fragment = &self.fragment;
@@ -435,8 +435,9 @@ impl ColumnarScan {
         let is_prefetched = (1.0..=MAX_PREFETCH_ROW_COUNT as f64)
             .contains(&fragment.tuple_fraction)
             && self.node.read().ss.ps.qual.is_null();
-        let is_one_table = matches!(fragment.source.input, Input::Table(_));
-        if !(fragment.can_raise_error && is_one_table && is_streaming && !is_prefetched) {
+        if !(fragment.can_raise_error && is_streaming && !is_prefetched)
+            || fragment.source.has_many_to_many_join()
+        {
             return false;
         }
         let mut stack = vec![self.row_plan];

@@ -38,14 +38,6 @@ pub fn estimate_collision_rate(root: Root, node: Expr) -> f64 {
         .sum()
 }
 
-/// It ignores filters, since an underestimate would make the join quadratic.
-fn get_largest_row_count(source: &Source) -> f64 {
-    let tables = source.list_tables().into_iter();
-    let mut row_count = tables.map(|table| table.tuple_count).fold(0.0, f64::max);
-    source.walk(&mut |input| row_count = row_count.max(input.row_count));
-    row_count
-}
-
 /// If `clause` compares an expression of the build side with one of the probe side, or tests such a
 /// comparison for NULL, returns the former, and whether `clause` is a null test.
 fn find_compared_value(clause: Expr, build_indexes: &[i32]) -> Option<(Expr, bool)> {
@@ -105,7 +97,7 @@ pub fn reduce_to_extremes(
             key_counts.push(condition.key_operands.as_ref()?[1 - probe_index].distinct_count);
         }
     }
-    let [probe_row_count, build_row_count] = [probe, build].map(get_largest_row_count);
+    let [probe_row_count, build_row_count] = [probe, build].map(Source::get_largest_row_count);
     if probe_row_count.min(build_row_count) * collision_rate < MIN_MATCH_COUNT {
         return None;
     }
