@@ -21,7 +21,8 @@ the registration count of a snapshot. Each missed another way. They are deleted.
   aggregate into that aggregate's `HAVING`.
 - Another tester found that the root can be a view's `Limit`: `WITH claim AS (INSERT INTO claims TABLE batch) TABLE batch` returned other rows than it
   inserted. The enclosing query then computes nothing, so the exemption now ends with a data-modifying CTE.
-- A plan includes no constraint or trigger, so those of its target tables are searched for functions too.
+- A plan includes no constraint or trigger, so those of its target tables are searched for functions too. A third tester found that the search missed
+  `operator ANY (array)`. It now uses PostgreSQL's `check_functions_in_node`, which also covers row comparisons, `NULLIF` and I/O casts.
 - These row paths start no parallel workers. A new test showed that they had a `Gather` with default settings, whose order varies as well.
 
 **Rejected.** Pages whenever a table below a choice occurs twice would include `WHERE dealer_id IN (top ten dealers)`. Pages for every nested query would include

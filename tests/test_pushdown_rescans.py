@@ -292,6 +292,7 @@ def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar)
     "definition",
     [
         "CREATE TABLE claims (id int CHECK (is_chosen(id)))",
+        "CREATE TABLE claims (id int CHECK (id === ANY (ARRAY[1])))",
         "CREATE DOMAIN job_id int CHECK (is_chosen(VALUE)); CREATE TABLE claims (id job_id)",
         """CREATE TABLE claims (id int); CREATE TRIGGER check_claim BEFORE INSERT ON claims
             FOR EACH ROW EXECUTE FUNCTION check_claim()""",
@@ -300,7 +301,7 @@ def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar)
             CREATE POLICY chosen ON claims WITH CHECK (is_chosen(id)); CREATE ROLE claimant;
             GRANT ALL ON claims, chosen_jobs TO claimant; SET ROLE claimant""",
     ],
-    ids=["constraint", "domain", "trigger", "default", "policy"],
+    ids=["constraint", "array_operator", "domain", "trigger", "default", "policy"],
 )
 def test_a_function_of_the_target_table_gets_the_inserted_rows(columnar, definition):
     columnar.execute(f"""DROP SCHEMA IF EXISTS dispatch CASCADE; CREATE SCHEMA dispatch;
@@ -308,6 +309,8 @@ def test_a_function_of_the_target_table_gets_the_inserted_rows(columnar, definit
         CREATE VIEW chosen_jobs AS SELECT id FROM jobs ORDER BY priority LIMIT 5;
         CREATE FUNCTION list_chosen_ids() RETURNS int[] STABLE RETURN ARRAY(TABLE chosen_jobs);
         CREATE FUNCTION is_chosen(id int) RETURNS bool STABLE RETURN id IN (TABLE chosen_jobs);
+        CREATE FUNCTION is_chosen(id int, int) RETURNS bool STABLE RETURN is_chosen(id);
+        CREATE OPERATOR === (LEFTARG = int, RIGHTARG = int, FUNCTION = is_chosen);
         CREATE FUNCTION check_claim() RETURNS trigger STABLE LANGUAGE plpgsql
         AS 'BEGIN ASSERT is_chosen(NEW.id); RETURN NEW; END'; {definition}""")
     for _ in range(10):

@@ -273,7 +273,13 @@ pub fn is_repeatable_constant(node: Expr) -> bool {
 
 /// Returns whether `node` is a call of a function that is not built in.
 pub fn is_user_function_call(node: Expr) -> bool {
-    find_function(node).is_some_and(|oid| !is_built_in(oid))
+    extern "C-unwind" fn is_user_function(oid: Oid, _context: *mut std::ffi::c_void) -> bool {
+        !is_built_in(oid)
+    }
+    // SAFETY: The function accepts any node, and the callback raises no error.
+    unsafe {
+        pg_sys::check_functions_in_node(node.as_ptr(), Some(is_user_function), std::ptr::null_mut())
+    }
 }
 
 /// Adds the subexpressions of `node` that scan nodes evaluate to `arguments`. Returns `None` if the
