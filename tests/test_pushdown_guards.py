@@ -229,6 +229,35 @@ def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):
             assert columnar.execute("MOVE 599999 IN ids").statusmessage == "MOVE 599999"
 
 
+@pytest.mark.xfail(reason="a small LIMIT omits the error probe even above DISTINCT", strict=False)
+def test_an_index_guards_its_skipped_rows_below_an_unreached_limit(columnar):
+    columnar.execute("""CREATE TABLE probes AS
+        SELECT id, md5(id::text) FROM generate_series(1, 600000) id;
+        CREATE INDEX ON probes ((id + 0 + 0 + 0 + 0)); ANALYZE probes;
+        CREATE FUNCTION get_zero(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 0; END';
+        SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 0""")
+    sql = """SELECT DISTINCT get_zero(id) FROM probes
+        WHERE 1 / (id - 300000) <= 0 AND id + 0 + 0 + 0 + 0 < 100000 LIMIT 100"""
+    for _ in range(5):
+        assert columnar.execute(sql).fetchall() == [(0,)]
+
+
+@pytest.mark.xfail(reason="the error probe tests all rows before the first one", strict=False)
+def test_a_small_limit_above_a_residual_filter_takes_one_request(start_cluster):
+    cluster = start_cluster("--scan-nodes=1")
+    with cluster.connect() as connection:
+        connection.execute("""CREATE TABLE readings AS
+            SELECT id, id % 1000 AS sensor FROM generate_series(1, 600000) id;
+            CREATE INDEX ON readings (sensor); ANALYZE readings;
+            CREATE FUNCTION copy_value(int) RETURNS int STABLE
+            LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+            SET max_parallel_workers_per_gather = 0; SET lakeshared.columnar_startup_cost = 5""")
+        sql = """SELECT id FROM readings
+            WHERE sensor < 300 AND 1 / (sensor + 2) = 0 AND copy_value(id) > 0 LIMIT 1000"""
+        assert connection.execute(sql).rowcount == 1000
+    assert cluster.wait_for_report_field("scan1", "scan")["counters"]["query_count"] == 1
+
+
 def assert_parallel_columnar_plan(connection, sql):
     plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
     assert "Gather" in plan and "Pushed Filter" in plan, plan

@@ -301,6 +301,20 @@ def test_compressed_keys_above_the_memory_limit_spill(cluster):
     assert count_compressed_keys(cluster, 600) == 600
 
 
+@pytest.mark.xfail(reason="batches end by the size of values that nothing expands", strict=False)
+def test_a_join_with_large_unexpanded_values_finishes(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
+    with cluster.connect() as connection:
+        connection.execute("""CREATE TABLE manuals AS
+            SELECT id, 0 AS kind, id || repeat('a', 9000000) AS body FROM generate_series(1, 4) id;
+            CREATE TABLE orders AS SELECT id, 0 AS kind FROM generate_series(1, 5000) id;
+            ANALYZE manuals, orders""")
+        connection.execute("SET lakeshared.columnar = require; SET statement_timeout = '15s'")
+        sql = """SELECT count(CASE WHEN a.id + b.id + m.id > 0 THEN body END)
+            FROM orders a JOIN orders b USING (kind) JOIN manuals m USING (kind)"""
+        assert connection.execute(sql).fetchone() == (100_000_000,)
+
+
 def create_table_with_large_default(cluster, row_count):
     cluster.query(f"""
         CREATE TABLE documents AS SELECT generate_series(1, {row_count}) AS id;
