@@ -133,12 +133,14 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
 - [A log outage right after DDL blocked a reader's FETCH](bug-cursor-after-ddl-and-log-outage.md)
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
+- [A cursor missed the dropped type of a sort or group key](bug-cursor-dropped-key-type.md)
 - [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [A deferred cancellation did not end a page wait under a buffer lock](bug-deferred-cancellation-buffer-lock.md)
 - [A cancellation during a procedure's COMMIT was lost](bug-deferred-cancellation-lost.md)
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
+- [COMMIT checks deferred constraints in the current catalogs (open)](bug-deferred-constraint-catalogs.md)
 - [A deferred foreign key failed COMMIT under as_of](bug-deferred-key-under-as-of.md)
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
 - [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
@@ -160,6 +162,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An owner that could not upload kept its shards](bug-failing-owner.md)
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
+- [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
@@ -172,8 +175,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A function's FETCH used the enum labels of another LSN](bug-held-cursor-in-function.md)
 - [A current held cursor used the enum labels of `as_of`](bug-held-cursor-labels.md)
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
+- [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
+- [Hydration takes memory outside the storage node's limits](bug-hydration-memory.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)

@@ -96,6 +96,12 @@ def test_late_cancellation_ends_a_procedure_that_writes_no_more(cluster, session
     assert cluster.query(SUM_PAYMENTS) == [(1,)]
 
 
+def test_late_cancellation_ends_a_long_sleep_of_a_procedure(cluster, session):
+    procedure = f"DO $$ BEGIN {INSERT_PAYMENT}; COMMIT; PERFORM pg_sleep(60); END $$"
+    assert isinstance(interrupt_commit(cluster, session, procedure), errors.QueryCanceled)
+    assert cluster.query(SUM_PAYMENTS) == [(1,)]
+
+
 @pytest.mark.parametrize("sleep", ["pg_sleep(60)", "pg_sleep(0.1) FROM generate_series(1, 30)"])
 def test_late_cancellation_applies_only_to_its_request(cluster, session, sleep):
     assert interrupt_commit(cluster, session, INSERT_PAYMENT) is None

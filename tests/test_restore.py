@@ -296,6 +296,7 @@ def test_restore_has_the_commits_of_a_writer_that_rejects_it_or_is_stopped(start
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
     source.query("ALTER FUNCTION lakeshared.snapshot_lsn RENAME TO renamed")
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
+    source.query("UPDATE payments SET id = 0")
     restored = start_cluster(FAST_STORE, restore_option, f"--to-time={target_time}")
     assert restored.query("TABLE payments") == [(1,)]
     restored.stop()

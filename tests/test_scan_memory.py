@@ -25,6 +25,8 @@ QUERIES = {
                FROM entries a JOIN entries b ON a.id = b.id + 1 WHERE b.label < '8'""",
 }
 
+UNBOUNDED_HYDRATION = pytest.mark.xfail(reason="hydration counts images, not bytes", strict=False)
+
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
@@ -252,13 +254,13 @@ def test_concurrent_page_reads_of_a_wide_table_take_bounded_memory(start_cluster
     assert read_peak_memory_mib(cluster, "storage1") < 750
 
 
-def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster):
+@pytest.mark.parametrize("cache_mib", [0, pytest.param(8, marks=UNBOUNDED_HYDRATION)])
+def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster, cache_mib):
     cluster = start_cluster(
         "--scan-nodes=1",
         "--storage-nodes=1",
         "--set=autovacuum=off",
-        # With a disk cache, the reads start a background hydration that takes another 220 MiB.
-        "--config=storage.disk_cache_mib=0",
+        f"--config=storage.disk_cache_mib={cache_mib}",
     )
     cluster.query("""
         CREATE TABLE documents (id int, note text COMPRESSION lz4);
@@ -321,13 +323,13 @@ def create_table_with_large_default(cluster, row_count):
         ALTER TABLE documents ADD body text DEFAULT repeat('x', 8000)""")
 
 
-def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cluster):
+@pytest.mark.parametrize("cache_mib", [0, pytest.param(8192, marks=UNBOUNDED_HYDRATION)])
+def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cluster, cache_mib):
     cluster = start_cluster(
         "--scan-nodes=1",
         "--storage-nodes=1",
         "--set=autovacuum=off",
-        # With a disk cache, a background hydration adds up to 650 MiB before or after the sample.
-        "--config=storage.disk_cache_mib=0",
+        f"--config=storage.disk_cache_mib={cache_mib}",
     )
     create_table_with_large_default(cluster, 500_000)
     cluster.flush(image_all_stripes=True)
