@@ -221,6 +221,22 @@ def test_cursor_that_looks_up_a_dropped_object_conflicts(
         reader.execute("FETCH results")
 
 
+@pytest.mark.parametrize("inheritance", ["other INHERIT targets", "targets INHERIT other"])
+def test_function_conflicts_after_timescaledb_signals_a_changed_chunk(writer, reader, inheritance):
+    """The proxy table has TimescaleDB's name, and TRUNCATE sends the same invalidation."""
+    writer.execute(f"""
+        ALTER TABLE {inheritance}; CREATE SCHEMA IF NOT EXISTS _timescaledb_cache;
+        CREATE TABLE IF NOT EXISTS _timescaledb_cache.cache_inval_hypertable ()
+    """)
+    reader.execute(f"DECLARE results CURSOR FOR {CURSOR_QUERY}")
+    writer.execute("ANALYZE targets")
+    reader.execute("SELECT 1; FETCH results")
+    writer.execute("TRUNCATE _timescaledb_cache.cache_inval_hypertable")
+    reader.execute("SELECT 1")
+    with pytest.raises(errors.SerializationFailure):
+        reader.execute("FETCH results")
+
+
 def test_cursor_fails_on_changed_columns_of_rows_from_a_function(writer, reader):
     writer.execute("""
         CREATE TABLE fees AS SELECT generate_series(1, 2) AS id, 5 AS fee;

@@ -17,7 +17,7 @@ use pgrx::prelude::*;
 use pgrx::{PgList, PgRelation, PgTupleDesc};
 
 use crate::unguarded::{self, run_guarded};
-use crate::{held_cursors, lookup_errors, temp_tables, toast, versions, view};
+use crate::{ffi, held_cursors, lookup_errors, temp_tables, toast, versions, view};
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
 
@@ -246,6 +246,30 @@ pub(crate) unsafe extern "C-unwind" fn check_catalog_scan(
     }
 }
 
+/// TimescaleDB plans from its own catalogs, at the view's LSN. It signals a change of a chunk, such
+/// as its decompression, by invalidating a proxy table. Hypertables and chunks use plain inheritance.
+fn check_hypertable(relation: &PgRelation, lsns: [Lsn; 2]) {
+    if with_comparison(lsns, |cache| cache.are_catalogs_equal) {
+        return;
+    }
+    // SAFETY: the caller is in a transaction, and an open relation has a `pg_class` row.
+    unsafe {
+        let schema = pg_sys::get_namespace_oid(c"_timescaledb_cache".as_ptr(), true);
+        let proxy_table = pg_sys::get_relname_relid(c"cache_inval_hypertable".as_ptr(), schema);
+        let is_invalidated = with_comparison(lsns, |cache| {
+            (cache.invalidated_relations.iter()).any(|oids| oids.contains(&proxy_table))
+        });
+        let class = &*relation.rd_rel;
+        if is_invalidated
+            && class.relkind as u8 == pg_sys::RELKIND_RELATION
+            && !class.relispartition
+            && (class.relhassubclass || ffi::has_superclass(relation.oid()))
+        {
+            report_change(relation);
+        }
+    }
+}
+
 /// # Safety
 /// `query` must be the argument of `ExecutorStart`.
 pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
@@ -255,7 +279,10 @@ pub(crate) unsafe fn check_query_start(query: *mut pg_sys::QueryDesc) {
             // As on the writer, a revoked privilege is reported as such.
             let plan = &*(*query).plannedstmt;
             pg_sys::ExecCheckPermissions(plan.rtable, plan.permInfos, true);
-            check_relations(plan, |relation| check_relation(relation, lsns));
+            check_relations(plan, |relation| {
+                check_relation(relation, lsns);
+                check_hypertable(relation, lsns);
+            });
         }
     }
 }

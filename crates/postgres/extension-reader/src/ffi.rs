@@ -151,6 +151,7 @@ unsafe extern "C-unwind" {
     ) -> pg_sys::RelFileNumber;
     pub(crate) fn toast_flatten_tuple(row: HeapTuple, descriptor: pg_sys::TupleDesc) -> HeapTuple;
     pub(crate) fn HandleStartupProcInterrupts();
+    pub(crate) fn has_superclass(relation: pg_sys::Oid) -> bool;
     pub(crate) fn geterrcode() -> c_int;
     pub(crate) fn errcode(code: c_int) -> c_int;
 }
