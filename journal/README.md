@@ -128,6 +128,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
 - [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)
+- [Statements that need no writer wait in a log outage right after DDL (open)](bug-control-statements-in-log-outage.md)
 - [Copies of one query chose different rows among ties](bug-copied-choice.md)
 - [Copies of a database shared Iceberg field IDs](bug-copied-database-field-ids.md)
 - [A copied sequence returned committed values again](bug-copied-sequence.md)
@@ -135,6 +136,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A reader's open cursor returned wrong rows after DDL](bug-cursor-after-ddl.md)
 - [A cursor missed the dropped type of a sort or group key](bug-cursor-dropped-key-type.md)
 - [A reader's cursor failed with XX000 after DROP TYPE](bug-cursor-dropped-type.md)
+- [A cursor's function omitted the rows of decompressed chunks](bug-cursor-function-decompressed-chunks.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
 - [A deferred cancellation did not end a page wait under a buffer lock](bug-deferred-cancellation-buffer-lock.md)
@@ -150,6 +152,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
+- [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
 - [A stop made a subscription skip a transaction](bug-exit-advances-origin.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
@@ -196,6 +199,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
+- [A join that outputs compressed values is slow (open)](bug-join-split-slowdown.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
@@ -304,6 +308,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
+- [TimescaleDB refuses a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
 - [Commands fail after `DROP EXTENSION lakeshared` (open)](bug-tools-need-extension.md)
 - [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)

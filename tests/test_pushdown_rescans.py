@@ -300,8 +300,13 @@ def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar)
         """CREATE TABLE claims (id int); ALTER TABLE claims ENABLE ROW LEVEL SECURITY;
             CREATE POLICY chosen ON claims WITH CHECK (is_chosen(id)); CREATE ROLE claimant;
             GRANT ALL ON claims, chosen_jobs TO claimant; SET ROLE claimant""",
+        pytest.param(
+            """CREATE TABLE claims (id int) PARTITION BY LIST (id);
+                CREATE TABLE other_claims PARTITION OF claims (CHECK (is_chosen(id))) DEFAULT""",
+            marks=pytest.mark.xfail(reason="partitions are opened during execution", strict=False),
+        ),
     ],
-    ids=["constraint", "array_operator", "domain", "trigger", "default", "policy"],
+    ids=["constraint", "array_operator", "domain", "trigger", "default", "policy", "partition"],
 )
 def test_a_function_of_the_target_table_gets_the_inserted_rows(columnar, definition):
     columnar.execute(f"""DROP SCHEMA IF EXISTS dispatch CASCADE; CREATE SCHEMA dispatch;
