@@ -34,7 +34,8 @@ applies, a request that only counts the rows comes first, so that the row path d
 
 **Its regression.** Another tester found that `SELECT INTO` and Execute with a row limit then waited for a count of a whole join, over 15 s instead of 0.4 s.
 Testing only scans of one table brought the error back for `unnest`, `IN (VALUES ...)` and lookup joins, as a third tester showed. Now the test is omitted only if
-both inputs of a join have over 10 rows for each key value, by the statistics before any filter. Wrong statistics can thus delay a first row. A small limit no longer omits the test if PostgreSQL
+both inputs of a join have over 10 rows for each key value, by the statistics before any filter, or over 100 rows in all. Distinct counts
+alone let joins on expressions or skewed keys wait for a quadratic count, as a fourth tester showed. A small limit no longer omits the test if PostgreSQL
 filters the scan's rows.
 
 **Still open.** The plan-dependent cases above, and an error after the held rows of a join, a cursor or a `LIMIT`. PostgreSQL does not define which rows reach an

@@ -213,10 +213,11 @@ def test_the_first_row_of_a_join_does_not_wait_for_all_pairs(columnar):
         SELECT id, id % 2 AS kind FROM generate_series(1, 800000) id;
         CREATE INDEX ON accounts (id); ANALYZE accounts; SET statement_timeout = '30s';
         SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 0""")
-    columnar.execute("""DO 'DECLARE pair record; BEGIN
-        SELECT a.id, b.id AS other_id INTO pair FROM accounts a JOIN accounts b USING (kind)
-        WHERE a.id < 100000 AND b.id / a.id > 2;
-        ASSERT pair.other_id / pair.id > 2; END'""")
+    for condition in ["a.kind = b.kind", "a.id % 2 = b.id % 2"]:
+        columnar.execute(f"""DO 'DECLARE pair record; BEGIN
+            SELECT a.id, b.id AS other_id INTO pair FROM accounts a JOIN accounts b ON {condition}
+            WHERE a.id < 100000 AND b.id / a.id > 2;
+            ASSERT pair.other_id / pair.id > 2; END'""")
 
 
 @pytest.mark.xfail(reason="scan nodes read the rows in another order", strict=False)

@@ -153,10 +153,12 @@ pub struct JoinSource {
 }
 
 impl JoinSource {
-    /// Returns whether both inputs are estimated to have many rows for each key value. An `unnest`
+    /// Returns whether both inputs can have many rows for one key value. Distinct counts do not exclude
+    /// that for a large input, because they ignore skew and most expressions have none. An `unnest`
     /// only returns the elements of each row's own array.
     fn is_many_to_many(&self) -> bool {
         const MAX_ROWS_PER_KEY: f64 = 10.0;
+        const MAX_LOOKUP_ROW_COUNT: f64 = 100.0;
         let has_repeated_keys = |input: &Source, other_input: &Source| {
             let [indexes, other_indexes] = [input, other_input].map(Source::list_range_indexes);
             let distinct_counts = self.conditions.iter().filter_map(|condition| {
@@ -165,7 +167,8 @@ impl JoinSource {
             });
             !matches!(input.input, Input::Elements(_))
                 && input.get_largest_row_count()
-                    > MAX_ROWS_PER_KEY * distinct_counts.fold(1.0, f64::max)
+                    > (MAX_ROWS_PER_KEY * distinct_counts.fold(1.0, f64::max))
+                        .min(MAX_LOOKUP_ROW_COUNT)
         };
         has_repeated_keys(&self.probe, &self.build) && has_repeated_keys(&self.build, &self.probe)
     }
