@@ -11,7 +11,15 @@ from typing import Any
 
 import psycopg
 
-from harness.cluster import Connection, get_program, reserve_port_range, run_program, wait_until
+from harness.cluster import (
+    Connection,
+    get_program,
+    list_process_tree,
+    reserve_port_range,
+    run_program,
+    wait_until,
+    watch_processes,
+)
 
 INIT_OPTIONS = [
     "--shards=4",
@@ -68,8 +76,12 @@ class Deployment:
 
     def stop_node(self, name: str) -> None:
         process = self.processes.pop(name)
+        # A scan node's function processes outlive it, and then remove files of its data directory.
+        is_running = process.poll() is None
+        have_exited = watch_processes(list_process_tree(process.pid) if is_running else [])
         process.terminate()
         process.wait()
+        wait_until(have_exited, f"the processes of {name} have exited")
 
     def start_all_nodes(self) -> None:
         """Starts the nodes that do not run, and waits until the writer and the readers answer."""

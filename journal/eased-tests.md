@@ -25,6 +25,7 @@ A later review (by a model) looked for interleavings that fail a test although t
 | `test_corrupt_image_is_reported_by_name_on_both_paths` | By reading: a failed upload that is stored up to 3 s later repairs the image | No upload faults until the image exists |
 | `test_heap_pages_are_rebuilt_from_parquet_alone` | By reading: such an upload recreates a deleted log file, which only the next owner deletes | A retention of 2 s instead of 1 s |
 | `test_unlogged_relations_survive_a_switchover_and_a_clean_stop` | The standby takes the lease of 1 s while the table is filled | The standby starts after that |
+| `test_verify_finds_columns_that_differ_from_pages` | It failed once, while it removed a stopped scan node's directory and that node's function server removed its lock file | Stopping a deployed node waits for its child processes |
 | `test_interrupted_database_is_dropped` | The copy commits before the signal | Backpressure holds the copy |
 | `test_saved_files_are_not_used_after_a_later_crash` | It failed once without the checksum error. At a higher fault rate, an upload that is stored late repaired the object | No upload faults during the stop |
 
