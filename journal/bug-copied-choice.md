@@ -21,18 +21,22 @@ the registration count of a snapshot. Each missed another way. They are deleted.
   aggregate into that aggregate's `HAVING`.
 - Another tester found that the root can be a view's `Limit`: `WITH claim AS (INSERT INTO claims TABLE batch) TABLE batch` returned other rows than it
   inserted. The enclosing query then computes nothing, so the exemption now ends with a data-modifying CTE.
-- A plan includes no constraint or trigger, so those of its target tables are searched for functions too. A third tester found that the search missed
-  `operator ANY (array)`. It now uses PostgreSQL's `check_functions_in_node`, which also covers row comparisons, `NULLIF` and I/O casts.
+- A plan does not list the functions of constraints, triggers, indexes, generated columns, partition keys, domains or operator classes. A search of each target's
+  own constraints and triggers missed `operator ANY (array)`, as a third tester found, and then the other kinds. Now the planner records the types that a
+  query creates values of and its sort operators. From those and the target tables, the executor follows `pg_depend` to any function. That locks no partition.
+- A function that reads a table during planning counts too, since a constant can replace its call.
+- Built-in functions look up default operator classes and casts to `json` during execution, so a stable function in any of them counts for the whole database.
 - These row paths start no parallel workers. A new test showed that they had a `Gather` with default settings, whose order varies as well.
 
 **Rejected.** Pages whenever a table below a choice occurs twice would include `WHERE dealer_id IN (top ten dealers)`. Pages for every nested query would include
 procedures and volatile functions, whose queries are separate statements with their own snapshots.
 
 **Not covered.** Copies can differ in the last digits of a floating-point sum, and in which of two equal values they return. Copies that PostgreSQL itself runs with different
-or parallel plans, or with synchronized scans, can differ as they do without this extension. A function that reads tables goes unnoticed in an index
-expression, a generated column, a cast to a domain, and a constraint or trigger of only one partition of an `INSERT`'s target.
+or parallel plans, or with synchronized scans, can differ as they do without this extension. The database-wide rule trusts
+`IMMUTABLE`, which by PostgreSQL's definition reads no table. `pg_depend` omits built-in functions, so `schema_to_xml` in a constraint goes unnoticed.
 
-**Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. Not measured.
+**Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. Planning takes one more
+pass over each query, and a columnar statement with a choice reads `pg_depend`. Not measured.
 
 **Tests** in `tests/test_pushdown_rescans.py`: from `test_all_calls_of_a_stable_function_get_the_same_order` on. The last one shows what stays on scan
 nodes. The test of the recheck after a concurrent update passed without its fix with a plain `LIMIT`. It now also uses a top-N, and checks the row path's reason.

@@ -300,11 +300,8 @@ def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar)
         """CREATE TABLE claims (id int); ALTER TABLE claims ENABLE ROW LEVEL SECURITY;
             CREATE POLICY chosen ON claims WITH CHECK (is_chosen(id)); CREATE ROLE claimant;
             GRANT ALL ON claims, chosen_jobs TO claimant; SET ROLE claimant""",
-        pytest.param(
-            """CREATE TABLE claims (id int) PARTITION BY LIST (id);
-                CREATE TABLE other_claims PARTITION OF claims (CHECK (is_chosen(id))) DEFAULT""",
-            marks=pytest.mark.xfail(reason="partitions are opened during execution", strict=False),
-        ),
+        """CREATE TABLE claims (id int) PARTITION BY LIST (id);
+            CREATE TABLE other_claims PARTITION OF claims (CHECK (is_chosen(id))) DEFAULT""",
     ],
     ids=["constraint", "array_operator", "domain", "trigger", "default", "policy", "partition"],
 )
@@ -320,6 +317,162 @@ def test_a_function_of_the_target_table_gets_the_inserted_rows(columnar, definit
         AS 'BEGIN ASSERT is_chosen(NEW.id); RETURN NEW; END'; {definition}""")
     for _ in range(10):
         assert columnar.execute("INSERT INTO claims TABLE chosen_jobs").rowcount == 5
+
+
+# `check_choice` returns its argument, and fails unless that is one of the three chosen jobs.
+INDIRECT_CALL_SQL = """CREATE SCHEMA indirect; SET LOCAL search_path = indirect, public;
+    CREATE VIEW chosen AS SELECT id FROM jobs ORDER BY priority LIMIT 3;
+    CREATE FUNCTION check_choice(job_id int) RETURNS int IMMUTABLE STRICT LANGUAGE plpgsql
+        AS 'BEGIN ASSERT job_id IN (TABLE indirect.chosen); RETURN job_id; END';
+    CREATE FUNCTION check_claim() RETURNS trigger STABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM check_choice(NEW.id); RETURN NEW; END';
+    CREATE FUNCTION compare_ids(int, int) RETURNS int IMMUTABLE
+        RETURN btint4cmp(check_choice($1), $2);
+    CREATE DOMAIN chosen_id AS int CHECK (check_choice(VALUE) > 0);
+    CREATE DOMAIN nested_id AS chosen_id;
+    CREATE TYPE claim AS (id nested_id);
+"""
+PARTITIONS_SQL = """CREATE TABLE claims (id int) PARTITION BY LIST (id);
+    CREATE TABLE branch PARTITION OF claims DEFAULT PARTITION BY LIST ({});
+    CREATE TABLE leaf PARTITION OF branch DEFAULT;"""
+OPERATOR_CLASS_SQL = """
+    CREATE FUNCTION is_less(int, int) RETURNS bool IMMUTABLE RETURN compare_ids($1, $2) < 0;
+    CREATE OPERATOR <<< (LEFTARG = int, RIGHTARG = int, FUNCTION = is_less);
+    CREATE OPERATOR CLASS id_ops FOR TYPE int USING btree
+        AS OPERATOR 1 <<<, OPERATOR 3 =, FUNCTION 1 compare_ids;"""
+CLAIMS_SQL = "CREATE TABLE claims (id int);"
+INSERT_SQL = "INSERT INTO claims TABLE chosen"
+INDIRECT_CALLS = {
+    "domain": ("", "SELECT id::chosen_id FROM chosen"),
+    "nested_domain": ("", "SELECT id::nested_id FROM chosen"),
+    "array_cast": ("", "SELECT ARRAY[id]::text::nested_id[] FROM chosen"),
+    "composite_cast": ("", "SELECT ROW(id)::text::claim FROM chosen"),
+    "range_cast": (
+        "CREATE TYPE id_range AS RANGE (SUBTYPE = chosen_id)",
+        "SELECT format('{[%s,)}', id)::id_multirange FROM chosen",
+    ),
+    "json_record": (
+        "",
+        "SELECT json_populate_record(NULL::claim, json_build_object('id', id)) FROM chosen",
+    ),
+    "column_definition": (
+        "",
+        "SELECT r.* FROM chosen, json_to_record(json_build_object('id', id)) r (id chosen_id)",
+    ),
+    "json_value": ("", "SELECT json_value(to_jsonb(id), '$' RETURNING chosen_id) FROM chosen"),
+    "xml_table": (
+        "",
+        """SELECT r.* FROM chosen,
+            xmltable('/id' PASSING xmlelement(NAME id, id) COLUMNS id chosen_id PATH '.') r""",
+    ),
+    "xml_export": ("", "SELECT id, table_to_xml('chosen', false, false, '') FROM chosen"),
+    "folded_call": (
+        "CREATE FUNCTION list_ids() RETURNS int[] IMMUTABLE RETURN ARRAY(TABLE chosen)",
+        "SELECT id FROM chosen WHERE id = ANY (list_ids())",
+    ),
+    "aggregate": (
+        """CREATE FUNCTION add_id(int, int) RETURNS int STABLE RETURN $1 + check_choice($2);
+            CREATE AGGREGATE sum_ids(int) (SFUNC = add_id, STYPE = int, INITCOND = 0)""",
+        "SELECT sum_ids(id) FROM chosen GROUP BY id",
+    ),
+    "sort_operator": (OPERATOR_CLASS_SQL, "TABLE chosen ORDER BY id USING <<<"),
+    "row_comparison": (OPERATOR_CLASS_SQL, "SELECT (id, id) <<< (id, id) FROM chosen"),
+    "default_operator_class": (
+        """CREATE FUNCTION compare_json(json, json) RETURNS int STABLE
+                RETURN compare_ids($1::text::int, $2::text::int);
+            CREATE OPERATOR CLASS json_ops DEFAULT FOR TYPE json USING btree
+                AS FUNCTION 1 compare_json""",
+        "SELECT greatest(to_json(id), to_json(id)) FROM chosen",
+    ),
+    "json_cast": (
+        """CREATE TYPE id_range AS RANGE (SUBTYPE = int);
+            CREATE FUNCTION format_range(id_range) RETURNS json STABLE
+                RETURN to_json(check_choice(lower($1)));
+            CREATE CAST (id_range AS json) WITH FUNCTION format_range""",
+        "SELECT to_json(format('[%s,)', id)::id_range) FROM chosen",
+    ),
+    "index_expression": (CLAIMS_SQL + "CREATE INDEX ON claims (check_choice(id))", INSERT_SQL),
+    "index_predicate": (
+        CLAIMS_SQL + "CREATE INDEX ON claims (id) WHERE check_choice(id) > 0",
+        INSERT_SQL,
+    ),
+    "index_operator_class": (
+        CLAIMS_SQL + OPERATOR_CLASS_SQL + "CREATE INDEX ON claims (id id_ops)",
+        INSERT_SQL,
+    ),
+    "exclusion": ("CREATE TABLE claims (id int, EXCLUDE (check_choice(id) WITH =))", INSERT_SQL),
+    "generated_column": (
+        "CREATE TABLE claims (id int, copy int GENERATED ALWAYS AS (check_choice(id)) STORED)",
+        INSERT_SQL,
+    ),
+    "cast_in_constraint": ("CREATE TABLE claims (id int CHECK (id::nested_id > 0))", INSERT_SQL),
+    "partition_key": (PARTITIONS_SQL.format("check_choice(id)"), INSERT_SQL),
+    "parent_partition_key": (
+        PARTITIONS_SQL.format("check_choice(id)")
+        + "CREATE TABLE sibling PARTITION OF branch FOR VALUES IN (0)",
+        "INSERT INTO leaf TABLE chosen",
+    ),
+    "partition_trigger": (
+        PARTITIONS_SQL.format("id")
+        + "CREATE TRIGGER valid BEFORE INSERT ON leaf FOR EACH ROW EXECUTE FUNCTION check_claim()",
+        INSERT_SQL,
+    ),
+    "partition_index": (
+        PARTITIONS_SQL.format("id") + "CREATE INDEX ON leaf (check_choice(id))",
+        INSERT_SQL,
+    ),
+    "cascade": (
+        """CREATE TABLE claims (id int PRIMARY KEY); INSERT INTO claims VALUES (1), (2), (3);
+            CREATE TABLE notes (id int REFERENCES claims ON UPDATE CASCADE);
+            INSERT INTO notes TABLE claims;
+            ALTER TABLE notes ADD CHECK (check_choice(id) > 0) NOT VALID""",
+        "UPDATE claims SET id = (ARRAY(TABLE chosen))[id]",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", INDIRECT_CALLS)
+def test_an_indirectly_called_function_gets_the_rows_of_its_statement(columnar, name):
+    definition, sql = INDIRECT_CALLS[name]
+    with columnar.transaction(force_rollback=True):
+        columnar.execute(INDIRECT_CALL_SQL + definition)
+        columnar.execute(f"PREPARE statement AS {sql}")
+        with columnar.transaction(force_rollback=True):
+            assert columnar.execute("EXECUTE statement").rowcount == 3
+        # Scan nodes can return the rows of pages by chance.
+        scans = list_job_scans(columnar, sql)
+        assert scans and all("chooses among" in scan.get("Row Path Reason", "") for scan in scans)
+
+
+@pytest.mark.parametrize(
+    ("definition", "sql"),
+    [
+        ("CREATE DOMAIN positive AS int CHECK (VALUE > 0)", "SELECT id::positive FROM chosen"),
+        ("CREATE TYPE state AS ENUM ('new')", "SELECT id, 'new'::state FROM chosen"),
+        ("CREATE TABLE claims (id chosen_id)", "SELECT * FROM chosen LEFT JOIN claims USING (id)"),
+        (
+            PARTITIONS_SQL.format("id")
+            + """ALTER TABLE claims ADD PRIMARY KEY (id), ADD number serial, ADD note text,
+                    ADD FOREIGN KEY (id) REFERENCES orders;
+                CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql
+                    AS 'BEGIN RETURN NEW; END';
+                CREATE TRIGGER kept BEFORE INSERT ON leaf FOR EACH ROW
+                    EXECUTE FUNCTION keep_row()""",
+            INSERT_SQL,
+        ),
+        (
+            """CREATE TABLE batches (id int PRIMARY KEY CHECK (check_choice(id) > 0));
+                CREATE TABLE claims (id int, batch_id int REFERENCES batches)""",
+            INSERT_SQL,
+        ),
+    ],
+    ids=["domain", "enum", "domain_column", "partitions", "referenced_table"],
+)
+def test_a_statement_without_an_indirect_call_chooses_on_scan_nodes(columnar, definition, sql):
+    with columnar.transaction(force_rollback=True):
+        columnar.execute(INDIRECT_CALL_SQL + definition)
+        scans = list_job_scans(columnar, sql)
+        assert scans and not any("Row Path Reason" in scan for scan in scans)
 
 
 def test_a_check_option_accepts_the_rows_that_its_view_has_chosen(columnar):

@@ -11,12 +11,11 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
-use std::ffi::{CStr, c_char};
 
-use pgrx::pg_sys::SysCacheIdentifier::{PROCNAMEARGSNSP, PROCOID};
 use pgrx::pg_sys::{self, NodeTag, Oid, PlanState, QueryDesc, SubLinkType, SubPlanState};
 
 use super::order_dependence::{ReadSet, ScanReference, TableRead};
+use super::user_functions::{has_user_function, list_target_oids};
 use super::{get_scan, is_columnar_scan, list_plan_inputs};
 use crate::fragment::Fragment;
 use crate::nodes::{
@@ -26,8 +25,8 @@ use crate::planner::{
     OrderDependence, classify_aggregate, classify_grouping_and_windows, classify_top_n,
     has_unique_order, is_unique_order,
 };
-use crate::source::{Input, list_column_types};
-use crate::translate::{is_user_function_call, open_locked_relation};
+use crate::source::Input;
+use crate::translate::open_locked_relation;
 
 /// Patch 0504 defines it.
 const EXEC_FLAG_CALLER_SNAPSHOT: i32 = 0x8000;
@@ -88,7 +87,7 @@ pub fn choose_rescan_strategies(execution: Pointer<QueryDesc>) -> bool {
         reads = reads.add_dependence(OrderDependence::Choice);
     }
     // A function can evaluate a query that its caller also contains, such as that of a view.
-    if is_part_of_statement || has_user_function(statement) {
+    if reads.has_choice() && (is_part_of_statement || has_user_function(statement)) {
         reads.prepare_copies();
     }
     reads.has_choice()
@@ -115,83 +114,6 @@ fn may_have_rule_actions(statement: Pointer<pg_sys::PlannedStmt>) -> bool {
     };
     // The range table of an action includes the command's target.
     !statement.read().canSetTag || list_target_oids(statement).any(has_write_rule)
-}
-
-/// Returns the relations to which `statement` writes.
-fn list_target_oids(statement: Pointer<pg_sys::PlannedStmt>) -> impl Iterator<Item = Oid> {
-    // SAFETY: The range table is a list of entries.
-    let entries = unsafe { read_list::<pg_sys::RangeTblEntry>(statement.read().rtable) };
-    (entries.into_iter().map(Pointer::read))
-        .filter(|entry| entry.rellockmode == pg_sys::RowExclusiveLock as i32)
-        .map(|entry| entry.relid)
-}
-
-fn has_user_function(statement: Pointer<pg_sys::PlannedStmt>) -> bool {
-    // SAFETY: The list has an item for each function of the plan that is not built in.
-    let items = unsafe { read_list::<pg_sys::PlanInvalItem>(statement.read().invalItems) };
-    (items.into_iter().map(Pointer::read))
-        .any(|item| item.cacheId == PROCOID as i32 && !is_library_function(item.hashValue))
-        || list_target_oids(statement).any(may_call_function_on_write)
-}
-
-/// Returns whether `oid_hash` identifies a C function of this extension, none of which reads a user's
-/// table. No two OIDs have the same hash.
-fn is_library_function(oid_hash: u32) -> bool {
-    const SIGNATURES: [(&CStr, &[Oid]); 3] = [
-        (c"snapshot_lsn", &[]),
-        (c"lsn_at", &[pg_sys::TIMESTAMPTZOID]),
-        (c"fetch_status", &[]),
-    ];
-    // SAFETY: The keys have the types of their caches. These lookups need no privilege.
-    SIGNATURES.iter().any(|(name, type_oids)| unsafe {
-        let unused_key = pg_sys::Datum::null();
-        let function_oid = pg_sys::GetSysCacheOid(
-            PROCNAMEARGSNSP as i32,
-            pg_sys::Anum_pg_proc_oid as pg_sys::AttrNumber,
-            name.as_ptr().into(),
-            pg_sys::buildoidvector(type_oids.as_ptr(), type_oids.len() as i32).into(),
-            pg_sys::get_namespace_oid(c"lakeshared".as_ptr(), true).into(),
-            unused_key,
-        );
-        oid_hash
-            == pg_sys::GetSysCacheHashValue(
-                PROCOID as i32,
-                function_oid.into(),
-                unused_key,
-                unused_key,
-                unused_key,
-            )
-    })
-}
-
-/// Returns whether a constraint or a trigger of the relation, which no plan includes, may run a query
-/// with the snapshot of the writing statement.
-fn may_call_function_on_write(relation_oid: Oid) -> bool {
-    let relation = open_locked_relation(relation_oid);
-    let (mut conditions, mut trigger_function_oids) = (Vec::new(), Vec::new());
-    // SAFETY: The relation is open, and each array has its stated length. They are read before any
-    // catalog lookup, which can rebuild them. A condition is null or the text of an expression.
-    unsafe {
-        let parse_condition =
-            |text: *mut c_char| (!text.is_null()).then(|| Expr::new(pg_sys::stringToNode(text)));
-        if let Some(constraints) = (*relation.rd_att).constr.as_ref() {
-            for index in 0..constraints.num_check as usize {
-                conditions.extend(parse_condition((*constraints.check.add(index)).ccbin));
-            }
-        }
-        if let Some(list) = relation.trigdesc.as_ref() {
-            for index in 0..list.numtriggers as usize {
-                let trigger = &*list.triggers.add(index);
-                conditions.extend(parse_condition(trigger.tgqual));
-                trigger_function_oids.push(trigger.tgfoid);
-            }
-        }
-        (conditions.iter()).any(|condition| condition.contains(is_user_function_call))
-            || (trigger_function_oids.into_iter())
-                .any(|oid| pg_sys::func_volatile(oid) as u8 != pg_sys::PROVOLATILE_VOLATILE)
-            || (list_column_types(relation_oid).into_iter())
-                .any(|oid| oid != Oid::INVALID && pg_sys::DomainHasConstraints(oid))
-    }
 }
 
 fn list_subplan_roots(executor: Pointer<pg_sys::EState>) -> Vec<Pointer<PlanState>> {

@@ -67,6 +67,12 @@ thread_local! {
     /// A value that an error leaves behind is harmless: its executor never runs again, and any later
     /// executor with checkpoints replaces it first. A nested trial also ends the enclosing one.
     static TRIAL: Cell<Option<Trial>> = const { Cell::new(None) };
+    static TABLE_QUERY_COUNT: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Returns how many executors this process has started for statements with a relation.
+pub fn get_table_query_count() -> u64 {
+    TABLE_QUERY_COUNT.get()
 }
 
 pub fn install_executor_hooks() {
@@ -103,6 +109,9 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
         // The executor locks indexes, and so accepts invalidations.
         if has_attached_query(Pointer::new(execution)) {
             run_guarded(|| invalidation::track_plan(Pointer::new(execution)));
+        }
+        if !(*(*execution).plannedstmt).relationOids.is_null() {
+            TABLE_QUERY_COUNT.set(get_table_query_count() + 1);
         }
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
