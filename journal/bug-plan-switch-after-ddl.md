@@ -17,9 +17,16 @@ second plan read a table from after the snapshot and returned no row. A new doma
 earlier, and the deleted row came back. A wait in the planner did the same. And a `SET search_path` or `SET TimeZone` between Bind and Execute changed the meaning
 of an inlined function, so the role and the settings that affect parsing must now be unchanged too.
 
+**Fourth fix.** A developer found that the settings were compared with those at the start of the executor, which for a cached plan are not those of its planning.
+After a `SET`, `EXECUTE` returned the cached constant on pages and a new one after a switch. The list also lacked the settings of immutable output functions, so
+`pi()::text` changed with `extra_float_digits`. A plan now stores a hash of its settings, which include all that are sent to scan nodes.
+It is also compared before the second planning, which failed for an `xml` literal after `SET xmloption`. The rule trusts that a
+user's `IMMUTABLE` function depends on no other setting and on no table.
+
 **Rejected.** Comparing the relations of both plans would miss a new unique index, which lets the planner remove a join.
 
-**Cost.** A slow first plan runs to its end if any DDL in its database, also on temporary tables, or `ANALYZE` of its tables finishes meanwhile, or if another query that can switch starts in the same session. Not measured.
+**Cost.** A slow first plan runs to its end if any DDL in its database, also on temporary tables, or `ANALYZE` of its tables finishes meanwhile, or if another query that can switch starts in the same session.
+A cached plan does not switch while one of those settings differs from its value at planning. Not measured.
 
 **Tests.** `test_a_bound_query_ignores_later_ddl`, `test_a_bound_query_ignores_later_ddl_on_other_objects`,
-`test_a_bound_query_ignores_later_settings` and `test_a_query_ignores_ddl_during_its_wait_for_an_index`.
+`test_a_bound_query_ignores_later_settings`, `test_a_cached_plan_keeps_the_constants_of_its_settings` and `test_a_query_ignores_ddl_during_its_wait_for_an_index`.

@@ -165,6 +165,51 @@ def test_a_bound_query_ignores_later_settings(cluster, change):
     assert_bound_query_ignores_change(cluster, "writer", sql, f"SET {change}", is_same_session=True)
 
 
+# For each setting, its values at planning and at execution, and an expression that depends on it.
+PLANNING_SETTINGS = {
+    "TimeZone": ("UTC", "Etc/GMT-14", "extract(epoch FROM timestamptz '2020-01-01')"),
+    "timezone_abbreviations": ("Default", "India", "timestamptz '2020-01-01 00:00 IST'"),
+    "DateStyle": ("ISO, MDY", "ISO, DMY", "date '01/02/2020'"),
+    "IntervalStyle": ("postgres", "sql_standard", "extract(epoch FROM interval '-1 2:00:00')"),
+    "extra_float_digits": ("1", "-10", "pi()"),
+    "bytea_output": ("hex", "escape", "bytea 'a'"),
+    "array_nulls": ("on", "off", "('{NULL}'::text[])[1] IS NULL"),
+    "quote_all_identifiers": ("off", "on", "quote_ident('a')"),
+    "xmloption": ("content", "document", "xml 'a'"),
+    "standard_conforming_strings": ("on", "off", r"length('\\')"),
+    "backslash_quote": ("on", "off", r"E'\''"),
+    "transform_null_equals": ("off", "on", "(1 = NULL) IS NULL"),
+    "lc_monetary": ("C", "tr_TR.UTF-8", "money '1,25'"),
+    "lc_numeric": ("C", "tr_TR.UTF-8", "fold_constant($$to_char(1.5, '9D9')$$)"),
+    "lc_time": ("C", "tr_TR.UTF-8", "fold_constant($$to_char(date '2020-01-01', 'TMMonth')$$)"),
+    "xmlbinary": ("base64", "hex", "fold_constant($$xmlelement(NAME a, bytea 'a')$$)"),
+    "default_text_search_config": ("english", "simple", "fold_constant($$to_tsvector('loans')$$)"),
+}
+
+
+@pytest.mark.parametrize("name", PLANNING_SETTINGS)
+def test_a_cached_plan_keeps_the_constants_of_its_settings(cluster, connection, name):
+    first_value, second_value, expression = PLANNING_SETTINGS[name]
+    # Without autovacuum, nothing invalidates the cached plans.
+    cluster.query(f"""DROP TABLE IF EXISTS tickets;
+        CREATE TABLE tickets (id int PRIMARY KEY) WITH (autovacuum_enabled = off);
+        INSERT INTO tickets SELECT generate_series(1, 50000); ANALYZE tickets;
+        CREATE OR REPLACE FUNCTION fold_constant(sql text, OUT result text) IMMUTABLE
+        LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT ' || sql INTO result; END$$;
+        CREATE OR REPLACE FUNCTION get_constant() RETURNS text STABLE
+        LANGUAGE sql AS $body$SELECT ({expression})::text$body$""")
+    results = []
+    with cluster.connect(columnar="off") as pages:
+        for session in (pages, connection):
+            session.execute(f"""SET {name} = '{first_value}'; PREPARE find_ticket AS
+                SELECT get_constant() FROM tickets WHERE id + 0 NOT BETWEEN 1 AND 49990
+                ORDER BY id LIMIT 1; EXECUTE find_ticket; SET {name} = '{second_value}'""")
+            results.append(session.execute("EXECUTE find_ticket").fetchall())
+    assert results[1] == results[0]
+    connection.execute(f"SET {name} = '{first_value}'")
+    assert SWITCH_LABEL in explain_query(connection, "EXECUTE find_ticket")
+
+
 @pytest.mark.parametrize("plan_cache_mode", ["force_generic_plan", "force_custom_plan"])
 def test_a_query_ignores_ddl_during_its_wait_for_an_index(cluster, connection, plan_cache_mode):
     """A generic plan waits for the lock in the executor, and a custom plan in the planner."""

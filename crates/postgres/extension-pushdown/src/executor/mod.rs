@@ -31,7 +31,8 @@ use pgrx::prelude::*;
 pub use self::catalog::register_invalidation_callback;
 use self::scan::ColumnarScan;
 pub use self::switch::{
-    get_invalidation_count, get_table_query_count, install_executor_hooks, record_planning_invalidations,
+    get_invalidation_count, get_table_query_count, hash_parser_settings, install_executor_hooks,
+    record_planning_invalidations,
 };
 use crate::nodes::{Pointer, SyncWrapper, get_relation_name, read_list};
 use crate::unguarded::{self, run_guarded};

@@ -45,8 +45,10 @@ pub use self::local_plan::LocalOrigin;
 pub use self::referenced_objects::{CatalogObject, list_referenced_objects};
 use self::referenced_objects::{attach_object_items, build_object_items};
 use self::replan::PlanKind;
-pub use self::replan::{find_attached_query, plan_on_scan_nodes};
-use crate::executor::{get_invalidation_count, get_table_query_count, record_planning_invalidations};
+pub use self::replan::{find_attached_query, find_attached_settings_hash, plan_on_scan_nodes};
+use crate::executor::{
+    get_invalidation_count, get_table_query_count, record_planning_invalidations,
+};
 use crate::nodes::Pointer;
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
 use crate::unguarded::{self, run_guarded};
@@ -225,7 +227,11 @@ unsafe fn run_planner(
     let has_run_query = get_table_query_count() != earlier_query_count;
     if has_run_query || !object_items.is_null() {
         // SAFETY: The planner has returned a finished statement, in the memory of the items.
-        unsafe { run_guarded(|| attach_object_items(Pointer::new(statement), object_items, has_run_query)) };
+        unsafe {
+            run_guarded(|| {
+                attach_object_items(Pointer::new(statement), object_items, has_run_query)
+            })
+        };
     }
     if is_cursor && cursor_options & pg_sys::CURSOR_OPT_NO_SCROLL as c_int == 0 {
         // SAFETY: The planner has returned a finished statement.

@@ -8,11 +8,14 @@ use std::cell::Cell;
 use std::ffi::{c_char, c_int};
 use std::ptr::null_mut;
 
-use pgrx::pg_sys::{self, NodeTag, PlannedStmt, Query, QueryDesc, RTEKind, RangeTblEntry};
+use pgrx::pg_sys::{
+    self, AsPgCStr, NodeTag, PlannedStmt, Query, QueryDesc, RTEKind, RangeTblEntry,
+};
 
 use super::table::is_large_table;
 use super::{Rel, Root, has_other_path_hooks, list_enclosing_levels, run_planner};
-use crate::nodes::{Pointer, read_cells};
+use crate::executor::hash_parser_settings;
+use crate::nodes::{Pointer, read_c_string, read_cells};
 use crate::settings::{
     ColumnarMode, MIN_TABLE_BLOCK_COUNT, MODE, PLAN_SWITCH_DELAY_MILLIS, STARTUP_COST,
 };
@@ -191,7 +194,8 @@ pub fn may_need_second_plan(query: Pointer<Query>, cursor_options: c_int) -> boo
 /// Stores `query` in `statement`, if running that in part has no effect and can be abandoned.
 ///
 /// A plan has no field for an extension, so the query is in a last range table entry that no node
-/// refers to. PostgreSQL has removed the queries of all other entries.
+/// refers to. PostgreSQL has removed the queries of all other entries. The entry's unused `ctename`
+/// holds the result of [`hash_parser_settings`].
 pub fn attach_query(statement: Pointer<PlannedStmt>, query: Pointer<Query>) {
     let plan = statement.read();
     // SAFETY: The arguments are nodes, and the name is a C string.
@@ -206,6 +210,7 @@ pub fn attach_query(statement: Pointer<PlannedStmt>, query: Pointer<Query>) {
             type_: NodeTag::T_RangeTblEntry,
             rtekind: RTEKind::RTE_SUBQUERY,
             subquery: query.as_ptr(),
+            ctename: hash_parser_settings().to_string().as_pg_cstr(),
             eref: pg_sys::makeAlias(c"statement".as_ptr(), null_mut()),
             ..RangeTblEntry::default()
         });
@@ -213,12 +218,21 @@ pub fn attach_query(statement: Pointer<PlannedStmt>, query: Pointer<Query>) {
     }
 }
 
+fn find_last_entry(statement: Pointer<PlannedStmt>) -> Option<Pointer<RangeTblEntry>> {
+    // SAFETY: The range table is a list of entries.
+    unsafe { Pointer::from_nullable(read_cells(statement.read().rtable).last()?.ptr_value.cast()) }
+}
+
 pub fn find_attached_query(statement: Pointer<PlannedStmt>) -> Option<Pointer<Query>> {
-    // SAFETY: The range table is a list of entries, each with a query or null.
-    unsafe {
-        let entry = read_cells(statement.read().rtable).last()?.ptr_value;
-        Pointer::from_nullable((*entry.cast::<RangeTblEntry>()).subquery)
-    }
+    // SAFETY: An entry has a query or null.
+    unsafe { Pointer::from_nullable(find_last_entry(statement)?.read().subquery) }
+}
+
+/// `statement` must have an attached query.
+pub fn find_attached_settings_hash(statement: Pointer<PlannedStmt>) -> Option<u64> {
+    // SAFETY: The name is null or a C string.
+    let text = unsafe { read_c_string(find_last_entry(statement)?.read().ctename) };
+    text.parse().ok()
 }
 
 /// Returns the second plan for the statement that `execution` runs.

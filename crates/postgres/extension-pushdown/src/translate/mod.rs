@@ -44,7 +44,8 @@ pub use self::constants::{
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
 pub use self::postgres_function::{
-    has_impure_call, is_pure_expression, is_repeatable_constant, is_user_function_call,
+    SETTING_NAMES, has_impure_call, is_pure_expression, is_repeatable_constant,
+    is_user_function_call,
 };
 use self::shared_cte::SharedCtes;
 pub use self::source::check_join_key;

@@ -17,7 +17,8 @@ use super::locale::get_database_locale;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_c_string, read_cells};
 
-const SETTING_NAMES: [&CStr; 13] = [
+/// The settings on which the results of built-in functions depend, even of immutable ones.
+pub const SETTING_NAMES: [&CStr; 13] = [
     c"TimeZone",
     c"timezone_abbreviations",
     c"DateStyle",

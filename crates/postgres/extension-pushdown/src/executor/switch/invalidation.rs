@@ -11,19 +11,18 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use pgrx::pg_sys::{self, Datum, Oid, PlannedStmt, QueryDesc};
 
 use crate::nodes::{Pointer, read_cells};
+use crate::planner::find_attached_settings_hash;
+use crate::translate::SETTING_NAMES;
 
-/// The settings that affect how the body of an inlined function is parsed and rewritten.
-const PARSER_SETTING_NAMES: [&CStr; 10] = [
+/// With [`SETTING_NAMES`], the settings that affect the body of an inlined function or a folded constant.
+const PARSER_SETTING_NAMES: [&CStr; 7] = [
     c"search_path",
     c"row_security",
-    c"TimeZone",
-    c"timezone_abbreviations",
-    c"DateStyle",
-    c"IntervalStyle",
-    c"lc_monetary",
-    c"array_nulls",
     c"standard_conforming_strings",
+    c"backslash_quote",
     c"transform_null_equals",
+    c"default_text_search_config",
+    c"restrict_nonsystem_relation_kind",
 ];
 const OID_BUCKET_COUNT: usize = 1024;
 
@@ -32,7 +31,10 @@ struct TrackedPlan {
     /// `None` after an invalidation.
     execution: Option<*mut QueryDesc>,
     relation_oids: Vec<Oid>,
-    settings_hash: u64,
+    /// The search path and row security depend on the role.
+    role_oid: Oid,
+    /// That of the planning, which for a cached plan precedes the execution.
+    settings_hash: Option<u64>,
 }
 
 thread_local! {
@@ -104,26 +106,30 @@ pub fn record_planning_invalidations(statement: Pointer<PlannedStmt>, start_coun
     }
 }
 
-/// Includes the current role, on which the search path and row security depend.
-fn hash_parser_settings() -> u64 {
+pub fn hash_parser_settings() -> u64 {
     let mut hasher = DefaultHasher::new();
     // SAFETY: The settings exist, so each value is a C string, which is valid until the next call.
     unsafe {
-        pg_sys::GetUserId().hash(&mut hasher);
-        for name in PARSER_SETTING_NAMES {
+        for name in PARSER_SETTING_NAMES.into_iter().chain(SETTING_NAMES) {
             CStr::from_ptr(pg_sys::GetConfigOption(name.as_ptr(), false, false)).hash(&mut hasher);
         }
     }
     hasher.finish()
 }
 
+fn get_role_oid() -> Oid {
+    // SAFETY: The function reads a global variable.
+    unsafe { pg_sys::GetUserId() }
+}
+
 /// Stops tracking any earlier execution, which then keeps its first plan.
 pub fn track_plan(execution: Pointer<QueryDesc>) {
     // SAFETY: The field is the statement.
     let statement = unsafe { Pointer::new(execution.read().plannedstmt) };
-    let settings_hash = hash_parser_settings();
+    let (role_oid, settings_hash) = (get_role_oid(), find_attached_settings_hash(statement));
     TRACKED_PLAN.with_borrow_mut(|plan| {
         plan.execution = (!IS_NEXT_PLAN_OUTDATED.take()).then_some(execution.as_ptr());
+        plan.role_oid = role_oid;
         plan.settings_hash = settings_hash;
         plan.relation_oids.clear();
         plan.relation_oids.extend(list_relation_oids(statement));
@@ -131,8 +137,10 @@ pub fn track_plan(execution: Pointer<QueryDesc>) {
 }
 
 pub fn is_plan_current(execution: Pointer<QueryDesc>) -> bool {
-    let settings_hash = hash_parser_settings();
+    let (role_oid, settings_hash) = (get_role_oid(), hash_parser_settings());
     TRACKED_PLAN.with_borrow(|plan| {
-        plan.execution == Some(execution.as_ptr()) && plan.settings_hash == settings_hash
+        plan.execution == Some(execution.as_ptr())
+            && plan.role_oid == role_oid
+            && plan.settings_hash == Some(settings_hash)
     })
 }

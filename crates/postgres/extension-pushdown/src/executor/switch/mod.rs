@@ -23,7 +23,9 @@ use pgrx::pg_sys::{
     self, EState, MemoryContext, PlannedStmt, QueryDesc, RangeTblEntry, ScanDirection,
 };
 
-pub use self::invalidation::{get_invalidation_count, record_planning_invalidations};
+pub use self::invalidation::{
+    get_invalidation_count, hash_parser_settings, record_planning_invalidations,
+};
 use self::row_buffer::RowBuffer;
 use super::rescans::{SCAN_COUNT, choose_rescan_strategies, has_caller_snapshot};
 use super::snapshot::get_scan_lsn;
@@ -260,6 +262,8 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
             TRIAL.set(Some(trial));
             siglongjmp(trial.jump_target, 1);
         }
+        // With other settings or catalogs, planning itself can raise an error.
+        run_guarded(|| invalidation::is_plan_current(trial.execution)).then_some(())?;
         run_guarded(|| can_use_scan_nodes(trial.execution)).then_some(())?;
         let memory = (&raw mut pg_sys::CurrentMemoryContext).replace(trial.outer_memory);
         trial.second_plan = plan_on_scan_nodes(trial.execution);
