@@ -202,6 +202,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A join that outputs compressed values is slow (open)](bug-join-split-slowdown.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
+- [Two optimizations ignored a lateral aggregate's row for no input](bug-lateral-default-outputs.md)
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
@@ -260,6 +261,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`remove-nodes` kept only an owner that had lost the object store](bug-removal-before-takeover.md)
 - [`remove-nodes` removed the last storage node that reached the object store](bug-removal-without-store.md)
 - [A conditional write that a gateway repeated was reported as a conflict](bug-repeated-conditional-put.md)
+- [A valid query failed with the message `0`](bug-repeated-constant-probe.md)
 - [A stalled or repeated `create` deleted the cluster's objects](bug-repeated-creation.md)
 - [A `DELETE` with a `LIMIT 30` subquery deleted up to 34 rows](bug-rescanned-limit.md)
 - [A setting that recovery rejects caused endless elections](bug-restart-loop.md)

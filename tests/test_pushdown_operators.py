@@ -106,6 +106,44 @@ def test_whole_query_runs_on_scan_nodes(check_query, sql):
 
 
 @pytest.mark.usefixtures("check_query")
+@pytest.mark.parametrize("value", ["coalesce(sum, 0)", "CASE count WHEN 0 THEN 1 END"])
+def test_expression_above_a_lateral_aggregate_has_a_value_without_input_rows(cluster, value):
+    sql = f"""SELECT count(value), sum(value) FROM loans l LEFT JOIN LATERAL
+        (SELECT {value} AS value FROM (SELECT count(*), sum(amount) {OF_LOAN}) totals) v ON true"""
+    with cluster.connect(columnar="off") as pages, cluster.connect(columnar="prefer") as columnar:
+        assert columnar.execute(sql).fetchall() == pages.execute(sql).fetchall()
+
+
+@pytest.mark.usefixtures("check_query")
+def test_default_output_of_a_lateral_aggregate_matches_a_group(cluster):
+    cluster.query("""CREATE TABLE dealers AS SELECT generate_series(1, 60) AS dealer_id;
+        CREATE TABLE audits AS
+        SELECT n % 3 AS dealer_id, n AS loan_id FROM generate_series(1, 45) n;
+        ANALYZE dealers, audits""")
+    sql = """SELECT count(sum), sum(sum) FROM dealers d
+        CROSS JOIN LATERAL (SELECT coalesce(max(loan_id), 1) AS loan_id FROM audits a
+                            WHERE a.dealer_id = d.dealer_id) audited
+        LEFT JOIN (SELECT loan_id, sum(amount) FROM payments GROUP BY 1) totals USING (loan_id)"""
+    with cluster.connect(columnar="off") as pages, cluster.connect(columnar="require") as columnar:
+        assert columnar.execute(sql).fetchall() == pages.execute(sql).fetchall()
+
+
+@pytest.mark.usefixtures("check_query")
+def test_function_is_evaluated_if_only_its_second_call_is_reached(cluster):
+    cluster.query("""CREATE TABLE postings AS
+        SELECT n AS id, 1 + n % 20000 AS loan_id, nullif(n, 590000) AS batch_id
+        FROM generate_series(1, 600000) n; ANALYZE postings;
+        CREATE FUNCTION get_default_id() RETURNS int STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN 50000; END'""")
+    sql = """SELECT id FROM postings JOIN loans USING (loan_id)
+        WHERE coalesce(id, get_default_id()) > 0
+          AND coalesce(batch_id, get_default_id()) > balance"""
+    with cluster.connect(columnar="off") as pages, cluster.connect(columnar="require") as columnar:
+        row_count = pages.execute(sql).rowcount
+        assert [columnar.execute(sql).rowcount for _ in range(3)] == [row_count] * 3
+
+
+@pytest.mark.usefixtures("check_query")
 @pytest.mark.parametrize("order", ["amount DESC, payment_id", "channel, paid_at DESC", "-weight"])
 def test_scan_nodes_return_a_large_result_in_order(cluster, order):
     sql = f"SELECT payment_id, amount + 1 FROM payments ORDER BY {order}"

@@ -233,6 +233,13 @@ impl Source {
         self.predicates.iter().any(|predicate| predicate.is_policy)
     }
 
+    /// Returns whether this is a lateral aggregate, to which its join gives default outputs instead
+    /// of NULL values.
+    pub fn has_default_outputs(&self) -> bool {
+        matches!(&self.input, Input::Subquery(subquery)
+            if !subquery.branches[0].default_outputs.is_empty())
+    }
+
     /// Returns the table or subquery at the bottom of the probe sides.
     pub fn get_first_input_mut(&mut self) -> &mut Source {
         match self.input {

@@ -404,8 +404,10 @@ impl ColumnarScan {
             Translation::ValueRequired { index } => {
                 return Ok(Some(Prerequisite::Constant { index }));
             }
-            Translation::Probe { plan, indexes } => {
-                run_probe(lsn, plan)?;
+            Translation::Probe { plans, indexes } => {
+                for plan in plans {
+                    run_probe(lsn, plan)?;
+                }
                 for index in indexes {
                     self.runtime_constants[index].value = ConstantValue::Unreached;
                 }

@@ -33,9 +33,9 @@ pub enum ConstantValue {
 
 pub enum Translation {
     Complete(Plan),
-    /// If `plan` succeeds, no row reaches the missing constants at `indexes`.
+    /// If all `plans` succeed, no row reaches the missing constants at `indexes`.
     Probe {
-        plan: Plan,
+        plans: Vec<Plan>,
         indexes: Vec<usize>,
     },
     /// There is no plan without the value of the missing constant at `index`, such as a limit.
@@ -48,7 +48,7 @@ pub enum Translation {
 pub(super) struct MissingValues {
     /// The constant for whose value the current expression failed to translate.
     failed_index: Option<usize>,
-    /// The missing constants in the plan so far.
+    /// The missing constants that were translated since the last call of `record_probe`.
     indexes: Vec<usize>,
     probe: Option<Translation>,
 }
@@ -142,14 +142,23 @@ impl Translator {
         })
     }
 
-    /// Keeps the first, and so the smallest, plan that contains a missing constant.
+    /// Keeps the first, and so the smallest, plan that contains missing constants, and the smallest
+    /// plan around each further occurrence of those constants.
     pub(super) fn record_probe(&mut self, build_plan: impl FnOnce() -> Plan) {
-        let MissingValues { indexes, probe, .. } = &mut self.missing_values;
-        if probe.is_none() && !indexes.is_empty() {
-            *probe = Some(Translation::Probe {
-                plan: skip_aggregation(build_plan()),
-                indexes: take(indexes),
-            });
+        let new_indexes = take(&mut self.missing_values.indexes);
+        match &mut self.missing_values.probe {
+            Some(Translation::Probe { plans, indexes })
+                if new_indexes.iter().any(|index| indexes.contains(index)) =>
+            {
+                plans.push(skip_aggregation(build_plan()));
+            }
+            probe @ None if !new_indexes.is_empty() => {
+                *probe = Some(Translation::Probe {
+                    plans: vec![skip_aggregation(build_plan())],
+                    indexes: new_indexes,
+                });
+            }
+            _ => {}
         }
     }
 

@@ -260,9 +260,7 @@ impl Translator {
             &join.build
         };
         let subquery = match &nullable_side.input {
-            Input::Subquery(subquery) if !subquery.branches[0].default_outputs.is_empty() => {
-                subquery
-            }
+            Input::Subquery(subquery) if nullable_side.has_default_outputs() => subquery,
             _ => return Ok(plan),
         };
         let (branch, columns) = (&subquery.branches[0], self.input_columns.clone());

@@ -104,6 +104,8 @@ fn find_marker(source: &Source, range_indexes: &[i32]) -> Option<Expr> {
             (kept.list_range_indexes(), nullable.list_range_indexes());
         (join.conditions.iter())
             .filter(|_| is_subset(range_indexes, &nullable_indexes))
+            // The key of such a subquery is also NULL in the row of its default outputs.
+            .filter(|_| !nullable.has_default_outputs())
             .filter_map(|key| {
                 Some(
                     key.clause.get_operands()?

@@ -82,6 +82,8 @@ pub fn reduce_subquery(input: &Source, other: &Source, conditions: &[Condition])
     };
     let keys = list_keys(subquery, conditions, other);
     (list_reducers(other).into_iter())
+        // Without its join, such a subquery lacks the keys that its default outputs supply.
+        .filter(|reducer| !reducer.has_default_outputs())
         .filter_map(|reducer| apply_reducer(input, subquery, reducer, &keys))
         .filter(|reduced| reduced.cost < input.cost)
         .min_by(|left, right| left.cost.total_cmp(&right.cost))
