@@ -199,6 +199,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
+- [An invalid index of an unlogged table has no file after a restart (open)](bug-invalid-unlogged-index.md)
 - [A join that outputs compressed values is slow (open)](bug-join-split-slowdown.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)
@@ -286,6 +287,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
 - [Writes stayed refused after max_slot_wal_keep_size was lowered](bug-skipped-checkpoint-keeps-backpressure.md)
+- [A log outage during the creation of a slot crashed the writer](bug-slot-creation-lock-queue.md)
 - [A slot filled the writer's disk](bug-slot-fills-writer-disk.md)
 - [Slow or lagging log nodes hung statements](bug-slow-log-hang.md)
 - [Many small uploads never finished over a slow link](bug-small-upload-livelock.md)
@@ -294,6 +296,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A join lost the order of a sorted local input](bug-sorted-local-input.md)
 - [`GROUP BY` an expression also grouped by its columns](bug-split-groups.md)
 - [A SQL function on a reader kept its plan across DDL](bug-sql-function-plan.md)
+- [A tablespace's location keeps its files after a restart (open)](bug-stale-tablespace-location.md)
 - [A client that did not read blocked a clean stop](bug-stalled-client-blocks-stop.md)
 - [An idle reader without the log stopped garbage collection](bug-stalled-reader-retention.md)
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)

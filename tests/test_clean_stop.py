@@ -332,3 +332,28 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
     cluster.query("ALTER SYSTEM SET shared_preload_libraries = '$libdir/auto_explain.so'")
     crash_writers(cluster)
     assert cluster.query("SHOW auto_explain.log_analyze") == [("off",)]
+
+
+@pytest.mark.xfail(reason="an index gets its init fork only after its build", strict=False)
+def test_database_with_an_invalid_unlogged_index_is_copied_after_a_restart(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    cluster.query("CREATE DATABASE source")
+    with psycopg.connect(cluster.dsn, dbname="source", autocommit=True) as connection:
+        connection.execute("CREATE UNLOGGED TABLE staging (id) AS VALUES (1), (1)")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("CREATE UNIQUE INDEX CONCURRENTLY ON staging (id)")
+    crash_writers(cluster)
+    cluster.query("CREATE DATABASE copy TEMPLATE source")
+
+
+@pytest.mark.xfail(reason="a restarted writer does not know the location", strict=False)
+def test_tablespace_location_is_reused_after_a_restart(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    with tempfile.TemporaryDirectory() as location:
+        with cluster.connect() as connection:
+            os.chown(location, os.stat(f"/proc/{connection.info.backend_pid}").st_uid, -1)
+        create_sql = f"CREATE TABLESPACE archive LOCATION '{location}'"
+        cluster.query(create_sql)
+        crash_writers(cluster)
+        cluster.query("DROP TABLESPACE archive")
+        cluster.query(create_sql)

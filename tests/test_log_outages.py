@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager
 
+import psycopg
 import pytest
 from psycopg import errors, sql
 
@@ -179,6 +180,24 @@ def test_wal_sender_fails_without_a_lease(cluster):
         wait_until(lambda: cluster.query(is_waiting), "the WAL sender waits for WAL")
         with pause_log_majority(cluster):
             assert "lease has expired" in str(consumer.exception())
+
+
+def test_refused_slot_creation_leaves_the_lock_queue(cluster, open_session):
+    holder, observer = open_session(), open_session()
+    holder.execute("BEGIN; SELECT pg_current_xact_id()")
+    with (
+        ThreadPoolExecutor(1) as pool,
+        psycopg.connect(cluster.dsn, replication="database", autocommit=True) as sender,
+    ):
+        sender_pid = sender.info.backend_pid
+        command = "CREATE_REPLICATION_SLOT refused TEMPORARY LOGICAL test_decoding"
+        creation = pool.submit(sender.execute, command)
+        wait_for_wait_event(observer, sender_pid, "transactionid")
+        with pause_log_majority(cluster):
+            assert isinstance(creation.exception(), errors.CannotConnectNow)
+        lock_sql = "SELECT locktype FROM pg_locks WHERE pid = %s"
+        assert observer.execute(lock_sql, [sender_pid]).fetchall() == []
+    holder.execute("COMMIT")
 
 
 def test_wal_sender_with_a_full_socket_times_out_during_an_outage(cluster):

@@ -77,6 +77,9 @@ pub(crate) fn raise_pending_error() {
     if IS_ERROR_PENDING.take() && has_timed_out() {
         // The next wait with the same event counts as a continuation, and has no first call.
         MAJORITY_WAIT.take();
+        // A WAL sender waits for locks outside a transaction, so no abort would leave the queue.
+        // SAFETY: `ProcessInterrupts` makes the same call before its own errors.
+        unsafe { pg_sys::LockErrorCleanup() };
         raise_majority_error();
     }
 }
