@@ -14,6 +14,7 @@ import pytest
 from harness.cluster import get_program, list_paths, wait_until, watch_processes
 from harness.data_directory import create_data_directory
 from harness.store_proxy import record_store_requests
+from harness.suites import create_public_directory
 from harness.writer import get_active_writer, query_when_available
 
 FAST_STORE = "--store-latency-ms=0..2"
@@ -301,6 +302,27 @@ def test_alter_system_checks_only_the_value_that_it_sets(start_cluster):
     cluster.query("ALTER SYSTEM RESET shared_preload_libraries")
     crash_writers(cluster)
     assert cluster.query("SHOW work_mem") == [("5MB",)]
+
+
+def test_alter_system_refuses_a_library_path_whose_search_fails(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    with create_public_directory() as directory:
+        (directory / "cycle").symlink_to("cycle")
+        (directory / "lakeshared").touch()
+        for path in [
+            f"/{'x' * 5000}:$libdir",
+            f"$libdir:{'/x' * 2500}",
+            f"$libdir:$libdir/{'x' * 256}",
+            f"$libdir:/nonexistent/{'x' * 256}",
+            f"$libdir:{directory}/cycle",
+            f"$libdir:{directory}",
+        ]:
+            with pytest.raises(psycopg.errors.CantChangeRuntimeParam, match="can search"):
+                cluster.query(f"ALTER SYSTEM SET dynamic_library_path = '{path}'")
+    long_path = f"/{'x' * 255}:" * 20 + "/dev/null:$libdir"
+    cluster.query(f"ALTER SYSTEM SET dynamic_library_path = '{long_path}'")
+    crash_writers(cluster)
+    assert cluster.query("SHOW dynamic_library_path") == [(long_path,)]
 
 
 def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):

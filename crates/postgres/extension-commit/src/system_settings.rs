@@ -1,6 +1,7 @@
 //! Makes `ALTER SYSTEM` durable.
 
 use std::ffi::{CStr, CString, OsStr, c_char};
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
@@ -10,6 +11,9 @@ use pgrx::prelude::*;
 
 use crate::ffi::CommitReportPending;
 use crate::lease::wait_for_writable_log;
+
+/// Linux's `NAME_MAX`.
+const MAX_FILE_NAME_BYTES: usize = 255;
 
 /// Returns once a log majority holds the contents of `path` as `postgresql.auto.conf`.
 #[pg_guard]
@@ -92,6 +96,49 @@ fn check_library_path(value: &str) {
             "parameter \"dynamic_library_path\" must be a list of absolute paths that includes $libdir"
         );
     }
+    for component in path.split(':') {
+        let directory = match Path::new(component).strip_prefix("$libdir") {
+            Ok(suffix) => get_library_directory().join(suffix),
+            Err(_) => component.into(),
+        };
+        if let Err(error) = check_search_directory(&directory) {
+            ereport!(
+                ERROR,
+                PgSqlErrorCode::ERRCODE_CANT_CHANGE_RUNTIME_PARAM,
+                "parameter \"dynamic_library_path\" must be a list of directories in which a writer can search for libraries",
+                format!("The search fails in \"{component}\": {error}.")
+            );
+        }
+    }
+}
+
+/// Fails if PostgreSQL's search for a preloaded library would raise an error in `directory`, or
+/// would find the `lakeshared` executable, which it prefers to `lakeshared.so` in any directory.
+fn check_search_directory(directory: &Path) -> io::Result<()> {
+    // `stat` reports a long name only if its parent exists, which can differ between hosts.
+    if directory.as_os_str().len() >= pg_sys::MAXPGPATH as usize
+        || directory
+            .iter()
+            .any(|name| name.len() > MAX_FILE_NAME_BYTES)
+    {
+        return Err(io::Error::from_raw_os_error(libc::ENAMETOOLONG));
+    }
+    match directory.join("lakeshared").metadata() {
+        Ok(metadata) if metadata.is_dir() => Ok(()),
+        Ok(_) => Err(io::Error::other(
+            "its file lakeshared would be loaded instead of lakeshared.so",
+        )),
+        Err(error) => match error.raw_os_error() {
+            Some(libc::ENOENT | libc::ENOTDIR | libc::EACCES) => Ok(()),
+            _ => Err(error),
+        },
+    }
+}
+
+fn get_library_directory() -> &'static Path {
+    // SAFETY: PostgreSQL sets this C string when the process starts.
+    let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
+    Path::new(OsStr::from_bytes(directory.to_bytes()))
 }
 
 /// Raises an error unless each library in the quoted list `value` is installed.
@@ -124,9 +171,7 @@ fn check_library(name: &str, subdirectory: &str) {
     let prefix = format!("$libdir/{subdirectory}/");
     let is_allowed =
         subdirectory.is_empty() || !name.strip_prefix(&prefix).unwrap_or(name).contains('/');
-    // SAFETY: PostgreSQL sets this C string when the process starts.
-    let directory = unsafe { CStr::from_ptr((&raw const pg_sys::pkglib_path).cast()) };
-    let path = Path::new(OsStr::from_bytes(directory.to_bytes())).join(relative_path);
+    let path = get_library_directory().join(relative_path);
     if !is_allowed || !(path.is_file() || path.with_added_extension("so").is_file()) {
         let message = format!("library \"{name}\" is not installed, so no writer could serve");
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, message);
