@@ -22,5 +22,6 @@ Prepared transactions of earlier terms are always read from state files.
 state files. Neither was measured.
 
 **Test.** `test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal` in `tests/test_commit_outcome.py`, and
-`test_decoding_of_earlier_wal_fails_without_the_log_nodes` in `tests/test_replication_slots.py`. No test reaches the
-short interval that only the lock covers.
+`test_decoding_of_earlier_wal_fails_without_the_log_nodes` in `tests/test_replication_slots.py`. `test_checkpoint_waits_for_a_read_of_two_phase_state`
+blocks the read of a state file, and checks that the lock excludes a checkpoint. With only this fix reverted, the first test fails at the
+backend's wait for the log nodes. If that check is skipped, it fails with `58P01`.

@@ -14,4 +14,5 @@ unreached member counted as success.
 **Cost.** Up to 2 s for each removed member that is paused or partitioned. Whether the writer reaches an added node is still known
 only after the change begins; a second command reverts it.
 
-**Test.** The last two tests of `tests/cluster/membership.rs` in the log crate.
+**Test.** The last four tests of `tests/cluster/membership.rs` in the log crate, and
+`status_timeout_does_not_hide_that_the_writer_ignores_a_member`.

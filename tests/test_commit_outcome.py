@@ -1,5 +1,6 @@
 """An error other than 08007 means a rollback, and a client can resolve 08007."""
 
+import fcntl
 import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -251,6 +252,35 @@ def test_prepared_transaction_ends_while_a_checkpoint_removes_its_wal(
         request.result()
     assert cluster.query(SUM_PAYMENTS) == [(expected_sum,)]
     assert cluster.query("TABLE pg_prepared_xacts") == []
+
+
+@pytest.mark.parametrize(("command", "expected_sum"), [("COMMIT", 1), ("ROLLBACK", None)])
+def test_checkpoint_waits_for_a_read_of_two_phase_state(start_cluster, command, expected_sum):
+    cluster = start_cluster("--config=log.lease=30s", "--set=autovacuum=off")
+    cluster.query("CREATE TABLE payments (amount int)")
+    cluster.query(f"BEGIN; {INSERT_PAYMENT}; PREPARE TRANSACTION 'p'")
+    cluster.query("CHECKPOINT")
+    [state_path] = (cluster.get_node("writer1").data_directory / "pgdata/pg_twophase").iterdir()
+    is_checkpoint_blocked = """SELECT 1 FROM pg_stat_activity WHERE backend_type = 'checkpointer'
+                               AND wait_event = 'TwoPhaseState'"""
+    with ThreadPoolExecutor(2) as pool, state_path.open("rb") as state_file:
+        # A file lease blocks the backend's `open`. Unlike SIGIO, SIGURG does not end this process.
+        fcntl.fcntl(state_file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(state_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        request = pool.submit(cluster.query, f"{command} PREPARED 'p'")
+        wait_until(
+            lambda: fcntl.fcntl(state_file, fcntl.F_GETLEASE) != fcntl.F_WRLCK,
+            "the backend opens the state file",
+        )
+        checkpoint = pool.submit(cluster.query, "CHECKPOINT")
+        wait_until(
+            lambda: checkpoint.done() or cluster.query(is_checkpoint_blocked),
+            "the checkpoint ends or waits for TwoPhaseStateLock",
+        )
+        assert not checkpoint.done()
+    request.result()
+    checkpoint.result()
+    assert cluster.query(SUM_PAYMENTS) == [(expected_sum,)]
 
 
 @contextmanager

@@ -1,5 +1,6 @@
 //! Replacing log nodes while the writer commits.
 
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use lakeshared_config::Role;
@@ -75,6 +76,25 @@ fn change_fails_if_the_writer_does_not_know_the_new_address_of_a_member() {
         let result = change.join().unwrap();
         assert!(matches!(result, Err(MembershipError::Ignored { .. })));
     }
+}
+
+#[test]
+fn status_timeout_does_not_hide_that_the_writer_ignores_a_member() {
+    let mut cluster = Cluster::start();
+    let mut writer = Writer::elect(&cluster.config, 1);
+    writer.commit(10_000);
+    change_node_address(&mut cluster, 2);
+    let mut config = cluster.config.clone();
+    let address = &mut config.nodes.last_mut().unwrap().address;
+    *address = start_limited_proxy(address.clone(), 5);
+    let change =
+        std::thread::spawn(move || change_members(&config, &["log0", "log1", "log2"], TIMEOUT));
+    writer.run_until("the change ends", |_| change.is_finished());
+    let result = change.join().unwrap();
+    assert!(
+        matches!(result, Err(MembershipError::Ignored { .. })),
+        "{result:?}"
+    );
 }
 
 #[test]
@@ -203,6 +223,31 @@ fn change_to_a_majority_without_space_for_the_retained_log_is_refused() {
     let error = change_members(&cluster.config, &["log0", "log3"], Duration::ZERO).unwrap_err();
     assert!(error.to_string().contains("log3 has no space"), "{error}");
     writer.commit(10_000);
+}
+
+/// Returns the address of a proxy that forwards `connection_count` connections to `target_address`,
+/// and never answers later ones.
+fn start_limited_proxy(target_address: String, connection_count: usize) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let forward_stream = |mut source: TcpStream, mut destination: TcpStream| {
+        std::thread::spawn(move || {
+            let _ = std::io::copy(&mut source, &mut destination);
+            let _ = destination.shutdown(Shutdown::Write);
+        });
+    };
+    std::thread::spawn(move || {
+        let mut clients = listener.incoming().map(Result::unwrap);
+        for client in clients.by_ref().take(connection_count) {
+            let target = TcpStream::connect(&target_address).unwrap();
+            forward_stream(client.try_clone().unwrap(), target.try_clone().unwrap());
+            forward_stream(target, client);
+        }
+        for mut client in clients {
+            let _ = std::io::copy(&mut client, &mut std::io::sink());
+        }
+    });
+    address
 }
 
 /// Restarts `node`, one of three, at an address that running processes do not know.
