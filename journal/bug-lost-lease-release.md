@@ -10,6 +10,6 @@
 
 **Cost.** None with the default lease. With a longer one, a paused log node delays the writer's exit, and so a
 switchover or a restart, by that timeout. With a lease of 60 s, an independent tester (a model) measured write outages of
-6.9 s and 6.5 s instead of 1.3 s and 0.7 s.
+6.9 s and 6.5 s instead of 1.3 s and 0.7 s. The switchover's delay [was fixed later](bug-paused-log-node-delays-switchover.md).
 
 **Test.** `released_lease_does_not_delay_the_next_writer` in the log crate.

@@ -8,7 +8,7 @@
 
 **Fix.** The launcher's main thread owns the term. It releases the lease at a stop, and also if the fetch fails.
 
-**Limit.** A stop during the election itself still acts like a crash, because the launcher has no term to release yet.
+**Limit.** A stop during the election itself [was fixed later](bug-stop-during-election.md).
 
 **Cost.** Up to one more poll interval, 10 ms, in a failover.
 

@@ -2,16 +2,18 @@
 
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import run_program, wait_until, watch_processes
+from harness.cluster import run_program, wait_for_node_reports, wait_until, watch_processes
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
+from harness.store_proxy import record_store_requests
 from harness.suites import create_public_directory
 from harness.writer import (
     block_disk_probe,
@@ -242,6 +244,34 @@ def test_restart_after_a_clean_stop_uses_a_lowered_lease(start_cluster, stops_du
     options = [f"--data-dir={cluster.directory}", "--config=log.lease=2s"]
     run_program("lakeshared", "local", "up", *options, timeout=120)
     assert cluster.query("SELECT 1") == [(1,)]
+
+
+def test_stop_during_an_election_releases_the_lease(start_cluster):
+    cluster = start_cluster("--config=log.lease=10m")
+    cluster.run_local_command("stop", "writer1")
+    has_votes, has_exited = threading.Event(), threading.Event()
+
+    def fetch_highest_term():
+        names = ["log1", "log2", "log3"]
+        reports = wait_for_node_reports(cluster.config_path, *names)
+        return max(reports[name]["log"]["term"] for name in names)
+
+    def stall_takeover(request):
+        if request.method != "PUT" or fetch_highest_term() == previous_term:
+            return True
+        has_votes.set()
+        return not has_exited.wait()
+
+    previous_term = fetch_highest_term()
+    with ExitStack() as stack:
+        config_path, _ = stack.enter_context(record_store_requests(cluster, stall_takeover))
+        stack.callback(has_exited.set)
+        candidate = stack.enter_context(cluster.run_node_process("writer1", config_path))
+        wait_until(has_votes.is_set, "the candidate records its takeover")
+        candidate.terminate()
+        assert candidate.wait(timeout=120) == 0
+    cluster.start_node("writer1")
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
 
 
 def test_idle_servers_with_failed_disks_are_replaced(start_cluster):

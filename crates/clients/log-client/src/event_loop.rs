@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, LogSettings};
-use lakeshared_consensus::{NodeId, Proposer, ProposerSettings, Reply, Request};
+use lakeshared_consensus::{NodeId, Proposer, ProposerSettings, RegistryChange, Reply, Request};
 use lakeshared_net::{Connection, NetError};
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, Term};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
@@ -147,6 +147,10 @@ impl Link {
 
 pub(crate) struct EventLoop {
     pub(crate) proposer: Proposer,
+    /// Until this is set, a candidate has sent only probes, which grant no lease.
+    pub(crate) has_started_registration: bool,
+    /// The last term whose takeover this loop has tried to record.
+    pub(crate) attempted_takeover_term: Option<Term>,
     background: Arc<Background>,
     /// `None` while a thread connects.
     links: BTreeMap<NodeId, Option<Link>>,
@@ -162,6 +166,8 @@ impl EventLoop {
     ) -> io::Result<EventLoop> {
         let mut event_loop = EventLoop {
             proposer,
+            has_started_registration: false,
+            attempted_takeover_term: None,
             background: Background::new(config, nodes)?,
             links: BTreeMap::new(),
             next_check_time: Duration::ZERO,
@@ -214,6 +220,10 @@ impl EventLoop {
             renewer.follow_proposer(&self.proposer)?;
         }
         if let Some(registration) = self.proposer.take_registration() {
+            self.has_started_registration = true;
+            if let RegistryChange::RecordTakeover(ballot, _) = registration {
+                self.attempted_takeover_term = Some(ballot.term);
+            }
             self.background.start_registration(registration)?;
         }
         if now >= self.next_check_time {

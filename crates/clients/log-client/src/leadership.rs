@@ -1,5 +1,6 @@
 //! The launcher's side of a term: the election, and the lease while PostgreSQL starts.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
@@ -81,14 +82,33 @@ impl Leadership {
     /// Blocks until this process has won an election and the log end is committed and announced to
     /// subscribers. While another writer holds the lease, or no majority is reachable, it retries.
     pub fn campaign(config: &ClusterConfig) -> Result<Leadership, ProposerError> {
-        let bucket = Bucket::connect(&config.object_store)?;
+        let leadership = Leadership::campaign_until_cancelled(config, || Ok(false))?;
+        Ok(leadership.expect("the campaign is never cancelled"))
+    }
+
+    /// Like [`Leadership::campaign`], but polls `is_cancelled`. Once that returns true, it releases
+    /// any lease that log nodes have granted to the candidate, and returns `None`.
+    pub fn campaign_until_cancelled(
+        config: &ClusterConfig,
+        is_cancelled: impl Fn() -> io::Result<bool>,
+    ) -> Result<Option<Leadership>, ProposerError> {
         let (mut event_loop, term) = loop {
             let (settings, writer) = (build_settings(&config.log), WriterId(rand::random()));
-            let record = LogRecord::wait_until_readable(&bucket)?;
+            let Some(record) = wait_for_record(config, &is_cancelled)? else {
+                return Ok(None);
+            };
             let proposer = Proposer::new(settings, writer, record.registry.membership);
             let mut event_loop = EventLoop::new(config, record.nodes, proposer)?;
-            if let Some(term) = win_term(&mut event_loop)? {
+            if let Some(term) = win_term(&mut event_loop, &is_cancelled)? {
                 break (event_loop, term);
+            }
+            // The next candidate, also one of this process, has another ID.
+            if event_loop.has_started_registration {
+                let nodes = event_loop.list_known_nodes();
+                release_lease(config, &nodes, writer, event_loop.attempted_takeover_term);
+            }
+            if is_cancelled()? {
+                return Ok(None);
             }
         };
         event_loop.send_requests();
@@ -105,12 +125,12 @@ impl Leadership {
         let weak_renewal = Arc::downgrade(&renewal);
         let lease_thread =
             spawn_without_signals("log-lease", move || renew_lease(event_loop, &weak_renewal))?;
-        Ok(Leadership {
+        Ok(Some(Leadership {
             handover: Handover { term, nodes },
             config: config.clone(),
             renewal,
             lease_thread,
-        })
+        }))
     }
 
     pub fn get_handover(&self) -> Handover {
@@ -155,31 +175,59 @@ impl Leadership {
         while !self.lease_thread.is_finished() {
             std::thread::sleep(THREAD_POLL_INTERVAL);
         }
-        // This comes first, so that it does not conflict with a standby's registration.
-        if self.config.log.lease > RELEASE_RECORD_TIMEOUT
-            && let Some(takeover_term) = self.handover.term.takeover_term
-            && let Err(error) = record_release(&self.config, takeover_term)
-        {
-            tracing::warn!(%error, "cannot record the release; restarted log nodes wait for log.lease");
-        }
-        send_to_all_nodes(&self.config, &self.handover, Request::Release);
+        let Handover { term, nodes } = &self.handover;
+        release_lease(&self.config, nodes, term.ballot.writer, term.takeover_term);
     }
 
     /// Keeps other writers from winning while `action` runs, after the proposer has stopped.
     pub fn hold_lease_during<T>(&self, action: impl FnOnce() -> T) -> T {
-        let (completion_sender, completion_receiver) = mpsc::channel::<()>();
-        let interval = self.config.log.get_heartbeat_interval();
-        std::thread::scope(|scope| {
-            scope.spawn(move || {
-                while completion_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                    refresh_members(&self.config);
-                    send_to_all_nodes(&self.config, &self.handover, Request::Hold);
-                }
-            });
-            let _completion_sender = completion_sender;
-            action()
-        })
+        let (_completion_sender, completion_receiver) = mpsc::channel::<()>();
+        let (config, Handover { term, nodes }) = (self.config.clone(), self.get_handover());
+        let interval = config.log.get_heartbeat_interval();
+        // The thread is not joined, because it can be waiting for a paused log node. A node ignores
+        // a hold that arrives after the release.
+        std::thread::spawn(move || {
+            while completion_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+                refresh_members(&config);
+                send_to_all_nodes(&config, &nodes, &Request::Hold(term.ballot.writer));
+            }
+        });
+        action()
     }
+}
+
+/// Reads the registry on a thread, which is detached if `is_cancelled` returns true first.
+fn wait_for_record(
+    config: &ClusterConfig,
+    is_cancelled: impl Fn() -> io::Result<bool>,
+) -> Result<Option<LogRecord>, ProposerError> {
+    let store_config = config.object_store.clone();
+    let thread = spawn_without_signals("log-registry", move || {
+        LogRecord::wait_until_readable(&Bucket::connect(&store_config)?)
+    })?;
+    while !thread.is_finished() {
+        if is_cancelled()? {
+            return Ok(None);
+        }
+        std::thread::sleep(THREAD_POLL_INTERVAL);
+    }
+    Ok(Some(thread.join().expect("a panic aborts the process")?))
+}
+
+fn release_lease(
+    config: &ClusterConfig,
+    known_nodes: &[LogNode],
+    writer: WriterId,
+    takeover_term: Option<Term>,
+) {
+    // This comes first, so that it does not conflict with a standby's registration.
+    if config.log.lease > RELEASE_RECORD_TIMEOUT
+        && let Some(takeover_term) = takeover_term
+        && let Err(error) = record_release(config, takeover_term)
+    {
+        tracing::warn!(%error, "cannot record the release; restarted log nodes wait for log.lease");
+    }
+    send_to_all_nodes(config, known_nodes, &Request::Release(writer));
 }
 
 fn record_release(config: &ClusterConfig, takeover_term: Term) -> Result<(), BucketError> {
@@ -198,19 +246,14 @@ fn record_release(config: &ClusterConfig, takeover_term: Term) -> Result<(), Buc
     }
 }
 
-fn send_to_all_nodes(
-    config: &ClusterConfig,
-    handover: &Handover,
-    build_request: fn(WriterId) -> Request,
-) {
+fn send_to_all_nodes(config: &ClusterConfig, known_nodes: &[LogNode], request: &Request) {
     let mut nodes = LogNode::list_configured(config);
     let members = get_discovered_members(config).unwrap_or_default();
-    for node in members.iter().chain(&handover.nodes) {
+    for node in members.iter().chain(known_nodes) {
         if !nodes.iter().any(|known| known.name == node.name) {
             nodes.push(node.clone());
         }
     }
-    let request = &build_request(handover.term.ballot.writer);
     std::thread::scope(|scope| {
         for node in &nodes {
             scope.spawn(move || {
@@ -236,10 +279,13 @@ fn send_lease_request(
 }
 
 /// Returns `None` if another writer deposed the candidate before its handover, or if no known member
-/// is reachable, because all of them may have been replaced.
-fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, ProposerError> {
+/// is reachable, because all of them may have been replaced, or if `is_cancelled` returns true.
+fn win_term(
+    event_loop: &mut EventLoop,
+    is_cancelled: impl Fn() -> io::Result<bool>,
+) -> Result<Option<TermHandover>, ProposerError> {
     let mut diagnosis_time = Instant::now();
-    loop {
+    while !is_cancelled()? {
         event_loop.poll(None, Duration::MAX)?;
         if let Some(term) = event_loop.proposer.hand_over() {
             return Ok(Some(term));
@@ -259,6 +305,7 @@ fn win_term(event_loop: &mut EventLoop) -> Result<Option<TermHandover>, Proposer
             tracing::warn!("cannot elect a writer: {obstacle}");
         }
     }
+    Ok(None)
 }
 
 fn renew_lease(mut event_loop: EventLoop, renewal: &Weak<Renewal>) {

@@ -103,6 +103,8 @@ pub struct Acceptor<S, L = Lease> {
     following: Option<Following>,
     announcement: Announcement,
     lease: L,
+    /// The sender of the last [`Request::Release`].
+    released_writer: Option<WriterId>,
 }
 
 impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
@@ -122,6 +124,7 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
             following: None,
             announcement: Announcement::default(),
             lease: Lease::new(start.lease_duration, lease_expiry).into(),
+            released_writer: None,
         }
     }
 
@@ -189,7 +192,17 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
             Request::Probe(writer) => writer,
             Request::Release(writer) => {
                 (self.lease).access_lease(|lease| lease.release_for(writer, now));
+                self.released_writer = Some(writer);
                 writer
+            }
+            // A release uses its own connection, so earlier requests can arrive after it. Accepting
+            // one would grant the lease again.
+            Request::Vote(ballot)
+            | Request::Elected(Elected { ballot, .. })
+            | Request::Append(Append { ballot, .. })
+                if self.released_writer == Some(ballot.writer) =>
+            {
+                ballot.writer
             }
             Request::Hold(writer) => {
                 self.lease.access_lease(|lease| lease.hold_for(writer, now));

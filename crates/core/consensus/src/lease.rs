@@ -15,7 +15,8 @@ pub struct Lease {
     configured_duration: Duration,
     /// What the holder has asked for since the last vote.
     duration: Option<Duration>,
-    /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted.
+    /// The acceptor's ballot. `None` for a lease that an earlier incarnation may have granted, and
+    /// after a release, so that a delayed hold or renewal has no effect.
     holder: Option<Ballot>,
     expiry: Duration,
     /// A vote lasts `configured_duration`, until the holder asks for its own. No writer counts on it.
@@ -79,7 +80,7 @@ impl Lease {
 
     pub(crate) fn release_for(&mut self, writer: WriterId, now: Duration) {
         if self.find_ballot(writer).is_some() {
-            (self.expiry, self.vote_expiry) = (now, Duration::ZERO);
+            (self.holder, self.expiry, self.vote_expiry) = (None, now, Duration::ZERO);
         }
     }
 

@@ -193,11 +193,11 @@ impl Supervisor<'_> {
     /// if the node must stop.
     fn win_term(&self) -> anyhow::Result<Option<(Arc<Leadership>, StartState)>> {
         let (mut timeout, mut previous_log_end) = (INITIAL_FETCH_TIMEOUT, None);
-        let run_campaign = |node: &NodeContext| {
+        let run_campaign = || {
             tracing::info!("campaigning");
-            Ok(Arc::new(Leadership::campaign(&node.config)?))
+            Leadership::campaign_until_cancelled(&self.node.config, || self.is_stop_requested())
         };
-        while let Some(leadership) = self.run_on_thread(run_campaign)? {
+        while let Some(leadership) = run_campaign()?.map(Arc::new) {
             let handover = leadership.get_handover();
             tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
             announce_term(&handover);
@@ -251,7 +251,7 @@ impl Supervisor<'_> {
             .transpose()
     }
 
-    fn is_stop_requested(&self) -> anyhow::Result<bool> {
+    fn is_stop_requested(&self) -> io::Result<bool> {
         if self.stop_signals.read_signal()?.is_some() {
             self.has_stop_signal.set(true);
         }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lakeshared_consensus::{NodeId, Registration, WriterId};
+use lakeshared_consensus::{
+    Append, Ballot, Elected, NodeId, Registration, Reply, Request, WriterId,
+};
 use lakeshared_types::Term;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -235,6 +237,50 @@ fn vote_does_not_outlast_the_lease_that_its_winner_asks_for() {
             assert!(schedule.now < SETTINGS.lease_duration);
             schedule.run_tick(process, &[0, 1, 2]);
         }
+    }
+}
+
+#[test]
+fn delayed_request_does_not_restore_a_released_lease() {
+    let mut schedule = Schedule::new();
+    assert!(schedule.can_commit(0, &[0, 1, 2]));
+    let (acceptor, now) = (&mut schedule.world.nodes[0].acceptor, schedule.now);
+    let ballot = acceptor.get_ballot();
+    let Ok(Some(Reply::State(state))) =
+        acceptor.handle_request(Request::Release(ballot.writer), now)
+    else {
+        panic!("the reply to a release is not a state");
+    };
+    let lease = acceptor.get_lease_mut();
+    assert!(!lease.renew_ballot(ballot, SETTINGS.lease_duration, now));
+    for request in [
+        Request::Hold(ballot.writer),
+        Request::Append(Append {
+            ballot,
+            start_lsn: state.flush_lsn,
+            entries: Vec::new(),
+            announcement: acceptor.get_announcement(),
+            has_lease: true,
+            send_time: Some(now),
+        }),
+        Request::Elected(Elected {
+            ballot,
+            membership: state.membership,
+            history: state.history,
+            incarnation: state.incarnation,
+            verification_lsn: None,
+            lease_duration: SETTINGS.lease_duration,
+            send_time: now,
+        }),
+        Request::Vote(Ballot::new(ballot.term.next(), ballot.writer)),
+    ] {
+        acceptor.handle_request(request.clone(), now).unwrap();
+        assert_eq!(acceptor.acknowledge().unwrap(), None, "{request:?}");
+        let reply = acceptor.handle_request(Request::Probe(WriterId(2)), now);
+        assert!(
+            matches!(reply, Ok(Some(Reply::State(state))) if state.can_vote),
+            "{request:?}"
+        );
     }
 }
 

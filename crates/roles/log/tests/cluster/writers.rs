@@ -1,10 +1,12 @@
 //! Elections, leases and the loss of a majority.
 
+use std::io::{ErrorKind, Read};
+use std::net::TcpListener;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::Bucket;
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_consensus::{Registration, WriterId};
 use lakeshared_log_client::protocol::{Delivery, Purpose, open_session};
 use lakeshared_log_client::{
@@ -160,6 +162,33 @@ fn released_lease_does_not_delay_the_next_writer() {
     (0..3).for_each(|node| cluster.signal_node(node, Signal::SIGCONT));
     release.join().unwrap();
     wait_until("the standby wins", || standby.is_finished());
+}
+
+#[test]
+fn cancelled_campaign_releases_its_lease() {
+    let cluster = Cluster::start_with(|config| config.log.lease = TIMEOUT * 2);
+    let bucket = cluster.open_bucket();
+    let read_registry = || LogRecord::read(&bucket).unwrap().registry;
+    let has_recorded_takeover = || Ok(read_registry().takeover_term > Term(0));
+    let result = Leadership::campaign_until_cancelled(&cluster.config, has_recorded_takeover);
+    assert!(result.unwrap().is_none());
+    assert_eq!(read_registry().lease_duration, Duration::ZERO);
+    let standby = start_standby(&cluster.config);
+    wait_until("the standby wins", || standby.is_finished());
+}
+
+#[test]
+fn end_of_a_hold_does_not_wait_for_an_unresponsive_node() {
+    let mut cluster = Cluster::start_with(|config| config.log.lease = TIMEOUT * 2);
+    let node = cluster.add_node(Role::Log);
+    let listener = TcpListener::bind(&cluster.config.list_nodes(Role::Log)[node].address).unwrap();
+    let leadership = Leadership::campaign(&cluster.config).unwrap();
+    wait_until("a hold ends while its connection is open", || {
+        let (mut connection, _) = leadership.hold_lease_during(|| listener.accept().unwrap());
+        connection.set_nonblocking(true).unwrap();
+        let result = connection.read_to_end(&mut Vec::new());
+        result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    });
 }
 
 #[test]
