@@ -207,6 +207,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A switchover emptied unlogged tables after log nodes were replaced](bug-lease-after-log-replacement.md)
 - [The lease check raised errors inside `GetSnapshotData`](bug-lease-check-in-snapshots.md)
 - [`ALTER SYSTEM SET dynamic_library_path` disabled every writer](bug-library-path-disables-writers.md)
+- [A `dynamic_library_path` with `$libdir` could still disable every writer](bug-library-path-search-error.md)
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [`set-log-members` accepted nodes that filled while they caught up](bug-log-members-without-space.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
@@ -238,6 +239,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [One partitioned storage node stopped writes and readers](bug-partitioned-follower.md)
 - [remove-nodes left only a follower that could not reach the log](bug-partitioned-last-follower.md)
 - [A scan node that was cut off from the log stopped garbage collection](bug-partitioned-scan-node-pin.md)
+- [A paused log node delayed a switchover](bug-paused-log-node-delays-switchover.md)
 - [Commands hung on a paused writer or reader](bug-paused-server-blocks-commands.md)
 - [Local times were an hour off with daylight saving time all year](bug-permanent-daylight-time.md)
 - [A plan switch used DDL from after the snapshot](bug-plan-switch-after-ddl.md)
@@ -302,6 +304,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A stalled start held the lease forever](bug-stalled-start-holds-lease.md)
 - [A starting writer without storage held the lease](bug-start-without-storage-holds-lease.md)
 - [A stop just after an election kept the lease](bug-stop-after-election.md)
+- [A stop during an election kept the lease](bug-stop-during-election.md)
 - [The free space of a stopped log node still counted](bug-stopped-log-node-space.md)
 - [`set-log-members` accepted members of which no majority ran](bug-stopped-target-majority.md)
 - [`DROP TABLE` asked storage after its commit record](bug-storage-request-after-commit.md)
