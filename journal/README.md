@@ -147,6 +147,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A deposed writer denied a prepared transaction](bug-deposed-writer-prepared.md)
 - [A `COMMIT` failed in a page read after `postgres_fdw` had committed](bug-descriptor-after-foreign-commit.md)
 - [The descriptor upgrade kept a subscription's worker slot](bug-descriptor-upgrade-worker-slot.md)
+- [A reader showed a part of a later transaction to SnapshotDirty](bug-dirty-snapshot-on-readers.md)
 - [A domain kept the check of an earlier LSN](bug-domain-check-after-as-of.md)
 - [A dump by a role other than a superuser lost rows and definitions](bug-dump-after-revocation.md)
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)

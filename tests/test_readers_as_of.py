@@ -58,6 +58,29 @@ def test_scan_with_snapshot_self_ignores_a_later_commit(cluster, writer, reader)
         assert query_as_of(reader, lsn, sql) == [(11,)]
 
 
+def test_tuple_statistics_ignore_a_later_commit(cluster, writer, reader):
+    """The first function uses `SnapshotDirty`, and the second `HeapTupleSatisfiesVacuum`."""
+    sql = """SELECT tuple_count, dead_tuple_count FROM pgstattuple('samples') UNION ALL
+             SELECT approx_tuple_count, dead_tuple_count FROM pgstattuple_approx('samples')"""
+    writer.execute("""
+        CREATE EXTENSION pgstattuple;
+        CREATE TABLE samples WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 10) AS id
+    """)
+    with writer.transaction():
+        # The row lock and the subtransaction's deletion form a multixact.
+        writer.execute("""
+            INSERT INTO samples VALUES (0); SELECT FROM samples WHERE id = 4 FOR KEY SHARE;
+            SAVEPOINT deletion; DELETE FROM samples WHERE id > 3
+        """)
+        with cluster.connect() as other_writer:
+            lsn = commit_change(other_writer, "DELETE FROM samples WHERE id = 2")
+            expected = other_writer.execute(sql).fetchall()
+        assert reader.execute(sql).fetchall() == expected == [(10, 1), (9, 2)]
+        writer.execute("DELETE FROM samples WHERE id = 1")
+    assert reader.execute(sql).fetchall() == [(2, 9), (2, 9)]
+    assert query_as_of(reader, lsn, sql) == expected
+
+
 def test_writer_snapshots_under_load_are_reproduced_on_both_paths(cluster, writer):
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
     writer.execute("SET lakeshared.columnar = off")
