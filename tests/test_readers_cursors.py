@@ -22,6 +22,7 @@ CHANGES = [
     "ALTER TABLE targets RENAME TO replaced; ALTER TABLE other RENAME TO targets",
     "ALTER TABLE other INHERIT targets",
 ]
+CATALOG_REWRITES = ["VACUUM FULL pg_am", "VACUUM FULL pg_class"]
 
 
 @pytest.fixture(scope="module")
@@ -154,10 +155,13 @@ def test_only_cursor_with_whole_rows_fails_on_changed_columns(writer, reader, ch
         ("SELECT cursor_to_xml('grades', 1, true, true, '')", False),
     ],
 )
-def test_only_cursor_that_uses_a_dropped_type_fails(writer, reader, query, fetch, is_prepared):
-    writer.execute("""
-        CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade;
-        UPDATE other SET grade = '1';
+@pytest.mark.parametrize("value_clause", ["DEFAULT '1'", "; UPDATE other SET grade = '1'"])
+def test_only_cursor_that_uses_a_dropped_type_fails(
+    writer, reader, query, fetch, is_prepared, value_clause
+):
+    """A scan passes all columns to its parent unless a column was added with a default."""
+    writer.execute(f"""
+        CREATE TYPE grade AS ENUM ('1'); ALTER TABLE other ADD grade grade {value_clause};
         CREATE VIEW grade_names AS SELECT concat(id::text::grade) FROM generate_series(1, 1) id
     """)
     reader.execute(
@@ -379,14 +383,16 @@ def test_cursor_conflicts_with_a_new_index_that_reuses_its_file(writer, reader):
 
 
 @pytest.mark.parametrize("change", ["TRUNCATE targets", "REINDEX INDEX targets_pkey"])
+@pytest.mark.parametrize("later_command", ["SELECT", *CATALOG_REWRITES])
 def test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session(
-    cluster, writer, reader, change
+    cluster, writer, reader, change, later_command
 ):
     with writer.transaction():
         writer.execute(f"{change}; INSERT INTO targets VALUES (0)")
         # Another commit moves the visible LSN past the creation of the new file.
         cluster.query("SELECT pg_logical_emit_message(true, '', '')")
         [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
+    writer.execute(later_command)
     reader.execute("DECLARE ids CURSOR FOR SELECT id FROM targets ORDER BY id; SAVEPOINT attempt")
     with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
         reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT 1")
@@ -394,18 +400,30 @@ def test_as_of_inside_a_rewrite_of_a_cursors_table_keeps_the_session(
     assert reader.execute("FETCH ids").fetchall() == [(0,)]
 
 
-@pytest.mark.xfail(reason="pg_class is not compared across a catalog rewrite", strict=False)
+@pytest.mark.parametrize("rewrite", CATALOG_REWRITES)
 def test_as_of_inside_the_creation_of_a_cursors_table_conflicts_after_a_catalog_rewrite(
-    cluster, writer, reader
+    cluster, writer, reader, rewrite
 ):
     with writer.transaction():
         writer.execute("CREATE TABLE replaced AS SELECT 1")
         cluster.query("SELECT pg_logical_emit_message(true, '', '')")
         [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn()")
-    writer.execute("VACUUM FULL pg_am")
+    writer.execute(rewrite)
     reader.execute("DECLARE numbers CURSOR FOR TABLE replaced")
     with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
         reader.execute(f"SET lakeshared.as_of = '{lsn}'; SELECT 1")
+
+
+@pytest.mark.parametrize("rewrite", CATALOG_REWRITES)
+def test_view_moves_across_a_rewrite_of_a_catalog_that_no_cursor_reads(writer, reader, rewrite):
+    [(lsn,)] = writer.execute("SELECT lakeshared.snapshot_lsn()")
+    reader.execute("""
+        DECLARE ids CURSOR FOR SELECT id FROM targets ORDER BY id;
+        DECLARE mapped_catalogs CURSOR FOR SELECT FROM pg_type, pg_database
+    """)
+    writer.execute(rewrite)
+    reader.execute(f"SELECT 1; SET lakeshared.as_of = '{lsn}'; SELECT 1")
+    assert reader.execute("FETCH ids").fetchall() == [(1,)]
 
 
 def test_cursor_conflicts_with_a_rewrite_of_its_core_catalog(writer, reader):

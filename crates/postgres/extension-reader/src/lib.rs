@@ -5,6 +5,7 @@
 //! all relations from storage as of one LSN, its *view*, which moves only between statements.
 
 mod bound_portals;
+mod class_rows;
 mod commit_times;
 mod cursors;
 mod dump_checks;

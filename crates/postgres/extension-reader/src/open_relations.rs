@@ -1,11 +1,13 @@
 //! The relations that cursors and portals of earlier statements keep open while the view moves.
 
+use std::cell::LazyCell;
+
 use lakeshared_extension_pages::to_relation_id;
 use lakeshared_types::{Fork, Lsn, RelationId};
 use pgrx::PgList;
 use pgrx::prelude::*;
 
-use crate::{cursors, ffi, versions, view};
+use crate::{class_rows, cursors, ffi, versions, view};
 
 pub(crate) struct OpenRelation {
     entry: pg_sys::Relation,
@@ -30,25 +32,23 @@ impl OpenRelation {
         (self.storage).is_none_or(|id| versions::has_fork_at(id.with_fork(Fork::Main), lsn))
     }
 
-    /// Returns the file number and tablespace in its `pg_class` row, which can change while the file
-    /// exists: `ALTER COLUMN TYPE` can give an index's file to a new index, and both files of a
-    /// rewrite exist until its commit.
-    fn find_catalog_file(&self, lsn: Lsn) -> Option<[u32; 2]> {
-        let column = pg_sys::Anum_pg_class_oid as pg_sys::AttrNumber;
-        let get_file = |row| {
-            // SAFETY: the row has the structure of its catalog.
-            let class =
-                unsafe { &*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_class>(row) };
-            match class.relfilenode.to_u32() {
-                0 => [0, 0],
-                file_number => [file_number, class.reltablespace.to_u32()],
-            }
-        };
-        view::list_catalog_rows(pg_sys::RelationRelationId, column, self.oid, lsn, get_file).pop()
+    /// Returns whether `class`, its `pg_class` row at `lsn`, names its file. The row can change while
+    /// the file exists: `ALTER COLUMN TYPE` can give an index's file to a new index, and both files
+    /// of a rewrite exist until its commit.
+    fn has_file_in_row(&self, class: &pg_sys::FormData_pg_class, lsn: Lsn) -> bool {
+        self.storage.is_none_or(|storage| {
+            let file_number = match class.relfilenode {
+                pg_sys::Oid::INVALID => view::read_mapped_file_number(self.oid, lsn),
+                file_number => file_number,
+            };
+            // SAFETY: an open relation has a `pg_class` row.
+            let tablespace = unsafe { (*(*self.entry).rd_rel).reltablespace };
+            file_number.to_u32() == storage.relfilenumber && class.reltablespace == tablespace
+        })
     }
 
-    /// Ends the session if the move has changed the file, because the cursor must not run again.
-    /// That happens if both files exist at the new LSN, and `pg_class` could not be compared.
+    /// Ends the session if the move has changed the file in spite of [`check_open_relations`],
+    /// because the cursor must not run again.
     pub(crate) fn check_storage(&self) {
         if OpenRelation::describe(self.entry).storage != self.storage {
             self.report_conflict(PgLogLevel::FATAL);
@@ -68,12 +68,13 @@ pub(crate) fn check_open_relations(view_lsn: Lsn, new_lsn: Lsn) -> Vec<OpenRelat
     if relations.is_empty() {
         return relations;
     }
-    // Without the list, `pg_class` can have another file at `new_lsn`.
-    let changed_oids = view::list_invalidated_relations([view_lsn, new_lsn]).unwrap_or_default();
+    let changed_oids = view::list_invalidated_relations([view_lsn, new_lsn]);
+    let class_rows = LazyCell::new(|| class_rows::read_class_rows(new_lsn));
     let conflict = relations.iter().find(|relation| {
         !relation.has_storage_at(new_lsn)
-            || changed_oids.contains(&relation.oid)
-                && relation.find_catalog_file(view_lsn) != relation.find_catalog_file(new_lsn)
+            || (changed_oids.as_ref()).is_none_or(|oids| oids.contains(&relation.oid))
+                && (class_rows.get(&relation.oid))
+                    .is_none_or(|class| !relation.has_file_in_row(class, new_lsn))
     });
     if let Some(relation) = conflict {
         if drop_unnamed_portal(new_lsn) {

@@ -242,17 +242,26 @@ pub(crate) fn list_catalog_rows<T: Ord>(
     rows
 }
 
+/// Returns the file number of `catalog` in the relation map of `lsn`, whose history must be held.
+pub(crate) fn read_mapped_file_number(catalog: Oid, lsn: Lsn) -> Oid {
+    let view_lsn = VIEW_LSN.replace(lsn);
+    // SAFETY: the function only reads the path. It opens the relation map of `VIEW_LSN`.
+    let read_map = PgTryBuilder::new(|| unsafe {
+        let path = match pg_sys::IsSharedRelation(catalog) {
+            true => c"global".as_ptr(),
+            false => pg_sys::DatabasePath,
+        };
+        ffi::RelationMapOidToFilenumberForDatabase(path, catalog)
+    });
+    read_map.finally(|| VIEW_LSN.set(view_lsn)).execute()
+}
+
 /// Tells whether the current database exists at `lsn`, whose history must be held. The view cannot
 /// move there to find out, because a database that is absent or half created has no catalogs.
 pub(crate) fn has_database_at(lsn: Lsn) -> bool {
     let (catalog, view_lsn) = (pg_sys::DatabaseRelationId, VIEW_LSN.get());
     let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
-    // SAFETY: the function only reads the path. It opens the relation map of `VIEW_LSN`.
-    let read_map = PgTryBuilder::new(|| unsafe {
-        VIEW_LSN.set(lsn);
-        ffi::RelationMapOidToFilenumberForDatabase(c"global".as_ptr(), catalog)
-    });
-    let file_number = read_map.finally(|| VIEW_LSN.set(view_lsn)).execute();
+    let file_number = read_mapped_file_number(catalog, lsn);
     // SAFETY: the entry is open, and no scan uses it. The next move, which precedes any other use
     // of a catalog, restores its file number because the caches are marked as stale.
     unsafe {
