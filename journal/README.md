@@ -280,6 +280,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
 - [Tests took a reused process ID for a running process](bug-reused-process-ids.md)
 - [`pg_xact_status` called a lost transaction committed](bug-reused-xids.md)
+- [A view skipped the wait for storage at an LSN that FETCH had visited](bug-revisited-view-skips-storage-wait.md)
 - [`ORDER BY` above `ROLLUP` was ignored](bug-rollup-order.md)
 - [A rollback to a savepoint advanced its replication origin](bug-savepoint-advances-origin.md)
 - [A scan node kept every dead row after a requested load](bug-scan-history-expiry.md)
@@ -314,6 +315,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A subscription skipped a transaction](bug-subscription-skips-transaction.md)
 - [A columnar scan leaked a subtransaction, and later statements were never committed](bug-subtransaction-in-scan.md)
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
+- [A superuser's REPEATABLE READ query failed at the start of a log outage](bug-superuser-snapshot-in-log-outage.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)

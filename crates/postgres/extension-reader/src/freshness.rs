@@ -24,25 +24,39 @@ pub(crate) fn wait_for_fresh_lsn() -> Lsn {
     wait_for_progress(start_time, is_answered, || {
         "no writer with a valid lease is reachable".to_owned()
     });
-    wait_for_replay(start_time)
+    wait_for_replay(start_time, get_shared().positions.writer_lsn.get_lsn())
 }
 
 /// Like [`wait_for_fresh_lsn`], but returns the replay LSN if no writer answers in `WRITER_TIMEOUT`.
+/// It asks again while replay lags, because a writer answers in a log outage until its lease expires.
 pub(crate) fn wait_for_newest_known_lsn() -> Lsn {
     let (positions, start_time) = (get_shared().positions, Instant::now());
-    let is_answered = positions.freshness_requests.send_request();
-    while !(positions.progress_notifier).check_or_wait(&is_answered, INTERRUPT_CHECK_INTERVAL) {
-        check_for_interrupts!();
-        if start_time.elapsed() >= WRITER_TIMEOUT {
-            return positions.replay_lsn.get_lsn();
+    let mut first_writer_lsn = None;
+    while wait_with_writer_timeout(positions.freshness_requests.send_request()) {
+        let writer_lsn = *first_writer_lsn.get_or_insert(positions.writer_lsn.get_lsn());
+        if start_time.elapsed() >= settings::get_freshness_timeout()
+            || wait_with_writer_timeout(|| positions.replay_lsn.get_lsn() >= writer_lsn)
+        {
+            return wait_for_replay(start_time, writer_lsn);
         }
     }
-    wait_for_replay(start_time)
+    positions.replay_lsn.get_lsn()
 }
 
-fn wait_for_replay(start_time: Instant) -> Lsn {
+/// Returns whether `is_ready` returned true within `WRITER_TIMEOUT`.
+fn wait_with_writer_timeout(is_ready: impl Fn() -> bool) -> bool {
+    let (notifier, start_time) = (&get_shared().positions.progress_notifier, Instant::now());
+    while !notifier.check_or_wait(&is_ready, INTERRUPT_CHECK_INTERVAL) {
+        check_for_interrupts!();
+        if start_time.elapsed() >= WRITER_TIMEOUT {
+            return false;
+        }
+    }
+    true
+}
+
+fn wait_for_replay(start_time: Instant, writer_lsn: Lsn) -> Lsn {
     let positions = get_shared().positions;
-    let writer_lsn = positions.writer_lsn.get_lsn();
     let get_replay_lsn = || positions.replay_lsn.get_lsn();
     wait_for_progress(
         start_time,

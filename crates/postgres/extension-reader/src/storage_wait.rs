@@ -22,6 +22,8 @@ const MIN_WAIT_DURATION: Duration = Duration::from_secs(3);
 
 thread_local! {
     static AWAITED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
+    /// The highest LSN for which [`require_storage_or_writer`] has reached storage or a writer.
+    static CHECKED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
     /// The unanswered requests. A cancellation leaves them to the next call.
     static TICKETS: RefCell<Vec<Ticket>> = const { RefCell::new(Vec::new()) };
 }
@@ -60,9 +62,11 @@ pub(crate) fn wait_for_storage(lsn: Lsn) {
 /// Like [`wait_for_storage`], but raises an error after the timeout unless a writer has a valid lease.
 /// It does nothing in a statement that needs no writer, whose privilege check can use cached rows.
 pub(crate) fn require_storage_or_writer(lsn: Lsn) {
-    if get_freshness_flag().load(SeqCst) != 0 && !wait_for_shards(lsn, get_freshness_check_delay())
-    {
-        freshness::wait_for_fresh_lsn();
+    if get_freshness_flag().load(SeqCst) != 0 && lsn > CHECKED_LSN.get() {
+        if !wait_for_shards(lsn, get_freshness_check_delay()) {
+            freshness::wait_for_fresh_lsn();
+        }
+        CHECKED_LSN.set(lsn);
     }
 }
 

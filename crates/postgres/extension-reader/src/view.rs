@@ -317,7 +317,7 @@ pub(crate) fn move_view(lsn: Lsn) {
     }
     // In a log outage, an open cursor could not read a catalog page whose WAL storage lacks.
     // Uncommitted DDL changes such pages without a message.
-    if lsn > HIGHEST_VIEW_LSN.get()
+    if lsn > VIEW_LSN.get()
         && (has_changes || get_shared().positions.catalog_write_lsn.get_lsn() > VIEW_LSN.get())
         && has_snapshot()
     {
