@@ -18,4 +18,6 @@ change alone. `systable_endscan` also pushes the scan's snapshot, because it can
 of 300,000 wide rows with cold buffers took 154 round trips before and after. On a busy machine, eight such scans took 0.35 to 0.56 s before
 and 0.46 to 0.78 s after, so it may be slower; the builds also differed in other fixes.
 
-**Test.** `test_catalog_scan_leaves_no_page_of_an_old_snapshot_in_the_buffers`.
+**Tests.** `test_catalog_scan_leaves_no_page_of_an_old_snapshot_in_the_buffers`.
+`test_end_of_a_catalog_scan_reads_no_block_at_an_old_snapshot_that_lacks_it` fails without the change to `systable_endscan`. Storage returns
+zeros for such blocks, so the test finds them in `pg_buffercache`; its queries' results are the same.

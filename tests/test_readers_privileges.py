@@ -330,3 +330,35 @@ def test_catalog_scan_leaves_no_page_of_an_old_snapshot_in_the_buffers(start_clu
             reader.execute("SELECT count(*) FROM loans")
     with cluster.connect_to_reader() as reader:
         assert reader.execute(list_tables).fetchall() == cluster.query(list_tables)
+
+
+def test_end_of_a_catalog_scan_reads_no_block_at_an_old_snapshot_that_lacks_it(start_cluster):
+    """The scan of `pg_class` for `pg_class_oid_index` ends early, with a read still pending."""
+    cluster = start_cluster("--readers=1", "--set=autovacuum=off")
+    with cluster.connect() as writer, cluster.connect_to_reader() as reader:
+        writer.execute("""
+            CREATE EXTENSION pg_buffercache; CREATE ROLE analyst; CREATE TABLE staging ();
+            CREATE TABLE loans AS SELECT 1 AS id; GRANT SELECT ON loans TO analyst
+        """)
+        # From block 7 on, the pending read starts at block 15, and the snapshot has only 14 blocks.
+        move_row = """UPDATE pg_class SET relname = relname WHERE relname = 'pg_class_oid_index'
+                      RETURNING ctid < '(7,0)'"""
+        with writer.transaction():
+            while writer.execute(move_row).fetchone() == (True,):
+                pass
+        reader.execute("SET SESSION AUTHORIZATION analyst")
+        reader.execute(f"{BEGIN_SNAPSHOT}; TABLE loans")
+        writer.execute("DROP TABLE staging")
+        reader.execute("TABLE loans")
+        writer.execute(";".join(f"CREATE VIEW fees{index} AS SELECT" for index in range(500)))
+        # ANALYZE resets the session's caches, and the row locks make each block a buffer miss.
+        writer.execute("ANALYZE pg_class; SELECT FROM pg_class FOR KEY SHARE")
+        assert reader.execute("TABLE loans").fetchall() == [(1,)]
+    with cluster.connect_to_reader() as reader:
+        reader.execute("TABLE pg_class")
+        # A read at the snapshot's LSN would have left a second version of a block, with zeros.
+        assert reader.execute("""
+            SELECT DISTINCT count(*) FROM pg_buffercache
+            WHERE relfilenode = pg_relation_filenode('pg_class') AND relblocknumber >= 15
+            GROUP BY relblocknumber
+        """).fetchall() == [(1,)]

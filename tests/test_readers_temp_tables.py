@@ -1,6 +1,7 @@
 """Temporary tables on a reader behave as on the writer, and are private to their session."""
 
 import random
+import shutil
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,8 +10,9 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from harness.cluster import wait_until
+from harness.cluster import REPOSITORY_ROOT, wait_until
 from harness.data_directory import create_data_directory
+from harness.suites import create_public_directory
 
 SETUP_SQL = """
     CREATE TABLE payments AS SELECT n AS id, n % 1000 AS loan_id, n % 97 AS amount
@@ -252,6 +254,17 @@ def test_deferred_foreign_key_is_checked_at_an_earlier_lsn(writer, reader):
     with pytest.raises(errors.ForeignKeyViolation), reader.transaction():
         reader.execute("INSERT INTO remarks VALUES (2)")
     assert get_value(reader, "TABLE remarks") == 1
+
+
+@pytest.mark.xfail(
+    reason="another library's utility hook sees a read-only transaction", strict=False
+)
+def test_table_is_created_from_a_query_under_a_utility_hook_like_timescaledbs(reader):
+    with create_public_directory() as directory:
+        path = shutil.copy(REPOSITORY_ROOT / "build/other_library.so", directory)
+        reader.execute(f"LOAD '{path}'")
+    reader.execute("CREATE TEMP TABLE results AS SELECT 1")
+    assert get_value(reader, "TABLE results") == 1
 
 
 def test_commit_under_as_of_can_use_objects_that_are_newer_than_its_lsn(writer, reader):

@@ -4,6 +4,7 @@
 //! `hidden` by a custom path that returns no row. Like TimescaleDB, it registers a `ColumnarScan`.
 //! Its hook for upper relations raises an error if a path of the input relation has been freed.
 //! Its SQL function scans a table with `SnapshotSelf`, as TimescaleDB scans its catalog.
+//! Like TimescaleDB's, its utility hook refuses `CREATE TABLE AS` in a read-only transaction.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
@@ -36,6 +37,37 @@ pub extern "C-unwind" fn _PG_init() {
         PREVIOUS_PATH_HOOK = (&raw mut pg_sys::set_rel_pathlist_hook).replace(Some(replace_paths));
         PREVIOUS_UPPER_HOOK =
             (&raw mut pg_sys::create_upper_paths_hook).replace(Some(check_input_paths));
+        pg_sys::ProcessUtility_hook = Some(process_utility);
+    }
+}
+
+#[pg_guard]
+#[allow(clippy::too_many_arguments)]
+unsafe extern "C-unwind" fn process_utility(
+    statement: *mut pg_sys::PlannedStmt,
+    query_text: *const c_char,
+    is_tree_read_only: bool,
+    context: pg_sys::ProcessUtilityContext::Type,
+    parameters: pg_sys::ParamListInfo,
+    environment: *mut pg_sys::QueryEnvironment,
+    receiver: *mut pg_sys::DestReceiver,
+    completion: *mut pg_sys::QueryCompletion,
+) {
+    // SAFETY: The arguments are passed on unchanged.
+    unsafe {
+        if pgrx::is_a((*statement).utilityStmt, NodeTag::T_CreateTableAsStmt) {
+            pg_sys::PreventCommandIfReadOnly(c"CREATE TABLE AS".as_ptr());
+        }
+        pg_sys::standard_ProcessUtility(
+            statement,
+            query_text,
+            is_tree_read_only,
+            context,
+            parameters,
+            environment,
+            receiver,
+            completion,
+        );
     }
 }
 
