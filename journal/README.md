@@ -155,6 +155,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
 - [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
+- [A correlated EXISTS below OR can send a request for each outer row (open)](bug-exists-request-per-row.md)
 - [A stop made a subscription skip a transaction](bug-exit-advances-origin.md)
 - [A cancelled scan kept running](bug-expression-cancellation.md)
 - [Scan nodes kept the queries of a failed host](bug-failed-host-connections.md)

@@ -11,7 +11,8 @@
 residual filter. That is too optimistic for the first query, and too pessimistic for the second.
 
 **Why it is open.** The selectivity of what PostgreSQL evaluates is unknown, so each rule trades one effect for the other. The delay is the cost of the fix for
-residual filters, and is kept because an error is worse. No other fix was attempted.
+residual filters, and is kept because an error is worse. Taking the row path for these shapes was rejected: if the pushed condition is the selective one, its
+index scan reads a large part of the table from pages, which takes longer than the probe. No other fix was attempted.
 
 **Tests.** `test_an_index_guards_its_skipped_rows_below_an_unreached_limit` and `test_a_small_limit_above_a_residual_filter_takes_one_request`
 are expected to fail.
