@@ -35,8 +35,9 @@ procedures and volatile functions, whose queries are separate statements with th
 or parallel plans, or with synchronized scans, can differ as they do without this extension. The database-wide rule trusts
 `IMMUTABLE`, which by PostgreSQL's definition reads no table. `pg_depend` omits built-in functions, so `schema_to_xml` in a constraint goes unnoticed.
 
-**Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. Planning takes one more
-pass over each query, and a columnar statement with a choice reads `pg_depend`. Not measured.
+**Cost.** Two unrelated choices on one table read pages, as do a choice beside a harmless function and a stable function's unordered rows. A columnar statement
+with a choice reads `pg_depend`. Neither is measured. Planning takes one more pass over each query: on a loaded machine, an unprepared point query took
+about 24 µs of CPU time instead of 21.
 
 **Tests** in `tests/test_pushdown_rescans.py`: from `test_all_calls_of_a_stable_function_get_the_same_order` on. The last one shows what stays on scan
 nodes. The test of the recheck after a concurrent update passed without its fix with a plain `LIMIT`. It now also uses a top-N, and checks the row path's reason.

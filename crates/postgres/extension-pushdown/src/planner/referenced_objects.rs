@@ -100,7 +100,12 @@ fn find_objects(query: Pointer<pg_sys::Query>) -> Vec<CatalogObject> {
         let mut stack = vec![Expr::new(query.as_ptr())];
         while let Some(node) = stack.pop() {
             match node.get_tag() {
-                T_Var => continue,
+                // These are most nodes of a point query, so they skip the call of the walker.
+                T_RangeTblRef | T_Var => continue,
+                T_TargetEntry => {
+                    stack.push(Expr::new((*node.as_ptr::<pg_sys::TargetEntry>()).expr));
+                    continue;
+                }
                 T_Param if node.is_executor_parameter() => {}
                 T_CoerceToDomain | T_CoerceViaIO | T_Const | T_JsonExpr | T_Param => {
                     add_object(TypeRelationId, pg_sys::exprType(node.as_ptr()))
