@@ -304,3 +304,31 @@ def test_prepared_transactions_cannot_fill_the_lock_table(start_cluster):
     assert cluster.query("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'") == [
         (lock_count,)
     ]
+
+
+def test_reader_starts_with_lower_limits_than_the_writer(start_cluster):
+    limits = {
+        "max_connections": 20,
+        "max_locks_per_transaction": 64,
+        "max_prepared_transactions": 2,
+        "max_replication_slots": 2,
+        "max_worker_processes": 16,
+    }
+    options = [f"--set={name}={limit}" for name, limit in limits.items()]
+    cluster = start_cluster("--readers=1", *options)
+    for name, limit in limits.items():
+        cluster.query(f"ALTER SYSTEM SET {name} = {limit * 2}")
+    cluster.kill_nodes("writer1")
+    cluster.start()
+    for index in range(4):
+        cluster.query(f"SELECT pg_replication_origin_create('origin_{index}')")
+        cluster.query(f"SELECT pg_replication_origin_advance('origin_{index}', '0/1')")
+        cluster.query(f"SELECT pg_create_logical_replication_slot('slot_{index}', 'pgoutput')")
+    for index in range(4):
+        cluster.query(f"BEGIN; CREATE TABLE table_{index} (); PREPARE TRANSACTION '{index}'")
+    cluster.flush()
+    cluster.kill_nodes("reader1")
+    cluster.start()
+    with cluster.connect_to_reader() as reader:
+        assert reader.execute("SELECT count(*) FROM pg_replication_origin").fetchone() == (4,)
+        assert reader.execute("TABLE pg_replication_origin_status").fetchall() == []

@@ -221,6 +221,8 @@ impl StartState {
     pub(crate) fn write_reader_files(&self, path: &Path) -> anyhow::Result<()> {
         // A reader tracks prepared transactions like any running one, and needs no locks for them.
         recreate_directory(&path.join("pg_twophase"), 0o700)?;
+        // A reader advances no replication origin, and its `max_replication_slots` can be below their count.
+        std::fs::remove_file(path.join("pg_logical/replorigin_checkpoint"))?;
         std::fs::write(path.join("standby.signal"), "")?;
         std::fs::write(
             path.join(NodeContext::BASE_BACKUP_TERMS_NAME),
