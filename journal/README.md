@@ -254,6 +254,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)
 - [A reader's page read under a buffer lock ignored cancellation](bug-reader-locked-page-read.md)
+- [Many replication origins kept readers from starting](bug-reader-origin-limit.md)
 - [A text filter was refused after its first row](bug-refusal-after-first-row.md)
 - [A refused `COMMIT` had already taken effect](bug-refusal-after-irreversible-step.md)
 - [One follower's refusal failed a read while the other restarted](bug-refusal-during-restart.md)
