@@ -199,6 +199,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Import guessed the source's configuration directory](bug-import-unknown-configuration.md)
 - [A dump of an imported cluster did not load into PostgreSQL](bug-imported-dump.md)
 - [An indexed `max` in a local input crashed the writer](bug-indexed-maximum-input.md)
+- [A failed read inside a B-tree split made a block unreadable, and restores failed](bug-interrupted-btree-split.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
 - [An invalid index of an unlogged table has no file after a restart (open)](bug-invalid-unlogged-index.md)
@@ -250,6 +251,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
+- [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
 - [Ten more reads on a reader used the catalogs of the wrong LSN](bug-reader-catalog-positions.md)
 - [False corruption and conflict errors on readers](bug-reader-false-errors.md)

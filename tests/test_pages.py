@@ -1,6 +1,7 @@
 """A page that leaves shared buffers comes back from storage with everything PostgreSQL needs."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -8,7 +9,7 @@ import pytest
 from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
 from harness.pages import list_pages_changed_by_eviction
-from harness.writer import pause_processes
+from harness.writer import pause_processes, wait_for_wait_event
 
 EXTENSIONS = ["amcheck", "bloom", "pageinspect", "pg_buffercache", "pg_prewarm", "pg_visibility"]
 ALL_VISIBLE_PAGE_FLAG = 4
@@ -426,6 +427,49 @@ def test_read_can_be_cancelled_and_waits_through_storage_restart(cluster, connec
         total = executor.submit(fetch_value, connection, sql)
         cluster.start()
         assert total.result() == 500500
+
+
+def test_cancelled_btree_split_leaves_no_unlogged_page(cluster, connection):
+    connection.execute("CREATE TABLE splits (id int PRIMARY KEY)")
+    insert_sql = "INSERT INTO splits SELECT generate_series({}, {})"
+    connection.execute(insert_sql.format(1001, 3000))
+    # Block 2 is the right sibling of the first leaf.
+    evict_sql = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
+        WHERE relfilenode = pg_relation_filenode('splits_pkey') AND relblocknumber = 2"""
+    wait_until(lambda: not cluster.query(evict_sql), "the right sibling is evicted")
+    backend_pid = connection.info.backend_pid
+    with cluster.connect() as observer, ThreadPoolExecutor() as executor:
+        # This also loads the catalog entries that the observer needs without storage.
+        wait_for_wait_event(observer, backend_pid, "ClientRead")
+        with pause_storage_nodes(cluster):
+            insertion = executor.submit(connection.execute, insert_sql.format(1, 1000))
+            wait_for_wait_event(observer, backend_pid, "DataFileRead")
+            connection.cancel()
+            assert isinstance(insertion.exception(), psycopg.errors.QueryCanceled)
+    connection.execute("DELETE FROM splits WHERE id % 2 = 0")
+    connection.execute("VACUUM splits")
+    item_count_sql = """SELECT count(*)
+        FROM generate_series(1, pg_relation_size('splits_pkey') / 8192 - 1) block,
+            bt_page_items('splits_pkey', block) WHERE htid IS NOT NULL"""
+    cached_item_count = fetch_value(connection, item_count_sql)
+    evict_relation(cluster, "splits_pkey")
+    assert fetch_value(connection, item_count_sql) == cached_item_count == 1000
+
+
+def test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there(connection):
+    """After a truncation in place, SP-GiST's cache of free pages names blocks that are gone."""
+    connection.execute("CREATE TABLE names (name text); CREATE INDEX ON names USING spgist (name)")
+    reload_sql = """TRUNCATE names;
+        INSERT INTO names SELECT 'a' || md5(generate_series(1, {})::text);"""
+    for _ in range(100):
+        with suppress(psycopg.errors.IoError):
+            connection.execute(reload_sql.format(5000) + reload_sql.format(200))
+            break
+    connection.execute("DELETE FROM names")
+    connection.execute("VACUUM (TRUNCATE off) names")
+    connection.execute("INSERT INTO names SELECT NULL FROM generate_series(1, 200)")
+    connection.execute("SET enable_seqscan = off")
+    assert fetch_value(connection, "SELECT count(*) FROM names WHERE name ^@ 'a'") == 0
 
 
 def test_tablespace_sizes_and_removal(cluster):

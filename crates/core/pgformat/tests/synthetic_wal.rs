@@ -2,7 +2,7 @@
 
 use lakeshared_pgformat::page::{PageHeader, get_item, get_page_lsn};
 use lakeshared_pgformat::tuple::{TupleHeader, infomask};
-use lakeshared_pgformat::wal::record_types::{heap, xlog};
+use lakeshared_pgformat::wal::record_types::{btree, heap, xlog};
 use lakeshared_pgformat::wal::{
     CommandIds, NewBlock, NewRecord, Record, ResourceManager, WAL_PAGE_SIZE, WAL_SEGMENT_SIZE,
     WalDecoder, find_last_record_end,
@@ -217,4 +217,22 @@ fn redo_restores_command_ids_and_a_lock_keeps_them() {
     assert_eq!(ids[0], Some((1, true)));
     let ids = apply_heap_record(heap::DELETE, &xmax_change, &[], CommandIds::default());
     assert_eq!(ids[0], Some((0, false)));
+}
+
+#[test]
+fn vacuum_of_an_unlogged_split_page_keeps_the_block_free() {
+    const SPECIAL_BYTES: u16 = 16;
+    const FLAGS_OFFSET: usize = PAGE_SIZE - 4;
+    const DELETED_LEAF_FLAGS: u8 = 0b101;
+    let mut deleted_page = [0; PAGE_SIZE];
+    PageHeader::new(SPECIAL_BYTES).write(&mut deleted_page);
+    deleted_page[FLAGS_OFFSET] = DELETED_LEAF_FLAGS;
+    // It deletes the item at offset 2.
+    let mut record = NewRecord::new(ResourceManager::Btree, btree::VACUUM, &[1, 0, 0, 0]);
+    record.blocks.push(create_block(None, &[2, 0]));
+    for original_page in [[0; PAGE_SIZE], deleted_page] {
+        let mut page = original_page;
+        apply_record(&record, &mut page);
+        assert_eq!(page[size_of::<Lsn>()..], original_page[size_of::<Lsn>()..]);
+    }
 }

@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStrExt;
 
 use lakeshared_storage_client::{Request, Response};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Oid, RelationId, ShardId};
-use pgrx::{error, pg_sys};
+use pgrx::{PgSqlErrorCode, ereport, error, pg_sys};
 
 use crate::ffi::{ForkNumber, to_locator};
 use crate::relation_cache::Property;
@@ -117,6 +117,16 @@ pub fn get_block_count(fork: ForkId) -> Option<BlockNumber> {
         Some(MISSING_FORK) => None,
         Some(value) => Some(value as BlockNumber),
         None => fetch_block_count(fork),
+    }
+}
+
+/// Raises an error if `block` is beyond the end of `fork`.
+pub fn check_block_exists(fork: ForkId, block: BlockNumber) {
+    let block_count = get_block_count(fork).unwrap_or(0);
+    if block >= block_count {
+        let message =
+            format!("could not read block {block} of {fork}: it has {block_count} blocks");
+        ereport!(ERROR, PgSqlErrorCode::ERRCODE_IO_ERROR, message);
     }
 }
 

@@ -224,6 +224,10 @@ unsafe extern "C-unwind" fn read_blocks(
             Some(fork) => {
                 let pages = std::slice::from_raw_parts(buffers.cast(), block_count as usize);
                 read::read_pages(fork.with_block(block), pages);
+                // Storage checks the fork's size only at its newest LSN, and otherwise sends zeros.
+                if (pages.last()).is_some_and(|&page| pg_sys::PageIsNew(page.cast())) {
+                    forks::check_block_exists(fork, block + block_count - 1);
+                }
             }
             None => ffi::mdreadv(relation, fork_number, block, buffers, block_count),
         }

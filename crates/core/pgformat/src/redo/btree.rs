@@ -223,7 +223,12 @@ pub fn redo_delete(page: &mut Page, change: &BlockChange) -> Result<()> {
     remove_heap_tuple_ids(page, counts, change.body.block_data)
 }
 
+/// Release 0.1.0 could vacuum the unlogged right half of a failed split. No page links to such a
+/// block, so it stays free.
 pub fn redo_vacuum(page: &mut Page, change: &BlockChange) -> Result<()> {
+    if PageHeader::read(page).is_new() || Special::read(page)?.flags & DELETED != 0 {
+        return Ok(());
+    }
     let counts = ByteReader::new(change.body.main_data);
     remove_heap_tuple_ids(page, counts, change.body.block_data)?;
     update_special(page, |special| special.cycle_id = 0)
