@@ -183,7 +183,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
-- [Hydration takes memory outside the storage node's limits](bug-hydration-memory.md)
+- [Hydration took memory outside the storage node's limits](bug-hydration-memory.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)

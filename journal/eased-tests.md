@@ -29,4 +29,4 @@ A later review (by a model) looked for interleavings that fail a test although t
 | `test_interrupted_database_is_dropped` | The copy commits before the signal | Backpressure holds the copy |
 | `test_saved_files_are_not_used_after_a_later_crash` | It failed once without the checksum error. At a higher fault rate, an upload that is stored late repaired the object | No upload faults during the stop |
 
-The first two tests also run with a disk cache, as expected failures of [an open bug](bug-hydration-memory.md).
+The first two tests also run with a disk cache, which showed [a bug of hydration](bug-hydration-memory.md).

@@ -25,8 +25,6 @@ QUERIES = {
                FROM entries a JOIN entries b ON a.id = b.id + 1 WHERE b.label < '8'""",
 }
 
-UNBOUNDED_HYDRATION = pytest.mark.xfail(reason="hydration counts images, not bytes", strict=False)
-
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
@@ -254,7 +252,7 @@ def test_concurrent_page_reads_of_a_wide_table_take_bounded_memory(start_cluster
     assert read_peak_memory_mib(cluster, "storage1") < 750
 
 
-@pytest.mark.parametrize("cache_mib", [0, pytest.param(8, marks=UNBOUNDED_HYDRATION)])
+@pytest.mark.parametrize("cache_mib", [0, 8])
 def test_page_reads_of_compressed_values_take_bounded_memory(start_cluster, cache_mib):
     cluster = start_cluster(
         "--scan-nodes=1",
@@ -323,7 +321,7 @@ def create_table_with_large_default(cluster, row_count):
         ALTER TABLE documents ADD body text DEFAULT repeat('x', 8000)""")
 
 
-@pytest.mark.parametrize("cache_mib", [0, pytest.param(8192, marks=UNBOUNDED_HYDRATION)])
+@pytest.mark.parametrize("cache_mib", [0, 8192])
 def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cluster, cache_mib):
     cluster = start_cluster(
         "--scan-nodes=1",
@@ -338,6 +336,25 @@ def test_page_reads_of_a_table_with_a_large_default_take_bounded_memory(start_cl
         rows = connection.execute("SELECT sum(id) FROM documents").fetchall()
     assert rows == [(sum(range(500_001)),)]
     assert read_peak_memory_mib(cluster, "storage1") < 600
+
+
+def test_hydration_takes_bounded_memory(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--storage-nodes=1", "--set=autovacuum=off")
+    # Each of the two stripes has 256 pages, and 14 row groups of 32 MiB.
+    create_table_with_large_default(cluster, 2 * 256 * 226)
+    cluster.query("CREATE EXTENSION pg_prewarm")
+    cluster.flush(image_all_stripes=True)
+    cluster.restart_from_empty_disks()
+    cache_directory = cluster.get_node("storage1").data_directory / "files"
+
+    def are_images_hydrated():
+        cluster.query("SELECT pg_prewarm('documents', 'read')")
+        names = [path.name for path in cluster.list_parquet_files("documents")]
+        paths = cache_directory.glob("*.hydrated")
+        return sum(any(name in path.name for name in names) for path in paths) >= 2
+
+    wait_until(are_images_hydrated, "both images are hydrated")
+    assert read_peak_memory_mib(cluster, "storage1") < 300
 
 
 def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):

@@ -27,7 +27,7 @@ pub use decimal::select_decimal_type;
 pub use encoder::{EncodedImage, ImageSource, encode_image};
 pub use error::ImageError;
 pub use file::ImageMetadata;
-pub use page_index::{ImagePart, PageIndex};
+pub use page_index::{ImagePart, PageIndex, decode_indexed_image};
 pub use reader::{ImageReader, RowGroup, RowGroupColumns, RowVersion};
 pub use values::{ColumnData, ColumnValues};
 pub use visibility::{TransactionResolver, TransactionStatus};

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi as compute_crc32c;
-use lakeshared_types::{BlockNumber, Datum, Page, TableDescriptor};
+use lakeshared_types::{BlockNumber, Datum, PAGE_SIZE, Page, TableDescriptor};
 use parquet::basic::{Compression, Encoding, PageType};
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -30,6 +30,8 @@ use crate::schema::{FileColumn, Hidden, list_file_columns};
 const MAX_INLINE_BYTES: usize = 64;
 /// A read decodes about this many values at once. Each takes 9 bytes or more, even if it is NULL.
 const MAX_DECODED_VALUE_COUNT: usize = 1 << 18;
+/// A whole image is decoded in reads of this many pages, so that each holds `LARGE_PAGE_DECODER` briefly.
+const IMAGE_READ_PAGE_COUNT: usize = 64;
 /// The columns that only scans read.
 const SCAN_COLUMNS: [Hidden; 4] = [
     Hidden::Visible,
@@ -186,6 +188,29 @@ fn list_chunk_pages(
             dictionary_index: 0,
         };
         pages.push((column_page, payload));
+    }
+    Ok(pages)
+}
+
+/// Returns all pages of the verified image `content`, whose index is at `index_range`.
+///
+/// Unlike [`crate::ImageReader::decode_pages`], it never holds a whole row group, in which missing
+/// values and decompressed values can take hundreds of times the size of the pages.
+pub fn decode_indexed_image(content: &Bytes, index_range: Range<u64>) -> Result<Vec<Page>> {
+    let slice_content = |range: Range<u64>| {
+        let bytes = content.get(range.start as usize..range.end as usize);
+        let bytes = bytes.ok_or_else(|| report_invalid(format!("it lacks bytes {range:?}")))?;
+        Result::Ok(content.slice_ref(bytes))
+    };
+    let read_part = |part: &ImagePart| {
+        slice_content(part.offset..part.offset.saturating_add(part.byte_count.into()))
+    };
+    let index = PageIndex::parse(&slice_content(index_range)?)?;
+    let mut pages = vec![[0; PAGE_SIZE]; index.stored.heap_pages.len()];
+    for (read_index, pages) in pages.chunks_mut(IMAGE_READ_PAGE_COUNT).enumerate() {
+        index.read_pages(read_index * IMAGE_READ_PAGE_COUNT, pages, |parts| {
+            parts.iter().map(read_part).collect::<Result<_>>()
+        })?;
     }
     Ok(pages)
 }

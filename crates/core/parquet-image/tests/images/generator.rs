@@ -2,7 +2,8 @@
 
 use lakeshared_parquet_image::{
     ColumnData, ColumnValues, EncodedImage, ImageError, ImagePart, ImageReader, ImageSource,
-    PageIndex, RowVersion, TransactionResolver, TransactionStatus, encode_image,
+    PageIndex, RowVersion, TransactionResolver, TransactionStatus, decode_indexed_image,
+    encode_image,
 };
 use lakeshared_pgformat::numeric::{NumericSign, encode_numeric, encode_scaled};
 use lakeshared_pgformat::page::{LinePointer, LinePointerState, PageHeader, set_line_pointer};
@@ -290,6 +291,9 @@ pub fn encode_and_open(
     let image = encode_image(&build_source(descriptor, pages), &ModuloResolver).unwrap();
     let reader = ImageReader::open(image.content.clone()).unwrap();
     assert!(reader.decode_pages().unwrap() == pages, "pages differ");
+    let index_range = image.index_range.start as u64..image.index_range.end as u64;
+    let indexed_pages = decode_indexed_image(&image.content, index_range).unwrap();
+    assert!(indexed_pages == pages, "pages from the index differ");
     let index = PageIndex::parse(&image.content[image.index_range.clone()]).unwrap();
     let get_part = |part: &ImagePart| {
         let content = image

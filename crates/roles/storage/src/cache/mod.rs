@@ -15,7 +15,9 @@ use lakeshared_lake::{
     Extent, FileCache, ImageEntry, ImageKind, LakeError, ReadMode, decode_page_image,
     decompress_page_frames, locate_page_frames,
 };
-use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, PageIndex};
+use lakeshared_parquet_image::{
+    ImageError, ImagePart, ImageReader, PageIndex, decode_indexed_image,
+};
 use lakeshared_types::{Lsn, PAGE_SIZE, Page, PageId, StripeId};
 use parking_lot::RwLock;
 use quick_cache::Weighter;
@@ -272,13 +274,25 @@ fn can_hydrate(image: &ImageEntry) -> bool {
     matches!(image.kind, ImageKind::Parquet { .. }) || image.page_index.is_none()
 }
 
+fn decode_parquet_image(image: &ImageEntry, content: Bytes) -> Result<Vec<Page>, ImageError> {
+    if let Some(extent) = image.page_index {
+        match decode_indexed_image(&content, extent.get_range()) {
+            Ok(pages) => return Ok(pages),
+            // The encoder has verified only that the row groups decode.
+            Err(error) => {
+                tracing::error!(name = image.file.name, %error, "cannot use the page index")
+            }
+        }
+    }
+    ImageReader::open(content)?.decode_pages()
+}
+
 fn decode_content(image: &ImageEntry, content: Bytes) -> anyhow::Result<Vec<Page>> {
     let name = &image.file.name;
     let pages = match image.kind {
         ImageKind::Pages { .. } => decode_page_image(name, &content)?,
         ImageKind::Parquet { .. } => {
-            let pages = ImageReader::open(content).and_then(|reader| reader.decode_pages());
-            pages.with_context(|| format!("cannot decode {name}"))?
+            decode_parquet_image(image, content).with_context(|| format!("cannot decode {name}"))?
         }
     };
     let (actual_count, expected_count) = (pages.len(), image.block_count as usize);
