@@ -301,7 +301,6 @@ def test_compressed_keys_above_the_memory_limit_spill(cluster):
     assert count_compressed_keys(cluster, 600) == 600
 
 
-@pytest.mark.xfail(reason="batches end by the size of values that nothing expands", strict=False)
 def test_a_join_with_large_unexpanded_values_finishes(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
     with cluster.connect() as connection:
@@ -313,6 +312,30 @@ def test_a_join_with_large_unexpanded_values_finishes(start_cluster):
         sql = """SELECT count(CASE WHEN a.id + b.id + m.id > 0 THEN body END)
             FROM orders a JOIN orders b USING (kind) JOIN manuals m USING (kind)"""
         assert connection.execute(sql).fetchone() == (100_000_000,)
+
+
+def test_each_operator_above_a_join_expands_values_in_small_batches(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
+    cluster.query("""
+        CREATE TABLE manuals (id int, body text COMPRESSION lz4 COLLATE "C");
+        INSERT INTO manuals SELECT id, id || repeat('a', 150000) FROM generate_series(1, 600) id;
+        CREATE TABLE orders AS SELECT generate_series(1, 20000) AS id;
+        ANALYZE manuals, orders""")
+    # A batch with all 600 results is refused, because `replace` prevents a retry with its halves.
+    result = "replace(body, '1', '2')"
+    join = "orders o JOIN manuals m USING (id)"
+    copied_body = "CASE WHEN o.id + m.id > 0 THEN coalesce(body, '') END"
+    pairs = f"(SELECT id, {copied_body} AS body FROM {join} OFFSET 0) pairs"
+    queries = {
+        "projection": f"SELECT id, left({result}, 4) FROM {pairs} ORDER BY id",
+        "filter": f"SELECT count(body) FROM {pairs} WHERE {result} LIKE '2%'",
+        "argument": f"SELECT count({result}) FROM {pairs}",
+        "aggregate filter": f"SELECT count(body) FILTER (WHERE {result} IS NULL) FROM {pairs}",
+        "key": f"SELECT left({result}, 2), count(body) FROM {pairs} GROUP BY 1 ORDER BY 1",
+        "top-N": f"SELECT id FROM {pairs} ORDER BY left({result}, 4), id LIMIT 3",
+    }
+    with cluster.connect() as connection:
+        assert compare_scan_paths(connection, queries) == []
 
 
 def create_table_with_large_default(cluster, row_count):

@@ -11,6 +11,7 @@ use crate::Result;
 use crate::aggregate::AggregationPlan;
 use crate::chunk::Chunk;
 use crate::exchange::{ChunkAddress, Location, OutputLayout, Part};
+use crate::expanded_columns::ExpandedColumns;
 use crate::join::TableCache;
 use crate::plan_compiler::CompiledPlan;
 use crate::top_n::TopN;
@@ -156,16 +157,20 @@ impl FragmentOutput {
 
 /// Compiles `plan` below any root aggregation, and that aggregation. The coordinator and the nodes
 /// both do this, so they number groupings alike.
-pub(crate) fn compile_root(plan: &Plan) -> Result<(CompiledPlan<'_>, Option<AggregationPlan>)> {
+pub(crate) fn compile_root<'p>(
+    plan: &'p Plan,
+    expanded_columns: &ExpandedColumns,
+) -> Result<(CompiledPlan<'p>, Option<AggregationPlan>)> {
+    let compile_plan = |plan| CompiledPlan::compile_for_consumer(plan, 0, expanded_columns);
     let Plan::Aggregate {
         input,
         keys,
         aggregates,
     } = plan
     else {
-        return Ok((CompiledPlan::compile(plan)?, None));
+        return Ok((compile_plan(plan)?, None));
     };
-    let input = CompiledPlan::compile(input)?;
+    let input = compile_plan(input)?;
     let aggregation = AggregationPlan::compile(&input.output_types, keys, aggregates)?;
     Ok((input, Some(aggregation)))
 }

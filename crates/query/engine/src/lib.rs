@@ -12,6 +12,7 @@ mod chunk;
 mod chunk_queue;
 mod coordinator;
 mod exchange;
+mod expanded_columns;
 mod fragment;
 mod granted_run;
 mod integer_set;

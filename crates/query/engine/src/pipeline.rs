@@ -11,6 +11,7 @@ use lakeshared_expression::scalar::{Predicate, Scalar, apply_predicates};
 use lakeshared_expression::vector::Rows;
 use lakeshared_scheduler::ExecutionContext;
 
+use crate::expanded_columns::ExpandedColumns;
 use crate::join::{ColumnFilter, JoinProbe, JoinTable};
 use crate::unnest::unnest_batch;
 use crate::window::RankFilter;
@@ -33,10 +34,10 @@ pub struct Pipeline {
 pub enum Operator {
     Filter(Vec<Predicate>),
     Project(Vec<Scalar>),
-    Join(JoinProbe),
+    Join(JoinProbe, ExpandedColumns),
     RankFilter(RankFilter),
     /// The scalar is the array.
-    Unnest(Box<lakeshared_plan::Unnest>, Scalar),
+    Unnest(Box<lakeshared_plan::Unnest>, Scalar, ExpandedColumns),
 }
 
 /// A join that drops the source rows without a match, so they can be dropped before any operator.
@@ -133,15 +134,17 @@ impl MorselList<'_> {
         let mut push_output = |batch| self.push_batch(pipeline, operator_index + 1, batch, consume);
         let mut has_output = false;
         // A join or an `unnest` repeats values, so its output can exceed the size limit of a batch.
-        let mut push_expanded_output = |batch: Batch<'s>| {
+        let mut push_expanded_output = |batch: Batch<'s>, columns: &ExpandedColumns| {
             has_output = true;
-            batch.split_by_toast_size(&mut push_output)
+            batch.split_by_toast_size(|index| columns.contains_column(index), &mut push_output)
         };
         let result = match &**operator {
             Operator::Filter(predicates) => apply_predicates(predicates, &mut batch),
             Operator::RankFilter(filter) => filter.filter_batch(&mut batch, self.context),
-            Operator::Unnest(unnest, array) => {
-                unnest_batch(unnest, array, &batch, &mut push_expanded_output)
+            Operator::Unnest(unnest, array, columns) => {
+                unnest_batch(unnest, array, &batch, &mut |batch| {
+                    push_expanded_output(batch, columns)
+                })
             }
             Operator::Project(scalars) => {
                 let project = |scalar: &Scalar| match scalar.as_column() {
@@ -151,13 +154,15 @@ impl MorselList<'_> {
                 let columns: Result<_> = scalars.iter().map(project).collect();
                 columns.map(|columns| batch.columns = columns)
             }
-            Operator::Join(probe) => {
+            Operator::Join(probe, columns) => {
                 let table = &self.join_tables[probe.table_index];
-                probe.join_batch(table, &batch, self.context, &mut push_expanded_output)
+                probe.join_batch(table, &batch, self.context, &mut |batch| {
+                    push_expanded_output(batch, columns)
+                })
             }
         };
         match result {
-            Ok(()) if matches!(**operator, Operator::Join(_) | Operator::Unnest(..)) => Ok(()),
+            Ok(()) if matches!(**operator, Operator::Join(..) | Operator::Unnest(..)) => Ok(()),
             Ok(()) => push_output(batch),
             Err(error)
                 if pipeline.splits_batches

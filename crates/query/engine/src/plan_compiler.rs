@@ -11,6 +11,7 @@ use lakeshared_types::Datum;
 
 use crate::Result;
 use crate::aggregate::AggregationPlan;
+use crate::expanded_columns::ExpandedColumns;
 use crate::join::{BuildSide, JoinProbe, RangeOperands, get_integer_column};
 use crate::pipeline::{KeyFilter, Operator, Pipeline};
 use crate::window::{RankFilter, list_window_types};
@@ -51,11 +52,20 @@ impl<'p> CompiledPlan<'p> {
     }
 
     fn compile_at_depth(plan: &'p Plan, depth: usize) -> Result<CompiledPlan<'p>> {
+        CompiledPlan::compile_for_consumer(plan, depth, &ExpandedColumns::All)
+    }
+
+    /// `plan` is below `depth` operators, and the consumer of its output expands `expanded_columns`.
+    pub fn compile_for_consumer(
+        plan: &'p Plan,
+        depth: usize,
+        expanded_columns: &ExpandedColumns,
+    ) -> Result<CompiledPlan<'p>> {
         let mut compiled = CompiledPlan {
             depth,
             ..CompiledPlan::default()
         };
-        compiled.output_types = compiled.add_plan(plan)?;
+        compiled.output_types = compiled.add_plan(plan, expanded_columns)?;
         // With a lower risk, no check precedes the first row, so a refusal could come too late.
         for source in &mut compiled.pipelines {
             source.pipeline.splits_batches = compiled.refusal_risk != RefusalRisk::AnyValue;
@@ -64,14 +74,23 @@ impl<'p> CompiledPlan<'p> {
     }
 
     /// Appends the pipelines of `plan` and returns its output types.
-    fn add_plan(&mut self, plan: &'p Plan) -> Result<Vec<DataType>> {
+    fn add_plan(
+        &mut self,
+        plan: &'p Plan,
+        expanded_outputs: &ExpandedColumns,
+    ) -> Result<Vec<DataType>> {
         check_depth(self.depth)?;
         self.depth += 1;
         let first_pipeline = self.pipelines.len();
+        let expanded_inputs = &expanded_outputs.map_to_input(plan);
         let output_types = match plan {
-            Plan::Append(inputs) => self.add_inputs(inputs),
-            Plan::Filter { input, predicates } => self.add_filter(input, predicates),
-            Plan::Project { input, expressions } => self.add_projection(input, expressions),
+            Plan::Append(inputs) => self.add_inputs(inputs, expanded_inputs),
+            Plan::Filter { input, predicates } => {
+                self.add_filter(input, predicates, expanded_inputs)
+            }
+            Plan::Project { input, expressions } => {
+                self.add_projection(input, expressions, expanded_inputs)
+            }
             Plan::HashJoin {
                 kind,
                 probe,
@@ -79,21 +98,28 @@ impl<'p> CompiledPlan<'p> {
                 keys,
                 conditions,
             } => {
-                let probe_types = self.add_plan(probe)?;
-                self.add_join(first_pipeline, *kind, probe_types, build, keys, conditions)
+                let probe_types = self.add_plan(probe, expanded_inputs)?;
+                let (probe, types) =
+                    self.add_join(first_pipeline, *kind, probe_types, build, keys, conditions)?;
+                self.push_operator(
+                    first_pipeline,
+                    Operator::Join(probe, expanded_outputs.clone()),
+                );
+                Ok(types)
             }
             Plan::RankFilter { input, window } => {
-                let types = self.add_plan(input)?;
+                let types = self.add_plan(input, expanded_inputs)?;
                 let filter = RankFilter::compile(window, &types)?;
                 self.push_operator(first_pipeline, Operator::RankFilter(filter));
                 Ok(types)
             }
             Plan::Unnest { input, unnest } => {
-                let types = self.add_plan(input)?;
+                let types = self.add_plan(input, expanded_inputs)?;
                 let array =
                     self.compile_over(&types, |compiler| compiler.compile_scalar(&unnest.array))?;
                 self.refusal_risk = self.refusal_risk.max(RefusalRisk::ToastPointers);
-                self.push_operator(first_pipeline, Operator::Unnest(unnest.clone(), array));
+                let operator = Operator::Unnest(unnest.clone(), array, expanded_outputs.clone());
+                self.push_operator(first_pipeline, operator);
                 Ok([types, vec![unnest.element_type, DataType::Int8]].concat())
             }
             _ => self.add_source(plan),
@@ -144,10 +170,14 @@ impl<'p> CompiledPlan<'p> {
         Ok(types)
     }
 
-    fn add_inputs(&mut self, inputs: &'p [Plan]) -> Result<Vec<DataType>> {
+    fn add_inputs(
+        &mut self,
+        inputs: &'p [Plan],
+        expanded_inputs: &ExpandedColumns,
+    ) -> Result<Vec<DataType>> {
         let mut input_types = inputs
             .iter()
-            .map(|input| self.add_plan(input))
+            .map(|input| self.add_plan(input, expanded_inputs))
             .collect::<Result<Vec<_>>>()?;
         input_types.dedup();
         if input_types.len() > 1 {
@@ -162,9 +192,10 @@ impl<'p> CompiledPlan<'p> {
         &mut self,
         input: &'p Plan,
         expressions: &'p [Expression],
+        expanded_inputs: &ExpandedColumns,
     ) -> Result<Vec<DataType>> {
         let first_pipeline = self.pipelines.len();
-        let types = self.add_plan(input)?;
+        let types = self.add_plan(input, expanded_inputs)?;
         let mut predicates =
             self.compile_over(&types, |compiler| compiler.compile_predicates(expressions))?;
         if let [only] = &mut self.pipelines[first_pipeline..]
@@ -197,9 +228,10 @@ impl<'p> CompiledPlan<'p> {
         &mut self,
         input: &'p Plan,
         expressions: &[Expression],
+        expanded_inputs: &ExpandedColumns,
     ) -> Result<Vec<DataType>> {
         let first_pipeline = self.pipelines.len();
-        let input_types = self.add_plan(input)?;
+        let input_types = self.add_plan(input, expanded_inputs)?;
         let scalars = self.compile_over(&input_types, |compiler| {
             compiler.compile_scalars(expressions)
         })?;
@@ -214,7 +246,7 @@ impl<'p> CompiledPlan<'p> {
         Ok(types)
     }
 
-    /// The probe input's pipelines start at `first_pipeline`.
+    /// Returns the join's operator and output types. The probe input's pipelines start at `first_pipeline`.
     fn add_join(
         &mut self,
         first_pipeline: usize,
@@ -223,7 +255,7 @@ impl<'p> CompiledPlan<'p> {
         build: &'p Plan,
         keys: &[(Expression, Expression)],
         conditions: &[Expression],
-    ) -> Result<Vec<DataType>> {
+    ) -> Result<(JoinProbe, Vec<DataType>)> {
         use JoinKind::*;
         let is_valid = match kind {
             NullAwareMark => keys.len() == 1 && conditions.is_empty(),
@@ -283,8 +315,7 @@ impl<'p> CompiledPlan<'p> {
             tracks_matches: kind == RightSemi,
             range_operands: range_operands.map(Arc::new),
         });
-        self.push_operator(first_pipeline, Operator::Join(probe));
-        Ok(output_types)
+        Ok((probe, output_types))
     }
 
     fn push_operator(&mut self, first_pipeline: usize, operator: Operator) {

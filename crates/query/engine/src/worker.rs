@@ -11,6 +11,7 @@ use crate::aggregate::{
 };
 use crate::chunk::{Chunk, check_columns};
 use crate::exchange::{Part, materialize_rows};
+use crate::expanded_columns::ExpandedColumns;
 use crate::fragment::{Input, Mode, compile_root, split_top_n};
 use crate::integer_set::IntegerSetPlan;
 use crate::join::{BuildSide, JoinTable};
@@ -48,7 +49,8 @@ fn run_operators(
     };
     let mut send_chunk = |chunk| send_part(0, Part::from_chunk(chunk, 0));
     let (plan, top_n) = split_top_n(&fragment.plan);
-    let (plan, aggregation) = compile_root(plan)?;
+    let expanded_columns = ExpandedColumns::from_root(&fragment.plan, &fragment.mode);
+    let (plan, aggregation) = compile_root(plan, &expanded_columns)?;
     let mut input_reservation = context.create_reservation();
     input_reservation.grow(fragment.count_input_bytes())?;
     match (&fragment.mode, &aggregation) {

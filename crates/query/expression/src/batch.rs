@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use lakeshared_columnar::{
-    Bitmap, Bounds, Column, ColumnBuilder, DatumList, Interpretation, Value,
+    Bitmap, Bounds, Column, ColumnBuilder, DatumList, Interpretation, StorageClass, Value,
 };
 use lakeshared_pgformat::varlena::Varlena;
 
@@ -165,14 +165,17 @@ impl<'a> Batch<'a> {
     }
 
     /// Passes the selected rows to `consume` in their order, in batches that end at `MAX_TOAST_BYTES`.
+    /// Only the columns whose index passes `is_expanded` count, and numerics, which even `CASE` decodes.
     pub fn split_by_toast_size<E>(
         self,
+        is_expanded: impl Fn(usize) -> bool,
         mut consume: impl FnMut(Batch<'a>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let toasted_columns: Vec<_> = (self.columns.iter())
-            .filter_map(|column| match column {
+        let toasted_columns: Vec<_> = (self.columns.iter().enumerate())
+            .filter_map(|(index, column)| match column {
                 BatchColumn::Stored { column, rows, .. } if column.may_have_toasted_datums() => {
-                    Some((*column, rows))
+                    (is_expanded(index) || column.get_class() == StorageClass::Numeric)
+                        .then_some((*column, rows))
                 }
                 _ => None,
             })

@@ -15,6 +15,7 @@ use lakeshared_scheduler::map_items;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::Chunk;
+use crate::expanded_columns::ExpandedColumns;
 use crate::fragment::{Input, compile_root, split_top_n};
 use crate::plan_compiler::{CompiledPlan, Source};
 use crate::{Fragment, Morsel, Result, TableSource};
@@ -54,7 +55,7 @@ impl KeySummaries {
         min_row_count: usize,
         context: &ExecutionContext,
     ) -> Result<KeySummaries> {
-        let (plan, _) = compile_root(split_top_n(&fragment.plan).0)?;
+        let (plan, _) = compile_root(split_top_n(&fragment.plan).0, &ExpandedColumns::All)?;
         let mut summaries = Vec::new();
         for (table_index, build_side) in plan.build_sides.iter().enumerate() {
             // A check can lack its inputs. Row IDs are positions in the complete chunks.
