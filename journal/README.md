@@ -124,7 +124,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Reads missed an acknowledged `pg_surgery` change](bug-change-without-xid.md)
 - [Closing a cursor put pages of another LSN in a reader's buffers](bug-closed-cursor-buffers.md)
 - [`pg_column_size` of a `numeric` was three bytes too large](bug-column-size.md)
-- [Compressed keys were expanded outside all memory limits (partly open)](bug-compressed-keys-memory.md)
+- [Compressed keys were expanded outside all memory limits](bug-compressed-keys-memory.md)
 - [Page reads of highly compressed values took gigabytes](bug-compressed-value-page-reads.md)
 - [Concurrent page reads of a wide table had no common memory limit](bug-concurrent-wide-page-reads.md)
 - [A `RANGE` frame over a constant sort key failed](bug-constant-range-key.md)

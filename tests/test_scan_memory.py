@@ -296,9 +296,42 @@ def test_compressed_keys_take_bounded_memory(start_cluster, source):
     assert read_peak_memory_mib(cluster, "scan1") < 700
 
 
-@pytest.mark.xfail(reason="partitions are sized by the stored bytes of their keys", strict=False)
 def test_compressed_keys_above_the_memory_limit_spill(cluster):
     assert count_compressed_keys(cluster, 600) == 600
+
+
+# A join interns the keys of a small build side, and indexes those of one with 20,000 rows or more.
+@pytest.mark.parametrize(
+    ("storage", "row_count", "key_length"),
+    [("MAIN", 300, 100_000), ("EXTERNAL", 150, 100_000), ("MAIN", 21_000, 2100)],
+)
+def test_keys_that_expand_beyond_the_memory_limit_match(cluster, storage, row_count, key_length):
+    cluster.query(f"""
+        DROP TABLE IF EXISTS drafts;
+        CREATE TABLE drafts (id int, body text STORAGE {storage} COMPRESSION lz4 COLLATE "C");
+        INSERT INTO drafts SELECT id, repeat('a', {key_length}) || id * 9 / 10
+        FROM generate_series(1, {row_count}) id;
+        ANALYZE drafts""")
+    join = "SELECT count(*), sum(a.id * b.id) FROM drafts a JOIN drafts b"
+    queries = {
+        "grouping": "SELECT min(id), count(*) FROM drafts GROUP BY body ORDER BY 1",
+        "join": f"{join} USING (body)",
+        "computed key": f"{join} ON a.body || '' = b.body || '0'",
+    }
+    with cluster.connect() as connection:
+        connection.execute("SET lakeshared.scan_memory_limit = '8MB'")
+        assert compare_scan_paths(connection, queries) == []
+
+
+def test_window_keys_that_expand_beyond_the_memory_limit_are_sorted(cluster):
+    cluster.query("""
+        CREATE TABLE chapters (id int, body text COMPRESSION lz4 COLLATE "C");
+        INSERT INTO chapters SELECT id, id || repeat('a', 150000) FROM generate_series(100, 699) id;
+        ANALYZE chapters""")
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET lakeshared.scan_memory_limit = '64MB'")
+        sql = "SELECT DISTINCT id - rank() OVER (ORDER BY body) FROM chapters"
+        assert connection.execute(sql).fetchall() == [(99,)]
 
 
 def test_a_join_with_large_unexpanded_values_finishes(start_cluster):

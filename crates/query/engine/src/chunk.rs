@@ -30,6 +30,10 @@ impl Chunk {
             .sum()
     }
 
+    pub fn may_have_toasted_datums(&self) -> bool {
+        (self.columns.iter()).any(|column| column.may_have_toasted_datums())
+    }
+
     pub fn into_morsel(self) -> Morsel {
         Morsel {
             row_count: self.row_count,

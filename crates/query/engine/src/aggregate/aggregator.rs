@@ -42,6 +42,10 @@ impl<'a> Aggregator<'a> {
         self.grouper.get_slot_count() - 1
     }
 
+    pub fn count_key_content_bytes(&self) -> usize {
+        self.grouper.count_key_content_bytes()
+    }
+
     pub fn get_byte_size(&self) -> usize {
         let state_bytes = self.accumulators.iter().map(Accumulators::get_byte_size);
         self.grouper.get_byte_size() + state_bytes.sum::<usize>()

@@ -132,6 +132,13 @@ impl Grouper {
         self.table.keys.get_len() + 1
     }
 
+    /// Returns the expanded bytes of the keys that were read so far.
+    pub fn count_key_content_bytes(&self) -> usize {
+        (self.encoders.iter())
+            .map(|(encoder, ..)| encoder.get_content_bytes())
+            .sum()
+    }
+
     pub fn get_byte_size(&self) -> usize {
         let GroupTable {
             keys,

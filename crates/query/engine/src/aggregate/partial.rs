@@ -37,6 +37,10 @@ const EXPECTED_ROW_COUNT: usize = 2 * BATCH_ROW_COUNT;
 /// A table should be bypassed if all rows of its thread leave fewer than this many in each group.
 const MIN_ROWS_PER_GROUP: usize = 8;
 
+/// Rows whose keys expand to more than this on average never bypass the table, because each step of a
+/// merge would expand them again.
+const MAX_BYPASSED_KEY_BYTES: usize = 8192;
+
 /// The output can have several rows for one group.
 pub struct PartialAggregator<'a> {
     grouping: &'a Grouping,
@@ -166,7 +170,10 @@ impl<'a> PartialAggregator<'a> {
                 Function::Moments | Function::Fold(FoldFunction::Regression)
             )
         });
-        self.is_bypass_predicted = !has_moments && self.predicts_few_duplicates();
+        let can_bypass = !has_moments
+            && self.table.count_key_content_bytes()
+                <= self.table_row_count * MAX_BYPASSED_KEY_BYTES;
+        self.is_bypass_predicted = can_bypass && self.predicts_few_duplicates();
         if group_count < MAX_TABLE_GROUP_COUNT
             && !self.is_bypass_predicted
             && self.table.get_byte_size() < thread_bytes / TABLE_MEMORY_DIVISOR
@@ -179,7 +186,7 @@ impl<'a> PartialAggregator<'a> {
         );
         self.output.extend(table.finish()?);
         let table_row_count = std::mem::take(&mut self.table_row_count);
-        if group_count * 2 > table_row_count && !has_moments {
+        if group_count * 2 > table_row_count && can_bypass {
             self.bypass_row_count = table_row_count
                 .max(self.added_row_count.min(MAX_TABLE_GROUP_COUNT))
                 * BYPASS_FACTOR;

@@ -21,6 +21,7 @@ use super::parallel::{compute_offsets, concatenate_slices, gather_rows};
 use super::sort::{KeyRun, build_index};
 use crate::Result;
 use crate::chunk::Chunk;
+use crate::keys::shorten_key;
 
 /// One work item checks this many slots for collisions.
 const CHECK_SLOT_COUNT: usize = 16_384;
@@ -37,12 +38,14 @@ pub struct ByteKeyIndex {
     index: KeyIndex,
     /// One for each slot.
     entries: Vec<Entry>,
+    /// The results of `shorten_key`.
     long_keys: Vec<DatumList>,
 }
 
 struct KeyReader {
     data_type: DataType,
     hasher: RandomState,
+    uses_digests: bool,
 }
 
 /// The keys of one chunk that are not NULL.
@@ -82,8 +85,10 @@ impl KeyReader {
                     let content = get_content(self.data_type, vector.get_value(row))?;
                     let (hash, mut entry) = self.read_key(&content);
                     if self.is_long(entry) {
-                        entry |=
-                            (chunk_index as u128) << 32 | output.long_keys.push(&content) as u128;
+                        let key_index = output
+                            .long_keys
+                            .push(&shorten_key(&content, self.uses_digests));
+                        entry |= (chunk_index as u128) << 32 | key_index as u128;
                     }
                     output.hashes.push(hash);
                     output.entries.push(entry);
@@ -127,6 +132,7 @@ impl ByteKeyIndex {
         let keys = KeyReader {
             data_type: key.data_type,
             hasher: RandomState::default(),
+            uses_digests: chunks.iter().any(Chunk::may_have_toasted_datums),
         };
         let row_count = chunks.iter().map(|chunk| chunk.row_count).sum();
         let mut parts = map_items(context, chunks.len(), row_count, |index| {
@@ -204,7 +210,9 @@ impl ByteKeyIndex {
         for (row, stored_entry) in candidates.into_iter().zip(stored_entries) {
             let row = row as usize;
             let is_equal = match self.get_long_key(stored_entry) {
-                Some(stored_key) => stored_key == &*get_key(row)?,
+                Some(stored_key) => {
+                    stored_key == &*shorten_key(&get_key(row)?, self.keys.uses_digests)
+                }
                 None => stored_entry == entries[row],
             };
             if !is_equal {

@@ -59,7 +59,14 @@ impl KeyEncoding {
             DataType::Text | DataType::Uuid if row_count >= MIN_INDEXED_BYTE_KEY_COUNT => {
                 ByteKeyIndex::build(key, chunks, context).map(Encoder::Indexed)
             }
-            data_type => Ok(Encoder::Interned(RwLock::new(KeyEncoder::new(data_type)))),
+            data_type => {
+                let mut encoder = KeyEncoder::new(data_type);
+                // A key that is computed from such a value can also exceed the size of `chunks`.
+                if chunks.iter().any(Chunk::may_have_toasted_datums) {
+                    encoder.enable_digests();
+                }
+                Ok(Encoder::Interned(RwLock::new(encoder)))
+            }
         };
         let encoders = keys
             .iter()

@@ -1,5 +1,6 @@
 //! Maps key values of any comparable type to words that are equal exactly if the values are.
 
+use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use lakeshared_expression::value::{get_content, get_power_of_ten};
 use lakeshared_expression::vector::Vector;
 use lakeshared_plan::DataType;
 
+use super::digest::shorten_key;
 use super::table::mix_words;
 use crate::Result;
 
@@ -36,7 +38,11 @@ const UNKNOWN_NUMERIC_WORD: i64 = i64::MAX;
 #[derive(Debug)]
 pub struct KeyEncoder {
     data_type: DataType,
+    /// The results of `shorten_key` with `uses_digests`.
     interner: Interner,
+    uses_digests: bool,
+    /// The total length of the values that `encode` has passed to `shorten_key`.
+    content_bytes: usize,
     /// The scale of the first numeric vector.
     scale: Option<u16>,
 }
@@ -53,7 +59,19 @@ impl KeyEncoder {
         KeyEncoder {
             data_type,
             interner: Interner::default(),
+            // Any long numeric can be compressed, and its canonical bytes do not show that.
+            uses_digests: data_type == DataType::Numeric,
+            content_bytes: 0,
             scale: None,
+        }
+    }
+
+    /// Replaces the long interned values, and all later ones, by digests. No word changes.
+    pub fn enable_digests(&mut self) {
+        if !std::mem::replace(&mut self.uses_digests, true) {
+            for content in std::mem::take(&mut self.interner).as_list().iter() {
+                self.interner.intern(&shorten_key(content, true));
+            }
         }
     }
 
@@ -66,7 +84,14 @@ impl KeyEncoder {
     ) -> Result<Rc<Vector>> {
         let scale = *self.scale.get_or_insert(vector.get_scale().unwrap_or(0));
         encode_vector(self.data_type, scale, vector, active, cache, |bytes| {
-            Some(self.interner.intern(bytes))
+            if matches!(bytes, Cow::Owned(_)) {
+                self.enable_digests();
+            }
+            self.content_bytes += bytes.len();
+            Some(
+                self.interner
+                    .intern(&shorten_key(&bytes, self.uses_digests)),
+            )
         })
     }
 
@@ -74,8 +99,13 @@ impl KeyEncoder {
     pub fn look_up(&self, vector: &Rc<Vector>, active: &Bitmap) -> Result<Rc<Vector>> {
         let (scale, cache) = (self.scale.unwrap_or(0), &mut DictionaryCache::default());
         encode_vector(self.data_type, scale, vector, active, cache, |bytes| {
-            self.interner.find_index(bytes)
+            self.interner
+                .find_index(&shorten_key(&bytes, self.uses_digests))
         })
+    }
+
+    pub fn get_content_bytes(&self) -> usize {
+        self.content_bytes
     }
 
     pub fn get_byte_size(&self) -> usize {
@@ -98,7 +128,8 @@ fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     if data_type == DataType::Numeric {
         return Ok(Rc::new(hash_numerics(vector, &rows)?).replace_nulls_with_zero());
     }
-    let hash_bytes = |bytes: &[u8]| Some(FixedState::default().hash_one(bytes) as u32 as usize);
+    let hash_bytes =
+        |bytes: Cow<'_, [u8]>| Some(FixedState::default().hash_one(&*bytes) as u32 as usize);
     let cache = &mut DictionaryCache::default();
     Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
 }
@@ -163,14 +194,14 @@ impl CanonicalNumeric {
     }
 }
 
-/// `find_index` maps canonical bytes to a small integer.
+/// `find_index` maps canonical bytes to a small integer. They are owned if a text was expanded.
 fn encode_vector(
     data_type: DataType,
     scale: u16,
     vector: &Rc<Vector>,
     active: &Bitmap,
     cache: &mut DictionaryCache,
-    mut find_index: impl FnMut(&[u8]) -> Option<usize>,
+    mut find_index: impl FnMut(Cow<'_, [u8]>) -> Option<usize>,
 ) -> Result<Rc<Vector>> {
     let is_own_word =
         vector.get_scale() == Some(scale) && NUMERIC_WORD_BOUNDS.contains(vector.bounds);
@@ -178,8 +209,10 @@ fn encode_vector(
         return Ok(vector.to_sort_keys(data_type));
     }
     let mut encode_row = |row: usize| match (data_type, vector.get_value(row)) {
-        (DataType::Numeric, value) => encode_numeric(value, scale, &mut find_index),
-        (_, value) => Ok(find_index(&get_content(data_type, value)?)
+        (DataType::Numeric, value) => {
+            encode_numeric(value, scale, |bytes| find_index(bytes.into()))
+        }
+        (_, value) => Ok(find_index(get_content(data_type, value)?)
             .map_or(UNKNOWN_BYTES_WORD, |index| index as i64 + 1)),
     };
     let words = match &vector.interpretation {
@@ -280,6 +313,34 @@ mod tests {
 
     use super::*;
     use crate::tests::harness::parse_numeric;
+
+    #[test]
+    fn enabling_digests_keeps_all_words() {
+        let encode_texts = |encoder: &mut KeyEncoder, lengths: [usize; 5]| {
+            lengths.map(|length| {
+                let mut datum = Vec::new();
+                lakeshared_pgformat::varlena::append_packed(&mut datum, &vec![b'a'; length]);
+                let vector = Rc::new(Vector::from_value(
+                    StorageClass::Varlena,
+                    Value::Bytes(&datum),
+                ));
+                let (rows, cache) = (Bitmap::new(1, true), &mut DictionaryCache::default());
+                let word = encoder.encode(&vector, &rows, cache).unwrap().values[0];
+                assert_eq!(encoder.look_up(&vector, &rows).unwrap().values, [word]);
+                word
+            })
+        };
+        let encoder = &mut KeyEncoder::new(DataType::Text);
+        assert_eq!(
+            encode_texts(encoder, [0, 257, 47, 256, 1000]),
+            [1, 2, 3, 4, 5]
+        );
+        encoder.enable_digests();
+        assert_eq!(
+            encode_texts(encoder, [1000, 999, 47, 257, 0]),
+            [5, 6, 3, 2, 1]
+        );
+    }
 
     #[test]
     fn equal_numerics_have_equal_hashes_at_any_scale() {

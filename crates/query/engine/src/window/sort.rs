@@ -89,7 +89,13 @@ fn rank_values(vector: &Vector, data_type: DataType, context: &ExecutionContext)
             prefix[..length].copy_from_slice(&content[..length]);
             if let Cow::Owned(bytes) = &content {
                 content_bytes += bytes.len();
-                reservation.grow_to(content_bytes)?;
+                // Buckets are sized by stored bytes, and PostgreSQL sorts values in their stored form.
+                reservation.grow_to(content_bytes).map_err(|error| {
+                    match lakeshared_scheduler::is_memory_limit_error(&error) {
+                        true => super::create_partition_size_error(entries.len()),
+                        false => error,
+                    }
+                })?;
             }
             values.push(((u64::from_be_bytes(prefix), content), row));
         }
