@@ -11,6 +11,6 @@ the writer's LSN or the end of the log on a verified majority. Without it, the r
 accepts a TCP connection.
 
 **Cost.** A source with running log nodes that cannot publish needs `--to-lsn`, which the error states after up to 30 s. A lost host adds up to 5 s.
-A source whose nodes a firewall hides still counts as lost, with the warning.
+A [later fix](bug-restore-unreachable-source.md) covers a source whose nodes a firewall hides.
 
 **Test.** The last two of `tests/test_restore.py`. The first replaces one that expected a refusal where the restore now has every commit.

@@ -11,7 +11,7 @@ instead of members.
 **Fix.** The published LSN comes from the manifests alone. An answer from a majority of the members counts as a running
 log.
 
-**Cost.** None. Paused members are still counted against the configured nodes.
+**Cost.** None. A [later fix](bug-restore-unreachable-source.md) counts paused members too.
 
 **Test.** `test_restore_to_an_earlier_lsn_needs_no_later_state_object` and
 `test_restore_of_a_writer_without_storage_nodes_needs_a_published_target`.

@@ -46,7 +46,7 @@ Each is settled here, from the current documents, code and tests:
 | Readers | Any narrowing of access denies all earlier LSNs | Fixed | `as_of` needs a [grant](../docs/readers.md#privileges) instead |
 | Readers | Revocations do not reach an open transaction, and dropped objects stay readable under `as_of` | Fixed | They apply to its next statement. Only roles with that grant read the past |
 | Readers | An idle transaction retains files and memory, and a full disk restarts PostgreSQL | Limit | Long scans are promised their files. `transaction_timeout` bounds it, and a reader's disk has nothing durable |
-| Tools | A restore without the source's writer omits unpublished commits | Limit | Only if its log majority is lost too, and it warns. Otherwise it includes them or refuses |
+| Tools | A restore without the source's writer omits unpublished commits | Limit | Only if its log majority refuses connections too, and it warns. Otherwise it includes them or refuses |
 | Tools | A restored cluster consumes its source's slots | Fixed | Its [subscriptions](../docs/restore.md#subscriptions) are disabled and have no slot |
 | Tools | `iceberg expire` fails a client that still reads the snapshot | Limit | The operator asks for it, and `--min-age` leaves time. Compaction never deletes such files |
 | Tools | `verify` repairs nothing | Limit | The object store is the durable copy, and is assumed to lose nothing |

@@ -1,13 +1,15 @@
 """`lakeshared restore` and `local up --restore`."""
 
 import re
+import socket
 import time
 import tomllib
+from contextlib import ExitStack, contextmanager
 
 import pytest
 from pyarrow.parquet import read_table
 
-from harness.cluster import list_paths, list_process_tree, parse_lsn, reserve_port_range, wait_until
+from harness.cluster import list_paths, list_process_tree, parse_lsn, reserve_port_range, run_program, wait_for_node_reports, wait_until
 from harness.hosts import prepare_deployment
 from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
@@ -370,3 +372,86 @@ def test_restore_to_an_earlier_lsn_needs_no_later_state_object(start_cluster):
         path.unlink()
     restored = start_cluster(FAST_STORE, f"--restore={source.config_path}", f"--to-lsn={lsn}")
     assert restored.query("TABLE payments") == [(1,)]
+
+
+def start_source_with_unpublished_commit(start_cluster):
+    options = ["--retention=1h", "--config=storage.flush_interval=1h", "--set=autovacuum=off"]
+    source = start_cluster(FAST_STORE, *options)
+    source.query("CREATE TABLE payments AS SELECT 1 AS id")
+    source.flush()
+    source.query("UPDATE payments SET id = 2")
+    return source
+
+
+def format_node(name, role, port):
+    return f'\n[[nodes]]\nname = "{name}"\nrole = "{role}"\naddress = "127.0.0.1:{port}"\n'
+
+
+def test_restore_has_the_commits_of_a_rejecting_writer_with_an_unresponsive_standby(
+    start_cluster, tmp_path
+):
+    source = start_source_with_unpublished_commit(start_cluster)
+    text = source.config_path.read_text()
+    source.query("ALTER FUNCTION lakeshared.snapshot_lsn RENAME TO renamed")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        source_path = tmp_path / "source.toml"
+        source_path.write_text(text + format_node("standby", "writer", listener.getsockname()[1]))
+        restored = start_cluster(FAST_STORE, f"--restore={source_path}")
+    assert restored.query("TABLE payments") == [(2,)]
+
+
+@contextmanager
+def drop_connection_requests(nodes):
+    """Fills a listen queue at each stopped node's address, so that the kernel drops SYN packets."""
+    with ExitStack() as stack:
+        for node in nodes:
+            host, _, port = node.address.rpartition(":")
+            stack.enter_context(socket.create_server((host, int(port)), backlog=0))
+            stack.enter_context(socket.create_connection((host, int(port))))
+        yield
+
+
+@pytest.mark.parametrize("role", ["writer", "log"])
+def test_restore_of_an_unreachable_source_needs_a_published_target(start_cluster, role):
+    source = start_source_with_unpublished_commit(start_cluster)
+    source.kill_nodes(*(node.name for node in source.list_nodes() if node.role != "store"))
+    restore_option = f"--restore={source.config_path}"
+    with drop_connection_requests(source.list_nodes(role)[:2]):
+        with pytest.raises(RuntimeError, match=f"its {role} .*is unreachable") as error:
+            start_cluster(FAST_STORE, restore_option)
+        [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
+        restored = start_cluster(FAST_STORE, restore_option, f"--to-lsn={lsn}")
+    assert restored.query("TABLE payments") == [(1,)]
+
+
+def test_restore_during_a_joint_membership_omits_no_commit(start_cluster):
+    source = start_source_with_unpublished_commit(start_cluster)
+    restore_option = f"--restore={source.config_path}"
+    # Only a writer ends the joint membership.
+    source.run_local_command("stop", "writer1")
+    with reserve_port_range() as port:
+        config_path = source.config_path.with_name("extended.toml")
+        config_path.write_text(source.config_path.read_text() + format_node("log4", "log", port))
+
+        def begin_joint_membership():
+            arguments = ["log2", "log3", "log4", "--timeout=1s", f"--config={config_path}"]
+            with pytest.raises(RuntimeError) as error:
+                run_program("lakeshared", "set-log-members", *arguments)
+            return "the membership change did not finish" in str(error.value)
+
+        with source.run_node_process("log4", config_path):
+            wait_until(begin_joint_membership, "the membership is joint")
+            assert start_cluster(FAST_STORE, restore_option).query("TABLE payments") == [(2,)]
+            source.kill_nodes("log1", "log2")
+            with pytest.raises(RuntimeError, match="a majority of its log nodes runs"):
+                start_cluster(FAST_STORE, restore_option)
+
+
+@pytest.mark.xfail(reason="a refused connection counts as a stopped node", strict=False)
+def test_restore_of_a_source_behind_a_rejecting_firewall_is_refused(start_cluster, tmp_path):
+    """No node listens on 127.0.0.2, so the kernel resets connections as such a firewall does."""
+    source = start_source_with_unpublished_commit(start_cluster)
+    text, source_path = source.config_path.read_text(), tmp_path / "source.toml"
+    source_path.write_text(text.replace('address = "127.0.0.1:', 'address = "127.0.0.2:'))
+    with pytest.raises(RuntimeError, match="commits that are not published"):
+        start_cluster(FAST_STORE, f"--restore={source_path}")

@@ -33,7 +33,7 @@ impl LogNode {
         nodes.into_iter().map(LogNode::from).collect()
     }
 
-    pub(crate) fn resolve_address<'a>(&'a self, config: &'a ClusterConfig) -> &'a str {
+    pub fn resolve_address<'a>(&'a self, config: &'a ClusterConfig) -> &'a str {
         let configured = config.get_node(&self.name);
         configured.map_or(&self.address, |node| &node.address)
     }
