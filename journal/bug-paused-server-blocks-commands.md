@@ -9,6 +9,6 @@
 **Fix.** After 10 s without an answer, the next server is tried too, and the first session wins. A slow server keeps its attempt,
 for two more minutes.
 
-**Cost.** 10 s for each paused server and connection. A server that pauses after the login still blocks the command.
+**Cost.** 10 s for each paused server and connection. A [later fix](bug-server-pauses-after-login.md) covers a server that pauses after the login.
 
 **Test.** `test_commands_skip_paused_servers` in `tests/test_tool_sessions.py`.

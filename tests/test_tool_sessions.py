@@ -252,6 +252,26 @@ def test_commands_skip_paused_servers(start_cluster):
             assert expected_text in output
 
 
+def test_commands_fail_only_if_their_server_pauses_after_the_login(start_cluster):
+    """The command on `running` starts first, so it waits for longer than the one on `paused`."""
+    running, paused = [start_cluster("--store-latency-ms=0..2") for _ in range(2)]
+    with ThreadPoolExecutor(2) as executor:
+        verifications = []
+        for cluster in [running, paused]:
+            cluster.query("CREATE TABLE loans (id int)")
+            cluster.query("BEGIN; LOCK loans; PREPARE TRANSACTION 'lock'")
+            arguments = ["lakeshared", "verify", "--config", cluster.config_path]
+            verifications.append(executor.submit(run_program, *arguments, timeout=180))
+            wait_for_blocked_tool(cluster)
+        with (
+            pause_processes(list_process_tree(paused.get_node("writer1").pid)),
+            pytest.raises(RuntimeError, match="the server does not respond"),
+        ):
+            verifications[1].result()
+        running.query("ROLLBACK PREPARED 'lock'")
+        assert "No problem found" in verifications[0].result()
+
+
 def test_flush_follows_a_failover_from_a_paused_writer(start_cluster):
     cluster = start_cluster("--store-latency-ms=0..2", "--standby-writers=1")
     cluster.kill_nodes("writer1")

@@ -1,5 +1,6 @@
 //! SQL connections to a cluster's writer and readers, as the superuser.
 
+mod client;
 mod dsn;
 
 use std::sync::mpsc;
@@ -14,6 +15,7 @@ use tokio_postgres::config::ChannelBinding;
 use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+pub use crate::client::Client;
 pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
 
 /// These clients verify the server's certificate instead. Their TLS library provides no binding.
@@ -33,6 +35,7 @@ const WRITER_TIMEOUT: Duration = Duration::from_secs(10);
 const NEXT_NODE_DELAY: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(120);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(15);
 /// The database that a server selects can be dropped before the login has locked it.
 const LOGIN_ATTEMPT_COUNT: u32 = 5;
 
@@ -116,6 +119,49 @@ fn is_database_missing<T>(login_result: &Result<T, postgres::Error>) -> bool {
     (login_result.as_ref()).is_err_and(|error| error.code() == Some(&SqlState::UNDEFINED_DATABASE))
 }
 
+struct LoginOptions {
+    options: tokio_postgres::Config,
+    connector: MakeRustlsConnect,
+}
+
+impl LoginOptions {
+    fn new(
+        config: &ClusterConfig,
+        node: &NodeConfig,
+        database_name: &str,
+        selector: DatabaseSelector,
+    ) -> Result<LoginOptions, SqlError> {
+        let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
+        options.dbname(database_name);
+        options.application_name(selector.build_application_name());
+        options.password(derive_tool_password(&config.cluster_secret.0));
+        options.channel_binding(CHANNEL_BINDING);
+        options.options(SESSION_OPTIONS);
+        options.keepalives_idle(KEEPALIVE_IDLE_TIME);
+        let connector = build_tls_connector(config)?;
+        Ok(LoginOptions { options, connector })
+    }
+
+    /// Returns the client, and the future that performs its I/O.
+    async fn open_connection(
+        &self,
+    ) -> Result<
+        (
+            tokio_postgres::Client,
+            impl Future<Output = Result<(), postgres::Error>> + use<>,
+        ),
+        postgres::Error,
+    > {
+        let mut result = self.options.connect(self.connector.clone()).await;
+        for _ in 1..LOGIN_ATTEMPT_COUNT {
+            if is_database_missing(&result) {
+                result = self.options.connect(self.connector.clone()).await;
+            }
+        }
+        result
+    }
+}
+
 /// Connects to the first of `nodes` that accepts the session. The next attempt starts when one fails
 /// or after [`NEXT_NODE_DELAY`], because a paused server accepts connections and never answers.
 /// While a first attempt is pending, failed ones are repeated, because a standby can take over.
@@ -124,24 +170,13 @@ pub fn connect_to_any_node(
     nodes: &[&NodeConfig],
     database_name: &str,
     selector: DatabaseSelector,
-) -> Result<postgres::Client, SqlError> {
+) -> Result<Client, SqlError> {
     let (sender, receiver) = mpsc::channel();
     let start_attempt = |index: usize| -> Result<(), SqlError> {
-        let mut options: postgres::Config = build_node_dsn(config, nodes[index]).parse()?;
-        options.dbname(database_name);
-        options.application_name(&selector.build_application_name());
-        options.password(derive_tool_password(&config.cluster_secret.0));
-        options.channel_binding(CHANNEL_BINDING);
-        options.options(SESSION_OPTIONS);
-        let (connector, sender) = (build_tls_connector(config)?, sender.clone());
+        let options = LoginOptions::new(config, nodes[index], database_name, selector)?;
+        let (address, sender) = (nodes[index].address.clone(), sender.clone());
         let open_session = move || {
-            let mut result = options.connect(connector.clone());
-            for _ in 1..LOGIN_ATTEMPT_COUNT {
-                if is_database_missing(&result) {
-                    result = options.connect(connector.clone());
-                }
-            }
-            let mut client = result?;
+            let mut client = Client::connect_to_server(&options, address)?;
             client.batch_execute(RESTRICT_SEARCH_PATH)?;
             Ok(client)
         };
@@ -174,7 +209,7 @@ pub fn connect_to_any_node(
     Err(last_error)
 }
 
-pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, SqlError> {
+pub fn connect_to_writer(config: &ClusterConfig) -> Result<Client, SqlError> {
     let nodes = config.list_nodes(Role::Writer);
     connect_to_any_node(config, &nodes, "postgres", DatabaseSelector::Any)
 }
@@ -182,7 +217,7 @@ pub fn connect_to_writer(config: &ClusterConfig) -> Result<postgres::Client, Sql
 pub fn connect_to_node(
     config: &ClusterConfig,
     node: &NodeConfig,
-) -> Result<postgres::Client, SqlError> {
+) -> Result<Client, SqlError> {
     connect_to_any_node(config, &[node], "postgres", DatabaseSelector::Any)
 }
 
@@ -207,19 +242,8 @@ pub fn query_node(
     timeout: Duration,
 ) -> Result<postgres::Row, SqlError> {
     let run_query = async {
-        let mut options: tokio_postgres::Config = build_node_dsn(config, node).parse()?;
-        options.application_name(DatabaseSelector::Any.build_application_name());
-        options.password(derive_tool_password(&config.cluster_secret.0));
-        options.channel_binding(CHANNEL_BINDING);
-        options.options(SESSION_OPTIONS);
-        let connector = build_tls_connector(config)?;
-        let mut result = options.connect(connector.clone()).await;
-        for _ in 1..LOGIN_ATTEMPT_COUNT {
-            if is_database_missing(&result) {
-                result = options.connect(connector.clone()).await;
-            }
-        }
-        let (client, connection) = result?;
+        let options = LoginOptions::new(config, node, "postgres", DatabaseSelector::Any)?;
+        let (client, connection) = options.open_connection().await?;
         let connection = tokio::spawn(connection);
         client.batch_execute(RESTRICT_SEARCH_PATH).await?;
         let row = client.query_one(sql, &[]).await?;

@@ -10,7 +10,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{FileCache, HistoryPin, Manifest, ShardReader, map_concurrently};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::{Fork, Lsn, Oid, ShardId, ShardMap, StripeId};
-use postgres::Client;
+use lakeshared_sql_client::Client;
 
 use crate::catalog::build_hold_id;
 use crate::column::Column;

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use lakeshared_types::{Oid, RelationId};
-use postgres::{Client, SimpleQueryMessage};
+use lakeshared_sql_client::Client;
+use postgres::SimpleQueryMessage;
 
 use crate::TableName;
 use crate::column::{Column, ColumnType};

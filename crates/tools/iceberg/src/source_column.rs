@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use lakeshared_types::Oid;
-use postgres::Client;
+use lakeshared_sql_client::Client;
 use postgres::types::Type;
 
 use crate::column::{Column, ColumnType, MAX_DECIMAL_PRECISION, build_numeric_cast};

@@ -7,9 +7,8 @@ use std::fmt::Write;
 use anyhow::anyhow;
 use lakeshared_types::BlockNumber;
 use parquet::basic::Repetition;
-use postgres::Client;
+use lakeshared_sql_client::Client;
 use postgres::error::SqlState;
-use postgres::fallible_iterator::FallibleIterator;
 use postgres::types::{FromSql, Type};
 
 use crate::column::{Column, ColumnType, Value};
@@ -131,9 +130,8 @@ impl<'a> TailWriter<'a> {
 
     fn write_query_result(&mut self, source: &str) -> anyhow::Result<()> {
         let query = format!("SELECT {} FROM {source}", self.expressions.join(", "));
-        let mut rows = self.client.query_raw(&query, std::iter::empty::<i32>())?;
-        while let Some(row) = rows.next()? {
-            self.writer.add_row(&convert_row(&row, self.columns)?)?;
+        for row in self.client.stream_rows(&query)? {
+            self.writer.add_row(&convert_row(&row?, self.columns)?)?;
             if self.writer.get_byte_count() >= TARGET_FILE_BYTES {
                 let next_writer = DataFileWriter::new(self.columns, Repetition::OPTIONAL)?;
                 let writer = std::mem::replace(&mut self.writer, next_writer);

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_sql_client::{DatabaseSelector, connect_to_any_node};
+use lakeshared_sql_client::{Client, DatabaseSelector, connect_to_any_node};
 use tempfile::TempDir;
 
 use crate::admin::ConfigFile;
@@ -104,7 +104,7 @@ fn connect_to_database(
     roles: &[Role],
     database: &str,
     selector: DatabaseSelector,
-) -> anyhow::Result<postgres::Client> {
+) -> anyhow::Result<Client> {
     let nodes: Vec<_> = roles
         .iter()
         .flat_map(|&role| config.list_nodes(role))

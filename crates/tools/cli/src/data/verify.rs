@@ -7,11 +7,10 @@ use indicatif::HumanBytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_compute::verify_saved_files;
 use lakeshared_config::{ClusterConfig, Role};
-use lakeshared_sql_client::DatabaseSelector;
+use lakeshared_sql_client::{Client, DatabaseSelector, SqlError};
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
 use postgres::error::SqlState;
-use postgres::{Client, IsolationLevel};
 
 use super::{WorkDirectory, connect_to_database};
 use crate::admin::ConfigFile;
@@ -129,6 +128,11 @@ fn compare_databases(config: &ClusterConfig, problems: &mut Vec<String>) -> anyh
         let mut errors = Vec::new();
         match compare_database(config, &database, oid, &mut errors) {
             Ok(count) => table_count += count,
+            // Each further connection to that server would wait for its own timeout.
+            Err(error) if matches!(error.downcast_ref(), Some(SqlError::Timeout(_))) => {
+                problems.extend(errors.iter().map(|error| format!("{error:#}")));
+                return Err(error);
+            }
             Err(error) => errors.push(error.context(format!("database {database}"))),
         }
         if !errors.is_empty() && is_database_dropped(config, &database, oid) {
@@ -166,6 +170,7 @@ fn compare_database(
     let tables = client.query(SELECT_TABLES, &[])?;
     for table in &tables {
         if let Err(error) = compare_with_retries(&mut client, table.get(0)) {
+            client.check_timeout()?;
             let name = String::from_utf8_lossy(table.get(1));
             errors.push(error.context(format!("table {name} in database {database}")));
         }
@@ -190,16 +195,20 @@ fn compare_with_retries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
 
 /// Reads every value through storage nodes and through scan nodes, at one LSN.
 fn compare_table(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
-    let builder = client.build_transaction().read_only(true);
-    let mut transaction = builder
-        .isolation_level(IsolationLevel::RepeatableRead)
-        .start()?;
-    if (transaction.query_opt(&format!("{SELECT_TABLES} AND oid = $1"), &[&oid])?).is_none() {
+    client.batch_execute("START TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")?;
+    let result = compare_summaries(client, oid);
+    // It fails only if the session has ended, which the next statement reports.
+    let _ = client.batch_execute("ROLLBACK");
+    result
+}
+
+fn compare_summaries(client: &mut Client, oid: Oid) -> anyhow::Result<()> {
+    if (client.query(&format!("{SELECT_TABLES} AND oid = $1"), &[&oid])?).is_empty() {
         return Ok(());
     }
     let mut summarize_rows = |mode: &str| -> anyhow::Result<String> {
-        transaction.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
-        let row = transaction.query_one(SELECT_SUMMARY, &[&oid])?;
+        client.batch_execute(&format!("SET LOCAL lakeshared.columnar = {mode}"))?;
+        let row = client.query_one(SELECT_SUMMARY, &[&oid])?;
         ensure!(row.get::<_, bool>(0), RenameError);
         Ok(row.get(1))
     };
