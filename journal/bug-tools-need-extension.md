@@ -1,11 +1,13 @@
-# Commands fail after `DROP EXTENSION lakeshared` (open)
+# Commands failed after `DROP EXTENSION lakeshared`
 
 **Found by.** An independent tester (a model) of the operator's tools.
 
-**Symptom.** `flush` fails, and `status` shows the writer as unavailable.
+**Symptom.** `flush` failed, and `status` showed the writer as unavailable.
 
-**Cause.** Both call the extension's functions in the database that the server selects.
+**Cause.** Both called `lakeshared.snapshot_lsn()` in the database that the server selects. So did `restore` and `iceberg publish`.
 
-**Fix.** None was attempted.
+**Fix.** They read the same value from a read-only setting, which the library defines in every database.
 
-**Test.** `test_flush_works_after_the_extension_is_dropped` in `tests/test_tool_sessions.py`, an expected failure.
+**Cost.** None measured.
+
+**Test.** `test_commands_work_after_the_extension_is_dropped` in `tests/test_tool_sessions.py`.

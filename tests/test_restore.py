@@ -16,6 +16,8 @@ from harness.transfers import create_accounts, read_transfer_count, run_load
 from harness.writer import pause_processes
 
 FAST_STORE = "--store-latency-ms=0..2"
+# After this statement, the writer rejects the restore's query for its LSN.
+BREAK_LSN_QUERY = "ALTER FUNCTION current_setting(text) RENAME TO renamed"
 QUERIES = [
     "SELECT count(*), sum(hashtext(ROW(account.*)::text)) FROM account",
     "SELECT count(*), sum(id), sum(length(body)) FROM documents",
@@ -296,7 +298,7 @@ def test_restore_has_the_commits_of_a_writer_that_rejects_it_or_is_stopped(start
     source = start_cluster(FAST_STORE, *options)
     restore_option = f"--restore={source.config_path}"
     source.query("CREATE TABLE payments AS SELECT 1 AS id")
-    source.query("ALTER FUNCTION lakeshared.snapshot_lsn RENAME TO renamed")
+    source.query(BREAK_LSN_QUERY)
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     source.query("UPDATE payments SET id = 0")
     restored = start_cluster(FAST_STORE, restore_option, f"--to-time={target_time}")
@@ -392,7 +394,7 @@ def test_restore_has_the_commits_of_a_rejecting_writer_with_an_unresponsive_stan
 ):
     source = start_source_with_unpublished_commit(start_cluster)
     text = source.config_path.read_text()
-    source.query("ALTER FUNCTION lakeshared.snapshot_lsn RENAME TO renamed")
+    source.query(BREAK_LSN_QUERY)
     with socket.create_server(("127.0.0.1", 0)) as listener:
         source_path = tmp_path / "source.toml"
         source_path.write_text(text + format_node("standby", "writer", listener.getsockname()[1]))

@@ -314,8 +314,12 @@ def test_flush_selects_another_database_if_one_is_dropped_during_its_login(start
     assert flush.result() > 0
 
 
-@pytest.mark.xfail(reason="commands call the extension in the selected database", strict=False)
-def test_flush_works_after_the_extension_is_dropped(start_cluster):
-    cluster = start_cluster("--store-latency-ms=0..2")
+def test_commands_work_after_the_extension_is_dropped(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--readers=1")
+    cluster.query("CREATE TABLE loans AS SELECT 1 AS id")
+    [(lsn,)] = cluster.query("SELECT lakeshared.snapshot_lsn() - '0/0'")
     cluster.query("DROP EXTENSION lakeshared")
-    assert cluster.flush() > 0
+    assert cluster.flush() > lsn
+    wait_for_healthy_servers(cluster)
+    assert "No problem found" in cluster.run_admin_command("verify")
+    assert "public.loans" in cluster.run_admin_command("iceberg", "publish", "loans")

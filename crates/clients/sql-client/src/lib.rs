@@ -18,6 +18,9 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 pub use crate::client::Client;
 pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
 
+/// Returns the snapshot's LSN as text, also in a database without the extension.
+pub const SELECT_SNAPSHOT_LSN: &str = "SELECT current_setting('lakeshared.snapshot_lsn')";
+
 /// These clients verify the server's certificate instead. Their TLS library provides no binding.
 const CHANNEL_BINDING: ChannelBinding = ChannelBinding::Disable;
 

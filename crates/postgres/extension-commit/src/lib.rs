@@ -42,6 +42,7 @@ use pgrx::prelude::*;
 use crate::ffi::CommitHooks;
 pub use crate::lease::{is_log_stalled, read_leased_visible_lsn, wait_for_lease};
 pub use crate::limits::is_write_limit_reached;
+pub use crate::snapshot::get_active_snapshot_lsn;
 use crate::shared::Shared;
 
 /// About 10 µs, which is less than a sleep and a wake-up cost. See journal/commit-throughput.md.

@@ -59,10 +59,15 @@ extern "C" fn pg_finfo_lakeshared_snapshot_lsn() -> &'static pg_sys::Pg_finfo_re
 #[unsafe(no_mangle)]
 #[pg_guard]
 extern "C-unwind" fn lakeshared_snapshot_lsn(_call: pg_sys::FunctionCallInfo) -> pg_sys::Datum {
+    match get_active_snapshot_lsn() {
+        Some(lsn) => lsn.into(),
+        None => error!("the current snapshot has no LSN"),
+    }
+}
+
+/// Returns `None` if there is no active snapshot, or if it has no LSN.
+pub fn get_active_snapshot_lsn() -> Option<XLogRecPtr> {
     // SAFETY: the active snapshot is read only if there is one.
     let lsn = unsafe { pg_sys::ActiveSnapshotSet().then(|| (*pg_sys::GetActiveSnapshot()).lsn) };
-    match lsn {
-        Some(lsn) if lsn != 0 => lsn.into(),
-        _ => error!("the current snapshot has no LSN"),
-    }
+    lsn.filter(|&lsn| lsn != 0)
 }

@@ -3,6 +3,7 @@
 mod function_owner;
 mod health;
 mod json_log;
+mod snapshot_setting;
 mod status;
 mod tool_sessions;
 
@@ -29,6 +30,7 @@ pub extern "C-unwind" fn _PG_init() {
     function_owner::install_hooks();
     tool_sessions::install_hooks(&node.config);
     health::define_setting(node);
+    snapshot_setting::define_setting();
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);
     } else {

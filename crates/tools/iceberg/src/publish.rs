@@ -10,7 +10,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{FileCache, HistoryPin, Manifest, ShardReader, map_concurrently};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::{Fork, Lsn, Oid, ShardId, ShardMap, StripeId};
-use lakeshared_sql_client::Client;
+use lakeshared_sql_client::{Client, SELECT_SNAPSHOT_LSN};
 
 use crate::catalog::build_hold_id;
 use crate::column::Column;
@@ -76,7 +76,7 @@ impl<'a> Publication<'a> {
             client.batch_execute(&format!("SET lakeshared.as_of = '{lsn}'"))?;
         }
         client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ")?;
-        let row = client.query_one("SELECT lakeshared.snapshot_lsn()::pg_catalog.text", &[])?;
+        let row = client.query_one(SELECT_SNAPSHOT_LSN, &[])?;
         let lsn: Lsn = row.get::<_, &str>(0).parse()?;
         let tables = read_tables(&mut client, table_names, options)?;
         let flush_result = StorageClient::new(config).flush_shards(lsn, false);

@@ -20,7 +20,7 @@ pub(crate) const LIVENESS_PATH: &str = "/live";
 
 const SERVER_STATUS_QUERY: &str = "
     SELECT json_build_object(
-        'visible_lsn', lakeshared.snapshot_lsn() - '0/0',
+        'visible_lsn', current_setting('lakeshared.snapshot_lsn')::pg_lsn - '0/0',
         'problem', nullif(current_setting('lakeshared.health_problem'), ''),
         'connection_count', sum(numbackends),
         'max_connection_count', current_setting('max_connections')::int,

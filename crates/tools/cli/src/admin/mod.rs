@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use lakeshared_config::ClusterConfig;
 use lakeshared_net::CertificateAuthority;
-use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn, connect_to_writer};
+use lakeshared_sql_client::{SELECT_SNAPSHOT_LSN, build_reader_dsn, build_writer_dsn, connect_to_writer};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
@@ -155,7 +155,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
 fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
     cluster::load_placement(config)?;
     let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
-    let row = writer.query_one("SELECT lakeshared.snapshot_lsn()::text", &[])?;
+    let row = writer.query_one(SELECT_SNAPSHOT_LSN, &[])?;
     // An open session would prevent dropping or copying its database.
     drop(writer);
     let lsn: Lsn = row.get::<_, &str>(0).parse()?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_log_client::{LogRecord, fetch_log_end_lsn};
-use lakeshared_sql_client::query_writer;
+use lakeshared_sql_client::{SELECT_SNAPSHOT_LSN, query_writer};
 use lakeshared_storage::{RestoreTarget, find_published_position};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
@@ -64,7 +64,7 @@ pub(super) fn publish_target(
 }
 
 fn fetch_writer_lsn(source: &ClusterConfig) -> anyhow::Result<Lsn> {
-    let row = query_writer(source, "SELECT lakeshared.snapshot_lsn()::text")?;
+    let row = query_writer(source, SELECT_SNAPSHOT_LSN)?;
     Ok(row.get::<_, &str>(0).parse()?)
 }
 
