@@ -9,6 +9,6 @@
 **Fix.** The command has its new WAL record published, and the remaining follower must read that manifest, or the newest one that
 any follower has. Requiring a successful publication was rejected: a shard whose followers are both lost needs the change first.
 
-**Cost.** One flush for each change, for up to 15 s. A follower that can read but not write the object store is not detected.
+**Cost.** One flush for each change, for up to 15 s. A [later fix](bug-follower-cannot-write.md) detects a follower that can read but not write the object store.
 
 **Test.** `test_last_storage_node_that_reaches_the_object_store_is_not_removed` in `tests/test_scaling.py`.

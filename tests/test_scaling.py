@@ -5,6 +5,7 @@ import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from http import HTTPStatus
 
 import pytest
 
@@ -13,7 +14,7 @@ from harness.hosts import run_deployment
 from harness.link_proxy import LinkFaults, run_node_behind_proxies
 from harness.store_proxy import record_store_requests
 from harness.transfers import create_accounts, read_transfer_count, run_load
-from harness.writer import pause_processes
+from harness.writer import fail_disk_writes, pause_processes
 
 SHARD_COUNT = 6
 
@@ -259,3 +260,43 @@ def test_storage_node_is_not_removed_before_it_replaces_an_owner_without_the_sto
         has_fault.clear()
         cluster.run_admin_command("remove-nodes", "storage2")
         cluster.flush()
+
+
+def test_last_storage_node_that_can_upload_is_not_removed(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--config=storage.takeover_delay=200ms")
+    is_read_only = threading.Event()
+
+    def is_forwarded(request):
+        return request.method in ("GET", "HEAD") or not is_read_only.is_set()
+
+    cluster.kill_nodes("storage1")
+    with (
+        record_store_requests(cluster, is_forwarded, HTTPStatus.FORBIDDEN) as (config_path, _),
+        cluster.run_node_process("storage1", config_path),
+    ):
+        wait_until(lambda: cluster.get_node_reports()["storage1"].get("shards"), "storage1 runs")
+        is_read_only.set()
+        cluster.query("CREATE TABLE payments ()")
+        cluster.flush()
+
+        def is_probe_error_reported():
+            with pytest.raises(RuntimeError, match="no ready follower among storage1") as error:
+                cluster.run_admin_command("remove-nodes", "storage2", "--load-timeout=5s")
+            return "storage1: cannot write to the object store" in str(error.value)
+
+        wait_until(is_probe_error_reported, "the write probe is the only failed check")
+        is_read_only.clear()
+        cluster.run_admin_command("remove-nodes", "storage2")
+        cluster.flush()
+
+
+def test_node_with_a_failed_disk_is_not_added(start_cluster):
+    cluster = start_cluster("--store-latency-ms=0..2", "--config=storage.flush_interval=1h")
+    name = "storage2"
+    cluster.run_admin_command("remove-nodes", name)
+    with (
+        fail_disk_writes(cluster.get_node(name).data_directory),
+        pytest.raises(RuntimeError, match=f"no shard has moved.*{name} is not ready"),
+    ):
+        cluster.run_admin_command("add-nodes", name, "--load-timeout=5s")
+    cluster.run_admin_command("add-nodes", name)

@@ -65,11 +65,7 @@ impl DiskProbe {
     pub fn run_probe(&self) {
         let path = &*self.path.lock();
         self.state.lock().start_time = Some(Instant::now());
-        let result = std::fs::write(path, [0]).and_then(|()| std::fs::remove_file(path));
-        let error = result.err().filter(|error| {
-            !(error.raw_os_error())
-                .is_some_and(|code| EXHAUSTION_ERRORS.contains(&Errno::from_raw(code)))
-        });
+        let error = write_probe_file(path).err();
         let state = ProbeState {
             start_time: None,
             has_last_probe_failed: error.is_some(),
@@ -80,6 +76,15 @@ impl DiskProbe {
         {
             tracing::error!(path = %path.display(), %error, "cannot write to the data disk");
         }
+    }
+}
+
+/// Creates and removes the file `path`. Exhausted space, descriptors or memory count as success.
+pub fn write_probe_file(path: &Path) -> io::Result<()> {
+    let is_exhaustion = |code| EXHAUSTION_ERRORS.contains(&Errno::from_raw(code));
+    match std::fs::write(path, [0]).and_then(|()| std::fs::remove_file(path)) {
+        Err(error) if error.raw_os_error().is_some_and(is_exhaustion) => Ok(()),
+        result => result,
     }
 }
 

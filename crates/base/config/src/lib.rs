@@ -17,7 +17,7 @@ mod writeback;
 mod writer;
 
 pub use cluster::{ClusterConfig, ConfigError, LogFormat, NodeConfig, Role, Secret, split_address};
-pub use disk_probe::DiskProbe;
+pub use disk_probe::{DiskProbe, write_probe_file};
 pub use disk_space::{DiskSpace, MIN_FREE_DISK_BYTES, is_disk_full, measure_disk_space};
 pub use log::LogSettings;
 pub use node::NodeContext;

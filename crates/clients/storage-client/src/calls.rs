@@ -156,6 +156,14 @@ impl StorageClient {
         }
     }
 
+    /// See [`Request::ProbeWrites`]. The node must have loaded `shard`.
+    pub fn probe_writes(&mut self, shard: ShardId) -> Result<(), ClientError> {
+        match self.call_shard(shard, Request::ProbeWrites, &mut || {})? {
+            Response::Writable => Ok(()),
+            _ => Err(ClientError::UnexpectedResponse),
+        }
+    }
+
     /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, every change at
     /// or below `lsn` is also in an image.
     pub fn flush_shards(&mut self, lsn: Lsn, image_all_stripes: bool) -> Result<(), ClientError> {

@@ -93,6 +93,8 @@ pub enum Request {
     },
     /// The positions of all shards that the node has loaded. The frame's shard is ignored.
     Progress,
+    /// Succeeds if the node can write to its data disk and to the object store.
+    ProbeWrites,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ pub enum Response {
     Flushed,
     PrefetchAccepted,
     Progress(Vec<ShardProgress>),
+    Writable,
 }
 
 /// The part of [`ShardStatus`] that is cheap enough to poll many times a second.

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_bucket::BucketError;
-use lakeshared_config::is_disk_full;
+use lakeshared_bucket::{BucketError, RetryPolicy};
+use lakeshared_config::{is_disk_full, write_probe_file};
 use lakeshared_lake::{ImageKind, LakeError, ReadMode};
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::{
@@ -28,6 +28,7 @@ const STALE_MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A shard that cannot publish stops the writer at this percentage of its memory limit. The rest
 /// takes the WAL in flight, so that every page stays readable.
 const WRITER_STOP_PERCENT: u64 = 75;
+const UPLOAD_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Answers `request` on the calling thread.
 pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Response, StorageError> {
@@ -71,12 +72,26 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
         }
         Request::Progress => Ok(Response::Progress(vec![get_progress(shard)])),
         Request::Status => Ok(Response::Status(get_status(shard))),
+        Request::ProbeWrites => return probe_writes(shard),
         Request::Flush {
             lsn,
             image_all_stripes,
         } => return request_flush(shard, lsn, image_all_stripes),
     };
     result.map_err(|error| classify_error(shard, error))
+}
+
+fn probe_writes(shard: &Shard) -> Result<Response, StorageError> {
+    write_probe_file(&shard.context.directory.join("disk-probe"))
+        .map_err(|error| StorageError::Failed(format!("cannot write to the data disk: {error}")))?;
+    let bucket = shard.context.caches.bucket.with_retry_policy(RetryPolicy {
+        total_timeout: UPLOAD_PROBE_TIMEOUT,
+        ..RetryPolicy::default()
+    });
+    bucket.check_conditional_put().map_err(|error| {
+        StorageError::Failed(format!("cannot write to the object store: {error}"))
+    })?;
+    Ok(Response::Writable)
 }
 
 fn classify_error(shard: &Shard, error: anyhow::Error) -> StorageError {

@@ -1,13 +1,43 @@
 //! Whether the followers of a placement's next assignment can serve.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
-use lakeshared_config::{ClusterConfig, Placement, SHARDED_ROLES};
+use lakeshared_config::{ClusterConfig, Placement, Role, SHARDED_ROLES};
 use lakeshared_monitor::{NodeReport, NodeState};
 use lakeshared_plan::ScanTableState;
+use lakeshared_storage_client::{ClientError, StorageClient};
 use lakeshared_types::{Lsn, ShardId};
 
 /// A follower is current if it is at most this far behind the log of the previous check.
 const MAX_LAG_BYTES: u64 = 1 << 20;
+const WRITE_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The result of each storage node's write probe, by node name. A follower that owns no shard
+/// uploads nothing, so its status does not show whether it could publish.
+#[derive(Default)]
+struct WriteProbes(BTreeMap<String, Result<(), ClientError>>);
+
+impl WriteProbes {
+    /// Probes each storage node at most once. The node of `report` must have loaded `shard`.
+    fn can_write(&mut self, config: &ClusterConfig, report: &NodeReport, shard: ShardId) -> bool {
+        let run_probe = || {
+            let mut client = StorageClient::for_node(config, &report.name);
+            client.set_timeout(WRITE_PROBE_TIMEOUT);
+            client.probe_writes(shard)
+        };
+        let entry = self.0.entry(report.name.clone());
+        report.role != Role::Storage || entry.or_insert_with(run_probe).is_ok()
+    }
+
+    /// Returns a suffix for an error message.
+    fn format_errors(&self) -> String {
+        (self.0.iter())
+            .filter_map(|(name, result)| Some(format!("; {name}: {}", result.as_ref().err()?)))
+            .collect()
+    }
+}
 
 /// Returns the highest LSN that a storage or scan node has applied in all its shards.
 pub fn find_max_applied_lsn(reports: &[NodeReport]) -> Lsn {
@@ -21,7 +51,7 @@ pub fn find_max_applied_lsn(reports: &[NodeReport]) -> Lsn {
 /// Fails unless each new follower is ready, and each shard that loses a follower keeps a ready one
 /// that has applied `required_lsn`. A small lag alone can be permanent. A storage node must also
 /// have read a manifest that covers `required_lsn`. Publication can need a new follower, so for that
-/// the newest manifest that any node has is sufficient.
+/// the newest manifest that any node has is sufficient. It must also pass a write probe.
 pub fn check_next_followers(
     config: &ClusterConfig,
     placement: &Placement,
@@ -33,6 +63,18 @@ pub fn check_next_followers(
         for shard in placement.list_loading_shards(&report.name, report.role) {
             check_shard(report, shard, committed_lsn)
                 .with_context(|| format!("{} is not ready", report.name))?;
+        }
+    }
+    // The probes upload, so they start only after all loads have ended.
+    let mut probes = WriteProbes::default();
+    for report in reports {
+        for shard in placement.list_loading_shards(&report.name, report.role) {
+            ensure!(
+                probes.can_write(config, report, shard),
+                "{} is not ready{}",
+                report.name,
+                probes.format_errors()
+            );
         }
     }
     let mut next_placement = placement.clone();
@@ -56,14 +98,15 @@ pub fn check_next_followers(
                     && find_covered_lsn(report, shard).is_none_or(|lsn| lsn >= min_covered_lsn)
                     && check_shard(report, shard, committed_lsn)
                         .is_ok_and(|lsn| lsn >= required_lsn)
+ && probes.can_write(config, report, shard)
             };
             ensure!(
                 previous_followers
                     .iter()
                     .all(|node| followers.contains(node))
                     || reports.iter().any(is_ready),
-                "shard {shard} would have no ready follower among {}",
-                names.join(", ")
+                "shard {shard} would have no ready follower among {}{}",
+                names.join(", "), probes.format_errors()
             );
         }
     }
