@@ -3,9 +3,11 @@
 import random
 import re
 import shutil
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from decimal import Decimal
 
 import duckdb
@@ -14,7 +16,7 @@ import pytest
 from pyarrow.parquet import ParquetFile
 from pyiceberg.table import StaticTable
 
-from harness.cluster import REPOSITORY_ROOT, parse_lsn, run_program, wait_until
+from harness.cluster import REPOSITORY_ROOT, parse_lsn, run_program, wait_for_node_reports, wait_until
 from harness.iceberg import find_table, open_table
 from harness.store_proxy import record_store_requests
 from harness.suites import create_public_directory
@@ -537,3 +539,51 @@ def test_string_without_a_utf8_form_is_an_error_that_names_its_column(cluster, e
     assert find_table(cluster, table) is None
     cluster.run_admin_command(*arguments, "--exclude-column=note")
     assert read_iceberg_rows(open_table(cluster, table)) == count_rows([(1, "a")])
+
+
+@contextmanager
+def block_publication(cluster, table_name):
+    """Runs `iceberg publish`, whose uploads of Avro files wait until the block ends."""
+    is_blocked, is_released = threading.Event(), threading.Event()
+
+    def is_forwarded(request):
+        if request.method == "PUT" and request.path.endswith(".avro"):
+            is_blocked.set()
+            is_released.wait()
+        return True
+
+    with (
+        record_store_requests(cluster, is_forwarded) as (config_path, _),
+        ThreadPoolExecutor(1) as executor,
+    ):
+        arguments = ["iceberg", "publish", table_name, f"--config={config_path}"]
+        publication = executor.submit(run_program, "lakeshared", *arguments)
+        try:
+            wait_until(lambda: is_blocked.is_set() or publication.done(), "the upload is blocked")
+            yield
+        finally:
+            is_released.set()
+        publication.result()
+
+
+def test_history_expires_during_overlapping_publications(start_cluster):
+    cluster = start_cluster(*OPTIONS, "--retention=2s", "--config=storage.flush_interval=500ms")
+    cluster.query("CREATE TABLE loans AS SELECT 1 AS id; CREATE TABLE fees (id int)")
+
+    def read_history_floors():
+        reports = wait_for_node_reports(cluster.config_path, "storage1")
+        return [shard["gc_horizon"] for shard in reports["storage1"]["shards"]]
+
+    with ExitStack() as stack:
+        stack.enter_context(block_publication(cluster, "loans"))
+        cluster.query("INSERT INTO fees VALUES (1)")
+        lsn = cluster.flush()
+
+        def replace_publication_and_check():
+            cluster.query("INSERT INTO fees VALUES (1)")
+            with stack.pop_all():
+                stack.enter_context(block_publication(cluster, "loans"))
+            return min(read_history_floors()) >= lsn
+
+        wait_until(replace_publication_and_check, "the history floor has advanced")
+    assert read_iceberg_rows(open_table(cluster, "loans")) == count_rows([(1,)])

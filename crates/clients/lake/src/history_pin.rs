@@ -15,8 +15,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 /// Allows for a write in progress, and for clocks that differ.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(120);
 
-/// Stops garbage collection until it is dropped. Each manifest that is read meanwhile keeps its
-/// files, and its history from `gc.horizon` on.
+/// Stops garbage collection at the current horizons until it is dropped. Each manifest that is read
+/// meanwhile keeps its files, and its history from `gc.horizon` on.
 pub struct HistoryPin {
     bucket: Bucket,
     shards: Vec<ShardId>,
@@ -33,22 +33,24 @@ impl HistoryPin {
         purpose: &str,
     ) -> Result<HistoryPin, LakeError> {
         let name = format!("{purpose}-{:016x}", rand::random::<u64>());
+        let shards: Vec<ShardId> = shard_map.list_shards().collect();
+        let lsn = read_horizon_bound(bucket, &shards);
         // Without shards no horizon is checked, so the pin keeps whatever history there is.
         let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);
         // A delayed attempt of the first write can create the record again after its deletion.
         holder.write_expired_pin()?;
-        let valid_until = Arc::new(Mutex::new(write_pin(&mut holder)?));
+        let valid_until = Arc::new(Mutex::new(write_pin(&mut holder, lsn)?));
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared_time = valid_until.clone();
         let thread = std::thread::spawn(move || {
-            renew_until_stopped(&mut holder, &shared_time, &stop_receiver);
+            renew_until_stopped(&mut holder, lsn, &shared_time, &stop_receiver);
             if let Err(error) = holder.delete_pin() {
                 tracing::warn!(%error, "cannot delete the pin; it expires by itself");
             }
         });
         Ok(HistoryPin {
             bucket: bucket.clone(),
-            shards: shard_map.list_shards().collect(),
+            shards,
             valid_until,
             renewal: Some((stop_sender, thread)),
         })
@@ -80,20 +82,31 @@ impl Drop for HistoryPin {
     }
 }
 
+/// Returns an LSN at or below the horizon, and below the covered LSN, of every later manifest. It
+/// advances with the horizons, so that overlapping pins do not stop garbage collection forever.
+/// Returns `Lsn::INVALID` if a manifest is unreadable, which the pin's user reports.
+fn read_horizon_bound(bucket: &Bucket, shards: &[ShardId]) -> Lsn {
+    let manifests = read_manifests(bucket, shards).unwrap_or_default();
+    let bounds = (manifests.iter())
+        .map(|manifest| Lsn(manifest.covered_lsn.0.saturating_sub(1)).min(manifest.gc.horizon));
+    bounds.min().unwrap_or(Lsn::INVALID)
+}
+
 /// Returns the time until which the pin is certain to be valid.
-fn write_pin(holder: &mut PinHolder) -> Result<SystemTime, LakeError> {
+fn write_pin(holder: &mut PinHolder, lsn: Lsn) -> Result<SystemTime, LakeError> {
     let now = SystemTime::now();
-    holder.renew_pin(Lsn::INVALID, now)?;
+    holder.renew_pin(lsn, now)?;
     Ok(now + PIN_LIFETIME - EXPIRY_MARGIN)
 }
 
 fn renew_until_stopped(
     holder: &mut PinHolder,
+    lsn: Lsn,
     valid_until: &Mutex<SystemTime>,
     stop_receiver: &mpsc::Receiver<()>,
 ) {
     while stop_receiver.recv_timeout(RENEWAL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
-        match write_pin(holder) {
+        match write_pin(holder, lsn) {
             Ok(time) => {
                 let mut valid_until = valid_until.lock();
                 if SystemTime::now() < *valid_until {

@@ -153,6 +153,27 @@ fn hold_keeps_its_files_and_no_history() {
 }
 
 #[test]
+fn overlapping_history_pins_do_not_stop_collection() {
+    let fixture = Fixture::new();
+    let shard_map = ShardMap {
+        shard_count: 1,
+        blocks_per_stripe: 16,
+    };
+    let mut owner = fixture.acquire_shard("first");
+    let first_pin = HistoryPin::acquire(&fixture.bucket, shard_map, "test").unwrap();
+    let files = [200, 300, 400].map(|lsn| publish_new_file(&mut owner, lsn));
+    collect_garbage(&mut owner, 0);
+    assert_eq!(collect_garbage(&mut owner, 10), (0, 400, 100));
+    let _second_pin = HistoryPin::acquire(&fixture.bucket, shard_map, "test").unwrap();
+    drop(first_pin);
+    publish_new_file(&mut owner, 500);
+    collect_garbage(&mut owner, 11);
+    assert_eq!(collect_garbage(&mut owner, 30), (0, 500, 399));
+    let are_stored = files.map(|file| fixture.contains_object(&file));
+    assert_eq!(are_stored, [false, false, true]);
+}
+
+#[test]
 fn expired_pin_protects_nothing_and_is_not_revived() {
     let fixture = Fixture::new();
     let (mut owner, mut holder) = (fixture.acquire_shard("first"), create_pin_holder(&fixture));
