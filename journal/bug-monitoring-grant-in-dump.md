@@ -15,3 +15,4 @@ Lakeshared would then silently lose grants and revocations. Refusing such grants
 **Cost.** One more patch. Another build of `pg_dump` still writes unconditional commands.
 
 **Test.** `test_dump_with_a_monitoring_grant_needs_no_extension` in `tests/test_dump_restore.py`.
+`test_unpatched_dump_with_a_monitoring_grant_needs_no_extension` is the expected failure for another build.

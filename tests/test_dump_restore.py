@@ -10,8 +10,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness.cluster import get_program, run_program
-from harness.stock import run_stock_server
+from harness.cluster import DIST_DIRECTORY, get_program, run_program
+from harness.stock import STOCK_DIRECTORY, run_stock_server
 from harness.suites import build_libpq_environment
 
 CLIENTS_DIRECTORY = Path(__file__).with_name("clients")
@@ -170,3 +170,14 @@ def test_dump_with_a_monitoring_grant_needs_no_extension(cluster, stock_dsn, tmp
     get_privileges = """SELECT has_table_privilege('public', 'lakeshared.scans', 'SELECT'),
         has_function_privilege('public', 'lakeshared.lsn_at(timestamptz)', 'EXECUTE')"""
     assert fetch_rows(copy_dsn, get_privileges) == [(True, False)]
+
+
+@pytest.mark.skipif(STOCK_DIRECTORY == DIST_DIRECTORY, reason="LAKESHARED_STOCK_DIST is not set")
+@pytest.mark.xfail(reason="an unpatched pg_dump writes unconditional grants", strict=False)
+def test_unpatched_dump_with_a_monitoring_grant_needs_no_extension(cluster, stock_dsn, tmp_path):
+    cluster.query("CREATE DATABASE monitored")
+    with cluster.connect("monitored") as connection:
+        connection.execute("GRANT SELECT ON lakeshared.scans TO PUBLIC")
+    dump_path, source_dsn = tmp_path / "plain.sql", f"{cluster.dsn} dbname=monitored"
+    subprocess.run([STOCK_DIRECTORY / "bin/pg_dump", f"--file={dump_path}", source_dsn], check=True)
+    run_program("psql", "-X", "--set=ON_ERROR_STOP=1", "-f", dump_path, stock_dsn)
