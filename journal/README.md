@@ -169,6 +169,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
+- [Placement changes accepted a storage node that could not write](bug-follower-cannot-write.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
 - [A materialized CTE read a foreign partition twice](bug-foreign-partition-in-cte.md)
 - [Running nodes served a discarded history](bug-forked-history.md)
@@ -235,6 +236,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A plan switch crashed another extension](bug-other-extension-plan-switch.md)
 - [Another extension's ColumnarScan failed in parallel workers](bug-other-extension-scan-name.md)
 - [A columnar scan omitted rows that another extension supplies](bug-other-extension-scan.md)
+- [Overlapping Iceberg publications stopped garbage collection](bug-overlapping-history-pins.md)
 - [An owner whose routine images all failed kept its shard](bug-owner-without-images.md)
 - [`pg_dump -j` through `reader_dsn` failed or mixed two snapshots](bug-parallel-dump-readers.md)
 - [A reader's parallel worker did not check freshness in a page wait](bug-parallel-worker-page-wait.md)
@@ -279,6 +281,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A restore omitted the commits of a source that rejected its session](bug-restore-of-rejecting-source.md)
 - [The restore's check of its source read too much, and counted nodes that are not members](bug-restore-source-check.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
+- [A restore treated an unreachable source as lost (partly open)](bug-restore-unreachable-source.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
@@ -291,6 +294,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A scan of a large column default exceeded the memory limits](bug-scan-of-large-default.md)
 - [Commands failed if their database was dropped during the login](bug-selected-database-dropped.md)
 - [A reader showed a part of a later transaction to SnapshotSelf](bug-self-snapshot-on-readers.md)
+- [Commands hung on a server that paused after the login](bug-server-pauses-after-login.md)
 - [A reader reported index corruption in a dropped database](bug-session-in-dropped-database.md)
 - [A shard without a running follower stops trimming and garbage collection (open)](bug-shard-without-follower.md)
 - [The test of CPU shares failed under load](bug-share-test.md)
@@ -321,11 +325,12 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [`summarize_wal` kept local WAL forever](bug-summarize-wal.md)
 - [A superuser's REPEATABLE READ query failed at the start of a log outage](bug-superuser-snapshot-in-log-outage.md)
 - [`pg_dumpall` lost tablespaces' locations](bug-tablespace-location.md)
+- [After an upgrade, a copy of `template0` has the old `lakeshared.scans` (open)](bug-template0-extension-version.md)
 - [A reader could not drop a temporary table after its operator class](bug-temporary-index-operator-class.md)
 - [A temporary table delayed a stop during a storage outage](bug-temporary-table-blocks-stop.md)
 - [TimescaleDB refuses a reader's CREATE TEMP TABLE AS](bug-timescaledb-temporary-table.md)
 - [A new password, or a database's name, broke the tools' login](bug-tool-login.md)
-- [Commands fail after `DROP EXTENSION lakeshared` (open)](bug-tools-need-extension.md)
+- [Commands failed after `DROP EXTENSION lakeshared`](bug-tools-need-extension.md)
 - [Commands and health checks needed the database `postgres`](bug-tools-need-postgres-database.md)
 - [Health checks and commands ran users' functions as the superuser](bug-tools-run-user-code.md)
 - [A large top-N fails at the memory limit instead of spilling](bug-top-n-does-not-spill.md)

@@ -16,7 +16,13 @@ import pytest
 from pyarrow.parquet import ParquetFile
 from pyiceberg.table import StaticTable
 
-from harness.cluster import REPOSITORY_ROOT, parse_lsn, run_program, wait_for_node_reports, wait_until
+from harness.cluster import (
+    REPOSITORY_ROOT,
+    parse_lsn,
+    run_program,
+    wait_for_node_reports,
+    wait_until,
+)
 from harness.iceberg import find_table, open_table
 from harness.store_proxy import record_store_requests
 from harness.suites import create_public_directory

@@ -217,10 +217,7 @@ pub fn connect_to_writer(config: &ClusterConfig) -> Result<Client, SqlError> {
     connect_to_any_node(config, &nodes, "postgres", DatabaseSelector::Any)
 }
 
-pub fn connect_to_node(
-    config: &ClusterConfig,
-    node: &NodeConfig,
-) -> Result<Client, SqlError> {
+pub fn connect_to_node(config: &ClusterConfig, node: &NodeConfig) -> Result<Client, SqlError> {
     connect_to_any_node(config, &[node], "postgres", DatabaseSelector::Any)
 }
 

@@ -42,8 +42,8 @@ use pgrx::prelude::*;
 use crate::ffi::CommitHooks;
 pub use crate::lease::{is_log_stalled, read_leased_visible_lsn, wait_for_lease};
 pub use crate::limits::is_write_limit_reached;
-pub use crate::snapshot::get_active_snapshot_lsn;
 use crate::shared::Shared;
+pub use crate::snapshot::get_active_snapshot_lsn;
 
 /// About 10 µs, which is less than a sleep and a wake-up cost. See journal/commit-throughput.md.
 const LOCK_SPIN_COUNT: i32 = 500;

@@ -8,9 +8,9 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{FileCache, HistoryPin, Manifest, ShardReader, map_concurrently};
+use lakeshared_sql_client::{Client, SELECT_SNAPSHOT_LSN};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::{Fork, Lsn, Oid, ShardId, ShardMap, StripeId};
-use lakeshared_sql_client::{Client, SELECT_SNAPSHOT_LSN};
 
 use crate::catalog::build_hold_id;
 use crate::column::Column;

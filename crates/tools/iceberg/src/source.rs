@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use lakeshared_types::{Oid, RelationId};
 use lakeshared_sql_client::Client;
+use lakeshared_types::{Oid, RelationId};
 use postgres::SimpleQueryMessage;
 
 use crate::TableName;

@@ -1,8 +1,8 @@
 //! The choice of an Iceberg type for each column of a table.
 
 use anyhow::{Context, bail, ensure};
-use lakeshared_types::Oid;
 use lakeshared_sql_client::Client;
+use lakeshared_types::Oid;
 use postgres::types::Type;
 
 use crate::column::{Column, ColumnType, MAX_DECIMAL_PRECISION, build_numeric_cast};

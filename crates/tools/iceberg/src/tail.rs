@@ -5,9 +5,9 @@ use std::error::Error;
 use std::fmt::Write;
 
 use anyhow::anyhow;
+use lakeshared_sql_client::Client;
 use lakeshared_types::BlockNumber;
 use parquet::basic::Repetition;
-use lakeshared_sql_client::Client;
 use postgres::error::SqlState;
 use postgres::types::{FromSql, Type};
 

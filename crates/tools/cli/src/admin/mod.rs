@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::Context;
 use lakeshared_config::ClusterConfig;
 use lakeshared_net::CertificateAuthority;
-use lakeshared_sql_client::{SELECT_SNAPSHOT_LSN, build_reader_dsn, build_writer_dsn, connect_to_writer};
+use lakeshared_sql_client::{
+    SELECT_SNAPSHOT_LSN, build_reader_dsn, build_writer_dsn, connect_to_writer,
+};
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 

@@ -98,7 +98,7 @@ pub fn check_next_followers(
                     && find_covered_lsn(report, shard).is_none_or(|lsn| lsn >= min_covered_lsn)
                     && check_shard(report, shard, committed_lsn)
                         .is_ok_and(|lsn| lsn >= required_lsn)
- && probes.can_write(config, report, shard)
+                    && probes.can_write(config, report, shard)
             };
             ensure!(
                 previous_followers
@@ -106,7 +106,8 @@ pub fn check_next_followers(
                     .all(|node| followers.contains(node))
                     || reports.iter().any(is_ready),
                 "shard {shard} would have no ready follower among {}{}",
-                names.join(", "), probes.format_errors()
+                names.join(", "),
+                probes.format_errors()
             );
         }
     }
