@@ -215,6 +215,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A join with a `FOR UPDATE` subquery crashed the writer](bug-locking-local-input.md)
 - [`set-log-members` accepted nodes that filled while they caught up](bug-log-members-without-space.md)
 - [A lost `access/rules` object removed all restrictions](bug-lost-access-rules.md)
+- [Log nodes discarded a stopping writer's last announcement](bug-lost-last-announcement.md)
 - [A log node that was slow for 0.2 s missed the release of a long lease](bug-lost-lease-release.md)
 - [A restart waited for a lease that was lowered](bug-lowered-lease.md)
 - [A restarted scan node refused a new table](bug-manifest-before-descriptor.md)

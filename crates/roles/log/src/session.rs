@@ -89,7 +89,15 @@ fn receive_group(
                 connection.receiver.receive_within(CLIENT_TIMEOUT)?
             }
             None if is_readable(connection) => {
-                connection.receiver.receive_within(CLIENT_TIMEOUT)?
+                match connection.receiver.receive_within(CLIENT_TIMEOUT) {
+                    // `requests` can hold the last announcement of a writer that has stopped. The
+                    // next call reports the closed connection.
+                    Err(NetError::Closed) => break,
+                    Err(NetError::Io(error)) if error.kind() == io::ErrorKind::ConnectionReset => {
+                        break;
+                    }
+                    result => result?,
+                }
             }
             None => break,
         };
@@ -158,5 +166,37 @@ fn serve_fetches(node: &Node, mut connection: Connection) -> Result<(), NetError
             start_lsn: result.entries.first().map_or(start_lsn, |(lsn, _)| *lsn),
             entries: result.entries.into_iter().map(|(_, entry)| entry).collect(),
         })?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_consensus::WriterId;
+    use lakeshared_log_client::protocol::LOG_SERVICE;
+    use lakeshared_net::{NodeCredentials, bind_listener};
+
+    use super::*;
+
+    const CREDENTIALS: NodeCredentials = NodeCredentials {
+        secret: std::borrow::Cow::Borrowed("secret"),
+        log_id: Some(1),
+    };
+
+    #[test]
+    fn request_before_the_end_of_the_stream_is_received() {
+        let listener = bind_listener("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let client = std::thread::spawn(move || {
+            let mut connection =
+                Connection::connect(&address, LOG_SERVICE, &CREDENTIALS, CLIENT_TIMEOUT)?;
+            connection.sender.send(&Request::Probe(WriterId(1)))
+        });
+        let stream = listener.accept().unwrap().0;
+        let mut connection = Connection::accept(stream, LOG_SERVICE, &CREDENTIALS).unwrap();
+        client.join().unwrap().unwrap();
+        let mut busy_poll = BusyPoll::new(Default::default(), 1);
+        let requests = receive_group(&mut connection, &mut busy_poll).unwrap();
+        assert!(matches!(requests[..], [Request::Probe(WriterId(1))]));
+        assert!(receive_group(&mut connection, &mut busy_poll).is_err());
     }
 }
