@@ -106,6 +106,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 - [A candidate took its own second term for its streamer](bug-abandoned-term.md)
 - [Images took the columns of an aborted `ALTER TABLE`](bug-aborted-alter-in-images.md)
+- [A cancelled rewrite of `pg_class` broke its session](bug-aborted-invalidation.md)
 - [Parquet and Iceberg readers missed an added column's default](bug-added-column-in-images.md)
 - [One `ALTER SYSTEM` could disable every writer](bug-alter-system-disables-writers.md)
 - [A stored value blocked every later `ALTER SYSTEM`](bug-alter-system-stored-value.md)

@@ -472,6 +472,22 @@ def test_read_beyond_the_end_of_an_index_cannot_commit_a_page_there(connection):
     assert fetch_value(connection, "SELECT count(*) FROM names WHERE name ^@ 'a'") == 0
 
 
+def test_session_survives_a_cancelled_catalog_rewrite(start_cluster):
+    cluster = start_cluster("--set=autovacuum=off", "--store-latency-ms=0..2")
+    with cluster.connect() as connection:
+
+        def try_statement(sql):
+            with suppress(psycopg.errors.QueryCanceled):
+                return connection.execute(sql)
+
+        for timeout_ms in [*range(1, 40)] * 3:
+            try_statement(f"SET statement_timeout = {timeout_ms}")
+            try_statement("VACUUM FULL pg_class")
+            wait_until(lambda: try_statement("RESET statement_timeout"), "the timeout is reset")
+            sql = "SELECT count(*) FROM pg_class WHERE relname = 'pg_class'"
+            assert fetch_value(connection, sql) == 1
+
+
 def test_tablespace_sizes_and_removal(cluster):
     cluster.query("ALTER DATABASE postgres SET allow_in_place_tablespaces = on")
     cluster.query("CREATE TABLESPACE archive LOCATION ''")
