@@ -11,6 +11,7 @@ it abandons its writer ID. That is safe because no process has used the term.
 
 **Sibling.** A release has its own connection, so a vote, an append or a renewal that was sent earlier could arrive later, and grant the
 lease again. A log node now refuses those requests from the writer that released last. To the protocol, that is a lost message.
+It applies an append without acknowledging it, so that subscribers get a stopped writer's last announcement.
 
 **Limit.** A takeover's PUT can land after the release. Log nodes that restart before the next takeover then wait for that lease.
 

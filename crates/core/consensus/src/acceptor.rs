@@ -197,11 +197,18 @@ impl<S: LogStorage, L: LeaseCell> Acceptor<S, L> {
             }
             // A release uses its own connection, so earlier requests can arrive after it. Accepting
             // one would grant the lease again.
-            Request::Vote(ballot)
-            | Request::Elected(Elected { ballot, .. })
-            | Request::Append(Append { ballot, .. })
+            Request::Vote(ballot) | Request::Elected(Elected { ballot, .. })
                 if self.released_writer == Some(ballot.writer) =>
             {
+                ballot.writer
+            }
+            // Subscribers need the last announcement. Without an acknowledgement, no lease is due.
+            Request::Append(mut append) if self.released_writer == Some(append.ballot.writer) => {
+                let ballot = append.ballot;
+                if ballot == self.ballot && self.following.is_some() {
+                    append.send_time = None;
+                    self.accept_append(append);
+                }
                 ballot.writer
             }
             Request::Hold(writer) => {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lakeshared_consensus::{
-    Append, Ballot, Elected, NodeId, Registration, Reply, Request, WriterId,
+    Announcement, Append, Ballot, Elected, NodeId, Registration, Reply, Request, WriterId,
 };
 use lakeshared_types::Term;
 use rand::rngs::StdRng;
@@ -259,7 +259,10 @@ fn delayed_request_does_not_restore_a_released_lease() {
             ballot,
             start_lsn: state.flush_lsn,
             entries: Vec::new(),
-            announcement: acceptor.get_announcement(),
+            announcement: Announcement {
+                visible_lsn: state.flush_lsn,
+                ..Announcement::default()
+            },
             has_lease: true,
             send_time: Some(now),
         }),
@@ -282,6 +285,7 @@ fn delayed_request_does_not_restore_a_released_lease() {
             "{request:?}"
         );
     }
+    assert_eq!(acceptor.get_commit_lsn(), state.flush_lsn);
 }
 
 #[test]
