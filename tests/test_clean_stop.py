@@ -292,6 +292,23 @@ def test_stalled_upload_ends_at_the_shutdown_timeout(start_cluster):
         writer.wait(timeout=35)
 
 
+def test_unreadable_entry_in_a_tablespace_location_keeps_unlogged_rows(start_cluster):
+    cluster = start_cluster(FAST_STORE, "--config=log.lease=30s")
+    with tempfile.TemporaryDirectory() as location:
+        with cluster.connect() as connection:
+            os.chown(location, os.stat(f"/proc/{connection.info.backend_pid}").st_uid, -1)
+        # Unlike the mode of `lost+found`, a dangling link also fails a listing as root.
+        os.mkdir(f"{location}/lost+found", mode=0)
+        os.symlink("absent", f"{location}/dangling")
+        cluster.query(f"CREATE TABLESPACE archive LOCATION '{location}'")
+        cluster.query("CREATE UNLOGGED TABLE staging AS SELECT 1")
+        cluster.query("CREATE UNLOGGED TABLE archived TABLESPACE archive AS SELECT 2")
+        for _ in range(2):
+            cluster.run_local_command("stop", "writer1")
+            cluster.start()
+            assert cluster.query("SELECT * FROM staging, archived") == [(1, 2)]
+
+
 def test_alter_system_checks_only_the_value_that_it_sets(start_cluster):
     cluster = start_cluster(FAST_STORE)
     with tempfile.NamedTemporaryFile(suffix=".so") as library:

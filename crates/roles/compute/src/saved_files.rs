@@ -29,7 +29,8 @@ const PART_BYTES: u64 = 16 << 20;
 /// What each extent counts toward `PART_BYTES` beside its data. It exceeds the length of any path.
 const EXTENT_OVERHEAD_BYTES: u64 = 512;
 const TRANSFER_THREAD_COUNT: usize = 8;
-const RELATION_DIRECTORIES: [&str; 2] = ["base", "pg_tblspc"];
+/// The catalog version follows it.
+const TABLESPACE_DIRECTORY_PREFIX: &str = "PG_17_";
 const STATISTICS_DIRECTORY: &str = "pg_stat";
 
 /// A range of a file, whose path is relative to the data directory.
@@ -112,7 +113,7 @@ fn format_name_suffix(log_id: u64, index: usize) -> String {
 }
 
 /// Returns the files below `root/directory`, relative to `root`.
-fn list_files(root: &Path, directory: &str) -> anyhow::Result<Vec<PathBuf>> {
+fn list_files(root: &Path, directory: impl AsRef<Path>) -> anyhow::Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     for entry in WalkDir::new(root.join(directory)).follow_links(true) {
         let entry = entry?;
@@ -124,9 +125,19 @@ fn list_files(root: &Path, directory: &str) -> anyhow::Result<Vec<PathBuf>> {
 }
 
 fn list_database_files(root: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
-    let mut paths = BTreeSet::new();
-    for directory in RELATION_DIRECTORIES {
-        paths.extend(list_files(root, directory)?);
+    let mut paths = BTreeSet::from_iter(list_files(root, "base")?);
+    for tablespace in root.join("pg_tblspc").read_dir()? {
+        let location = tablespace?.path();
+        if !location.metadata()?.is_dir() {
+            continue;
+        }
+        // Other entries of a location, such as `lost+found`, can be unreadable.
+        for entry in location.read_dir()? {
+            let entry = entry?;
+            if (entry.file_name().to_string_lossy()).starts_with(TABLESPACE_DIRECTORY_PREFIX) {
+                paths.extend(list_files(root, entry.path().strip_prefix(root)?)?);
+            }
+        }
     }
     Ok(paths)
 }
