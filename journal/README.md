@@ -342,6 +342,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
+- [`lost+found` in a tablespace made a clean stop lose unlogged tables](bug-unreadable-tablespace-entry.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)
 - [A term that nobody won stopped a running writer](bug-unwon-term.md)
 - [`set-log-members` accepted members of which no majority could take WAL](bug-unwritable-target-majority.md)
