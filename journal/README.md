@@ -204,7 +204,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A failed read inside a B-tree split made a block unreadable, and restores failed](bug-interrupted-btree-split.md)
 - [`local up` deleted a cluster after an interruption](bug-interrupted-local-up.md)
 - [Nothing ended an interrupted change of the placement](bug-interrupted-placement-change.md)
-- [An invalid index of an unlogged table has no file after a restart (open)](bug-invalid-unlogged-index.md)
+- [An invalid index of an unlogged table had no file after a restart](bug-invalid-unlogged-index.md)
 - [A join that outputs compressed values was slow](bug-join-split-slowdown.md)
 - [A large column default exhausted the memory of every storage node](bug-large-column-default.md)
 - [The lease expired with every node healthy](bug-large-record-lease.md)

@@ -373,16 +373,19 @@ def test_alter_system_refuses_values_that_disable_every_writer(start_cluster):
     assert cluster.query("SHOW auto_explain.log_analyze") == [("off",)]
 
 
-@pytest.mark.xfail(reason="an index gets its init fork only after its build", strict=False)
 def test_database_with_an_invalid_unlogged_index_is_copied_after_a_restart(start_cluster):
     cluster = start_cluster(FAST_STORE)
     cluster.query("CREATE DATABASE source")
-    with psycopg.connect(cluster.dsn, dbname="source", autocommit=True) as connection:
+    with cluster.connect("source") as connection:
         connection.execute("CREATE UNLOGGED TABLE staging (id) AS VALUES (1), (1)")
         with pytest.raises(psycopg.errors.UniqueViolation):
             connection.execute("CREATE UNIQUE INDEX CONCURRENTLY ON staging (id)")
     crash_writers(cluster)
     cluster.query("CREATE DATABASE copy TEMPLATE source")
+    with cluster.connect("copy") as connection:
+        connection.execute("REINDEX TABLE staging")
+        with pytest.raises(psycopg.errors.UniqueViolation):
+            connection.execute("INSERT INTO staging VALUES (1), (1)")
 
 
 @pytest.mark.xfail(reason="a restarted writer does not know the location", strict=False)
