@@ -430,12 +430,12 @@ def test_read_can_be_cancelled_and_waits_through_storage_restart(cluster, connec
 
 
 def test_cancelled_btree_split_leaves_no_unlogged_page(cluster, connection):
-    connection.execute("CREATE TABLE splits (id int PRIMARY KEY)")
-    insert_sql = "INSERT INTO splits SELECT generate_series({}, {})"
+    connection.execute("CREATE TABLE receipts (id int PRIMARY KEY)")
+    insert_sql = "INSERT INTO receipts SELECT generate_series({}, {})"
     connection.execute(insert_sql.format(1001, 3000))
     # Block 2 is the right sibling of the first leaf.
     evict_sql = """SELECT pg_buffercache_evict(bufferid) FROM pg_buffercache
-        WHERE relfilenode = pg_relation_filenode('splits_pkey') AND relblocknumber = 2"""
+        WHERE relfilenode = pg_relation_filenode('receipts_pkey') AND relblocknumber = 2"""
     wait_until(lambda: not cluster.query(evict_sql), "the right sibling is evicted")
     backend_pid = connection.info.backend_pid
     with cluster.connect() as observer, ThreadPoolExecutor() as executor:
@@ -446,13 +446,13 @@ def test_cancelled_btree_split_leaves_no_unlogged_page(cluster, connection):
             wait_for_wait_event(observer, backend_pid, "DataFileRead")
             connection.cancel()
             assert isinstance(insertion.exception(), psycopg.errors.QueryCanceled)
-    connection.execute("DELETE FROM splits WHERE id % 2 = 0")
-    connection.execute("VACUUM splits")
+    connection.execute("DELETE FROM receipts WHERE id % 2 = 0")
+    connection.execute("VACUUM receipts")
     item_count_sql = """SELECT count(*)
-        FROM generate_series(1, pg_relation_size('splits_pkey') / 8192 - 1) block,
-            bt_page_items('splits_pkey', block) WHERE htid IS NOT NULL"""
+        FROM generate_series(1, pg_relation_size('receipts_pkey') / 8192 - 1) block,
+            bt_page_items('receipts_pkey', block) WHERE htid IS NOT NULL"""
     cached_item_count = fetch_value(connection, item_count_sql)
-    evict_relation(cluster, "splits_pkey")
+    evict_relation(cluster, "receipts_pkey")
     assert fetch_value(connection, item_count_sql) == cached_item_count == 1000
 
 

@@ -134,13 +134,32 @@ def test_function_is_evaluated_if_only_its_second_call_is_reached(cluster):
         SELECT n AS id, 1 + n % 20000 AS loan_id, nullif(n, 590000) AS batch_id
         FROM generate_series(1, 600000) n; ANALYZE postings;
         CREATE FUNCTION get_default_id() RETURNS int STABLE LANGUAGE plpgsql
-        AS 'BEGIN RETURN 50000; END'""")
-    sql = """SELECT id FROM postings JOIN loans USING (loan_id)
-        WHERE coalesce(id, get_default_id()) > 0
-          AND coalesce(batch_id, get_default_id()) > balance"""
+        AS 'BEGIN RETURN 50000; END';
+        CREATE FUNCTION get_unit() RETURNS text STABLE LANGUAGE plpgsql
+        AS $$BEGIN RETURN 'day'; END$$""")
+    conditions = [
+        "coalesce(batch_id, get_default_id()) > balance",
+        """date_trunc(get_unit(), date '2024-01-01' + coalesce(batch_id, get_default_id())
+           + time '00:00') > date '2024-01-01' + dealer_id""",
+    ]
     with cluster.connect(columnar="off") as pages, cluster.connect(columnar="require") as columnar:
-        row_count = pages.execute(sql).rowcount
-        assert [columnar.execute(sql).rowcount for _ in range(3)] == [row_count] * 3
+        for condition in conditions:
+            sql = f"""SELECT id FROM postings JOIN loans USING (loan_id)
+                WHERE coalesce(id, get_default_id()) > 0 AND {condition}"""
+            row_count = pages.execute(sql).rowcount
+            assert [columnar.execute(sql).rowcount for _ in range(3)] == [row_count] * 3
+
+
+def test_unreached_function_does_not_run_a_whole_join_below_a_limit(cluster):
+    cluster.query("""CREATE TABLE visits AS
+        SELECT n AS id, n % 2 AS region_id FROM generate_series(1, 600000) n; ANALYZE visits;
+        CREATE FUNCTION get_first_id() RETURNS int STABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN 1; END'""")
+    sql = """SELECT 1 FROM visits a JOIN visits b USING (region_id)
+        WHERE coalesce(a.id, get_first_id()) <> b.id LIMIT 200000"""
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET statement_timeout = '60s'")
+        assert connection.execute(sql).rowcount == 200000
 
 
 @pytest.mark.usefixtures("check_query")

@@ -51,6 +51,12 @@ impl RuntimeConstant {
         matches!(self.value, ConstantValue::Missing) && self.error_message.is_none()
     }
 
+    pub fn discard_probe_result(&mut self) {
+        if let ConstantValue::Unreached = self.value {
+            self.value = ConstantValue::Missing;
+        }
+    }
+
     /// Returns whether an evaluation can start a subquery.
     fn has_pending_subquery(&self) -> bool {
         let parameters = self.context.read().ecxt_param_exec_vals;

@@ -191,6 +191,9 @@ impl ColumnarScan {
                             Some(reason) => self.phase = Phase::RowPath { reason },
                             None => self.runtime_constants[index].evaluate(),
                         }
+                        // A call that lacked this value can have other constants that no probe covered.
+                        (self.runtime_constants.iter_mut())
+                            .for_each(RuntimeConstant::discard_probe_result);
                     }
                     Some(Prerequisite::LocalInputs) if !self.local_inputs.run_subplans() => {
                         let reason = "an input from PostgreSQL exceeds lakeshared.max_local_input_rows or 128 MiB";
@@ -406,6 +409,13 @@ impl ColumnarScan {
             }
             Translation::Probe { plans, indexes } => {
                 for plan in plans {
+                    if self.is_unbounded_probe(&plan) {
+                        let reason = "a join below a limit may need a subquery or a function";
+                        self.phase = Phase::RowPath {
+                            reason: reason.to_owned(),
+                        };
+                        return Ok(None);
+                    }
                     run_probe(lsn, plan)?;
                 }
                 for index in indexes {
@@ -423,6 +433,24 @@ impl ColumnarScan {
         Ok(None)
     }
 
+    fn is_streaming(&self) -> bool {
+        let fragment = &self.fragment;
+        fragment.grouping.is_none()
+            && fragment.windows.is_empty()
+            && fragment.list_sort_keys().next().is_none()
+    }
+
+    /// Returns whether `probe` can run all of a many-to-many join whose first rows suffice.
+    fn is_unbounded_probe(&self, probe: &Plan) -> bool {
+        fn has_join(plan: &Plan) -> bool {
+            matches!(plan, Plan::HashJoin { .. }) || plan.list_inputs().into_iter().any(has_join)
+        }
+        self.fragment.tuple_fraction > 0.0
+            && self.is_streaming()
+            && self.fragment.source.has_many_to_many_join()
+            && has_join(probe)
+    }
+
     /// Returns whether scan nodes can fail after their first rows, for a row that an index of the row
     /// path skips. The rows below a small limit are all prefetched, unless PostgreSQL filters them.
     ///
@@ -431,13 +459,10 @@ impl ColumnarScan {
     fn needs_error_probe(&self) -> bool {
         use NodeTag::{T_BitmapHeapScanState, T_IndexOnlyScanState, T_IndexScanState};
         let fragment = &self.fragment;
-        let is_streaming = fragment.grouping.is_none()
-            && fragment.windows.is_empty()
-            && fragment.list_sort_keys().next().is_none();
         let is_prefetched = (1.0..=MAX_PREFETCH_ROW_COUNT as f64)
             .contains(&fragment.tuple_fraction)
             && self.node.read().ss.ps.qual.is_null();
-        if !(fragment.can_raise_error && is_streaming && !is_prefetched)
+        if !(fragment.can_raise_error && self.is_streaming() && !is_prefetched)
             || fragment.source.has_many_to_many_join()
         {
             return false;
