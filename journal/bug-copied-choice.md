@@ -31,6 +31,8 @@ the registration count of a snapshot. Each missed another way. They are deleted.
 **Rejected.** Pages whenever a table below a choice occurs twice would include `WHERE dealer_id IN (top ten dealers)`. Pages for every nested query would include
 procedures and volatile functions, whose queries are separate statements with their own snapshots.
 
+A further tester found that `pg_input_is_valid` and `pg_input_error_info` check domains too. They now count as functions that can run a query.
+
 **Not covered.** Copies can differ in the last digits of a floating-point sum, and in which of two equal values they return. Copies that PostgreSQL itself runs with different
 or parallel plans, or with synchronized scans, can differ as they do without this extension. The database-wide rule trusts
 `IMMUTABLE`, which by PostgreSQL's definition reads no table. `pg_depend` omits built-in functions, so `schema_to_xml` in a constraint goes unnoticed.

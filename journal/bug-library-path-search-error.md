@@ -10,7 +10,7 @@ writer then exited at its start, even if `$libdir` came first.
 fails on any error but `ENOENT`, `ENOTDIR` and `EACCES`.
 
 **Fix.** `ALTER SYSTEM` makes the same lookup in each directory. It also checks the lengths, because `stat` reports a long name only if
-its parent exists.
+its parent exists. Another tester found that a second `lakeshared.so` also stopped the writer, so that is refused too.
 
 **Limit.** It sees only the current writer's files. For a file that appears later or on another host, use `writer.ignored_system_settings`.
 

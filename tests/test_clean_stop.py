@@ -326,6 +326,8 @@ def test_alter_system_refuses_a_library_path_whose_search_fails(start_cluster):
     with create_public_directory() as directory:
         (directory / "cycle").symlink_to("cycle")
         (directory / "lakeshared").touch()
+        (directory / "lib").mkdir()
+        (directory / "lib/lakeshared.so").touch()
         for path in [
             f"/{'x' * 5000}:$libdir",
             f"$libdir:{'/x' * 2500}",
@@ -333,6 +335,7 @@ def test_alter_system_refuses_a_library_path_whose_search_fails(start_cluster):
             f"$libdir:/nonexistent/{'x' * 256}",
             f"$libdir:{directory}/cycle",
             f"$libdir:{directory}",
+            f"{directory}/lib:$libdir",
         ]:
             with pytest.raises(psycopg.errors.CantChangeRuntimeParam, match="can search"):
                 cluster.query(f"ALTER SYSTEM SET dynamic_library_path = '{path}'")

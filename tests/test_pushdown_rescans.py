@@ -391,6 +391,11 @@ INDIRECT_CALLS = {
             CREATE CAST (id_range AS json) WITH FUNCTION format_range""",
         "SELECT to_json(format('[%s,)', id)::id_range) FROM chosen",
     ),
+    "input_validation": (
+        "",
+        "SELECT id FROM chosen WHERE pg_input_is_valid(id::text, 'chosen_id')",
+    ),
+    "input_error": ("", "SELECT pg_input_error_info(id::text, 'chosen_id') FROM chosen"),
     "index_expression": (CLAIMS_SQL + "CREATE INDEX ON claims (check_choice(id))", INSERT_SQL),
     "index_predicate": (
         CLAIMS_SQL + "CREATE INDEX ON claims (id) WHERE check_choice(id) > 0",

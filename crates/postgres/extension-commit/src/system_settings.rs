@@ -113,7 +113,7 @@ fn check_library_path(value: &str) {
 }
 
 /// Fails if PostgreSQL's search for a preloaded library would raise an error in `directory`, or
-/// would find the `lakeshared` executable, which it prefers to `lakeshared.so` in any directory.
+/// could find another `lakeshared.so` or the `lakeshared` executable, which it prefers in any directory.
 fn check_search_directory(directory: &Path) -> io::Result<()> {
     // `stat` reports a long name only if its parent exists, which can differ between hosts.
     if directory.as_os_str().len() >= pg_sys::MAXPGPATH as usize
@@ -122,6 +122,14 @@ fn check_search_directory(directory: &Path) -> io::Result<()> {
             .any(|name| name.len() > MAX_FILE_NAME_BYTES)
     {
         return Err(io::Error::from_raw_os_error(libc::ENAMETOOLONG));
+    }
+    if let Ok(library_path) = directory.join("lakeshared.so").canonicalize()
+        && library_path
+            != get_library_directory()
+                .join("lakeshared.so")
+                .canonicalize()?
+    {
+        return Err(io::Error::other("it has another lakeshared.so"));
     }
     match directory.join("lakeshared").metadata() {
         Ok(metadata) if metadata.is_dir() => Ok(()),

@@ -65,7 +65,7 @@ fn build_item(object: CatalogObject) -> *mut PlanInvalItem {
     item.as_ptr()
 }
 
-/// Returns whether the built-in function runs a query, or checks the domains in a record of any type.
+/// Returns whether the built-in function runs a query, or checks the domains in a value of any type.
 fn may_run_query(function_oid: Oid) -> bool {
     use pg_sys::*;
     matches!(
@@ -75,6 +75,8 @@ fn may_run_query(function_oid: Oid) -> bool {
             | F_JSONB_POPULATE_RECORD
             | F_JSONB_POPULATE_RECORD_VALID
             | F_JSONB_POPULATE_RECORDSET
+            | F_PG_INPUT_IS_VALID
+            | F_PG_INPUT_ERROR_INFO
             | F_TABLE_TO_XML..=F_DATABASE_TO_XML_AND_XMLSCHEMA
     )
 }
