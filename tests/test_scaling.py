@@ -262,12 +262,14 @@ def test_storage_node_is_not_removed_before_it_replaces_an_owner_without_the_sto
         cluster.flush()
 
 
-def test_last_storage_node_that_can_upload_is_not_removed(start_cluster):
+@pytest.mark.parametrize("denied_path", ["/", "/shards/"], ids=["bucket", "shards"])
+def test_last_storage_node_that_can_upload_is_not_removed(start_cluster, denied_path):
     cluster = start_cluster("--store-latency-ms=0..2", "--config=storage.takeover_delay=200ms")
     is_read_only = threading.Event()
 
     def is_forwarded(request):
-        return request.method in ("GET", "HEAD") or not is_read_only.is_set()
+        is_denied = is_read_only.is_set() and denied_path in request.path
+        return request.method in ("GET", "HEAD") or not is_denied
 
     cluster.kill_nodes("storage1")
     with (

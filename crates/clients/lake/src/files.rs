@@ -195,6 +195,11 @@ pub fn get_manifest_name(shard: ShardId) -> String {
     format!("{}/manifest", get_shard_directory(shard))
 }
 
+/// The name has generation 0, so the orphan sweep deletes an object that a probe leaves behind.
+pub fn get_write_probe_name(shard: ShardId) -> String {
+    format!("{}/probe-g0-0", get_shard_directory(shard))
+}
+
 /// Returns the generation that uploaded the file, or `None` for any other object.
 pub(crate) fn parse_generation(name: &str) -> Option<Generation> {
     let generation = name.rsplit('-').nth(1)?.strip_prefix('g')?;

@@ -25,7 +25,7 @@ pub use coverage::CoverageWatcher;
 pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
-    is_relation_image,
+    get_write_probe_name, is_relation_image,
 };
 pub use gc::{Collection, Collector};
 pub use history::{ShardReader, StripeEvent, StripeHistory};

@@ -88,9 +88,16 @@ fn probe_writes(shard: &Shard) -> Result<Response, StorageError> {
         total_timeout: UPLOAD_PROBE_TIMEOUT,
         ..RetryPolicy::default()
     });
-    bucket.check_conditional_put().map_err(|error| {
-        StorageError::Failed(format!("cannot write to the object store: {error}"))
-    })?;
+    // The store rejects the conditional PUTs, so only the upload shows that it accepts an object.
+    let probe_name = lakeshared_lake::get_write_probe_name(shard.id);
+    (bucket.check_conditional_put())
+        .and_then(|()| bucket.put_object(&probe_name, Bytes::from_static(b"write probe\n")))
+        .map_err(|error| {
+            StorageError::Failed(format!("cannot write to the object store: {error}"))
+        })?;
+    if let Err(error) = bucket.delete_object(&probe_name) {
+        tracing::warn!("cannot delete {probe_name}: {error}");
+    }
     Ok(Response::Writable)
 }
 
