@@ -112,6 +112,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A stored value blocked every later `ALTER SYSTEM`](bug-alter-system-stored-value.md)
 - [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
+- [Open: a role change fails an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
 - [A change of as_of with an open cursor ended the session](bug-as-of-ends-session.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)
@@ -140,6 +141,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A cursor's function omitted the rows of decompressed chunks](bug-cursor-function-decompressed-chunks.md)
 - [Two more false `XX001` errors for a cursor's TOAST values](bug-cursor-missing-chunks.md)
 - [Damage in the writer's `pg_wal` was committed](bug-damaged-local-wal.md)
+- [A refused as_of made a cursor on pg_database unusable](bug-database-cursor-stuck.md)
 - [A deferred cancellation did not end a page wait under a buffer lock](bug-deferred-cancellation-buffer-lock.md)
 - [A cancellation during a procedure's COMMIT was lost](bug-deferred-cancellation-lost.md)
 - [Open: two kinds of cleanup wait for something else](bug-deferred-cleanup.md)
@@ -253,6 +255,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Polling waits hung without a log majority](bug-polling-waits.md)
 - [Prepared transactions refused every login](bug-prepared-locks.md)
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
+- [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)

@@ -318,6 +318,33 @@ def test_position_before_a_catalog_rewrite_is_served(writer, reader, rewrite):
     assert query_as_of(reader, "", "TABLE kept") == [(2,)]
 
 
+def test_cursor_on_pg_database_survives_a_refused_position_before_its_rewrite(writer, reader):
+    lsn = commit_change(writer, "SELECT")
+    writer.execute("VACUUM FULL pg_database")
+    reader.execute("BEGIN; DECLARE databases CURSOR FOR SELECT oid FROM pg_database")
+    reader.execute("SAVEPOINT attempt")
+    with pytest.raises(errors.SerializationFailure, match="dropped or rewritten"):
+        query_as_of(reader, lsn, "SELECT 1")
+    reader.execute("ROLLBACK TO attempt")
+    expected_rows = sorted(writer.execute("SELECT oid FROM pg_database"))
+    assert sorted(reader.execute("FETCH ALL databases")) == expected_rows
+    reader.execute("CLOSE databases")
+    assert query_as_of(reader, lsn, "SELECT 1") == [(1,)]
+
+
+@pytest.mark.xfail(reason="the check of the grant moves the view to the newest LSN", strict=False)
+def test_cursor_on_a_truncated_table_survives_an_unrelated_role_change(writer, reader):
+    lsn = commit_change(writer, "CREATE TABLE truncated_ids AS SELECT generate_series(1, 3)")
+    writer.execute("TRUNCATE truncated_ids")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+    reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    reader.execute("DECLARE ids CURSOR FOR TABLE truncated_ids")
+    assert reader.execute("FETCH ids").fetchall() == [(1,)]
+    writer.execute("CREATE ROLE unrelated_to_cursor")
+    reader.execute("SELECT 1")
+    assert reader.execute("FETCH ids").fetchall() == [(2,)]
+
+
 def test_position_before_a_catalog_rewrite_is_refused_after_a_restart(cluster, writer, reader):
     lsn = commit_change(writer, "CREATE TABLE survivors AS SELECT 1")
     writer.execute("VACUUM FULL pg_class")

@@ -85,6 +85,19 @@ pub(crate) fn check_open_relations(view_lsn: Lsn, new_lsn: Lsn) -> Vec<OpenRelat
     relations
 }
 
+/// Raises an error if `catalog` is open with another file than `file_number`, its file at `new_lsn`.
+pub(crate) fn check_open_catalog(catalog: pg_sys::Oid, file_number: pg_sys::Oid, new_lsn: Lsn) {
+    let has_conflict = |relation: &OpenRelation| {
+        relation.oid == catalog
+            && (relation.storage).is_some_and(|id| id.relfilenumber != file_number.to_u32())
+    };
+    while let Some(relation) = list_open_relations().into_iter().find(has_conflict) {
+        if !drop_unnamed_portal(new_lsn) {
+            relation.report_conflict(PgLogLevel::ERROR);
+        }
+    }
+}
+
 /// Drivers never close the unnamed portal after they have executed it, because the next statement
 /// replaces it. Returns whether there was such a portal. One at `new_lsn` is about to be resumed.
 fn drop_unnamed_portal(new_lsn: Lsn) -> bool {

@@ -262,8 +262,9 @@ pub(crate) fn has_database_at(lsn: Lsn) -> bool {
     let (catalog, view_lsn) = (pg_sys::DatabaseRelationId, VIEW_LSN.get());
     let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
     let file_number = read_mapped_file_number(catalog, lsn);
-    // SAFETY: the entry is open, and no scan uses it. The next move, which precedes any other use
-    // of a catalog, restores its file number because the caches are marked as stale.
+    open_relations::check_open_catalog(catalog, file_number, lsn);
+    // SAFETY: the entry is open, and no scan uses it if its file number differs. The next move, which
+    // precedes any other use of a catalog, restores that number because the caches are marked as stale.
     unsafe {
         let table = pg_sys::table_open(catalog, lock_mode);
         if (*table).rd_locator.relNumber != file_number {

@@ -1,0 +1,14 @@
+# Open: a role change fails an as_of cursor on a truncated table
+
+**Found by** an independent tester (a model) of readers.
+
+**Symptom.** Under `as_of`, a cursor reads a table that was truncated, dropped or rewritten since. After an unrelated `CREATE ROLE` or `ALTER ROLE`,
+`FETCH` and other queries fail with `40001`, also in `REPEATABLE READ`. No row is wrong.
+
+**Cause.** After a role change, `move_to_earlier_view` checks the grant on `lakeshared.as_of` by moving the view to the newest LSN,
+where the cursor's file does not exist.
+
+**Why it is open.** The move rebuilds the cursor's cache entry, so its conflict check cannot be skipped. Without the check of the grant, a revocation would not apply.
+A fix must evaluate superuser status, memberships and the parameter's ACL at another LSN than the view's, without the catalog caches. No fix was attempted.
+
+**Test.** Expected failure: `test_cursor_on_a_truncated_table_survives_an_unrelated_role_change` in `tests/test_readers_as_of.py`.
