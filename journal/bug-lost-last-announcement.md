@@ -9,6 +9,6 @@ Storage nodes could not publish the end of the log, so a restore without a targe
 
 **Fix.** It applies them, and closes the connection at the next read.
 
-**Cost.** None measured. A node still ignores an announcement that arrives after the release of the lease.
+**Cost.** None measured.
 
 **Test.** `request_before_the_end_of_the_stream_is_received` in the `log` crate.
