@@ -236,6 +236,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
+- [An aggregate ordered by large compressed values exceeds the memory limit (open)](bug-ordered-aggregate-memory.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
 - [A plan switch crashed another extension](bug-other-extension-plan-switch.md)
 - [Another extension's ColumnarScan failed in parallel workers](bug-other-extension-scan-name.md)
@@ -344,6 +345,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Plans and wide tables exhausted the nodes' memory](bug-unbudgeted-memory.md)
 - [A writer with a longer `log.lease` than the log nodes outlived its lease](bug-unequal-lease.md)
 - [Some objects were never deleted](bug-unfreed-objects.md)
+- [A join whose selective key is not hashed takes quadratic time (open)](bug-unhashed-join-key.md)
 - [An unprepared query on a reader failed with `0A000` during DDL](bug-unnamed-statement-ddl.md)
 - [`lost+found` in a tablespace made a clean stop lose unlogged tables](bug-unreadable-tablespace-entry.md)
 - [Damaged log segments stayed unrepaired](bug-unscrubbed-segments.md)

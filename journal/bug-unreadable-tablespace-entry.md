@@ -6,10 +6,9 @@
 
 **Cause.** The launcher listed the whole location, and any error ended the upload.
 
-**Fix.** It enters only the location's `PG_17_*` directory.
-
-**Not changed.** By reading, an import still copies a source's whole location, and so fails with an error on such an entry.
+**Fix.** It enters only the location's `PG_17_*` directory. So does an import, which failed on such an entry.
 
 **Cost.** None.
 
-**Test.** `test_unreadable_entry_in_a_tablespace_location_keeps_unlogged_rows` in `tests/test_clean_stop.py`.
+**Test.** `test_unreadable_entry_in_a_tablespace_location_keeps_unlogged_rows` in `tests/test_clean_stop.py`, and
+`test_import_skips_unreadable_entries_in_a_tablespace_location` in `tests/test_import.py`.

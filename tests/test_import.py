@@ -61,6 +61,21 @@ def test_imported_tables_are_read_from_pages_and_columns(start_cluster):
     check_databases(cluster)
 
 
+def test_import_skips_unreadable_entries_in_a_tablespace_location(start_cluster):
+    with create_data_directory() as directory:
+        location = directory.path.parent / "tablespace"
+        location.mkdir()
+        shutil.chown(location, directory.user or location.stat().st_uid)
+        directory.run_sql("postgres", f"CREATE TABLESPACE archive LOCATION '{location}'")
+        directory.run_sql("postgres", "CREATE TABLE archived TABLESPACE archive AS SELECT 7 AS id")
+        # Unlike the mode of `lost+found`, a dangling link also fails a listing as root.
+        (location / "lost+found").mkdir(mode=0)
+        (location / "dangling").symlink_to("absent")
+        cluster = start_cluster(f"--import={directory.path}")
+    with cluster.connect() as connection:
+        assert connection.execute("SELECT id FROM archived").fetchall() == [(7,)]
+
+
 def test_import_runs_no_user_function_and_gives_a_login_and_a_portable_dump(start_cluster):
     with create_data_directory() as directory:
         directory.run_sql(

@@ -259,6 +259,30 @@ def test_a_small_limit_above_a_residual_filter_takes_one_request(start_cluster):
     assert cluster.wait_for_report_field("scan1", "scan")["counters"]["query_count"] == 1
 
 
+@pytest.mark.xfail(reason="one hashable equality suffices to push down a join", strict=False)
+def test_a_join_with_an_unhashable_selective_key_runs_in_postgres(cluster):
+    cluster.query("""CREATE TABLE tenant_digests AS
+        SELECT id % 3 AS tenant_id, sha256(id::text::bytea) AS digest
+        FROM generate_series(1, 100000) id; ANALYZE tenant_digests""")
+    sql = "SELECT count(*) FROM tenant_digests a JOIN tenant_digests b USING (tenant_id, digest)"
+    with cluster.connect(columnar="prefer") as connection:
+        plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
+    assert "Hash Cond" in plan or "Merge Cond" in plan, plan
+
+
+@pytest.mark.xfail(reason="the scan exceeds its memory limit before it refuses", strict=False)
+def test_an_aggregate_ordered_by_large_values_respects_a_small_memory_limit(start_cluster):
+    cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
+    cluster.query("""CREATE TABLE manuals (id int, body text COMPRESSION lz4 COLLATE "C");
+        INSERT INTO manuals SELECT id, id || repeat('a', 150000) FROM generate_series(1, 4000) id;
+        ANALYZE manuals""")
+    expected = ",".join(sorted(map(str, range(1, 4001)), key=lambda prefix: prefix + "a"))
+    with cluster.connect(columnar="prefer") as connection:
+        connection.execute("SET lakeshared.scan_memory_limit = '64MB'")
+        sql = "SELECT string_agg(id::text, ',' ORDER BY body) FROM manuals"
+        assert connection.execute(sql).fetchone() == (expected,)
+
+
 def assert_parallel_columnar_plan(connection, sql):
     plan = str(connection.execute(f"EXPLAIN {sql}").fetchall())
     assert "Gather" in plan and "Pushed Filter" in plan, plan

@@ -30,7 +30,7 @@ const PART_BYTES: u64 = 16 << 20;
 const EXTENT_OVERHEAD_BYTES: u64 = 512;
 const TRANSFER_THREAD_COUNT: usize = 8;
 /// The catalog version follows it.
-const TABLESPACE_DIRECTORY_PREFIX: &str = "PG_17_";
+pub(crate) const TABLESPACE_DIRECTORY_PREFIX: &str = "PG_17_";
 const STATISTICS_DIRECTORY: &str = "pg_stat";
 
 /// A range of a file, whose path is relative to the data directory.

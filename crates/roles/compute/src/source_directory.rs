@@ -4,9 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use lakeshared_pgstate::{TABLESPACE_LOCATION_DIRECTORY, read_data_directory};
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use lakeshared_installation::recreate_directory;
+
+use crate::saved_files::TABLESPACE_DIRECTORY_PREFIX;
 
 const MAJOR_VERSION: &str = "17";
 const PID_FILE_NAME: &str = "postmaster.pid";
@@ -39,6 +41,25 @@ pub(crate) fn check_source(source: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns whether `path` is in a tablespace's location of `source`, but outside its `PG_17_*` directory.
+fn is_foreign_tablespace_entry(source: &Path, path: &Path) -> bool {
+    (path.strip_prefix(source.join("pg_tblspc")).ok())
+        .and_then(|relative_path| relative_path.iter().nth(1))
+        .is_some_and(|name| !(name.to_string_lossy()).starts_with(TABLESPACE_DIRECTORY_PREFIX))
+}
+
+/// Omits the foreign entries of a tablespace's location, such as `lost+found`, which can be unreadable.
+fn list_source_entries(source: &Path) -> impl Iterator<Item = walkdir::Result<DirEntry>> {
+    (WalkDir::new(source).min_depth(1).follow_links(true))
+        .into_iter()
+        .filter_entry(|entry| !is_foreign_tablespace_entry(source, entry.path()))
+        // The error for a dangling link bypasses `filter_entry`.
+        .filter(|result| {
+            let error_path = result.as_ref().err().and_then(walkdir::Error::path);
+            !error_path.is_some_and(|path| is_foreign_tablespace_entry(source, path))
+        })
+}
+
 /// Copies `source` into the empty directory `destination`. It follows links, so it copies the
 /// tablespaces and the WAL too. `report_progress` receives the copied and the total bytes.
 pub(crate) fn copy_source(
@@ -48,14 +69,13 @@ pub(crate) fn copy_source(
 ) -> anyhow::Result<()> {
     let control_path = source.join("global/pg_control");
     let control_file = std::fs::read(&control_path)?;
-    let list_entries = || WalkDir::new(source).min_depth(1).follow_links(true);
     let mut total_bytes = 0;
-    for entry in list_entries() {
+    for entry in list_source_entries(source) {
         let metadata = entry?.metadata()?;
         total_bytes += u64::from(metadata.is_file()) * metadata.len();
     }
     let mut copied_bytes = 0;
-    for entry in list_entries() {
+    for entry in list_source_entries(source) {
         let entry = entry?;
         let path = destination.join(entry.path().strip_prefix(source)?);
         let build_context = || format!("cannot copy to {}", path.display());
