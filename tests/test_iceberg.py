@@ -89,19 +89,19 @@ def test_native_types_in_images_and_in_the_tail(cluster):
             n4 numeric(4, 4), n12 amount, n20 numeric(20, 0), n38 numeric(38, 9), day date, t time,
             ts timestamp, tz timestamptz, u uuid, c char(5), v varchar(9), x text, j json, y bytea);
         INSERT INTO native VALUES
-            (1, true, -32768, -9223372036854775808, 'NaN', '-Infinity', -0.9999, -1.5,
+            (1, true, -32768, -9223372036854775808, 'Infinity', '-Infinity', -0.9999, -1.5,
                 -99999999999999999999, 99999999999999999999999999999.999999999, '0001-01-01',
                 '23:59:59.999999', '1969-12-31 23:59:59.5', '2024-02-29 12:00+05',
-                gen_random_uuid(), 'é', '', 'naïve 😀', '{{"a":  1}}', '\\x00ff'),
+                gen_random_uuid(), 'école', '', 'naïve 😀', '{{"a":  1}}', '\\x00ff'),
             (2, false, 32767, 9223372036854775807, '-0', 1e-300, 0, 0, 1, -1, '9999-12-31',
-                '00:00', '9999-12-31', 'epoch', gen_random_uuid(), '', 'a ', '', 'null', '');
+                '00:00', '9999-12-31', 'epoch', gen_random_uuid(), ' a bc', 'a ', '', 'null', '');
         INSERT INTO native (id) VALUES (3);
         INSERT INTO native (id, x, y) VALUES
             (4, {LONG_TEXT}, {LONG_TEXT}::bytea), (5, repeat('compressed', 1000), NULL)"""
     )
     cluster.flush(image_all_stripes=True)
     cluster.query("INSERT INTO native SELECT * FROM native")
-    columns = "id, b, s, l, f, d, n4, n12, n20, n38, day, t, ts, tz, u, c, v, x, j::text, y"
+    columns = "id, b, s, l, f, d, n4, n12, n20, n38, day, t, ts, tz, u, c::text, v, x, j::text, y"
     assert publish_and_compare(cluster, "native", columns=columns) == (3, 7)
 
 
@@ -136,6 +136,63 @@ def test_numbers_without_a_usable_modifier_become_decimals(cluster):
     )
     assert [tuple(row.values()) for row in rows.sort_by("total").to_pylist()] == expected_rows
     assert duckdb.from_arrow(rows).max("total").fetchall() == [(Decimal("15900.5"),)]
+
+
+def count_matches_with_duckdb(cluster, name, condition):
+    """DuckDB reads the data files itself, so it prunes by their statistics."""
+
+    def get_path(file):
+        return str(cluster.bucket_directory / file.file_path.split("/", 3)[3])
+
+    row_count = 0
+    for task in open_table(cluster, name).scan().plan_files():
+        sql = f"SELECT file_row_number FROM read_parquet(?) WHERE {condition}"
+        sql += " EXCEPT SELECT pos FROM read_parquet(?)" * len(task.delete_files)
+        paths = [get_path(file) for file in [task.file, *task.delete_files]]
+        row_count += len(duckdb.execute(sql, paths).fetchall())
+    return row_count
+
+
+def test_filters_find_padded_strings_and_nan(cluster):
+    cluster.query(
+        """CREATE DOMAIN state_code AS char(4);
+        CREATE TABLE filtered (state state_code, single real, value float8);
+        INSERT INTO filtered VALUES ('TX', 1, 1), ('OHIO', 1, 1), ('UTAH', 'NaN', 1),
+            ('IOWA', 1, 'NaN'), ('', 1, 1), (NULL, NULL, NULL)"""
+    )
+    cluster.flush(image_all_stripes=True)
+    cluster.query("INSERT INTO filtered SELECT * FROM filtered")
+    cluster.run_admin_command("iceberg", "publish", "filtered")
+    for condition in ["value > 2", "single > 2", "value != 1", "state = 'TX'", "state = ''"]:
+        assert cluster.query(f"SELECT count(*) FROM filtered WHERE {condition}") == [(2,)]
+        assert count_matches_with_duckdb(cluster, "filtered", condition) == 2, condition
+    for condition in ["value is nan", "single != 1", "state = 'TX'", "state = ''"]:
+        assert open_table(cluster, "filtered").scan(condition).to_arrow().num_rows == 2, condition
+    assert publish_and_compare(cluster, "filtered", columns="state::text, single, value") == (2, 10)
+
+
+def test_field_types_change_only_as_the_specification_allows(cluster):
+    def publish_after(statement, *options):
+        cluster.query(statement)
+        cluster.run_admin_command("iceberg", "publish", "retyped", *options)
+
+    publish_after("CREATE TABLE retyped AS SELECT 1 AS id, 0.5 AS rate, 1::numeric(5, 2) AS fee")
+    publish_after("INSERT INTO retyped VALUES (2, 0.125, 2), (3, 1e19, 3)")
+    publish_after("ALTER TABLE retyped ALTER id TYPE bigint, ALTER fee TYPE numeric(12, 2)")
+    table = open_table(cluster, "retyped")
+    for snapshot in table.snapshots():
+        condition = f"id = 1 AND fee = 1.00 AND rate = {Decimal('0.5'):.18f}"
+        assert table.scan(condition, snapshot_id=snapshot.snapshot_id).to_arrow().num_rows == 1
+
+    for column, *arguments in [
+        ("id", "SELECT", "--text-column=id"),
+        ("fee", "ALTER TABLE retyped ALTER fee TYPE numeric(12, 3)"),
+        ("rate", "UPDATE retyped SET rate = 1e-30"),
+        ("id", "ALTER TABLE retyped ALTER id TYPE int"),
+    ]:
+        with pytest.raises(RuntimeError, match=f'column "{column}" needs the type'):
+            publish_after(*arguments)
+    assert open_table(cluster, "retyped").snapshots() == table.snapshots()
 
 
 @pytest.mark.parametrize("type_name", ["interval", "timetz", "pg_lsn"])

@@ -194,6 +194,10 @@ fn build_properties(
                 builder.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED)
             }
             PhysicalType::BYTE_ARRAY => builder.set_column_dictionary_enabled(path, !is_hidden),
+            // Parquet's bounds exclude NaN, so readers that prune by them would skip it.
+            PhysicalType::FLOAT | PhysicalType::DOUBLE => {
+                builder.set_column_statistics_enabled(path, EnabledStatistics::None)
+            }
             _ => builder,
         };
     }

@@ -95,6 +95,7 @@ impl Warehouse {
             lsn,
             attribute_names: &source.attribute_names,
             columns: &source.columns,
+            exact_scales: &source.exact_scales,
         };
         let table = self.update_table(&source.name, |table| {
             let has_table_images = |id| self.has_table_images(id, source);

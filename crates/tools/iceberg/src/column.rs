@@ -99,11 +99,31 @@ impl ColumnType {
         }
     }
 
+    /// Returns whether Iceberg lets a field of this type have `later_type` in a later schema.
+    pub(crate) fn can_evolve_to(self, later_type: ColumnType) -> bool {
+        use ColumnType::*;
+        match (self, later_type) {
+            (Int, Long) | (Float, Double) | (String | Text, String | Text) => true,
+            (
+                Decimal { precision, scale },
+                Decimal {
+                    precision: later_precision,
+                    scale: later_scale,
+                },
+            ) => precision <= later_precision && scale == later_scale,
+            _ => self == later_type,
+        }
+    }
+
     /// Returns the SQL expression whose binary result [`ColumnType::convert_value`] takes.
     pub(crate) fn build_expression(self, column_name: &str, type_oid: Oid) -> String {
         let name = quote_identifier(column_name);
         match self {
             ColumnType::Int => format!("{name}::int4"),
+            // The cast removes the padding, which only PostgreSQL ignores in comparisons.
+            ColumnType::String | ColumnType::Text if type_oid == type_oids::BPCHAR => {
+                format!("{name}::text")
+            }
             ColumnType::Decimal { .. } => format!(
                 "trim_scale({})::text",
                 build_numeric_cast(column_name, type_oid)

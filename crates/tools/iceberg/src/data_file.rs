@@ -10,9 +10,9 @@ use parquet::basic::{
 use parquet::column::writer::ColumnWriter;
 use parquet::data_type::{ByteArray, FixedLenByteArray};
 use parquet::errors::Result;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
-use parquet::schema::types::{ColumnDescriptor, Type};
+use parquet::schema::types::{ColumnDescriptor, ColumnPath, Type};
 
 use crate::column::{Column, ColumnType, Value};
 
@@ -44,7 +44,15 @@ impl DataFileWriter {
         let fields = (columns.iter()).map(|column| build_field(column, repetition).map(Arc::new));
         let schema = Type::group_type_builder("table").with_fields(fields.collect::<Result<_>>()?);
         let compression = Compression::ZSTD(ZstdLevel::default());
-        let properties = WriterProperties::builder().set_compression(compression);
+        let mut properties = WriterProperties::builder().set_compression(compression);
+        // Parquet's bounds exclude NaN, so readers that prune by them would skip it.
+        for column in columns {
+            if matches!(column.column_type, ColumnType::Float | ColumnType::Double) {
+                let path = ColumnPath::new(vec![column.name.clone()]);
+                properties =
+                    properties.set_column_statistics_enabled(path, EnabledStatistics::None);
+            }
+        }
         let (schema, properties) = (Arc::new(schema.build()?), Arc::new(properties.build()));
         Ok(DataFileWriter {
             writer: SerializedFileWriter::new(Vec::new(), schema, properties)?,

@@ -11,6 +11,7 @@
 //! both as the same table and as another one. A publication that would violate one is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use anyhow::ensure;
 use lakeshared_types::{Lsn, Oid};
@@ -24,7 +25,7 @@ pub(crate) type TableId = (Oid, Oid);
 
 /// PostgreSQL's `MaxHeapAttributeNumber`.
 const MAX_ATTRIBUTE_NUMBER: i32 = 1600;
-const ALTERNATIVES: &str = "omit it with --exclude-column, or remove those snapshots, for example with `iceberg expire --keep 0`";
+pub(crate) const ALTERNATIVES: &str = "omit it with --exclude-column, or remove those snapshots, for example with `iceberg expire --keep 0`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Attribute {
@@ -67,6 +68,8 @@ pub(crate) struct TableVersion<'a> {
     pub(crate) attribute_names: &'a [Option<String>],
     /// The columns to publish. Their IDs are attribute numbers.
     pub(crate) columns: &'a [Column],
+    /// For each of `columns` whose decimal type is inferred, the scales that hold its values.
+    pub(crate) exact_scales: &'a [Option<RangeInclusive<u8>>],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,16 +3,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::Context;
-use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
-use arrow_array::types::UInt32Type;
+use arrow_array::types::{Float32Type, Float64Type, UInt32Type};
+use arrow_array::{Array, RecordBatch};
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{FileRef, LakeError, ShardReader, StripeEvent};
 use lakeshared_parquet_image::ImageReader;
 use lakeshared_pgformat::tuple::TupleHeader;
 use lakeshared_pgformat::{BlockChange, RowChange};
-use lakeshared_types::{BlockNumber, Datum, Lsn, StripeId, TableDescriptor};
+use lakeshared_types::{BlockNumber, Datum, Lsn, Oid, StripeId, TableDescriptor, type_oids};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -98,18 +98,14 @@ pub(crate) fn plan_stripe(
     let events = history.events.iter();
     let events = events.take_while(|(event_lsn, _)| *event_lsn <= lsn);
     let kept_block_count = reused_image.add_changes(stripe, events.map(|(_, event)| event))?;
-    let has_missing_value = |index: &usize| {
-        metadata.descriptor.columns[*index].missing_value != Datum::Null
-            && columns.iter().any(|column| column.id as usize == index + 1)
-    };
-    let added_indexes: Vec<usize> = (0..fields.len()).filter(has_missing_value).collect();
-    for batch in read_hidden_columns(builder, &added_indexes)? {
-        (reused_image.add_rows(&batch?, &added_indexes, kept_block_count))
+    let checked_columns = list_checked_columns(columns, &metadata.descriptor);
+    for batch in read_hidden_columns(builder, &checked_columns)? {
+        (reused_image.add_rows(&batch?, &checked_columns, kept_block_count))
             .with_context(|| format!("{} lacks a hidden column", reused_image.file.name))?;
     }
     if reused_image.deleted_positions.len() as u64 == reused_image.row_count {
         return Ok(StripePlan::Copy(
-            "every row of an image has changed or has a value in TOAST",
+            "every row of an image has changed, or has a TOAST value, a padded char or a NaN",
         ));
     }
     Ok(StripePlan::Reuse(reused_image))
@@ -133,16 +129,55 @@ fn is_column_current(column: &Column, image: &TableDescriptor, current: &TableDe
     }
 }
 
-/// Each batch starts with the columns of the ascending `attribute_indexes`.
+/// A published column of an image whose values decide which rows other readers would get wrong.
+struct CheckedColumn {
+    attribute_index: usize,
+    type_oid: Oid,
+    has_missing_value: bool,
+}
+
+impl CheckedColumn {
+    fn is_inexact(&self, values: &dyn Array, row: usize, header: &TupleHeader) -> bool {
+        if values.is_null(row) {
+            // Images of release 0.1.0 do not mark a missing value that Parquet cannot represent.
+            return self.has_missing_value && header.get_attribute_count() <= self.attribute_index;
+        }
+        match self.type_oid {
+            type_oids::BPCHAR => values.as_string::<i32>().value(row).ends_with(' '),
+            // Parquet's bounds exclude NaN, so readers that prune by them would skip the row.
+            type_oids::FLOAT4 => values.as_primitive::<Float32Type>().value(row).is_nan(),
+            type_oids::FLOAT8 => values.as_primitive::<Float64Type>().value(row).is_nan(),
+            _ => false,
+        }
+    }
+}
+
+fn list_checked_columns(columns: &[Column], image: &TableDescriptor) -> Vec<CheckedColumn> {
+    use type_oids::{BPCHAR, FLOAT4, FLOAT8};
+    let describe_column = |column: &Column| {
+        let attribute_index = column.id as usize - 1;
+        let stored = image.columns.get(attribute_index)?;
+        let (type_oid, has_missing_value) = (stored.type_oid, stored.missing_value != Datum::Null);
+        let is_checked = has_missing_value || [BPCHAR, FLOAT4, FLOAT8].contains(&type_oid);
+        is_checked.then_some(CheckedColumn {
+            attribute_index,
+            type_oid,
+            has_missing_value,
+        })
+    };
+    columns.iter().filter_map(describe_column).collect()
+}
+
+/// Each batch starts with `checked_columns`, which are in attribute order.
 fn read_hidden_columns(
     builder: ParquetRecordBatchReaderBuilder<Bytes>,
-    attribute_indexes: &[usize],
+    checked_columns: &[CheckedColumn],
 ) -> anyhow::Result<parquet::arrow::arrow_reader::ParquetRecordBatchReader> {
     let fields = builder.schema().fields().iter().enumerate();
     let indexes = fields.filter(|(_, field)| HIDDEN_COLUMN_NAMES.contains(&field.name().as_str()));
     let indexes = indexes
         .map(|(index, _)| index)
-        .chain(attribute_indexes.iter().copied());
+        .chain(checked_columns.iter().map(|column| column.attribute_index));
     let mask = ProjectionMask::leaves(builder.parquet_schema(), indexes);
     Ok(builder.with_projection(mask).build()?)
 }
@@ -178,11 +213,11 @@ impl ReusedImage {
         Ok(kept_block_count)
     }
 
-    /// `batch` starts with the columns of `added_indexes`, the attributes that have a missing value.
+    /// `batch` starts with `checked_columns`.
     fn add_rows(
         &mut self,
         batch: &RecordBatch,
-        added_indexes: &[usize],
+        checked_columns: &[CheckedColumn],
         kept_block_count: BlockNumber,
     ) -> Option<()> {
         let [
@@ -207,12 +242,8 @@ impl ReusedImage {
                 infomask2: (flags[row] >> 16) as u16,
                 ..TupleHeader::default()
             };
-            // Images of release 0.1.0 do not mark a missing value that Parquet cannot represent.
-            let lacks_missing_value =
-                (added_indexes.iter().zip(batch.columns())).any(|(&index, values)| {
-                    header.get_attribute_count() <= index && values.is_null(row)
-                });
-            let is_inexact = lacks_missing_value
+            let is_inexact = (checked_columns.iter().zip(batch.columns()))
+                .any(|(column, values)| column.is_inexact(values, row, &header))
                 || deleter[row] != 0
                 || overflow.is_valid(row)
                 || tuple.is_valid(row);

@@ -1,6 +1,7 @@
 //! The definition of a table, from the catalogs of the snapshot.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, ensure};
 use lakeshared_sql_client::Client;
@@ -60,6 +61,8 @@ pub(crate) struct SourceTable {
     pub(crate) columns: Vec<Column>,
     /// The SQL expressions that yield the values of `columns`.
     pub(crate) expressions: Vec<String>,
+    /// See [`SourceColumn::exact_scales`]. In the order of `columns`.
+    pub(crate) exact_scales: Vec<Option<RangeInclusive<u8>>>,
     pub(crate) excluded_names: Vec<String>,
     /// `None` if an extension supplies rows, so that only a query of the whole table finds them all.
     pub(crate) leaves: Option<Vec<Leaf>>,
@@ -125,6 +128,10 @@ impl SourceTable {
             sql_name: sql_name.to_owned(),
             attribute_names: row.get(4),
             expressions: columns.iter().map(build_expression).collect(),
+            exact_scales: columns
+                .iter()
+                .map(|source| source.exact_scales.clone())
+                .collect(),
             columns: columns.into_iter().map(|source| source.column).collect(),
             excluded_names,
         })

@@ -3,6 +3,7 @@
 //! A snapshot's ID is in the record before its first object exists, and until its last one is
 //! deleted. So an interrupted command leaves nothing that a later expiry does not find.
 
+mod field_types;
 #[cfg(test)]
 mod tests;
 
@@ -138,7 +139,10 @@ impl TableRecord {
             self.uuid = TableRecord::new(&self.name).uuid;
             self.schemas.clear();
         }
-        let columns = (self.field_registry).add_snapshot(snapshot_id, table, has_table_images)?;
+        let mut columns =
+            (self.field_registry).add_snapshot(snapshot_id, table, has_table_images)?;
+        self.adopt_scales(&mut columns, table.exact_scales);
+        self.check_field_types(&columns, table.lsn)?;
         self.staged_snapshots.push((snapshot_id, SystemTime::now()));
         let known_id = self.schemas.iter().position(|schema| *schema == columns);
         Ok(known_id.unwrap_or_else(|| {
@@ -153,6 +157,7 @@ impl TableRecord {
             self.remove_staged_snapshot(snapshot.id),
             "an expiry canceled the publication, which took over {MAX_PUBLICATION_DURATION:?}"
         );
+        self.check_field_types(&self.schemas[snapshot.schema_id], snapshot.lsn)?;
         let index = (self.snapshots).partition_point(|other| other.lsn <= snapshot.lsn);
         snapshot.parent_id = self.snapshots[..index].last().map(|parent| parent.id);
         self.snapshots.insert(index, snapshot);

@@ -123,6 +123,7 @@ impl History {
             lsn: snapshot.lsn,
             attribute_names: &definition.attribute_names,
             columns: &columns,
+            exact_scales: &[],
         };
         snapshot.schema_id = record.stage_snapshot(snapshot.id, &version, |id| {
             let other = self.record.snapshots.iter().find(|item| item.id == id);
@@ -242,4 +243,37 @@ fn random_histories_keep_field_ids_and_time_travel() {
     }
     println!("{publication_count} publications, {refusal_count} refusals");
     assert!((1..publication_count / 4).contains(&refusal_count));
+}
+
+#[test]
+fn overlapping_publications_cannot_give_a_field_two_types() {
+    let mut history = History::new(0);
+    let (template, _) = history.choose_snapshot();
+    let [first, second] =
+        [(1, ColumnType::Int), (2, ColumnType::String)].map(|(id, column_type)| {
+            let name = "a".to_owned();
+            let version = TableVersion {
+                id: (1, 1),
+                lsn: template.lsn,
+                attribute_names: &[Some(name.clone())],
+                columns: &[Column {
+                    id: 1,
+                    name,
+                    column_type,
+                }],
+                exact_scales: &[None],
+            };
+            let schema_id = history
+                .record
+                .stage_snapshot(id, &version, |_| Ok(false))
+                .unwrap();
+            Snapshot {
+                id,
+                schema_id,
+                ..template.clone()
+            }
+        });
+    history.record.commit_snapshot(first).unwrap();
+    let error = history.record.commit_snapshot(second).unwrap_err();
+    assert!(error.to_string().contains("has the type int"), "{error}");
 }
