@@ -25,6 +25,7 @@ CLUSTER_OPTIONS = [
     "--standby-writers=1",
     "--readers=1",
     "--retention=3s",
+    "--config=test_store.gateway_failure_rate=0.03",
     "--config=shard_map.blocks_per_stripe=64",
     "--config=log.segment_bytes=1048576",
     "--config=log.tail_bytes=1048576",

@@ -185,3 +185,15 @@ def test_full_disk_is_reported_and_creation_can_be_repeated(tmp_path):
     assert result.returncode == 0, result.stderr
     assert re.search(r"(?s)cannot create the cluster.*No space left on device", result.stderr)
     assert re.search(r"for node log1 .*No space left on device", result.stderr)
+
+
+def test_proxy_variables_do_not_divert_store_requests(start_cluster, monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        for name in ["http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"]:
+            monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        for name in ["no_proxy", "NO_PROXY"]:
+            monkeypatch.delenv(name, raising=False)
+        start_cluster("--scan-nodes=1").flush()
+        proxy.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            proxy.accept()

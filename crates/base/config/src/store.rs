@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Secret;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ObjectStoreConfig {
     /// An S3 endpoint URL, such as `https://s3.us-east-1.amazonaws.com`.
@@ -21,6 +21,9 @@ pub struct ObjectStoreConfig {
     /// Gets credentials from the EC2 instance metadata service, which is never contacted otherwise.
     #[serde(default)]
     pub use_instance_role: bool,
+    /// An HTTP proxy that tunnels the connections to an `https://` endpoint. It can hold a password.
+    #[serde(default)]
+    pub proxy_url: Secret,
 }
 
 impl ObjectStoreConfig {
@@ -35,6 +38,7 @@ impl ObjectStoreConfig {
             !text.is_empty() && text.chars().all(is_valid)
         };
         let (scheme, location) = self.endpoint.split_once("://").unwrap_or_default();
+        let (proxy_scheme, _) = self.proxy_url.0.split_once("://").unwrap_or_default();
         let is_valid_segment = |segment| is_made_of(segment, "-._") && !segment.starts_with('.');
         let keys = [&self.access_key_id, &self.secret_access_key.0];
         let is_valid_key = |key: &&String| match self.use_instance_role {
@@ -52,6 +56,10 @@ impl ObjectStoreConfig {
         } else if !keys.iter().all(is_valid_key) {
             "access_key_id and secret_access_key must both be printable ASCII, or both be absent \
              with use_instance_role = true"
+        } else if !self.proxy_url.0.is_empty() && scheme != "https" {
+            "proxy_url needs an https:// endpoint, so that the proxy cannot read the objects"
+        } else if !self.proxy_url.0.is_empty() && !["http", "https"].contains(&proxy_scheme) {
+            "proxy_url must be an http:// or https:// URL"
         } else {
             return Ok(());
         };
@@ -66,6 +74,8 @@ pub struct TestStoreSettings {
     pub max_latency_ms: u64,
     /// The fraction of uploads that fail, are slow, or are stored and then reported as failed.
     pub failure_rate: f64,
+    /// The fraction of requests that get a redirect, an HTML page or a misleading error code.
+    pub gateway_failure_rate: f64,
 }
 
 impl Default for TestStoreSettings {
@@ -74,6 +84,7 @@ impl Default for TestStoreSettings {
             min_latency_ms: 30,
             max_latency_ms: 100,
             failure_rate: 0.01,
+            gateway_failure_rate: 0.0,
         }
     }
 }
@@ -86,11 +97,15 @@ impl TestStoreSettings {
                 self.min_latency_ms, self.max_latency_ms
             ));
         }
-        if !(0.0..=1.0).contains(&self.failure_rate) {
-            return Err(format!(
-                "the store's failure rate must be between 0 and 1, not {}",
-                self.failure_rate
-            ));
+        for (name, rate) in [
+            ("failure rate", self.failure_rate),
+            ("gateway failure rate", self.gateway_failure_rate),
+        ] {
+            if !(0.0..=1.0).contains(&rate) {
+                return Err(format!(
+                    "the store's {name} must be between 0 and 1, not {rate}"
+                ));
+            }
         }
         Ok(())
     }

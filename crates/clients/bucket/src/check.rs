@@ -12,6 +12,8 @@ pub const PROBE_OBJECT_NAME: &str = "probe";
 const PROBE_CONTENT: Bytes =
     Bytes::from_static(b"Lakeshared tests conditional PUT on this object.\n");
 const WRONG_ETAG: &str = "\"00000000000000000000000000000000\"";
+/// A gateway can send any error once, so a cause counts only after this many failed checks in a row.
+const CONFIRMATION_COUNT: usize = 3;
 
 /// Returns the `Code` element of the S3 error response that `message` quotes.
 fn find_error_code(message: &str) -> Option<&str> {
@@ -43,9 +45,7 @@ impl Bucket {
         self.run_check(|attempt| async move {
             let download = self.download_once(PROBE_OBJECT_NAME, GetOptions::default(), attempt);
             match download.await {
-                Err(AttemptError::Store(error @ Error::NotFound { .. })) => {
-                    Ok(explain_error(&error))
-                }
+                Err(AttemptError::Store(Error::NotFound { .. })) => Ok(None),
                 result => result.map(|_| None),
             }
         })
@@ -80,10 +80,6 @@ impl Bucket {
             .store
             .put_opts(&path, PROBE_CONTENT.into(), mode.into());
         match attempt.run_request(request).await {
-            // Two requests overlapped, which says nothing about the condition.
-            Err(AttemptError::Store(error)) if error.to_string().contains("409 Conflict") => {
-                Err(AttemptError::Store(error))
-            }
             Err(AttemptError::Store(Error::Precondition { .. } | Error::AlreadyExists { .. })) => {
                 Ok(false)
             }
@@ -103,8 +99,14 @@ impl Bucket {
             }
             result => result,
         };
-        let operation = (self.retry_policy).retry_operation(PROBE_OBJECT_NAME, &check_once);
-        let cause = self.runtime.block_on(operation)?;
-        cause.map_or(Ok(()), |cause| Err(BucketError::Unusable(cause)))
+        let mut cause = String::new();
+        for _ in 0..CONFIRMATION_COUNT {
+            let operation = (self.retry_policy).retry_operation(PROBE_OBJECT_NAME, &check_once);
+            match self.runtime.block_on(operation)? {
+                Some(last_cause) => cause = last_cause,
+                None => return Ok(()),
+            }
+        }
+        Err(BucketError::Unusable(cause))
     }
 }

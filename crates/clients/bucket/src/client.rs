@@ -11,11 +11,11 @@ use object_store::aws::AmazonS3Builder;
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
-use crate::responses::ValidatingConnector;
+use crate::responses::{ClassifyingClient, validate_content};
 use crate::retry::{Attempt, AttemptError};
 use crate::uplink::Uplink;
 use crate::{BucketError, RetryPolicy};
@@ -55,15 +55,14 @@ impl Bucket {
             max_retries: 0,
             ..RetryConfig::default()
         };
-        let client_options = ClientOptions::new()
-            .with_allow_http(config.endpoint.starts_with("http://"))
-            .with_timeout_disabled();
+        let proxy_url = Some(config.proxy_url.0.as_str()).filter(|url| !url.is_empty());
+        let client = ClassifyingClient::new(proxy_url)
+            .map_err(|error| BucketError::Setup(error.without_url().to_string()))?;
         let mut builder = AmazonS3Builder::new()
             .with_endpoint(&config.endpoint)
             .with_region(&config.region)
             .with_bucket_name(&config.bucket)
-            .with_client_options(client_options)
-            .with_http_connector(ValidatingConnector)
+            .with_http_connector(client)
             .with_retry(no_retries);
         // Without keys, even empty ones, the library asks the instance metadata service.
         if !config.use_instance_role {
@@ -228,6 +227,7 @@ impl Bucket {
         attempt: Attempt,
     ) -> Result<(Bytes, Option<String>), AttemptError> {
         let path = Path::from(name);
+        let is_whole_object = options.range.is_none();
         let request = self.store.get_opts(&path, options);
         let response = attempt.run_request(request).await?;
         let etag = response.meta.e_tag.clone();
@@ -239,6 +239,9 @@ impl Bucket {
         let mut pieces = response.into_stream();
         while let Some(piece) = attempt.run_request(pieces.try_next()).await? {
             content.extend_from_slice(&piece);
+        }
+        if is_whole_object {
+            validate_content(&content).map_err(AttemptError::Store)?;
         }
         Ok((content.into(), etag))
     }

@@ -313,11 +313,11 @@ impl Bucket {
         };
         let is_decided =
             attempt.is_first && matches!(refusal, AttemptError::Store(Error::Precondition { .. }));
-        // HTTP 409 also arrives as a refusal. It only means that two requests overlapped, so the
-        // write is decided only if the record has left the expected state.
+        // A gateway can refuse a condition that holds, so the write is decided only if the record
+        // has left the expected state.
         let download = self.download_once(name, GetOptions::default(), attempt);
         match download.await {
-            Ok((_, etag)) if !is_decided && etag.as_ref() == expected_etag => Err(refusal),
+            Ok((_, etag)) if etag.as_ref() == expected_etag => Err(refusal),
             Ok(download) if attempt.is_first => Ok(PutOutcome::Refused(Some(download))),
             Ok(download) => Ok(PutOutcome::Superseded(download)),
             Err(AttemptError::Store(Error::NotFound { .. })) if is_decided => {

@@ -30,6 +30,7 @@ fn start_store(failure_rate: f64) -> (TestStore, Bucket) {
         min_latency_ms: 0,
         max_latency_ms: 3,
         failure_rate,
+        ..TestStoreSettings::default()
     };
     let mut store = TestStore::start(&settings).unwrap();
     store.config.prefix = "clusters/one".to_owned();
@@ -103,6 +104,65 @@ fn failed_requests_never_look_like_absent_objects() {
         bucket.delete_object(&name).unwrap();
         assert_eq!(bucket.list_objects("pins").unwrap().len(), 1);
     }
+}
+
+const GATEWAY_FAULT_KINDS: [&str; 3] = ["redirect", "html_page", "misleading_code"];
+
+#[test]
+fn responses_of_a_gateway_prove_no_outcome() {
+    for kind in GATEWAY_FAULT_KINDS {
+        let (store, bucket) = start_store(0.0);
+        let value = Entries::default();
+        let version = bucket.create_record("holds/a", &value).unwrap();
+        let bucket = bucket.with_retry_policy(RetryPolicy {
+            total_timeout: Duration::ZERO,
+            ..RetryPolicy::default()
+        });
+        let faults = format!(r#"{{"gateway_failure_rate": 1, "gateway_fault": "{kind}"}}"#);
+        set_faults(&store, &faults);
+        for _ in 0..60 {
+            let results = [
+                bucket.put_object("image", "content".into()),
+                bucket.create_record("holds/b", &value).map(drop),
+                bucket.swap_record("holds/a", &version, &value).map(drop),
+                bucket.get_object("holds/a").map(drop),
+                bucket.get_range("holds/a", 0..4).map(drop),
+                bucket.read_record::<Entries>("holds/a").map(drop),
+                bucket.poll_record::<Entries>("holds/a", &version).map(drop),
+                bucket.list_objects("holds").map(drop),
+                bucket.delete_object("image"),
+            ];
+            for (index, result) in results.iter().enumerate() {
+                let is_unavailable = matches!(result, Err(BucketError::Unavailable { .. }));
+                assert!(is_unavailable, "{kind}, operation {index}: {result:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn operations_succeed_behind_a_faulty_gateway() {
+    let (store, bucket) = start_store(0.0);
+    // A PUT that times out could land after the deletion.
+    let bucket = bucket.with_retry_policy(RetryPolicy {
+        attempt_timeout: Duration::from_secs(60),
+        backoff: Duration::from_millis(1),
+        ..RetryPolicy::default()
+    });
+    set_faults(&store, r#"{"gateway_failure_rate": 0.4}"#);
+    let mut version = bucket.create_record("record", &Entries::default()).unwrap();
+    for entry in 0..60 {
+        let value = Entries(vec![entry]);
+        version = bucket.swap_record("record", &version, &value).unwrap();
+        let record = bucket.read_record::<Entries>("record").unwrap();
+        assert_eq!(record.unwrap().value, value);
+        let name = format!("images/{entry}");
+        bucket.put_object(&name, name.clone().into()).unwrap();
+        assert_eq!(bucket.get_object(&name).unwrap(), name);
+        assert_eq!(bucket.list_objects("images").unwrap().len(), 1);
+        bucket.delete_object(&name).unwrap();
+    }
+    assert_eq!(version.get_sequence_number(), 61);
 }
 
 /// Returns the endpoint of a proxy whose connections together forward 16 kB of requests in 32 ms.
@@ -310,7 +370,8 @@ fn download_that_progresses_outlasts_the_attempt_timeout() {
     std::thread::spawn(move || {
         let (mut stream, _) = listener.accept().unwrap();
         (BufReader::new(&stream).lines()).find(|line| line.as_ref().unwrap().is_empty());
-        (stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 20\r\n\r\n")).unwrap();
+        (stream.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 20\r\n\r\n"))
+            .unwrap();
         for _ in 0..20 {
             std::thread::sleep(Duration::from_millis(1500));
             stream.write_all(b"x").unwrap();
@@ -359,4 +420,24 @@ fn checks_explain_a_redirect_and_take_no_conflict_as_proof() {
     let bucket = connect_to_failing_server("409 Conflict", "ConditionalRequestConflict");
     let result = bucket.check_conditional_put();
     assert!(matches!(result, Err(BucketError::Unavailable { .. })));
+}
+
+#[test]
+fn configured_proxy_receives_only_a_tunnel_request() {
+    let (mut store, _) = start_store(0.0);
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let store_address = store.config.endpoint.replace("http://", "");
+    store.config.endpoint = format!("https://{store_address}");
+    store.config.proxy_url = Secret(format!("http://{}", proxy.local_addr().unwrap()));
+    let bucket = Bucket::connect(&store.config).unwrap();
+    let bucket = bucket.with_retry_policy(RetryPolicy {
+        attempt_timeout: Duration::from_secs(60),
+        total_timeout: Duration::ZERO,
+        ..RetryPolicy::default()
+    });
+    let upload = std::thread::spawn(move || bucket.put_object("image", "content".into()));
+    let request_line = BufReader::new(proxy.accept().unwrap().0).lines().next();
+    let expected = format!("CONNECT {store_address} HTTP/1.1");
+    assert_eq!(request_line.unwrap().unwrap(), expected);
+    assert!(upload.join().unwrap().is_err());
 }

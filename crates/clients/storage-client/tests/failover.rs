@@ -89,7 +89,7 @@ fn build_config(addresses: &[String]) -> ClusterConfig {
         prefix: String::new(),
         access_key_id: String::new(),
         secret_access_key: Secret(String::new()),
-        use_instance_role: false,
+        ..ObjectStoreConfig::default()
     };
     let mut config = ClusterConfig::new(Secret(CREDENTIALS.secret.into_owned()), unused_store);
     config.shard_map.blocks_per_stripe = 16;

@@ -8,6 +8,8 @@ use lakeshared_config::TestStoreSettings;
 use rand::seq::IndexedRandom;
 use serde::Deserialize;
 
+use crate::gateway::{GatewayFault, choose_item};
+
 /// While this file exists in the data directory, it overrides the configured faults.
 const OVERRIDE_FILE_NAME: &str = "faults.json";
 
@@ -67,6 +69,9 @@ pub enum ConditionHeader {
 #[serde(deny_unknown_fields)]
 struct Overrides {
     failure_rate: Option<f64>,
+    gateway_failure_rate: Option<f64>,
+    /// By default, any kind.
+    gateway_fault: Option<GatewayFault>,
     #[serde(default)]
     block_uploads: bool,
     /// The condition of PUT that is accepted but not enforced, as in some S3 servers.
@@ -119,6 +124,14 @@ impl FaultInjector {
         let transient_kinds = [InternalError, SlowDown, MisleadingStatus, Incomplete];
         let kind = (faults.kind).or(transient_kinds.choose(&mut rand::rng()).copied());
         kind.filter(|_| rand::random::<f64>() < faults.rate)
+    }
+
+    pub fn draw_gateway_fault(&self) -> Option<GatewayFault> {
+        use GatewayFault::{HtmlPage, MisleadingCode, Redirect};
+        let overrides = self.read_overrides();
+        let rate = (overrides.gateway_failure_rate).unwrap_or(self.settings.gateway_failure_rate);
+        let choose_kind = || choose_item(&[Redirect, HtmlPage, MisleadingCode]);
+        (rand::random::<f64>() < rate).then(|| overrides.gateway_fault.unwrap_or_else(choose_kind))
     }
 
     pub fn get_ignored_header(&self) -> Option<ConditionHeader> {

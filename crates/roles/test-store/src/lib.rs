@@ -5,11 +5,14 @@
 
 mod faults;
 mod files;
+mod gateway;
 mod service;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use lakeshared_config::{NodeContext, ObjectStoreConfig, Secret, TestStoreSettings};
 use s3s::auth::SimpleAuth;
@@ -48,7 +51,7 @@ pub fn build_client_config(address: &str, secret_access_key: Secret) -> ObjectSt
         prefix: String::new(),
         access_key_id: "lakeshared".to_owned(),
         secret_access_key,
-        use_instance_role: false,
+        ..ObjectStoreConfig::default()
     }
 }
 
@@ -85,10 +88,11 @@ fn start_server(
     config: &ObjectStoreConfig,
     settings: &TestStoreSettings,
 ) -> anyhow::Result<Runtime> {
+    let faults = Arc::new(FaultInjector::new(settings.clone(), data_directory));
     let mut builder = S3ServiceBuilder::new(StoreService::new(
         config.bucket.clone(),
         ObjectFiles::open(data_directory, &config.bucket)?,
-        FaultInjector::new(settings.clone(), data_directory),
+        faults.clone(),
     ));
     builder.set_auth(SimpleAuth::from_single(
         config.access_key_id.clone(),
@@ -101,11 +105,15 @@ fn start_server(
         .build()?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    runtime.spawn(accept_connections(listener, builder.build()));
+    runtime.spawn(accept_connections(listener, builder.build(), faults));
     Ok(runtime)
 }
 
-async fn accept_connections(listener: tokio::net::TcpListener, service: S3Service) {
+async fn accept_connections(
+    listener: tokio::net::TcpListener,
+    store: S3Service,
+    faults: Arc<FaultInjector>,
+) {
     loop {
         let accepted = listener.accept().await;
         let stream =
@@ -116,7 +124,10 @@ async fn accept_connections(listener: tokio::net::TcpListener, service: S3Servic
                     continue;
                 }
             };
-        let service = service.clone();
+        let (store, faults) = (store.clone(), faults.clone());
+        let service = hyper::service::service_fn(move |request: http::Request<Incoming>| {
+            gateway::serve_request(store.clone(), faults.clone(), request.map(Into::into))
+        });
         tokio::spawn(async move {
             let server = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
             if let Err(error) = server.serve_connection(TokioIo::new(stream), service).await {

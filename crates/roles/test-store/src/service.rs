@@ -25,11 +25,11 @@ const MAX_LISTED_KEYS: i32 = 1000;
 pub struct StoreService {
     bucket: String,
     files: Arc<ObjectFiles>,
-    faults: FaultInjector,
+    faults: Arc<FaultInjector>,
 }
 
 impl StoreService {
-    pub fn new(bucket: String, files: ObjectFiles, faults: FaultInjector) -> StoreService {
+    pub fn new(bucket: String, files: ObjectFiles, faults: Arc<FaultInjector>) -> StoreService {
         StoreService {
             bucket,
             files: Arc::new(files),

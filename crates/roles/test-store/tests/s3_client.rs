@@ -29,6 +29,7 @@ fn run_with_store(failure_rate: f64, test: impl AsyncFnOnce(&TestStore, &AmazonS
         min_latency_ms: 0,
         max_latency_ms: 2,
         failure_rate,
+        ..TestStoreSettings::default()
     };
     let store = TestStore::start(&settings).unwrap();
     let client = build_client(&store, &store.config.secret_access_key.0);

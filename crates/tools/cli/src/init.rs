@@ -139,6 +139,7 @@ impl InitArguments {
             access_key_id: read_credential("AWS_ACCESS_KEY_ID")?,
             secret_access_key: Secret(read_credential("AWS_SECRET_ACCESS_KEY")?),
             use_instance_role: self.instance_role,
+            ..ObjectStoreConfig::default()
         })
     }
 }

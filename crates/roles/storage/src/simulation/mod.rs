@@ -80,7 +80,7 @@ fn build_config() -> ClusterConfig {
         prefix: String::new(),
         access_key_id: String::new(),
         secret_access_key: Secret(String::new()),
-        use_instance_role: false,
+        ..ObjectStoreConfig::default()
     };
     let mut config = ClusterConfig::new(Secret(String::new()), unused_store);
     config.retention = Duration::from_secs(2);

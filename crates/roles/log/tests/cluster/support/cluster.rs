@@ -45,7 +45,7 @@ impl Cluster {
         let store_settings = TestStoreSettings {
             min_latency_ms: 1,
             max_latency_ms: 5,
-            failure_rate: 0.01,
+            ..TestStoreSettings::default()
         };
         let store = TestStore::start(&store_settings).unwrap();
         let secret = Secret("the secret of the log tests".to_owned());
