@@ -51,3 +51,5 @@ Twenty-five scripts of PostgreSQL's regression suite ran once on a reader, with 
 - With `wal_level = logical`, each command logs its invalidations, even in a transaction without an XID.
 - An attribute's version is the WAL insert position, which never advances on a reader. It now comes from a counter.
 - `COPY FROM` into a temporary table is allowed in a read-only transaction, but has a separate check for recovery.
+- Redirecting the heap's status lookups missed `verify_heapam` and `pgrowlocks`, which have their own. A search of `contrib/` for the same kind also found
+  three callers of `heap_getnext` that use the scan's buffer, which a private catalog row lacks. Those could crash the server.

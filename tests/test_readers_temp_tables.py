@@ -455,3 +455,33 @@ def test_index_of_an_open_cursor_is_not_dropped(reader):
     reader.execute("SET enable_seqscan = off; BEGIN; DECLARE ids CURSOR FOR TABLE watch ORDER BY 1")
     with pytest.raises(errors.ObjectInUse):
         reader.execute("DROP INDEX watch_ids")
+
+
+def test_inspection_functions_agree_with_the_writer(writer, reader):
+    for extension in ["amcheck", "pgrowlocks", "pgstattuple", "pg_visibility"]:
+        writer.execute(f"CREATE EXTENSION IF NOT EXISTS {extension}")
+    long_text = LONG_TEXT.format(number=1)
+    queries = [
+        "SELECT * FROM verify_heapam('notes', check_toast => true)",
+        "SELECT bt_index_check('notes_pkey', true, true)::text",
+        "SELECT modes, pids = ARRAY[pg_backend_pid()] FROM pgrowlocks('notes')",
+        "SELECT approx_tuple_count > 0 FROM pgstattuple_approx('notes')",
+        "SELECT pg_check_visible('notes') UNION ALL SELECT pg_check_frozen('notes')",
+        # The table's catalog rows are on no page of a reader.
+        "SELECT * FROM verify_heapam('pg_class')",
+        "SELECT bt_index_check('pg_class_oid_index', true)::text",
+        "SELECT * FROM pgrowlocks('pg_class')",
+        "SELECT tuple_len < table_len FROM pgstattuple('pg_class')",
+    ]
+    results = []
+    for connection in [reader, writer]:
+        connection.execute("CREATE TEMP TABLE notes (id int PRIMARY KEY, note text)")
+        connection.execute(f"INSERT INTO notes SELECT generate_series(1, 20), {long_text}")
+        connection.execute("BEGIN; UPDATE notes SET note = 'aborted' WHERE id < 5; ROLLBACK")
+        connection.execute("DELETE FROM notes WHERE id = 5")
+        connection.execute("BEGIN; UPDATE notes SET note = 'current' WHERE id = 6")
+        connection.execute("SELECT FROM notes WHERE id = 8 FOR UPDATE")
+        connection.execute("SAVEPOINT s; DELETE FROM notes WHERE id = 7; ROLLBACK TO s")
+        results.append([connection.execute(query).fetchall() for query in queries])
+        connection.execute("ROLLBACK; DROP TABLE notes")
+    assert results[0] == results[1]

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo:rerun-if-env-changed=PGRX_PG_CONFIG_PATH");
     let output = Command::new(env::var("PGRX_PG_CONFIG_PATH")?)
         .arg("--includedir-server")
         .output()?;

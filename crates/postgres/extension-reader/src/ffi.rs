@@ -74,6 +74,7 @@ pub(crate) struct TempTableHooks {
     pub(crate) assign_xid: unsafe extern "C-unwind" fn(Relation) -> TransactionId,
     pub(crate) get_xid_status: extern "C" fn(TransactionId) -> PrivateXidStatus,
     pub(crate) get_xid_horizon: extern "C" fn() -> TransactionId,
+    pub(crate) get_next_xid: extern "C" fn() -> TransactionId,
     pub(crate) write_catalog_row: unsafe extern "C-unwind" fn(Relation, ItemPointer, HeapTuple),
     pub(crate) overwrite_catalog_row: unsafe extern "C-unwind" fn(Relation, ItemPointer, HeapTuple),
     pub(crate) fetch_catalog_row:
@@ -93,6 +94,7 @@ assert_layout!(
         assign_xid,
         get_xid_status,
         get_xid_horizon,
+        get_next_xid,
         write_catalog_row,
         overwrite_catalog_row,
         fetch_catalog_row,

@@ -29,6 +29,7 @@ static HOOKS: TempTableHooks = TempTableHooks {
     assign_xid: xids::assign_xid,
     get_xid_status: xids::get_xid_status,
     get_xid_horizon: xids::get_xid_horizon,
+    get_next_xid: xids::get_next_xid,
     write_catalog_row: catalog::write_row,
     overwrite_catalog_row: catalog::overwrite_row,
     fetch_catalog_row: catalog::fetch_row,

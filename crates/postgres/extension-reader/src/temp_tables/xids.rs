@@ -83,6 +83,10 @@ pub(super) extern "C" fn get_xid_horizon() -> TransactionId {
     XID_LOG.with_borrow(|log| log.horizon.into())
 }
 
+pub(super) extern "C" fn get_next_xid() -> TransactionId {
+    XID_LOG.with_borrow(|log| log.next_xid.into())
+}
+
 /// Aborts the innermost subtransaction `first_id`. Each later ID belongs to one of its descendants.
 pub(super) fn abort_subtransactions(first_id: SubTransactionId) {
     XID_LOG.with_borrow_mut(|log| {
