@@ -40,3 +40,17 @@ Stock PostgreSQL loses the counters too, but a failover is routine here.
 | Count the rows of pages that are not all-visible as modified | Chosen. It is an upper bound, reads one map page for 256 MB of heap, and leaves the decision to the usual thresholds |
 
 The count of rows inserted since the last vacuum is not rebuilt. It restarts from zero, as in stock PostgreSQL.
+
+## A signal to all nodes at once
+
+Log nodes had no signal handler, so `systemctl stop` or a host's shutdown removed the majority before the last checkpoint, and the
+stop counted as a crash.
+
+| Option | Verdict |
+|---|---|
+| A stop order in the systemd units | Added, but it covers one host and one supervisor |
+| Save the files without the log, valid for the whole term | A backend cannot end while its commit is undecided, and an unlogged page can name a multixact that the log lacks. Not built |
+| Every log node waits some seconds for the writer | Slows each step of a rolling restart |
+| A log node waits only if no majority without a signal remains, and then for as long as the writer reports that it is stopping | Chosen. Each node records its signal before it asks the others, so two cannot count on each other |
+
+A local cluster's store asks the log nodes in the same way. Storage nodes exit at once, because a clean stop reads no page.

@@ -83,6 +83,25 @@ def test_unlogged_relations_survive_a_switchover_and_a_clean_stop(start_cluster)
     wait_until(lambda: not list_saved_objects(cluster), "the saved files are deleted")
 
 
+def test_unlogged_rows_survive_a_stop_signal_to_all_nodes(start_cluster):
+    cluster = start_cluster(FAST_STORE)
+    cluster.query(f"{CREATE_SCRATCH}; {FILL_SCRATCH}")
+    expected_summary = cluster.query(SUMMARIZE_SCRATCH)
+    has_exited = watch_processes([node.pid for node in cluster.list_nodes()])
+    # The worst order: the writer is signalled after every node that does not wait has exited.
+    have_followers_exited = watch_processes(
+        [node.pid for node in cluster.list_nodes("storage", "scan")]
+    )
+    writer_pid = cluster.get_node("writer1").pid
+    for node in cluster.list_nodes("store", "log", "storage", "scan"):
+        os.kill(node.pid, signal.SIGTERM)
+    wait_until(have_followers_exited, "the storage and scan nodes have exited")
+    os.kill(writer_pid, signal.SIGTERM)
+    wait_until(has_exited, "all nodes have exited")
+    cluster.start()
+    assert cluster.query(SUMMARIZE_SCRATCH) == expected_summary
+
+
 def test_saved_files_are_not_used_after_a_later_crash(start_cluster):
     cluster = start_cluster(FAST_STORE)
     cluster.query(f"{CREATE_SCRATCH}; INSERT INTO scratch (note) VALUES ('old')")

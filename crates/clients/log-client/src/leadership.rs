@@ -19,6 +19,7 @@ use crate::background::spawn_without_signals;
 use crate::discovery::{get_discovered_members, refresh_members, wait_for_members};
 use crate::event_loop::{EventLoop, RETRY_INTERVAL, build_settings};
 use crate::protocol::{Purpose, open_session};
+use crate::stop_order::StopDelay;
 use crate::{LogNode, LogRecord, ProposerError};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
@@ -160,6 +161,14 @@ impl Leadership {
         wait_for_members(&self.config, timeout);
     }
 
+    /// Keeps log nodes that receive a stop signal running until the result is dropped.
+    pub fn delay_log_node_stops(&self) -> StopDelay {
+        StopDelay::start(
+            &self.config,
+            list_all_nodes(&self.config, &self.handover.nodes),
+        )
+    }
+
     /// Returns whether another writer has taken the log over.
     pub fn has_successor(&self, bucket: &Bucket) -> Result<bool, BucketError> {
         let (registry, ballot) = (LogRecord::read(bucket)?.registry, self.handover.term.ballot);
@@ -246,7 +255,7 @@ fn record_release(config: &ClusterConfig, takeover_term: Term) -> Result<(), Buc
     }
 }
 
-fn send_to_all_nodes(config: &ClusterConfig, known_nodes: &[LogNode], request: &Request) {
+fn list_all_nodes(config: &ClusterConfig, known_nodes: &[LogNode]) -> Vec<LogNode> {
     let mut nodes = LogNode::list_configured(config);
     let members = get_discovered_members(config).unwrap_or_default();
     for node in members.iter().chain(known_nodes) {
@@ -254,6 +263,11 @@ fn send_to_all_nodes(config: &ClusterConfig, known_nodes: &[LogNode], request: &
             nodes.push(node.clone());
         }
     }
+    nodes
+}
+
+fn send_to_all_nodes(config: &ClusterConfig, known_nodes: &[LogNode], request: &Request) {
+    let nodes = list_all_nodes(config, known_nodes);
     std::thread::scope(|scope| {
         for node in &nodes {
             scope.spawn(move || {

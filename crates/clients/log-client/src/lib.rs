@@ -21,6 +21,7 @@ mod received_log;
 mod record;
 mod requester;
 mod shard_batch;
+pub mod stop_order;
 mod subscription;
 
 pub use administration::{

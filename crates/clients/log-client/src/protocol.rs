@@ -47,6 +47,10 @@ pub enum Purpose {
     ReloadRegistry,
     /// The node answers each `Ballot` and lease duration with whether it has extended the lease.
     RenewLease,
+    /// A writer sends `true` periodically during its clean stop.
+    DelayStop,
+    /// The node sends one [`crate::stop_order::StopStatus`].
+    StopStatus,
 }
 
 /// Selects the records that change pages of some shards, and all records that register no page. A

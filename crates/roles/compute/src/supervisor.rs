@@ -156,8 +156,13 @@ impl Supervisor<'_> {
             }
             Ok(server.get_exit_status()?)
         })?;
-        if let Some(leadership) = &leadership
-            && exit_status.is_none_or(|status| status.success())
+        let stopping_leadership =
+            (leadership.as_ref()).filter(|_| exit_status.is_none_or(|status| status.success()));
+        let _stop_delay = stopping_leadership.map(|leadership| {
+            leadership.discover_members(DISCOVERY_TIMEOUT);
+            leadership.delay_log_node_stops()
+        });
+        if let Some(leadership) = stopping_leadership
             && let Err(error) = self.stop_cleanly(&mut server, leadership)
         {
             tracing::error!("cannot keep unlogged relations and statistics: {error:#}");
@@ -262,7 +267,6 @@ impl Supervisor<'_> {
     fn stop_cleanly(&self, server: &mut Server, leadership: &Leadership) -> anyhow::Result<()> {
         let (config, path) = (&self.node.config, &self.data_directory);
         let deadline = clean_stop::compute_deadline(config, path);
-        leadership.discover_members(DISCOVERY_TIMEOUT);
         while server.get_exit_status()?.is_none() {
             ensure!(Instant::now() < deadline, "PostgreSQL's shutdown timed out");
             // A starting server has no streamer yet, which the last checkpoint needs.

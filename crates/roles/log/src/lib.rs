@@ -7,6 +7,7 @@ mod peers;
 mod record_index;
 mod repair;
 mod session;
+mod stop_order;
 mod subscription;
 mod subscription_limit;
 mod trimming;
@@ -14,7 +15,7 @@ mod unfair_mutex;
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -23,6 +24,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeContext};
 use lakeshared_consensus::{Acceptor, AcceptorStart, Incarnation, SharedLease};
 use lakeshared_log_client::protocol::LOG_SERVICE;
+use lakeshared_log_client::stop_order::{WriterDependency, delay_stop_signals};
 use lakeshared_log_client::{LogRecord, read_boot_clock};
 use lakeshared_types::Lsn;
 
@@ -37,12 +39,19 @@ const START_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Runs the node until its disk fails or the process is terminated.
 pub fn run_node(context: &NodeContext) -> anyhow::Result<()> {
+    let opened_node = Arc::new(OnceLock::<Arc<Node>>::new());
+    let signalled_node = opened_node.clone();
+    delay_stop_signals(&context.config, move || match signalled_node.get() {
+        Some(node) => stop_order::fetch_writer_dependency(node),
+        None => WriterDependency::None,
+    })?;
     // The address and the lock prove that the previous incarnation has stopped.
     let listener = lakeshared_net::bind_listener(&context.address)?;
     let _lock = lock_directory(&context.data_directory)
         .with_context(|| format!("cannot lock {}", context.data_directory.display()))?;
     let (error_sender, error_receiver) = crossbeam_channel::bounded(1);
     let node = Arc::new(open_node(context, error_sender)?);
+    let node = opened_node.get_or_init(|| node);
     tracing::info!(status = ?node.get_status(), "opened the log");
 
     node.start_thread("catch-up", |node| catch_up::run_catch_up(&node))?;
@@ -102,6 +111,7 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         record_index: RecordIndex::new(config.shard_map, MAX_SHARED_SUMMARY_COUNT).into(),
         subscription_limit: SubscriptionLimit::new(config.shard_map),
         status_lock: ().into(),
+        stop_state: Default::default(),
         gap_detected: Default::default(),
         members: record.list_members().into(),
         covered_lsn: covered_lsns.into_iter().min().unwrap_or_default().into(),

@@ -16,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::disk::{DiskError, DiskLog, LogView};
 use crate::record_index::RecordIndex;
+use crate::stop_order::StopState;
 use crate::subscription_limit::SubscriptionLimit;
 use crate::unfair_mutex::UnfairMutex;
 
@@ -46,6 +47,7 @@ pub(crate) struct Node {
     pub(crate) needed_lsn: Mutex<Option<Lsn>>,
     /// Storage has the WAL through this LSN. The commit path passes it to the acceptor.
     pub(crate) required_lsn: AtomicU64,
+    pub(crate) stop_state: Mutex<StopState>,
     /// Ends `run_node`.
     pub(crate) fatal_errors: Sender<NodeError>,
 }

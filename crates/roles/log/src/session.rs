@@ -14,6 +14,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::disk::{LogReader, ReadError};
 use crate::node::{Node, NodeError};
+use crate::stop_order::{get_stop_status, serve_stop_delay};
 use crate::subscription::serve_subscription;
 
 /// A client that neither sends nor receives for this long is disconnected, which frees its thread.
@@ -43,6 +44,11 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
         Purpose::RenewLease => serve_renewals(node, connection),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
+        Purpose::StopStatus => connection.sender.send(&get_stop_status(node)),
+        Purpose::DelayStop => {
+            serve_stop_delay(node, connection);
+            Ok(())
+        }
         Purpose::ReloadRegistry => {
             node.reload_registry().map_err(io::Error::other)?;
             connection.sender.send(&node.get_status())

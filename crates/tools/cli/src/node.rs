@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use lakeshared_config::{ClusterConfig, NodeContext, Role, split_address};
+use lakeshared_log_client::stop_order::{delay_stop_signals, fetch_store_dependency};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -67,7 +68,11 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
         join_cluster(&node.config)?;
     }
     match node.role {
-        Role::Store => lakeshared_test_store::run_node(&node),
+        Role::Store => {
+            let config = node.config.clone();
+            delay_stop_signals(&node.config, move || fetch_store_dependency(&config))?;
+            lakeshared_test_store::run_node(&node)
+        }
         Role::Log => lakeshared_log::run_node(&node),
         Role::Storage => {
             start_change_resumption(&node.config)?;

@@ -187,7 +187,9 @@ pub fn stop_nodes<'a>(
     });
     for group in nodes.chunk_by(|left, right| left.role == right.role) {
         let timeout = match group[0].role {
-            Role::Writer => EXIT_TIMEOUT + directory.load_config()?.writer.shutdown_timeout,
+            Role::Writer | Role::Log | Role::Store => {
+                EXIT_TIMEOUT + directory.load_config()?.writer.shutdown_timeout
+            }
             _ => EXIT_TIMEOUT,
         };
         // SIGCONT lets a paused node handle SIGTERM.
