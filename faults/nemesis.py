@@ -34,7 +34,15 @@ SCENARIO_COUNTS = {
 }
 # These keep their faults in force until clients succeed, or until all have been refused.
 AVAILABILITY_SCENARIOS = ["lose_redundant_nodes", "split_log_nodes", "prolong_log_outage"]
-ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys(AVAILABILITY_SCENARIOS, 1)
+LINK_SCENARIO = "cut_links_to_role"
+ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys([*AVAILABILITY_SCENARIOS, LINK_SCENARIO], 1)
+# A node of the first role loses its links to all nodes of the second. Another node can do its work.
+CUT_ROLES = [
+    *itertools.product(["writer"], ["storage", "log", "store"]),
+    *itertools.product(["scan"], ["storage", "scan", "log", "store"]),
+    *itertools.product(["storage"], ["writer", "storage", "log", "store"]),
+    *itertools.product(["log"], ["writer", "log", "storage"]),
+]
 ISOLATING_KINDS = ["pause", "partition", "partition_inbound", "partition_outbound"]
 
 Item = TypeVar("Item")
@@ -61,6 +69,7 @@ class Nemesis:
         self.writer_kinds = shuffle_repeatedly(writer_kinds, self.random)
         follower_kinds = ["partition_from_log", "partition_from_store", "partition", "pause"]
         self.follower_kinds = shuffle_repeatedly(follower_kinds, self.random)
+        self.cut_roles = shuffle_repeatedly(CUT_ROLES, self.random)
         self.log_members = LogMembers([node.name for node in self.cluster.list_members("log")])
         injector.recorder.append(self.log_members)
 
@@ -254,6 +263,17 @@ class Nemesis:
                 with self.inject_fault("kill", node):
                     pass
                 self.wait_for_recovery(is_during_faults=True)
+
+    def cut_links_to_role(self) -> None:
+        """Service has to continue while a node that still answers cannot reach one role."""
+        self.wait_for_redundancy()
+        role, peer_role = next(self.cut_roles)
+        node = self.get_writers()[0] if role == "writer" else self.shuffle_nodes(role)[0]
+        peers = [peer for peer in self.cluster.list_nodes(peer_role) if peer is not node]
+        with self.injector.partition_node(f"partition_from_{peer_role}", node, peers):
+            # Clients can succeed from caches at first, and until the node's timeouts expire.
+            self.sleep_between(3, 6)
+            self.wait_for_recovery(is_during_faults=True)
 
     def split_log_nodes(self) -> None:
         """Subscribers have to leave the log minority that hears only the deposed writer."""

@@ -210,7 +210,7 @@ impl RemoteScan {
                 break;
             }
             match send_request(node, &offer, MAX_SILENCE) {
-                Ok((connection, ScanResponse::Declined)) => {
+                Ok((connection, ScanResponse::Declined | ScanResponse::Isolated(_))) => {
                     node.get_health().record_delay();
                     connection.release_connection();
                 }
@@ -225,6 +225,11 @@ impl RemoteScan {
         for node in &list_nodes_to_try() {
             check_for_interrupts!();
             match send_request(node, &request, LAST_RESORT_TIMEOUT) {
+                Ok((connection, ScanResponse::Isolated(error))) => {
+                    node.get_health().record_delay();
+                    connection.release_connection();
+                    failures.push(format!("{}: {error}", node.config.name));
+                }
                 Ok((connection, response)) => return RemoteScan::open(connection, response),
                 Err(error) => failures.push(report_failure(node, &error)),
             }
@@ -252,7 +257,7 @@ impl RemoteScan {
                 return Ok(ScanEvent::Batch(batch));
             }
             ScanResponse::Done(statistics) => Ok(ScanEvent::Done(statistics)),
-            ScanResponse::Failed(error) => Err(error),
+            ScanResponse::Failed(error) | ScanResponse::Isolated(error) => Err(error),
             other => {
                 return Err(ScanError::Internal(format!(
                     "unexpected response {other:?}"

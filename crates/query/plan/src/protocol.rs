@@ -54,6 +54,8 @@ pub enum ScanResponse {
     /// The names of other scan nodes that do not respond. It can precede the first batch, so that
     /// the client needs no query of its own to find out that they are still down.
     SilentPeers(Vec<String>),
+    /// The query failed while the node could not reach others that it needs. Another node may.
+    Isolated(ScanError),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

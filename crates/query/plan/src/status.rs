@@ -27,6 +27,8 @@ pub struct ScanNodeStatus {
     pub is_disk_full: bool,
     /// Writes to the data disk fail or hang, so the node runs no query.
     pub has_disk_failed: bool,
+    /// Which nodes it needs and cannot reach.
+    pub connectivity_problem: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ mod pin;
 mod query;
 mod resident_memory;
 mod shard;
+mod storage_probe;
 mod store;
 mod table;
 mod toast;
@@ -22,6 +23,7 @@ use crate::functions::FunctionPool;
 use crate::query::QueryServer;
 use crate::resident_memory::{PurgeFunction, start_purging};
 use crate::shard::{ImageSlots, IngestThreads, ShardResources, ShardSet, SnapshotHolds};
+use crate::storage_probe::StorageProbe;
 use crate::store::{ColumnStore, StoreLimits};
 
 /// Runs the node until it fails or the process is terminated.
@@ -50,7 +52,9 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
             thread_count,
         ))
     });
-    TOAST_SERVICE.get_or_init(|| Box::new(toast::ToastReader::new(&node.config)));
+    let storage_probe = StorageProbe::start(&node.config)?;
+    TOAST_SERVICE
+        .get_or_init(|| Box::new(toast::ToastReader::new(&node.config, storage_probe.clone())));
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
     let resources = ShardResources {
@@ -68,7 +72,7 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
     };
     let shards = ShardSet::start(node, resources)?;
     pin::start_pin_renewal(node, bucket, shards.clone())?;
-    QueryServer::new(node, shards)?.serve(listener)
+    QueryServer::new(node, shards, storage_probe)?.serve(listener)
 }
 
 /// Returns the bytes of a setting for which 0 means a quarter of the machine's memory.

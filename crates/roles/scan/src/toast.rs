@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use crate::storage_probe::StorageProbe;
+
 /// A read is repeated after this time, unless its query was cancelled.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const CACHED_PAGE_COUNT: usize = 4096;
@@ -99,14 +101,16 @@ impl DeferredColumns for LocatedColumns {
 
 pub struct ToastReader {
     config: ClusterConfig,
+    probe: Arc<StorageProbe>,
     idle_clients: Mutex<Vec<StorageClient>>,
     pages: Cache<(PageId, Lsn), Arc<Page>>,
 }
 
 impl ToastReader {
-    pub fn new(config: &ClusterConfig) -> ToastReader {
+    pub fn new(config: &ClusterConfig, probe: Arc<StorageProbe>) -> ToastReader {
         ToastReader {
             config: config.clone(),
+            probe,
             idle_clients: Mutex::default(),
             pages: Cache::new(CACHED_PAGE_COUNT),
         }
@@ -131,8 +135,12 @@ impl ToastReader {
         let deadline = Instant::now() + self.config.storage.request_timeout;
         client.set_low_priority(true);
         client.set_timeout(ATTEMPT_TIMEOUT);
+        let shard = self.config.shard_map.get_page_shard(get_key(block).0);
         loop {
             check_current_query()?;
+            if let Some(problem) = self.probe.find_problem(Some(shard)) {
+                return Err(ScanError::Unavailable(problem));
+            }
             let start_time = Instant::now();
             match run_blocking(|| {
                 client.read_pages(
@@ -142,7 +150,9 @@ impl ToastReader {
                     &mut || {},
                 )
             }) {
-                Err(_) if start_time.elapsed() >= ATTEMPT_TIMEOUT && start_time < deadline => {}
+                Err(_) if start_time.elapsed() >= ATTEMPT_TIMEOUT && start_time < deadline => {
+                    run_blocking(|| self.probe.probe_shard(&mut client, shard))
+                }
                 result => break result.map_err(create_refusal)?,
             }
         }

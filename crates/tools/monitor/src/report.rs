@@ -131,7 +131,8 @@ fn assess_health(state: &NodeState) -> (Health, Option<String>) {
             Some("no writer has brought the node to the end of the log yet".to_owned())
         }
         NodeState::Scan(scan) => (scan.shards.iter())
-            .find_map(|shard| Some(format!("shard {} {}", shard.shard, shard.problem.as_ref()?))),
+            .find_map(|shard| Some(format!("shard {} {}", shard.shard, shard.problem.as_ref()?)))
+            .or_else(|| scan.connectivity_problem.clone()),
         _ => None,
     };
     match problem {

@@ -53,6 +53,9 @@ impl QueryServer {
                 Err(CallError::Node(ScanError::Unavailable(error.to_string()))),
                 None,
             ),
+            Ok(Err(CallError::Query(error))) if self.is_storage_error(&error) => {
+                (Err(CallError::Node(error)), None)
+            }
             Ok(Err(error)) => (Err(error), None),
             Err(panic) => (Err(CallError::Query(panic.into())), None),
         };
@@ -207,6 +210,11 @@ impl QueryServer {
         let row_count = local_positions.len() * ROWS_PER_CHUNK_READ;
         let local_chunks = map_items(control.context, local_positions.len(), row_count, |index| {
             self.read_input(&inputs[local_positions[index]], summaries)
+        });
+        let local_chunks = local_chunks.map_err(|error| match error {
+            // This node has restarted, or lost the connection on which it stored the chunk.
+            ScanError::Unavailable(_) => CallError::LostInput(error),
+            _ => CallError::Query(error),
         })?;
         for (position, chunk) in local_positions.into_iter().zip(local_chunks) {
             chunks[position] = Some(chunk);

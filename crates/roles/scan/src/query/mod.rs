@@ -5,6 +5,7 @@ mod calls;
 mod cluster;
 mod cost_history;
 mod exchange;
+mod health;
 mod indexed_rows;
 mod local;
 mod lost_columns;
@@ -23,10 +24,10 @@ use std::sync::atomic::AtomicBool;
 
 use lakeshared_config::{DiskProbe, NodeContext};
 use lakeshared_engine::{
-    ChunkExchange, ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool,
+    ChunkExchange, ExecutionContext, NodeLimits, NodeResources, WorkerPool,
     get_aggregate_cache_bytes,
 };
-use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanError, ScanNodeStatus};
+use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
 
 use self::admission::{Admission, AdmissionLimits};
@@ -35,11 +36,7 @@ use self::stall_meter::StallMeter;
 use self::warming::ScanHistory;
 use crate::get_memory_limit;
 use crate::shard::ShardSet;
-
-/// A node declines queries while its cores are this many times slower than those of most others.
-const MAX_RELATIVE_SLOWDOWN: f32 = 2.0;
-/// A cold node reports this slowdown, because it would have to decode what it scans.
-const COLD_SLOWDOWN: f32 = 100.0;
+use crate::storage_probe::StorageProbe;
 
 pub struct QueryServer {
     node: NodeContext,
@@ -51,6 +48,7 @@ pub struct QueryServer {
     scan_history: ScanHistory,
     stall_meter: Arc<StallMeter>,
     disk_probe: Arc<DiskProbe>,
+    storage_probe: Arc<StorageProbe>,
     exchange: Arc<ChunkExchange>,
     pool: Arc<WorkerPool>,
     query_resources: Arc<NodeResources>,
@@ -58,7 +56,11 @@ pub struct QueryServer {
 }
 
 impl QueryServer {
-    pub fn new(node: &NodeContext, shards: Arc<ShardSet>) -> anyhow::Result<Self> {
+    pub fn new(
+        node: &NodeContext,
+        shards: Arc<ShardSet>,
+        storage_probe: Arc<StorageProbe>,
+    ) -> anyhow::Result<Self> {
         let settings = &node.config.scan;
         let pool =
             WorkerPool::start_with_writer_share(settings.worker_threads, settings.writer_share)?;
@@ -88,6 +90,7 @@ impl QueryServer {
             scan_history: ScanHistory::default(),
             stall_meter: StallMeter::start()?,
             disk_probe: DiskProbe::start(&node.data_directory)?,
+            storage_probe,
             exchange: ChunkExchange::new(&node.name, memory_limit_bytes),
             node: node.clone(),
             shards,
@@ -105,42 +108,6 @@ impl QueryServer {
         ExecutionContext::new(self.pool.clone(), is_cancelled, usize::MAX)
             .with_node_resources(self.query_resources.clone())
             .with_ticket(ticket)
-    }
-
-    fn get_load(&self) -> PoolLoad {
-        let mut load = self.pool.get_load();
-        load.slowdown = load.slowdown.max(self.stall_meter.get_slowdown());
-        if !self.scan_history.is_warm() {
-            load.slowdown = COLD_SLOWDOWN;
-        }
-        load
-    }
-
-    /// Probes the disk again, because a query can meet its failure first.
-    fn is_disk_error(&self, error: &ScanError) -> bool {
-        if let ScanError::Refused(_) | ScanError::Sql { .. } | ScanError::Cancelled = error {
-            return false;
-        }
-        self.disk_probe.run_probe();
-        self.disk_probe.has_last_probe_failed()
-    }
-
-    fn should_decline_query(&self) -> bool {
-        let mut peers = self.peers.list_peers(&self.node.config.get_placement());
-        let (peer_count, slowdown) = (peers.len(), self.get_load().slowdown);
-        peers.retain(|peer| peer.get_load().slowdown * MAX_RELATIVE_SLOWDOWN < slowdown);
-        self.health.is_avoided() || peers.len() * 2 > peer_count
-    }
-
-    /// Returns none if most peers are silent, because the fault is then more likely this node's.
-    fn list_silent_peers(&self) -> Vec<String> {
-        let peers = self.peers.list_peers(&self.node.config.get_placement());
-        let silent_peers = peers.iter().filter(|peer| peer.is_silent());
-        let names: Vec<String> = silent_peers.map(|peer| peer.node.name.clone()).collect();
-        match names.len() * 2 <= peers.len() {
-            true => names,
-            false => Vec::new(),
-        }
     }
 
     fn get_status(&self) -> ScanNodeStatus {
@@ -164,6 +131,7 @@ impl QueryServer {
             aggregate_cache_bytes: get_aggregate_cache_bytes(&self.query_resources) as u64,
             is_disk_full: lakeshared_config::is_disk_full(resources.cache.get_directory()),
             has_disk_failed: self.disk_probe.has_disk_failed(),
+            connectivity_problem: self.find_connectivity_problem(),
             cached_row_count: self.query_resources.get_cached_row_count(),
             disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
         }

@@ -157,6 +157,9 @@ impl Session<'_> {
                     ScanResponse::Failed(error) if self.server.is_disk_error(&error) => {
                         self.output.lock().sender.close()
                     }
+                    ScanResponse::Failed(error) if self.server.is_connectivity_error(&error) => {
+                        self.send_last_response(&ScanResponse::Isolated(error))
+                    }
                     response => self.send_last_response(&response),
                 }
             }

@@ -48,7 +48,7 @@ fn measure_sleeps(meter: &Weak<StallMeter>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::query::MAX_RELATIVE_SLOWDOWN;
+    use crate::query::health::MAX_RELATIVE_SLOWDOWN;
 
     #[test]
     fn only_repeated_stalls_make_a_node_decline() {

@@ -202,6 +202,11 @@ impl<'s, 'a> StageCalls<'s, 'a> {
     ) -> Result<()> {
         let dispatcher = &mut *self.dispatcher;
         let health = dispatcher.cluster.get_health(attempt.node);
+        if !attempt.is_speculative
+            && matches!(result, Err(CallError::Node(ScanError::Unavailable(_))))
+        {
+            health.record_delay();
+        }
         match result {
             Ok(statistics) => {
                 health.record_success();
@@ -213,9 +218,6 @@ impl<'s, 'a> StageCalls<'s, 'a> {
             Err(CallError::Query(error)) => return Err(error),
             // Without another follower of its input, a task can only be recomputed.
             Err(CallError::Node(error)) if !has_output && self.kind != StageKind::Tasks => {
-                if !attempt.is_speculative && matches!(error, ScanError::Unavailable(_)) {
-                    health.record_delay();
-                }
                 self.schedule.fail_call(call_id, &error);
             }
             Err(CallError::Node(error) | CallError::LostInput(error)) => {
