@@ -7,6 +7,10 @@ import os
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
+from harness.cluster import list_process_tree
+
+MIB = 1 << 20
+
 
 def get_percentile(sorted_values: Sequence[float], percent: float) -> float:
     """Returns the nearest-rank percentile."""
@@ -65,6 +69,26 @@ def report_core_usage(groups: Mapping[str, Collection[int]]) -> Iterator[None]:
 
 def read_resident_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
+def measure_directory(directory: Path) -> tuple[int, float]:
+    """Returns the file count and the size in MiB."""
+    sizes = []
+    for path in directory.rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            if path.is_file():
+                sizes.append(path.stat().st_size)
+    return len(sizes), sum(sizes) / MIB
+
+
+def measure_memory(pid: int) -> float:
+    """Returns the anonymous memory of a process and its children in MiB."""
+    kibibytes = 0
+    for process_id in list_process_tree(pid):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+            kibibytes += sum(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
+    return kibibytes / 1024
 
 
 def pin_process(pid: int, cpus: Iterable[int]) -> None:

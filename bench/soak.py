@@ -3,11 +3,11 @@
 import argparse
 import sys
 import time
-from contextlib import closing, suppress
-from pathlib import Path
+from contextlib import closing
 from statistics import mean
 
-from harness.cluster import Cluster, list_process_tree, run_temporary_cluster
+from bench.measurement import MIB, measure_directory, measure_memory
+from harness.cluster import Cluster, run_temporary_cluster
 from harness.ledger import FreshnessChecker, load_ledger, run_write_mix
 
 SAMPLE_COUNT = 60
@@ -15,7 +15,6 @@ SAMPLE_COUNT = 60
 GROWTH_LIMIT = 1.25
 # In files or MiB.
 SLACK = 20
-MIB = 1 << 20
 
 # Payments add rows, so the rest of the system can level off only if old ones are removed.
 PURGE_STATEMENT = """
@@ -24,26 +23,6 @@ PURGE_STATEMENT = """
         RETURNING amount)
     UPDATE payments SET amount = amount + (SELECT coalesce(sum(amount), 0) FROM purged)
     WHERE payment_id = 0"""
-
-
-def measure_directory(directory: Path) -> tuple[int, float]:
-    """Returns the file count and the size in MiB."""
-    sizes = []
-    for path in directory.rglob("*"):
-        with suppress(FileNotFoundError):
-            if path.is_file():
-                sizes.append(path.stat().st_size)
-    return len(sizes), sum(sizes) / MIB
-
-
-def measure_memory(pid: int) -> float:
-    """Returns the anonymous memory of a process and its children in MiB."""
-    kibibytes = 0
-    for process_id in list_process_tree(pid):
-        with suppress(FileNotFoundError, ProcessLookupError):
-            lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
-            kibibytes += sum(int(line.split()[1]) for line in lines if line.startswith("RssAnon"))
-    return kibibytes / 1024
 
 
 def take_sample(cluster: Cluster) -> dict[str, float]:

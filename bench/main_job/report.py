@@ -1,0 +1,83 @@
+"""The table and the plot of a run's intervals."""
+
+import json
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from matplotlib.figure import Figure
+
+from bench.analyst_mix.queries import CLASS_WEIGHTS
+from bench.main_job.events import Event
+from bench.main_job.resources import MEASURED_ROLES
+from bench.measurement import get_percentile
+
+PANELS = {
+    "commits/s": ["commits/s"],
+    "p99, ms": ["commit p99", *(f"{name} p99" for name in CLASS_WEIGHTS)],
+    "memory, MiB": [f"{role} MiB" for role in MEASURED_ROLES],
+    "rows": ["tail rows", "dead rows"],
+    "bucket": ["objects", "bucket MiB"],
+}
+
+
+@dataclass(frozen=True)
+class Interval:
+    # A Unix time.
+    end_time: float
+    values: dict[str, float]
+
+
+def compute_p99(milliseconds: Iterable[float]) -> float:
+    """Returns NaN without samples."""
+    values = sorted(milliseconds)
+    return get_percentile(values, 99) if values else math.nan
+
+
+def format_value(value: float) -> str:
+    if math.isnan(value):
+        return "-"
+    return f"{value:.1f}" if 0 < value < 100 else f"{value:.0f}"
+
+
+def print_intervals(intervals: Sequence[Interval], start_time: float) -> None:
+    names = ["second", *(name for names in PANELS.values() for name in names), "stolen %"]
+    print(*names, sep="  ")
+    for interval in intervals:
+        values = {"second": interval.end_time - start_time} | interval.values
+        print(
+            *(format_value(values.get(name, math.nan)).rjust(len(name)) for name in names), sep="  "
+        )
+
+
+def save_intervals(
+    intervals: Sequence[Interval], events: Sequence[Event], start_time: float, directory: Path
+) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    minutes = [(interval.end_time - start_time) / 60 for interval in intervals]
+    rows = [
+        {"minute": minute}
+        | {name: value for name, value in item.values.items() if not math.isnan(value)}
+        for minute, item in zip(minutes, intervals, strict=True)
+    ]
+    (directory / "intervals.json").write_text(json.dumps(rows, indent=1))
+    figure = Figure(figsize=(10, 12), layout="constrained")
+    for index, (label, names) in enumerate(PANELS.items(), 1):
+        axes = figure.add_subplot(len(PANELS), 1, index, xlabel="minute", ylabel=label)
+        for name in names:
+            values = [interval.values.get(name, math.nan) for interval in intervals]
+            axes.plot(minutes, values, marker=".", label=name)
+        for event in events:
+            first, last = ((time - start_time) / 60 for time in (event.start_time, event.end_time))
+            axes.axvspan(first, last, color="gray", alpha=0.2)
+            if index == 1:
+                axes.text(
+                    first, 0.05, event.name, rotation=90, transform=axes.get_xaxis_transform()
+                )
+        if label.startswith("p99"):
+            axes.set_yscale("log")
+        else:
+            axes.set_ylim(bottom=0)
+        axes.legend(loc="upper left", bbox_to_anchor=(1, 1))
+    figure.savefig(directory / "intervals.png")

@@ -1,0 +1,26 @@
+"""The sizes that must not grow without bound."""
+
+from contextlib import suppress
+
+import psycopg
+
+from bench.measurement import measure_directory, measure_memory
+from harness.cluster import Cluster
+
+MEASURED_ROLES = ["writer", "reader", "log", "storage", "scan"]
+
+
+def measure_resources(cluster: Cluster) -> dict[str, float]:
+    """Memory is the anonymous memory of each role's largest node."""
+    values: dict[str, float] = {}
+    nodes = cluster.list_nodes()
+    for role in MEASURED_ROLES:
+        sizes = (measure_memory(node.pid) for node in nodes if node.role == role and node.pid)
+        values[f"{role} MiB"] = max(sizes, default=0)
+    # A reader answers no query while there is no writer.
+    with suppress(psycopg.OperationalError), cluster.connect_to_reader() as connection:
+        sql = "SELECT sum(tail_row_count), sum(dead_row_count) FROM lakeshared.tables"
+        [counts] = connection.execute(sql)
+        values["tail rows"], values["dead rows"] = (float(count or 0) for count in counts)
+    values["objects"], values["bucket MiB"] = measure_directory(cluster.bucket_directory)
+    return values
