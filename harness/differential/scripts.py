@@ -91,12 +91,13 @@ class ScriptGenerator(OperatorGenerator):
         ]
 
     def generate_sorted_rollup(self, source: str) -> list[str]:
-        """With more keys, PostgreSQL's own order can be wrong."""
-        key = self.rng.choice(self.list_columns("integer"))
-        condition = f"{key} {self.rng.choice(['=', '=', '<'])} {self.rng.choice([0, 1, 2, 5])}"
-        total = self.rng.choice(["count(*)", f"sum(count(*)) OVER (ORDER BY {key})"])
-        grouping = f"GROUP BY ROLLUP ({key}) ORDER BY {key}"
-        return [number_rows(f"SELECT {key}, {total} FROM {source} AND {condition} {grouping}")]
+        key, other_key = (self.rng.choice(self.list_columns("integer")) for _ in range(2))
+        operand = self.rng.choice([0, 1, 2, 5, other_key])
+        condition = f"{key} {self.rng.choice(['=', '=', '<'])} {operand}"
+        keys = f"{key}, {other_key}"
+        total = self.rng.choice(["count(*)", f"sum(count(*)) OVER (ORDER BY {keys})"])
+        grouping = f"GROUP BY ROLLUP ({keys}) {self.format_order(['1', '2', '3'])}"
+        return [number_rows(f"SELECT {keys}, {total} FROM {source} AND {condition} {grouping}")]
 
     def generate_sorted_view(self, source: str) -> list[str]:
         order = f"{self.format_order(['2', '1'])} LIMIT {self.rng.choice([5, 'ALL'])}"

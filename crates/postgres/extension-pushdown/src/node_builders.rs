@@ -98,6 +98,26 @@ pub fn build_null_propagation(marker: Expr, value: Expr) -> Expr {
     allocate_expression(case)
 }
 
+/// Returns a node with the value of `key` that equals only the label of the same `key_index`. It is a
+/// placeholder without relations, which PostgreSQL never creates.
+pub fn build_key_label(key: Expr, key_index: usize) -> Expr {
+    let mut label = pg_sys::PlaceHolderVar {
+        phexpr: key.as_ptr(),
+        phid: u32::MAX - key_index as u32,
+        ..pg_sys::PlaceHolderVar::default()
+    };
+    label.xpr.type_ = NodeTag::T_PlaceHolderVar;
+    allocate_expression(label)
+}
+
+/// Returns the key of `node`, if that is a result of [`build_key_label`].
+pub fn find_labeled_key(node: Expr) -> Option<Expr> {
+    let label = node.downcast::<pg_sys::PlaceHolderVar>()?;
+    // SAFETY: A placeholder has an expression.
+    (label.phrels.is_null() && label.phid > i32::MAX as u32)
+        .then(|| unsafe { Expr::new(label.phexpr) })
+}
+
 /// Returns `COALESCE(count, 0)` for an `int8`.
 pub fn build_count_or_zero(count: Expr) -> Expr {
     // SAFETY: `int8` is passed by value.

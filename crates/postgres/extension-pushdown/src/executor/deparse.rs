@@ -2,7 +2,7 @@
 
 use pgrx::pg_sys::{self, CustomScan, ExplainState, List, NodeTag, RTEKind, RangeTblEntry};
 
-use crate::node_builders::{build_name_list, build_var, copy_string};
+use crate::node_builders::{build_name_list, build_var, copy_string, find_labeled_key};
 use crate::nodes::{Expr, Pointer, read_c_string, read_cells};
 use crate::source::{Input, Source};
 
@@ -107,6 +107,11 @@ impl Deparser {
     }
 
     fn deparse_expression(&self, node: Expr) -> String {
+        let labels = node.find_all(|node| find_labeled_key(node).is_some());
+        let keys = labels
+            .iter()
+            .filter_map(|&label| Some((label, find_labeled_key(label)?)));
+        let node = node.substitute(&Vec::from_iter(keys));
         let renumber_column = |node: Expr| {
             let var = node.downcast::<pg_sys::Var>()?;
             let &(_, index) = (self.range_indexes.iter()).find(|(index, _)| *index == var.varno)?;

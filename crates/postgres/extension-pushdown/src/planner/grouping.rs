@@ -5,8 +5,10 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::{self, NodeTag, Path};
 
 use super::describe::{describe_grouping, describe_input, lower_grouping};
+use super::local_plan::get_subquery_root;
 use super::path::{
-    ScanSpecification, build_columnar_path, get_cheapest_path, is_worthwhile, offer_path,
+    ScanSpecification, add_columnar_path, build_columnar_path, get_cheapest_path, is_worthwhile,
+    offer_path, specify_relation,
 };
 use super::state::add_note;
 use super::{Rel, Root};
@@ -36,6 +38,20 @@ pub fn add_grouping_path(root: Root, input_rel: Rel, rel: Rel, having: Option<Ve
             }
         }
         Err(reason) => add_note(input_rel, operation, &reason),
+    }
+}
+
+/// PostgreSQL moves grouping sets into a subquery, and `HAVING` becomes a filter of its relation `rel`.
+pub fn add_group_filter_path(root: Root, rel: Rel) {
+    // SAFETY: `parse` is the query.
+    let has_sets = |level: Root| unsafe { !(*level.read().parse).groupingSets.is_null() };
+    if get_subquery_root(rel).is_some_and(has_sets)
+        && !rel.read().baserestrictinfo.is_null()
+        && let Some(row_path) = get_cheapest_path(rel)
+        && let Ok(specification) = specify_relation(root, rel)
+        && !specification.fragment.is_ordered
+    {
+        add_columnar_path(root, rel, row_path, specification);
     }
 }
 

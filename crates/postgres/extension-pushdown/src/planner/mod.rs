@@ -269,6 +269,7 @@ fn observe_base_relation(root: Root, rel: Rel) {
         HAS_COSTLY_RELATION.set(true);
         early_limit::keep_streaming_paths(root, rel);
         table::add_table_path(root, rel);
+        grouping::add_group_filter_path(root, rel);
     }
 }
 

@@ -18,11 +18,10 @@ const MIN_SORTED_ROW_COUNT: f64 = 50_000.0;
 pub fn add_sort_path(root: Root, input_rel: Rel, rel: Rel) -> Option<()> {
     // SAFETY: `parse` is the query.
     let query = unsafe { &*root.read().parse };
-    let is_plain_sort = !query.hasTargetSRFs && query.groupingSets.is_null();
     let reads_many_rows = query.limitCount.is_null()
         || root.read().limit_tuples > crate::translate::MAX_TOP_ROW_COUNT as f64;
     let sorted_path = get_cheapest_path(rel).filter(|path| {
-        is_plain_sort
+        !query.hasTargetSRFs
             && reads_many_rows
             && path.read().rows >= MIN_SORTED_ROW_COUNT
             && is_worthwhile(path)

@@ -10,6 +10,7 @@ use super::allowlist::{get_data_type, is_opaque};
 
 use super::table::copy_constant;
 use super::{ColumnId, Translator, Unsupported};
+use crate::node_builders::find_labeled_key;
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions, read_list};
 
 /// Scan nodes decode and evaluate expressions recursively, on stacks of a fixed size.
@@ -94,6 +95,8 @@ impl Translator {
     pub(super) fn translate_node(&mut self, node: Expr) -> Result<Expression, Unsupported> {
         if let Some(var) = node.downcast() {
             self.translate_var(var, node)
+        } else if let Some(key) = find_labeled_key(node) {
+            self.translate_expression(key)
         } else if let Some(operation) = node.downcast() {
             self.translate_operator(operation, node)
         } else if let Some(call) = node.downcast::<pg_sys::FuncExpr>() {

@@ -5,8 +5,8 @@ use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause};
 use super::query::{find_top_relation, get_sort_expression};
 use super::window::estimate_key_count;
 use crate::fragment::{Grouping, GroupingCall};
-use crate::node_builders::build_expression_list;
-use crate::nodes::{Expr, Pointer, insert_unique, read_cells, read_integers, read_list};
+use crate::node_builders::{build_expression_list, build_key_label};
+use crate::nodes::{Expr, insert_unique, read_cells, read_integers, read_list};
 use crate::planner::Root;
 use crate::source::{Input, Source};
 use crate::translate::{Unsupported, check_grouping_operator};
@@ -117,11 +117,6 @@ pub fn describe_grouping(
     if has_ungrouped_columns && !grouping.sets.is_empty() {
         return Err(Unsupported::new("grouping sets with ungrouped columns"));
     }
-    if !grouping.sets.is_empty() && may_omit_sort_key(root, &grouping.keys) {
-        return Err(Unsupported::new(
-            "sorted grouping sets with an equality condition on a key",
-        ));
-    }
     for call in calls {
         let function = call.downcast::<pg_sys::GroupingFunc>();
         let function = function.filter(|_| !grouping.sets.is_empty());
@@ -155,25 +150,6 @@ fn has_grouped_primary_key(root: Root, column: Expr, keys: &[Expr]) -> bool {
     }
 }
 
-/// PostgreSQL 17 omits a sort key that `WHERE` equates with a constant or an earlier key, although
-/// grouping sets then replace it with NULL. The order above them is then that of its own aggregation.
-fn may_omit_sort_key(root: Root, keys: &[Expr]) -> bool {
-    // SAFETY: `parse` is the query, and the list holds equivalence classes.
-    unsafe {
-        let query = &*root.read().parse;
-        let makes_key_redundant = |class: Pointer<pg_sys::EquivalenceClass>| {
-            let is_member = |key: &&Expr| {
-                let relids = std::ptr::null_mut();
-                !pg_sys::find_ec_member_matching_expr(class.as_ptr(), key.as_ptr(), relids)
-                    .is_null()
-            };
-            keys.iter().filter(is_member).count() + usize::from(class.read().ec_has_const) > 1
-        };
-        (query.hasWindowFuncs || !query.sortClause.is_null() || !query.distinctClause.is_null())
-            && (read_list(root.read().eq_classes).into_iter()).any(makes_key_redundant)
-    }
-}
-
 fn has_many_distinct_values(root: Root, grouping: &Grouping) -> bool {
     const MIN_VALUE_COUNT: f64 = 10_000.0;
     const MAX_GROUP_COUNT: f64 = 2000.0;
@@ -194,20 +170,18 @@ pub fn lower_grouping(
     source: &mut Source,
     grouping: &mut Grouping,
 ) -> Result<Vec<(Expr, Expr)>, Unsupported> {
-    // Above grouping sets, a placeholder keeps a key apart from an equal expression that is never NULL.
-    if !grouping.sets.is_empty()
-        && grouping
-            .keys
-            .iter()
-            .any(|key| key.contains(super::is_placeholder))
-    {
-        return Err(Unsupported::new(
-            "grouping sets with a subquery's expression as a key",
-        ));
-    }
     let mut replacements = Vec::new();
-    for output in grouping.keys.iter_mut().chain(&mut grouping.aggregates) {
-        let lowered = super::lower_expression(root, source.clone(), *output)?;
+    let nullable_key_count = if grouping.sets.is_empty() {
+        0
+    } else {
+        grouping.keys.len()
+    };
+    for (index, output) in (grouping.keys.iter_mut().chain(&mut grouping.aggregates)).enumerate() {
+        let mut lowered = super::lower_expression(root, source.clone(), *output)?;
+        // Above grouping sets, a placeholder keeps a key apart from an equal expression.
+        if index < nullable_key_count && output.contains(super::is_placeholder) {
+            lowered.expression = build_key_label(lowered.expression, index);
+        }
         replacements
             .extend((*output != lowered.expression).then_some((*output, lowered.expression)));
         (*source, *output) = (lowered.source, lowered.expression);

@@ -52,9 +52,6 @@ pub fn describe_top_n(root: Root) -> Result<TopN, Unsupported> {
         return Err(Unsupported::new("WITH TIES"));
     } else if query.hasTargetSRFs {
         return Err(Unsupported::new("set-returning functions"));
-    } else if !query.groupingSets.is_null() {
-        // PostgreSQL omits sort keys that are redundant before grouping sets replace keys with NULL.
-        return Err(Unsupported::new("a limit above grouping sets"));
     }
     // SAFETY: The limit and the offset are expressions.
     unsafe {

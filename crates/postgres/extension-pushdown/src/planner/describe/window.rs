@@ -46,15 +46,7 @@ fn create_window(
     fragment: &Fragment,
     partition_keys: Vec<Expr>,
     clauses: Vec<SortClause>,
-) -> Result<Window, Unsupported> {
-    if fragment
-        .grouping
-        .as_ref()
-        .is_some_and(|grouping| !grouping.sets.is_empty())
-    {
-        // PostgreSQL omits sort keys that are redundant before grouping sets replace keys with NULL.
-        return Err(Unsupported::new("sorting above grouping sets"));
-    }
+) -> Window {
     let source_count = find_top_relation(root)
         .map_or(0.0, |rel| rel.read().rows)
         .max(fragment.source.row_count);
@@ -64,13 +56,13 @@ fn create_window(
         _ => source_count,
     };
     let partition_count = estimate_key_count(root, &partition_keys).min(row_count);
-    Ok(Window {
+    Window {
         partition_keys,
         clauses,
         row_count,
         partition_count,
         ..Window::default()
-    })
+    }
 }
 
 /// # Safety
@@ -123,7 +115,7 @@ pub fn add_window_functions(
             .position(|window| window.partition_keys == keys && window.clauses == clauses);
         let index = index.unwrap_or(windows.len());
         if index == windows.len() {
-            windows.push(create_window(root, fragment, keys, clauses)?);
+            windows.push(create_window(root, fragment, keys, clauses));
         }
         windows[index].calls.push(WindowCall { node, frame });
         // The planner has moved these conditions here from the enclosing query level.
@@ -179,7 +171,7 @@ pub fn add_distinct_window(root: Root, fragment: &mut Fragment) -> Result<(), Un
     clauses.retain(|clause| !keys.contains(&clause.key));
     let window = Window {
         limit: Some(Window::FIRST_ROW),
-        ..create_window(root, fragment, keys, clauses)?
+        ..create_window(root, fragment, keys, clauses)
     };
     fragment.windows.push(window);
     Ok(())
@@ -221,7 +213,7 @@ pub fn add_limit_window(root: Root, fragment: &mut Fragment) -> Result<(), Unsup
         )));
     };
     let has_ties = query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_WITH_TIES && count > 0;
-    let mut window = create_window(root, fragment, Vec::new(), clauses)?;
+    let mut window = create_window(root, fragment, Vec::new(), clauses);
     window.limit = Some(RankLimit {
         kind: if has_ties {
             RankKind::Rank
