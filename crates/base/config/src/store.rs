@@ -21,6 +21,12 @@ pub struct ObjectStoreConfig {
     /// Gets credentials from the EC2 instance metadata service, which is never contacted otherwise.
     #[serde(default)]
     pub use_instance_role: bool,
+    /// Gets credentials from the source that each process's `AWS_*` variables name.
+    #[serde(default)]
+    pub use_environment_credentials: bool,
+    /// The KMS key with which S3 encrypts each upload. If it is empty, the bucket's default applies.
+    #[serde(default)]
+    pub kms_key_id: String,
     /// An HTTP proxy that tunnels the connections to an `https://` endpoint. It can hold a password.
     #[serde(default)]
     pub proxy_url: Secret,
@@ -41,10 +47,11 @@ impl ObjectStoreConfig {
         let (proxy_scheme, _) = self.proxy_url.0.split_once("://").unwrap_or_default();
         let is_valid_segment = |segment| is_made_of(segment, "-._") && !segment.starts_with('.');
         let keys = [&self.access_key_id, &self.secret_access_key.0];
-        let is_valid_key = |key: &&String| match self.use_instance_role {
-            true => key.is_empty(),
-            false => !key.is_empty() && key.bytes().all(|byte| byte.is_ascii_graphic()),
-        };
+        let is_valid_key =
+            |key: &&String| match self.use_instance_role || self.use_environment_credentials {
+                true => key.is_empty(),
+                false => !key.is_empty() && key.bytes().all(|byte| byte.is_ascii_graphic()),
+            };
         let problem = if !["http", "https"].contains(&scheme) || !is_made_of(location, "-._:/[]") {
             "endpoint must be an https:// or http:// URL without credentials or a query"
         } else if !is_made_of(&self.region, "-_") {
@@ -55,7 +62,11 @@ impl ObjectStoreConfig {
             "prefix must be names of letters, digits, '-', '_' and '.', separated by '/'"
         } else if !keys.iter().all(is_valid_key) {
             "access_key_id and secret_access_key must both be printable ASCII, or both be absent \
-             with use_instance_role = true"
+             with use_instance_role = true or use_environment_credentials = true"
+        } else if self.use_instance_role && self.use_environment_credentials {
+            "use_instance_role and use_environment_credentials exclude each other"
+        } else if !self.kms_key_id.is_empty() && !is_made_of(&self.kms_key_id, "-_:/") {
+            "kms_key_id must be a key ID, an alias or an ARN"
         } else if !self.proxy_url.0.is_empty() && scheme != "https" {
             "proxy_url needs an https:// endpoint, so that the proxy cannot read the objects"
         } else if !self.proxy_url.0.is_empty() && !["http", "https"].contains(&proxy_scheme) {

@@ -15,6 +15,7 @@ use object_store::{GetOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 use tokio::sync::Semaphore;
 
+use crate::credentials::add_credentials;
 use crate::responses::{ClassifyingClient, validate_content};
 use crate::retry::{Attempt, AttemptError};
 use crate::uplink::Uplink;
@@ -38,9 +39,13 @@ pub struct ObjectInfo {
 
 /// A handle that any number of threads can share. Its methods block, so they must not be called
 /// from asynchronous code. Object names are paths with `/` as the separator.
+///
+/// A name that starts with `/` is a whole key, outside the prefix. Such an object can only be downloaded.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) store: Arc<dyn ObjectStore>,
+    /// `store` without its prefix.
+    root_store: Arc<dyn ObjectStore>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) retry_policy: RetryPolicy,
     pub(crate) uplink: Arc<Uplink>,
@@ -64,16 +69,14 @@ impl Bucket {
             .with_bucket_name(&config.bucket)
             .with_http_connector(client)
             .with_retry(no_retries);
-        // Without keys, even empty ones, the library asks the instance metadata service.
-        if !config.use_instance_role {
-            builder = builder
-                .with_access_key_id(&config.access_key_id)
-                .with_secret_access_key(&config.secret_access_key.0);
+        if !config.kms_key_id.is_empty() {
+            // Without a bucket key, each request for a range also calls KMS, which has a quota.
+            builder = (builder.with_sse_kms_encryption(&config.kms_key_id)).with_bucket_key(true);
         }
-        let store = builder
+        let store = add_credentials(builder, config, |name| std::env::var(name).ok())?
             .build()
             .map_err(|error| BucketError::Setup(error.to_string()))?;
-        Bucket::new(Arc::new(PrefixStore::new(store, config.prefix.as_str())))
+        Ok(Bucket::new(Arc::new(store))?.with_prefix(&config.prefix))
     }
 
     pub fn new(store: Arc<dyn ObjectStore>) -> Result<Bucket, BucketError> {
@@ -84,6 +87,7 @@ impl Bucket {
             .build()
             .map_err(|error| BucketError::Setup(error.to_string()))?;
         Ok(Bucket {
+            root_store: store.clone(),
             store,
             runtime: Arc::new(runtime),
             retry_policy: RetryPolicy::default(),
@@ -95,6 +99,15 @@ impl Bucket {
     /// Creates an empty bucket in this process's memory.
     pub fn create_in_memory() -> Result<Bucket, BucketError> {
         Bucket::new(Arc::new(InMemory::new()))
+    }
+
+    /// Returns a handle to the objects below `prefix`, which replaces this handle's prefix.
+    #[must_use]
+    pub fn with_prefix(&self, prefix: &str) -> Bucket {
+        Bucket {
+            store: Arc::new(PrefixStore::new(self.root_store.clone(), prefix)),
+            ..self.clone()
+        }
     }
 
     /// Returns a handle to the same objects that uses `retry_policy`.
@@ -161,7 +174,7 @@ impl Bucket {
     }
 
     async fn upload_object(&self, name: &str, content: &Bytes) -> Result<(), BucketError> {
-        let path = Path::from(name);
+        let path = Path::from(check_relative_name(name)?);
         let upload = self.retry_policy.retry_operation(name, |attempt| {
             let request = self.store.put(&path, content.clone().into());
             self.uplink
@@ -172,7 +185,7 @@ impl Bucket {
 
     /// Returns the objects at any depth below `directory`, sorted by name.
     pub fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>, BucketError> {
-        let path = &Path::from(directory);
+        let path = &Path::from(check_relative_name(directory)?);
         let list_once = |attempt: Attempt| async move {
             let mut stream = self.store.list(Some(path));
             let mut objects = Vec::new();
@@ -204,7 +217,7 @@ impl Bucket {
     }
 
     async fn delete_with_retries(&self, name: &str) -> Result<(), BucketError> {
-        let path = Path::from(name);
+        let path = Path::from(check_relative_name(name)?);
         let delete_once = |attempt: Attempt| attempt.run_request(self.store.delete(&path));
         match self.retry_policy.retry_operation(name, delete_once).await {
             Err(BucketError::NotFound { .. }) => Ok(()),
@@ -228,7 +241,11 @@ impl Bucket {
     ) -> Result<(Bytes, Option<String>), AttemptError> {
         let path = Path::from(name);
         let is_whole_object = options.range.is_none();
-        let request = self.store.get_opts(&path, options);
+        let store = match name.starts_with('/') {
+            true => &self.root_store,
+            false => &self.store,
+        };
+        let request = store.get_opts(&path, options);
         let response = attempt.run_request(request).await?;
         let etag = response.meta.e_tag.clone();
         let mut content = Vec::new();
@@ -244,5 +261,14 @@ impl Bucket {
             validate_content(&content).map_err(AttemptError::Store)?;
         }
         Ok((content.into(), etag))
+    }
+}
+
+pub(crate) fn check_relative_name(name: &str) -> Result<&str, BucketError> {
+    match name.starts_with('/') {
+        true => Err(BucketError::Unusable(format!(
+            "object {name} is outside the cluster's prefix, so it can only be downloaded"
+        ))),
+        false => Ok(name),
     }
 }

@@ -2,6 +2,7 @@
 
 mod check;
 mod client;
+mod credentials;
 mod error;
 mod record;
 mod responses;

@@ -11,6 +11,7 @@ use object_store::{GetOptions, PutMode, UpdateVersion};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::client::check_relative_name;
 use crate::retry::{Attempt, AttemptError};
 use crate::{Bucket, BucketError};
 
@@ -225,6 +226,7 @@ impl Bucket {
         name: &str,
         read_content: impl Fn() -> Result<Option<Bytes>, BucketError>,
     ) -> Result<(), BucketError> {
+        check_relative_name(name)?;
         loop {
             let (old_content, etag) = self.download_if_exists(name)?.unzip();
             let content = read_content()?.filter(|content| Some(content) != old_content.as_ref());
@@ -259,6 +261,7 @@ impl Bucket {
         expected_version: Option<&RecordVersion>,
         value: &T,
     ) -> Result<RecordVersion, BucketError> {
+        check_relative_name(name)?;
         let history = match expected_version {
             Some(version) => version.history.add_write(),
             None => WriteHistory::default().add_write(),

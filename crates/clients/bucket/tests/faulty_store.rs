@@ -441,3 +441,15 @@ fn configured_proxy_receives_only_a_tunnel_request() {
     assert_eq!(request_line.unwrap().unwrap(), expected);
     assert!(upload.join().unwrap().is_err());
 }
+
+#[test]
+fn objects_outside_the_prefix_can_only_be_downloaded() {
+    let parent = Bucket::create_in_memory().unwrap().with_prefix("parent");
+    parent.put_object("image", "content".into()).unwrap();
+    let (branch, name) = (parent.with_prefix("branch"), "/parent/image");
+    assert!(branch.put_object(name, Bytes::new()).is_err());
+    assert!(branch.create_record(name, &Entries::default()).is_err());
+    assert!(branch.delete_object(name).is_err());
+    assert_eq!(branch.get_range(name, 0..3).unwrap(), "con");
+    assert_eq!(branch.list_objects("").unwrap(), []);
+}

@@ -50,6 +50,9 @@ pub struct InitArguments {
     /// Makes each node get its S3 credentials from the EC2 instance metadata service instead.
     #[arg(long)]
     instance_role: bool,
+    /// Makes each node get them from its own AWS_* variables: a key, a web identity or a container role.
+    #[arg(long, conflicts_with_all = ["instance_role", "test_store"])]
+    environment_credentials: bool,
     /// Uses a node with the role `store` instead of S3. For tests only. [default port: 7400]
     #[arg(long, value_name = "HOST", conflicts_with_all = ["bucket", "endpoint", "instance_role"])]
     test_store: Option<String>,
@@ -120,15 +123,18 @@ impl InitArguments {
                 lakeshared_test_store::build_client_config(&nodes[0].address, generate_secret());
             return Ok(ObjectStoreConfig { prefix, ..config });
         };
-        let read_credential = |name| match self.instance_role {
+        let has_other_source = self.instance_role || self.environment_credentials;
+        let read_credential = |name| {
+            match has_other_source {
             true => Ok(String::new()),
             false => std::env::var(name).map_err(|_| {
-                anyhow!("set the environment variable {name}, or pass --instance-role")
+                anyhow!("set the environment variable {name}, or pass --instance-role or --environment-credentials")
             }),
+        }
         };
         ensure!(
-            self.instance_role || std::env::var_os("AWS_SESSION_TOKEN").is_none(),
-            "AWS_SESSION_TOKEN is set, but nodes need a long-term key or --instance-role"
+            has_other_source || std::env::var_os("AWS_SESSION_TOKEN").is_none(),
+            "AWS_SESSION_TOKEN is set, but nodes need a long-term key, --instance-role or --environment-credentials"
         );
         let default_endpoint = format!("https://s3.{}.amazonaws.com", self.region);
         Ok(ObjectStoreConfig {
@@ -139,6 +145,7 @@ impl InitArguments {
             access_key_id: read_credential("AWS_ACCESS_KEY_ID")?,
             secret_access_key: Secret(read_credential("AWS_SECRET_ACCESS_KEY")?),
             use_instance_role: self.instance_role,
+            use_environment_credentials: self.environment_credentials,
             ..ObjectStoreConfig::default()
         })
     }

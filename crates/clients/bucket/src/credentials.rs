@@ -1,0 +1,93 @@
+//! Selects the source of S3 credentials.
+
+use lakeshared_config::ObjectStoreConfig;
+use object_store::aws::AmazonS3Builder;
+
+use crate::BucketError;
+
+/// The required and the optional variables of each source, in the AWS SDKs' order of precedence.
+const ENVIRONMENT_SOURCES: [(&[&str], &[&str]); 4] = [
+    (
+        &["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"],
+        &["AWS_SESSION_TOKEN"],
+    ),
+    (
+        &["AWS_WEB_IDENTITY_TOKEN_FILE", "AWS_ROLE_ARN"],
+        &["AWS_ROLE_SESSION_NAME", "AWS_ENDPOINT_URL_STS"],
+    ),
+    (&["AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"], &[]),
+    (
+        &[
+            "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+            "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+        ],
+        &[],
+    ),
+];
+
+/// A builder without a complete source asks the instance metadata service, so this returns one only
+/// for `use_instance_role`.
+pub(crate) fn add_credentials(
+    builder: AmazonS3Builder,
+    config: &ObjectStoreConfig,
+    read_variable: impl Fn(&str) -> Option<String>,
+) -> Result<AmazonS3Builder, BucketError> {
+    if config.use_instance_role {
+        return Ok(builder);
+    } else if !config.use_environment_credentials {
+        return Ok(builder
+            .with_access_key_id(&config.access_key_id)
+            .with_secret_access_key(&config.secret_access_key.0));
+    }
+    let read_variable = |name: &str| {
+        let value = read_variable(name)?.trim().to_owned();
+        (!value.is_empty()).then_some(value)
+    };
+    let is_complete = |names: &[&str]| names.iter().all(|name| read_variable(name).is_some());
+    let Some((required, optional)) =
+        (ENVIRONMENT_SOURCES.iter()).find(|(names, _)| is_complete(names))
+    else {
+        let sources = ENVIRONMENT_SOURCES.map(|(names, _)| names.join(" and "));
+        return Err(BucketError::Setup(format!(
+            "object_store.use_environment_credentials needs {}",
+            sources.join(", or ")
+        )));
+    };
+    Ok(required
+        .iter()
+        .chain(*optional)
+        .fold(builder, |builder, name| {
+            let key = name.to_lowercase().parse();
+            match read_variable(name) {
+                Some(value) => builder.with_config(key.expect("the library knows the name"), value),
+                None => builder,
+            }
+        }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_complete_source_is_passed_to_the_library() {
+        let config = ObjectStoreConfig {
+            use_environment_credentials: true,
+            ..ObjectStoreConfig::default()
+        };
+        let configure = |names: &[&str]| {
+            let read_variable =
+                |name: &str| Some(if names.contains(&name) { "x\n" } else { "" }.to_owned());
+            add_credentials(AmazonS3Builder::new(), &config, read_variable)
+        };
+        for (required, optional) in ENVIRONMENT_SOURCES {
+            let names = [required, optional].concat();
+            let builder = configure(&names).unwrap();
+            for name in &names {
+                let value = builder.get_config_value(&name.to_lowercase().parse().unwrap());
+                assert_eq!(value.as_deref(), Some("x"), "{name}");
+            }
+            assert!(configure(&names[1..]).is_err(), "{names:?}");
+        }
+    }
+}
