@@ -6,9 +6,9 @@
 pub mod batch;
 pub mod decimal;
 pub mod error;
+pub mod float_sums;
 pub mod function;
 pub mod kernels;
-pub mod moments;
 pub mod numeric;
 pub mod scalar;
 pub mod services;

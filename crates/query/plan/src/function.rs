@@ -30,7 +30,7 @@ pub enum ScalarFunction {
     /// Concatenates, for each argument, a little-endian `u32` length and the datum or 8-byte word, to
     /// `OpaqueBytes`. NULL has the length 0. The flags tell which arguments are varlenas.
     EncodeRow(Vec<bool>),
-    /// The input of `FoldFunction::Regression`, from its `Float8` arguments Y and X.
+    /// The `FloatMoments` of one point, from its `Float8` arguments Y and X.
     EncodePoint,
     /// Stands for a value that PostgreSQL has not computed, and has no arguments. A row that reaches
     /// it raises [`MISSING_VALUE_SQLSTATE`], with `index` as the message.
@@ -106,6 +106,10 @@ pub enum NumberFunction {
     Convert(DataType),
     /// Returns its `Float8` argument, but refuses one that could make `avg` or a variance overflow.
     CheckAverageInput,
+    /// Rounds the result of `FloatSum` to this float type.
+    FloatTotal(DataType),
+    /// Rounds the `FloatMoments` of points to the `float8[]` state of `corr` and `regr_*`.
+    RegressionArray,
     /// The final function of `avg`, from the `Float8` sum and the `Int8` count.
     FloatAverage,
     /// The final function of a variance or a standard deviation, from the `Int8` count, the

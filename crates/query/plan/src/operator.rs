@@ -73,8 +73,6 @@ pub enum FoldFunction {
     BitXor,
     /// Of `OpaqueBytes`. All such aggregates of one aggregation have the same order of rows.
     Concatenate,
-    /// From results of `ScalarFunction::EncodePoint` to the `float8[]` state of `corr` and `regr_*`.
-    Regression,
 }
 
 /// A projection above the aggregation computes `avg` and variances from sums and counts.
@@ -82,11 +80,14 @@ pub enum FoldFunction {
 pub enum AggregateFunction {
     /// `count(*)` without an argument. Returns `Int8`.
     Count,
-    /// Returns `Int8` for `Int2` and `Int4`, `Numeric` for `Int8` and `Numeric`, and the argument's
-    /// type for floats.
+    /// Returns `Int8` for `Int2` and `Int4`, and `Numeric` for `Int8` and `Numeric`. Only in a
+    /// window does it also accept floats, and return their type.
     Sum,
-    /// The `OpaqueBytes` argument of `NumberFunction::Variance`, from `Float8` values that have
-    /// passed `NumberFunction::CheckAverageInput`.
+    /// The exact sum of `Float8` values or of its own `OpaqueBytes` results, which
+    /// `NumberFunction::FloatTotal` rounds.
+    FloatSum,
+    /// Like `FloatSum`, with the squares and products that `NumberFunction::Variance` and
+    /// `RegressionArray` need. The values have passed `NumberFunction::CheckAverageInput`.
     FloatMoments,
     /// Any input that is not NULL, of any type. Its content is not read, so it can be a TOAST pointer.
     AnyValue,

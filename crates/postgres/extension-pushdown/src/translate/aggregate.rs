@@ -97,12 +97,50 @@ pub(super) fn guard_float(argument: Operand) -> Expression {
     }
 }
 
-fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Expression {
+/// Where an aggregate is evaluated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AggregateScope {
+    Group,
+    WindowFrame,
+}
+
+fn build_sum(
+    argument: Operand,
+    scope: AggregateScope,
+    add_call: &mut AggregateSink<'_>,
+) -> Expression {
     let data_type = argument.data_type;
-    let argument = guard_float(argument);
-    let sum = add_call(AggregateFunction::Sum, Some(argument.clone()));
-    let count = add_call(AggregateFunction::Count, Some(argument));
-    if matches!(data_type, DataType::Float4 | DataType::Float8) {
+    if scope == AggregateScope::WindowFrame
+        || !matches!(data_type, DataType::Float4 | DataType::Float8)
+    {
+        return add_call(AggregateFunction::Sum, Some(argument.expression));
+    }
+    let state = add_call(
+        AggregateFunction::FloatSum,
+        Some(argument.cast_to(DataType::Float8)),
+    );
+    build_call(
+        ScalarFunction::Number(NumberFunction::FloatTotal(data_type)),
+        vec![state],
+    )
+}
+
+fn build_average(
+    argument: Operand,
+    scope: AggregateScope,
+    add_call: &mut AggregateSink<'_>,
+) -> Expression {
+    let data_type = match argument.data_type {
+        DataType::Float4 => DataType::Float8,
+        data_type => data_type,
+    };
+    let argument = Operand {
+        expression: guard_float(argument),
+        data_type,
+    };
+    let sum = build_sum(argument.clone(), scope, add_call);
+    let count = add_call(AggregateFunction::Count, Some(argument.expression));
+    if data_type == DataType::Float8 {
         return build_call(
             ScalarFunction::Number(NumberFunction::FloatAverage),
             vec![sum, count],
@@ -125,13 +163,26 @@ fn build_average(argument: Operand, add_call: &mut AggregateSink<'_>) -> Express
 fn build_interval_total(
     is_average: bool,
     argument: Expression,
+    scope: AggregateScope,
     add_call: &mut AggregateSink<'_>,
 ) -> Expression {
     use IntervalTotalFunction::{Days, Finish, Magnitude, Microseconds, Months};
 
     let mut totals = Vec::from([Months, Days, Microseconds, Magnitude].map(|part| {
-        let part = build_call(ScalarFunction::IntervalTotal(part), vec![argument.clone()]);
-        add_call(AggregateFunction::Sum, Some(part))
+        let expression = build_call(ScalarFunction::IntervalTotal(part), vec![argument.clone()]);
+        let data_type = if part == Magnitude {
+            DataType::Float8
+        } else {
+            DataType::Int8
+        };
+        build_sum(
+            Operand {
+                expression,
+                data_type,
+            },
+            scope,
+            add_call,
+        )
     }));
     if is_average {
         totals.push(add_call(AggregateFunction::Count, Some(argument)));
@@ -178,7 +229,10 @@ impl Translator {
         let mut add_aggregate = |aggregate| key_count + insert_unique(&mut aggregates, aggregate);
         for &node in nodes {
             if let Some(call) = node.downcast() {
-                outputs.push((node, self.translate_aggregate(call, &mut add_aggregate)?));
+                outputs.push((
+                    node,
+                    self.translate_aggregate(call, AggregateScope::Group, &mut add_aggregate)?,
+                ));
                 continue;
             }
             check_groupable(node, node.get_collation())?;
@@ -212,6 +266,7 @@ impl Translator {
     pub(super) fn translate_aggregate(
         &mut self,
         call: pg_sys::Aggref,
+        scope: AggregateScope,
         mut add_aggregate: impl FnMut(Aggregate) -> usize,
     ) -> Result<Expression, Unsupported> {
         // SAFETY: The filter is null or an expression.
@@ -223,7 +278,7 @@ impl Translator {
             let AggregateParts {
                 function,
                 argument,
-                final_function,
+                final_functions,
             } = self.translate_postgres_aggregate(call)?;
             let state = Expression::Column(add_aggregate(Aggregate {
                 function,
@@ -231,7 +286,7 @@ impl Translator {
                 is_distinct: false,
                 filter,
             }));
-            return Ok(final_function
+            return Ok(final_functions
                 .into_iter()
                 .fold(state, |state, function| build_call(function, vec![state])));
         };
@@ -263,13 +318,16 @@ impl Translator {
                     Some(argument.expression),
                 )
             }
+            AggregateKind::Direct(AggregateFunction::Sum) => {
+                build_sum(argument, scope, &mut add_call)
+            }
             AggregateKind::Direct(function) => {
                 add_call(function, Some(order.encode_key(argument.expression)))
             }
             AggregateKind::IntervalTotal { is_average } => {
-                build_interval_total(is_average, argument.expression, &mut add_call)
+                build_interval_total(is_average, argument.expression, scope, &mut add_call)
             }
-            AggregateKind::Average => build_average(argument, &mut add_call),
+            AggregateKind::Average => build_average(argument, scope, &mut add_call),
             AggregateKind::Variance { .. } if is_distinct => {
                 return Err(Unsupported::new("a variance of DISTINCT values"));
             }

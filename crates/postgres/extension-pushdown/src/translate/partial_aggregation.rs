@@ -32,7 +32,10 @@ pub(super) fn build_combining_aggregate(
     let function = match aggregate.function {
         _ if aggregate.is_distinct => return None,
         AggregateFunction::Count | AggregateFunction::Sum => AggregateFunction::Sum,
-        function @ (AggregateFunction::Min | AggregateFunction::Max) => function,
+        function @ (AggregateFunction::Min
+        | AggregateFunction::Max
+        | AggregateFunction::FloatSum
+        | AggregateFunction::FloatMoments) => function,
         _ => return None,
     };
     Some(Aggregate {

@@ -4,7 +4,7 @@ use std::ffi::CString;
 use std::sync::Arc;
 
 use lakeshared_plan::{
-    AggregateFunction, Expression, FoldFunction, PostgresFunction, ProgramBody, ScalarFunction,
+    AggregateFunction, Expression, FoldFunction, NumberFunction, ProgramBody, ScalarFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
@@ -19,26 +19,11 @@ use super::postgres_function::{
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, build_list, read_c_string, read_list};
 
-/// An aggregate of `argument`, and the function from its result to that of the SQL aggregate.
+/// An aggregate of `argument`, and the functions from its result to that of the SQL aggregate.
 pub(super) struct AggregateParts {
     pub function: AggregateFunction,
     pub argument: Expression,
-    pub final_function: Option<ScalarFunction>,
-}
-
-impl AggregateParts {
-    fn new(
-        function: FoldFunction,
-        argument: Expression,
-        final_function: PostgresFunction,
-    ) -> AggregateParts {
-        let final_function = Some(ScalarFunction::Postgres(Arc::new(final_function)));
-        AggregateParts {
-            function: AggregateFunction::Fold(function),
-            argument,
-            final_function,
-        }
-    }
+    pub final_functions: Vec<ScalarFunction>,
 }
 
 /// Returns the transition function and the final function.
@@ -126,7 +111,7 @@ impl Translator {
             return Ok(AggregateParts {
                 function: AggregateFunction::Count,
                 argument,
-                final_function: None,
+                final_functions: Vec::new(),
             });
         }
         let state =
@@ -148,11 +133,14 @@ impl Translator {
             &[pg_sys::FLOAT8ARRAYOID],
             call.aggtype,
         )?;
-        Ok(AggregateParts::new(
-            FoldFunction::Regression,
+        Ok(AggregateParts {
+            function: AggregateFunction::FloatMoments,
             argument,
-            final_function,
-        ))
+            final_functions: vec![
+                ScalarFunction::Number(NumberFunction::RegressionArray),
+                ScalarFunction::Postgres(Arc::new(final_function)),
+            ],
+        })
     }
 
     /// `nodes` are the expressions of `entries`: the arguments, and then any other sort keys.
@@ -217,10 +205,11 @@ impl Translator {
             self.translate_expressions(nodes)?,
         );
         self.can_raise_error = true;
-        Ok(AggregateParts::new(
-            FoldFunction::Concatenate,
+        let final_function = describe_function(body, &[pg_sys::INTERNALOID], call.aggtype)?;
+        Ok(AggregateParts {
+            function: AggregateFunction::Fold(FoldFunction::Concatenate),
             argument,
-            describe_function(body, &[pg_sys::INTERNALOID], call.aggtype)?,
-        ))
+            final_functions: vec![ScalarFunction::Postgres(Arc::new(final_function))],
+        })
     }
 }

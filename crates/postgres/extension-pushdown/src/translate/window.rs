@@ -11,6 +11,7 @@ use lakeshared_plan::{
 };
 use pgrx::pg_sys::{self, NodeTag, Oid, WindowFunc};
 
+use super::aggregate::AggregateScope;
 use super::aggregate::normalize_key;
 use super::constants::build_row_count;
 use super::expression::{build_boolean, get_expression_type};
@@ -326,7 +327,7 @@ impl Translator {
                 .splice(0..0, argument.map(|node| (node, value.clone())));
             filtered_argument = Some(value);
         }
-        let result = self.translate_aggregate(call, |aggregate| {
+        let result = self.translate_aggregate(call, AggregateScope::WindowFrame, |aggregate| {
             is_supported &=
                 matches!(aggregate.function, Count | Sum | Min | Max) && aggregate.filter.is_none();
             let column = aggregate

@@ -4,15 +4,13 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, Column};
+use lakeshared_columnar::{Bitmap, Column, Value};
 use lakeshared_expression::batch::Batch;
 use lakeshared_expression::decimal::{Decimals, WideDecimals};
-use lakeshared_expression::kernels::{build_mask, fill_masked, intersect_validity, subtract_rows};
-use lakeshared_expression::moments::Moments;
-use lakeshared_expression::scalar::apply_to_floats;
-use lakeshared_expression::value::{decode_float, encode_float};
+use lakeshared_expression::float_sums::FloatSums;
+use lakeshared_expression::kernels::{build_mask, intersect_validity, subtract_rows};
 use lakeshared_expression::vector::{Vector, build_column, list_values};
-use lakeshared_plan::{ArithmeticOperator, DataType};
+use lakeshared_plan::DataType;
 
 use super::any_value::AnyValues;
 use super::extremum::Extremum;
@@ -34,8 +32,7 @@ struct ArgumentState<'a> {
     /// vector can be shorter than the group count.
     null_counts: Vec<i64>,
     exact_sum: Option<ExactSum>,
-    float_sums: Option<Vec<f64>>,
-    moments: Option<Vec<Moments>>,
+    float_sums: Option<FloatSums>,
     any_values: Option<AnyValues>,
     folds: Vec<(Function, FoldStates)>,
     min: Option<Extremum>,
@@ -57,8 +54,8 @@ impl<'a> Accumulators<'a> {
                 argument,
                 null_counts: Vec::new(),
                 exact_sum: has_exact_sum.then(|| ExactSum::new(sum_count)),
-                float_sums: has(Function::SumFloat).then(Vec::new),
-                moments: has(Function::Moments).then(Vec::new),
+                float_sums: (has(Function::SumFloat) || has(Function::Moments))
+                    .then(|| FloatSums::new(has(Function::Moments))),
                 any_values: has(Function::AnyValue).then(|| AnyValues::new(data_type)),
                 folds: (argument.functions.iter())
                     .filter_map(|&function| match function {
@@ -126,8 +123,8 @@ impl<'a> Accumulators<'a> {
 impl ArgumentState<'_> {
     fn get_byte_size(&self) -> usize {
         let extrema = self.min.iter().chain(&self.max);
-        (self.null_counts.capacity() + self.float_sums.as_ref().map_or(0, Vec::capacity)) * 8
-            + self.moments.as_ref().map_or(0, Vec::capacity) * size_of::<Moments>()
+        self.null_counts.capacity() * 8
+            + self.float_sums.as_ref().map_or(0, FloatSums::get_byte_size)
             + self.exact_sum.as_ref().map_or(0, ExactSum::get_byte_size)
             + self.any_values.as_ref().map_or(0, AnyValues::get_byte_size)
             + self
@@ -231,18 +228,11 @@ impl ArgumentState<'_> {
             addend = sum.prepare_addend(lanes, groups, &valid_rows, vector, count_inputs);
         }
         if let Some(sums) = &mut self.float_sums {
-            // Negative zero is the identity of floating-point addition.
-            sums.resize(group_count, -0.0);
-            add_floats(sums, data_type, groups, &valid_rows, &vector.values)?;
+            sums.set_group_count(group_count);
+            add_floats(sums, data_type, groups, &valid_rows, vector)?;
         }
         for (_, states) in &mut self.folds {
             states.add_rows(group_count, groups, &valid_rows, vector)?;
-        }
-        if let Some(moments) = &mut self.moments {
-            moments.resize(group_count, Moments::default());
-            for row in valid_rows.iter_ones() {
-                moments[groups.get(row)].add_value(vector.get_value(row))?;
-            }
         }
         if let Some(any_values) = &mut self.any_values {
             any_values.add_rows(group_count, groups, &valid_rows, vector);
@@ -283,20 +273,25 @@ impl ArgumentState<'_> {
                 ))
             }
             Function::SumNumeric => get_exact_sum().build_numeric_column(lanes, groups, validity),
-            Function::SumFloat => build_column(data_type, &validity, |row, builder| {
-                let sums = self.float_sums.as_ref().expect(MISSING_STATE);
-                builder.push_word(encode_float(data_type, sums[groups.start + row]));
-                Ok(())
-            }),
+            Function::SumFloat | Function::Moments => {
+                let (sums, mut state) =
+                    (self.float_sums.as_ref().expect(MISSING_STATE), Vec::new());
+                build_column(DataType::OpaqueBytes, &validity, |row, builder| {
+                    state.clear();
+                    sums.encode_state(
+                        groups.start + row,
+                        function == Function::Moments,
+                        &mut state,
+                    );
+                    builder.push_datum_bytes(&state);
+                    Ok(())
+                })
+            }
             Function::AnyValue => Ok(self
                 .any_values
                 .as_ref()
                 .expect(MISSING_STATE)
                 .build_column(groups)),
-            Function::Moments => build_column(DataType::OpaqueBytes, &validity, |row, builder| {
-                self.moments.as_ref().expect(MISSING_STATE)[groups.start + row].append_to(builder);
-                Ok(())
-            }),
             Function::Fold(_) => {
                 let (_, states) = self
                     .folds
@@ -328,36 +323,30 @@ fn create_input_counter(null_counts: &[i64]) -> impl Fn(&Lanes, usize) -> i64 {
     |lanes, group| lanes.get(Lanes::ROW_COUNT_LANE, group) - null_counts.get(group).unwrap_or(&0)
 }
 
+/// `vector` holds `Float8` values or states.
 #[inline(never)]
 fn add_floats(
-    sums: &mut [f64],
+    sums: &mut FloatSums,
     data_type: DataType,
     groups: &GroupIds,
     rows: &Bitmap,
-    words: &[i64],
+    vector: &Vector,
 ) -> Result<()> {
-    /// Adding less than this to a finite `f64` cannot overflow.
-    const MAX_SAFE_ADDEND: f64 = 1e280;
-    if let (DataType::Float8, GroupIds::PerRow(groups)) = (data_type, groups) {
-        let mut values: Vec<f64> = bytemuck::cast_slice(words).to_vec();
-        fill_masked(&mut values, rows, false, -0.0);
-        if !build_mask(&values, |value| value.abs() > MAX_SAFE_ADDEND).has_ones() {
-            groups
-                .iter()
-                .zip(values)
-                .for_each(|(&group, value)| sums[group as usize] += value);
-            return Ok(());
-        }
+    let (words, mut result) = (vector.values.as_slice(), Ok(()));
+    if data_type == DataType::Float8 {
+        groups.visit_rows(
+            rows,
+            #[inline(always)]
+            |row, group| sums.add_float(group, f64::from_bits(words[row] as u64)),
+        );
+        return result;
     }
-    let mut overflowed_operands = (0.0, 0.0);
     groups.visit_rows(rows, |row, group| {
-        let (old_sum, value) = (sums[group], decode_float(data_type, words[row]));
-        sums[group] = decode_float(data_type, encode_float(data_type, old_sum + value));
-        if sums[group].is_infinite() && old_sum.is_finite() && value.is_finite() {
-            std::hint::cold_path();
-            overflowed_operands = (old_sum, value);
+        if let Value::Bytes(state) = vector.interpretation.get_value(words[row])
+            && let Err(error) = sums.add_state(group, state)
+        {
+            result = Err(error);
         }
     });
-    let (left, right) = overflowed_operands;
-    apply_to_floats(ArithmeticOperator::Add, data_type, left, right).map(drop)
+    result
 }

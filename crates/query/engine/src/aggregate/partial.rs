@@ -6,13 +6,12 @@
 
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, Interpretation};
+use lakeshared_columnar::{Bitmap, DatumList, Interpretation};
 use lakeshared_expression::batch::{BATCH_ROW_COUNT, Batch};
 use lakeshared_expression::kernels::{collect_indexes, fill_masked};
 use lakeshared_expression::scalar::evaluate_scalars;
 use lakeshared_expression::value::is_integer;
 use lakeshared_expression::vector::Vector;
-use lakeshared_plan::FoldFunction;
 use lakeshared_scheduler::ExecutionContext;
 
 use super::aggregator::Aggregator;
@@ -163,16 +162,8 @@ impl<'a> PartialAggregator<'a> {
         self.table_row_count += row_count;
         let thread_bytes = self.context.get_available_bytes() / self.context.get_thread_count();
         let group_count = self.table.get_group_count();
-        // A variance state has another type than the values.
-        let has_moments = (self.grouping.outputs.iter()).any(|output| {
-            matches!(
-                output.function,
-                Function::Moments | Function::Fold(FoldFunction::Regression)
-            )
-        });
-        let can_bypass = !has_moments
-            && self.table.count_key_content_bytes()
-                <= self.table_row_count * MAX_BYPASSED_KEY_BYTES;
+        let can_bypass =
+            self.table.count_key_content_bytes() <= self.table_row_count * MAX_BYPASSED_KEY_BYTES;
         self.is_bypass_predicted = can_bypass && self.predicts_few_duplicates();
         if group_count < MAX_TABLE_GROUP_COUNT
             && !self.is_bypass_predicted
@@ -284,6 +275,16 @@ fn convert_to_results(
     }
     if function == Function::SumNumeric && results.interpretation == Interpretation::Word {
         Rc::make_mut(&mut results).interpretation = Interpretation::Scaled { scale: 0 };
+    }
+    let is_float_sum = matches!(function, Function::SumFloat | Function::Moments);
+    if is_float_sum && results.interpretation == Interpretation::Word {
+        // The bytes of a float are also its state.
+        let bytes = bytemuck::cast_slice(&results.values).to_vec();
+        let states = DatumList::from_fixed_length(bytes, size_of::<f64>());
+        return Rc::new(Vector {
+            interpretation: Interpretation::Datums(states.into()),
+            ..Vector::from_words((0..rows.len() as i64).collect(), results.validity.clone())
+        });
     }
     results
 }

@@ -2,7 +2,7 @@
 
 use lakeshared_expression::error::create_invalid_plan_error;
 use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, Scalar, list_types};
-use lakeshared_expression::value::{is_comparable, is_float, is_integer};
+use lakeshared_expression::value::{is_comparable, is_integer};
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, DataType, Expression, FoldFunction,
 };
@@ -17,8 +17,8 @@ pub enum Function {
     /// Like `SumInteger`, but zero instead of NULL without input.
     SumCounts,
     SumNumeric,
+    /// This and the next take `Float8` values, or their own results.
     SumFloat,
-    /// Of `Float8` values, or of its own partial results.
     Moments,
     Min,
     Max,
@@ -268,12 +268,8 @@ impl Function {
         match self {
             Function::Count | Function::SumInteger | Function::SumCounts => DataType::Int8,
             Function::SumNumeric => DataType::Numeric,
-            Function::Moments => DataType::OpaqueBytes,
-            Function::SumFloat
-            | Function::Min
-            | Function::Max
-            | Function::AnyValue
-            | Function::Fold(_) => argument_type,
+            Function::SumFloat | Function::Moments => DataType::OpaqueBytes,
+            Function::Min | Function::Max | Function::AnyValue | Function::Fold(_) => argument_type,
         }
     }
 
@@ -300,19 +296,21 @@ fn resolve_function(
         (AggregateFunction::Count, _) => Function::Count,
         (AggregateFunction::Sum, Some(DataType::Int8 | DataType::Numeric)) => Function::SumNumeric,
         (AggregateFunction::Sum, Some(data_type)) if is_integer(data_type) => Function::SumInteger,
-        (AggregateFunction::Sum, Some(data_type)) if is_float(data_type) => Function::SumFloat,
+        (AggregateFunction::FloatSum, Some(DataType::Float8 | DataType::OpaqueBytes)) => {
+            Function::SumFloat
+        }
         (AggregateFunction::Fold(function), Some(data_type))
             if match function {
-                FoldFunction::Concatenate | FoldFunction::Regression => {
-                    data_type == DataType::OpaqueBytes
-                }
+                FoldFunction::Concatenate => data_type == DataType::OpaqueBytes,
                 _ => is_integer(data_type),
             } =>
         {
             Function::Fold(function)
         }
         (AggregateFunction::AnyValue, Some(_)) => Function::AnyValue,
-        (AggregateFunction::FloatMoments, Some(DataType::Float8)) => Function::Moments,
+        (AggregateFunction::FloatMoments, Some(DataType::Float8 | DataType::OpaqueBytes)) => {
+            Function::Moments
+        }
         (AggregateFunction::Min, Some(data_type)) if is_comparable(data_type) => Function::Min,
         (AggregateFunction::Max, Some(data_type)) if is_comparable(data_type) => Function::Max,
         // The coordinator replaces these three, so only their types matter.

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
+use lakeshared_plan::AggregateFunction::{Count, FloatSum, Max, Min, Sum};
 use lakeshared_plan::Expression::Column;
 use lakeshared_plan::{Aggregate, DataType, Expression, Plan};
 
@@ -94,7 +94,8 @@ impl Coordinator<'_> {
             + 3 * partials.iter().map(Relation::count_bytes).sum::<usize>();
         let is_large = byte_count > self.limits.get_table_bytes()
             || self.limits.can_gain_by_partitioning(row_count);
-        let is_combinable = |call: &Aggregate| matches!(call.function, Count | Sum | Min | Max);
+        let is_combinable =
+            |call: &Aggregate| matches!(call.function, Count | Sum | FloatSum | Min | Max);
         let has_few_groups =
             key_count == 0 || partials[0].count_rows() * MIN_SPREAD_VALUE_COUNT <= row_count;
         let spreads_groups =

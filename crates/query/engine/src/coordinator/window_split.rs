@@ -6,11 +6,11 @@
 use lakeshared_columnar::Value;
 use lakeshared_expression::function::has_buckets;
 use lakeshared_expression::value::is_float;
-use lakeshared_plan::AggregateFunction::{self, Count, Max, Min, Sum};
+use lakeshared_plan::AggregateFunction::{self, Count, FloatSum, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Coalesce, Column};
 use lakeshared_plan::{
-    Aggregate, ArithmeticOperator, DataType, Frame, FrameBound, JoinKind, Plan, RankKind,
-    ScalarFunction, SortKey, Window, WindowFunction,
+    Aggregate, ArithmeticOperator, DataType, Frame, FrameBound, JoinKind, NumberFunction, Plan,
+    RankKind, ScalarFunction, SortKey, Window, WindowFunction,
 };
 use lakeshared_types::Datum;
 
@@ -53,10 +53,13 @@ fn decompose_function(
         (FrameBound::Unbounded, FrameBound::Rows(-1 | 0)) => true,
         _ => return None,
     };
-    // The rounding of an ordered sum of floats must stay that of PostgreSQL.
-    let depends_on_order =
-        function == Sum && is_float(types[column?]) && !window.sort_keys.is_empty();
-    (!depends_on_order).then_some(Decomposition {
+    let function = match function == Sum && is_float(types[column?]) {
+        // The rounding of an ordered sum of floats must stay that of PostgreSQL.
+        true if is_running || !window.sort_keys.is_empty() => return None,
+        true => FloatSum,
+        false => function,
+    };
+    Some(Decomposition {
         function,
         column,
         is_running,
@@ -157,6 +160,10 @@ impl Coordinator<'_> {
         for ((call, &data_type), carry) in calls.iter().zip(result_types).zip(carry_columns) {
             outputs.push(match call.is_running {
                 true => add_carry(call.function, Column(next_result), carry, data_type),
+                false if call.function == FloatSum => Expression::from_call(
+                    ScalarFunction::Number(NumberFunction::FloatTotal(data_type)),
+                    vec![carry],
+                ),
                 false => carry,
             });
             next_result += usize::from(call.is_running);
@@ -205,9 +212,13 @@ fn build_carries(
     calls: &[Decomposition],
     result_types: &[DataType],
 ) -> Plan {
-    let aggregates = calls
-        .iter()
-        .map(|call| Aggregate::new(call.function, call.column.map(Column)));
+    let aggregates = calls.iter().zip(result_types).map(|(call, &data_type)| {
+        let read_argument = |index| match (call.function, data_type) {
+            (FloatSum, DataType::Float4) => Column(index).cast_to(DataType::Float8),
+            _ => Column(index),
+        };
+        Aggregate::new(call.function, call.column.map(read_argument))
+    });
     let totals = rows.clone().add_aggregation(
         list_columns(key_columns.iter().copied()),
         aggregates.collect(),

@@ -3,8 +3,8 @@
 //! Another follower produces the same rows, but in another order. So the stream starts again, and
 //! one occurrence of each row that the client already has is removed from it.
 //!
-//! A row can also recur with another value, such as a float sum in another order, and then looks
-//! new. So new rows are withheld on disk until every delivered row has recurred.
+//! A row that recurred with another value would look new. So new rows are withheld on disk
+//! until every delivered row has recurred.
 
 use std::hash::{BuildHasher, RandomState};
 

@@ -5,9 +5,7 @@ mod expression;
 use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Value};
-use lakeshared_expression::value::{
-    encode_float, get_type_bounds, is_comparable, is_float, is_integer,
-};
+use lakeshared_expression::value::{encode_float, get_type_bounds, is_comparable, is_integer};
 use lakeshared_plan::DataType::{self, *};
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DateUnit, Expression,
@@ -216,7 +214,7 @@ impl Generator {
     /// Table 0 is the probe side of all joins, and table 1 the build side.
     pub fn generate_plan(&mut self) -> Plan {
         let plan = self.generate_unsorted_plan();
-        if !self.random.random_bool(0.25) {
+        if !self.random.random_bool(0.25) || list_output_types(&plan).contains(&OpaqueBytes) {
             return plan;
         }
         // Every column is a key, so that rows which tie are equal.
@@ -272,12 +270,17 @@ impl Generator {
         let aggregates = self.repeat(&[0, 1, 3, 12], |generator| Aggregate {
             is_distinct: generator.random.random_bool(0.15),
             filter: filters.choose(&mut generator.random).unwrap().clone(),
-            ..generator.generate_call(&types, !is_projected)
+            ..generator.generate_call(&types)
         });
         let has_argument = |aggregate: Aggregate| Aggregate {
             is_distinct: aggregate.is_distinct
                 && aggregate.argument.is_some()
-                && !matches!(aggregate.function, AggregateFunction::Percentile { .. }),
+                && !matches!(
+                    aggregate.function,
+                    AggregateFunction::Percentile { .. }
+                        | AggregateFunction::FloatSum
+                        | AggregateFunction::FloatMoments
+                ),
             ..aggregate
         };
         add_aggregation(
@@ -342,28 +345,31 @@ impl Generator {
         }
     }
 
-    /// The sum of computed floats would depend on the order of the rows.
-    fn generate_call(&mut self, types: &[DataType], has_stored_floats: bool) -> Aggregate {
-        use AggregateFunction::{Count, Max, Min, Sum};
+    fn generate_call(&mut self, types: &[DataType]) -> Aggregate {
+        use AggregateFunction::{Count, FloatMoments, FloatSum, Max, Min, Sum};
         let percentile = AggregateFunction::Percentile {
             fraction_bits: self.choose(&[0.0, 0.3, 0.5, 1.0f64]).to_bits(),
             is_continuous: false,
             is_descending: self.random.random(),
         };
-        let function = self.choose(&[Count, Sum, Sum, Sum, Min, Max, percentile]);
+        let function = self.choose(&[
+            Count,
+            Sum,
+            Sum,
+            Sum,
+            FloatSum,
+            FloatMoments,
+            Min,
+            Max,
+            percentile,
+        ]);
         let data_type = match function {
             Count if self.random.random_bool(0.5) => return create_call(Count, None),
-            Sum if has_stored_floats => {
-                self.choose(&[Int2, Int4, Int8, Numeric, Numeric, Float4, Float8])
-            }
-            Sum => self.choose(&[Int4, Int8, Numeric]),
+            Sum => self.choose(&[Int2, Int4, Int8, Numeric, Numeric]),
+            FloatSum | FloatMoments => Float8,
             _ => self.choose_comparable_types().0,
         };
-        let depth = if is_float(data_type) {
-            0
-        } else {
-            self.choose(&[0, 0, 0, 1, 2])
-        };
+        let depth = self.choose(&[0, 0, 0, 1, 2]);
         create_call(
             function,
             Some(self.generate_expression(types, data_type, depth)),

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, Value};
 use lakeshared_expression::batch::Batch;
 use lakeshared_expression::error::{create_division_by_zero_error, create_integer_overflow_error};
+use lakeshared_expression::float_sums::FloatSums;
 use lakeshared_expression::function::Call;
 use lakeshared_expression::numeric::Numeric;
 use lakeshared_expression::scalar::{ExpressionCompiler, apply_to_floats};
@@ -162,7 +163,10 @@ pub fn canonicalize(data_type: DataType, datum: &Datum) -> Datum {
         (DataType::Numeric, _) => {
             Datum::Bytes(decode_numeric(datum).trim_scale().to_datum().unwrap())
         }
-        (DataType::Text, _) => Datum::Bytes(get_payload(datum.into()).unwrap().into_owned()),
+        (DataType::Text, _) => get_payload(datum.into()).map_or_else(
+            |_| datum.clone(),
+            |payload| Datum::Bytes(payload.into_owned()),
+        ),
         (_, &Datum::Word(word)) if is_float(data_type) => {
             let value = decode_float(data_type, word);
             Datum::Word(encode_float(
@@ -294,7 +298,19 @@ fn compute_aggregate(aggregate: &Aggregate, types: &[DataType], rows: &[Row]) ->
         AggregateFunction::Count | AggregateFunction::DenseDistinctCount => {
             return Ok(Datum::Word(values.len() as i64));
         }
-        AggregateFunction::FloatMoments | AggregateFunction::Fold(_) => {
+        function @ (AggregateFunction::FloatSum | AggregateFunction::FloatMoments) => {
+            let mut sums = FloatSums::new(true);
+            let mut state = Vec::new();
+            sums.set_group_count(1);
+            for value in &values {
+                if let &(data_type, Datum::Word(word)) = value {
+                    sums.add_float(0, decode_float(data_type, word));
+                }
+            }
+            sums.encode_state(0, function == AggregateFunction::FloatMoments, &mut state);
+            (!values.is_empty()).then_some((DataType::OpaqueBytes, Datum::Bytes(state)))
+        }
+        AggregateFunction::Fold(_) => {
             unreachable!("its result depends on the row order")
         }
         AggregateFunction::AnyValue => values.pop(),

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Interpretation, MAX_SCALE, StorageClass};
+use lakeshared_expression::float_sums::{FloatState, FloatSums};
 use lakeshared_expression::kernels::build_mask;
 use lakeshared_expression::numeric::Numeric;
 use lakeshared_expression::scalar::apply_to_floats;
@@ -105,6 +106,36 @@ fn sum_floats(
         match sum {
             Some(sum) => builder.push_word(encode_float(data_type, sum)),
             None => builder.push_null(),
+        }
+    }
+    Ok(builder.finish())
+}
+
+/// Returns the correctly rounded sum of each row's partition, which `frames` lists. Unlike that of
+/// `sum_values`, it equals the result of an aggregation, into which a large window is rewritten.
+pub fn sum_unordered_floats(
+    vector: &Vector,
+    data_type: DataType,
+    frames: &[Range<u32>],
+    context: &ExecutionContext,
+) -> Result<Column> {
+    let mut builder = ColumnBuilder::new_temporary(StorageClass::Word);
+    let mut sums = FloatSums::new(false);
+    sums.set_group_count(1);
+    for frames in frames.chunk_by(PartialEq::eq) {
+        context.check_cancellation()?;
+        let positions = frames[0].start as usize..frames[0].end as usize;
+        let mut has_input = false;
+        sums.clear();
+        for position in positions.filter(|&position| vector.is_valid(position)) {
+            sums.add_float(0, decode_float(data_type, vector.values[position]));
+            has_input = true;
+        }
+        if has_input {
+            let sum = FloatState::from_group(&sums, 0)?.compute_sum(data_type)?;
+            (frames.iter()).for_each(|_| builder.push_word(encode_float(data_type, sum)));
+        } else {
+            frames.iter().for_each(|_| builder.push_null());
         }
     }
     Ok(builder.finish())

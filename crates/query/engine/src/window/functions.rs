@@ -7,14 +7,14 @@ use std::sync::Arc;
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Value};
 use lakeshared_expression::error::create_invalid_plan_error;
 use lakeshared_expression::kernels::{build_mask, map_values};
-use lakeshared_expression::value::{get_storage_class, is_comparable};
+use lakeshared_expression::value::{get_storage_class, is_comparable, is_float};
 use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
 use lakeshared_plan::DataType::{self, Float4, Float8, Int2, Int4, Int8, Numeric, OpaqueBytes};
 use lakeshared_plan::{Frame, FrameBound, PercentileMethod, Window, WindowFunction};
 use lakeshared_scheduler::ExecutionContext;
 
-use super::aggregates::{count_values, find_extremes, sum_values};
+use super::aggregates::{count_values, find_extremes, sum_unordered_floats, sum_values};
 use super::compile_keys;
 use super::frames::SortedRows;
 use crate::Result;
@@ -106,14 +106,18 @@ pub fn evaluate_window(
     let results = window
         .functions
         .iter()
-        .map(|&function| evaluate_function(&rows, function));
+        .map(|&function| evaluate_function(&rows, window, function));
     inputs
         .chain(results)
         .map(|column| column.map(Arc::new))
         .collect()
 }
 
-fn evaluate_function(rows: &SortedRows<'_>, function: WindowFunction) -> Result<Column> {
+fn evaluate_function(
+    rows: &SortedRows<'_>,
+    window: &Window,
+    function: WindowFunction,
+) -> Result<Column> {
     rows.context.check_cancellation()?;
     match function {
         WindowFunction::Rank(kind) => Ok(Column::from_integers(&rows.list_ranks(kind), None, None)),
@@ -160,6 +164,9 @@ fn evaluate_function(rows: &SortedRows<'_>, function: WindowFunction) -> Result<
                     None,
                     None,
                 )),
+                Sum if is_float(data_type) && is_unordered_partition(window, frame) => {
+                    sum_unordered_floats(&values, data_type, &frames, rows.context)
+                }
                 Sum => sum_values(&values, data_type, &frames, rows.context),
                 _ => find_extremes(&values, data_type, function == Max, &frames, rows.context)
                     .map(|positions| gather_column(rows, column, &positions)),
@@ -199,6 +206,11 @@ fn evaluate_function(rows: &SortedRows<'_>, function: WindowFunction) -> Result<
             })
         }
     }
+}
+
+fn is_unordered_partition(window: &Window, frame: Frame) -> bool {
+    window.sort_keys.is_empty()
+        && [Frame::PARTITION, Frame::end_at(FrameBound::Groups(0))].contains(&frame)
 }
 
 fn gather_column(rows: &SortedRows<'_>, column: usize, positions: &[u32]) -> Column {

@@ -8,8 +8,8 @@ use lakeshared_plan::ScanError;
 use super::{get_word, push_varlena};
 use crate::Result;
 use crate::error::{create_integer_overflow_error, create_out_of_range_error, create_sql_error};
+use crate::float_sums::FloatState;
 use crate::kernels::build_mask;
-use crate::moments::Moments;
 use crate::numeric::{Direction, Numeric};
 use crate::value::{
     decode_float, encode_float, get_payload, get_type_bounds, is_float, is_integer,
@@ -34,6 +34,8 @@ pub fn get_result_type(function: NumberFunction, types: &[DataType]) -> Option<D
         )
         | (Variance { .. }, [DataType::OpaqueBytes])
         | (FloatAverage, [Float8, Int8]) => Some(Float8),
+        (FloatTotal(target), [DataType::OpaqueBytes]) => is_float(target).then_some(target),
+        (RegressionArray, [DataType::OpaqueBytes]) => Some(DataType::OpaqueBytes),
         (Convert(target), &[source]) => [(source, target), (target, source)]
             .iter()
             .any(|&(one, other)| {
@@ -63,6 +65,13 @@ pub fn apply(
         (_, DataType::Numeric) => {
             return apply_to_numeric(function, Numeric::from_value(values[0])?)?.append_to(output);
         }
+        (FloatTotal(target), _) => {
+            encode_float(target, decode_float_state(values[0])?.compute_sum(target)?)
+        }
+        (RegressionArray, _) => {
+            output.push_datum_bytes(&decode_float_state(values[0])?.encode_regression_array());
+            return Ok(());
+        }
         // `avg` starts from positive zero, whereas `sum` starts from the first value.
         (FloatAverage, _) => {
             let sum = 0.0 + decode_float(Float8, get_word(values[0])?);
@@ -80,6 +89,13 @@ pub fn apply(
     Ok(())
 }
 
+fn decode_float_state(value: Value<'_>) -> Result<FloatState> {
+    FloatState::decode(match value {
+        Value::Bytes(state) => state,
+        _ => &[],
+    })
+}
+
 fn finish_variance(
     is_sample: bool,
     takes_root: bool,
@@ -87,9 +103,9 @@ fn finish_variance(
     output: &mut ColumnBuilder,
 ) -> Result<()> {
     if let &[state] = values {
-        let moments = Moments::from_value(state)?;
-        let divisor = moments.count - f64::from(is_sample);
-        let variance = moments.squared_deviation_sum / divisor;
+        let state = decode_float_state(state)?;
+        let divisor = state.input_count as f64 - f64::from(is_sample);
+        let variance = state.sum_squared_deviations() / divisor;
         let word = encode_float(
             Float8,
             if takes_root {
