@@ -201,6 +201,27 @@ unsafe fn evaluate_expression(
     (row_count, results)
 }
 
+/// Removes one value in the format of `ScalarFunction::EncodeRow` from `bytes`, and returns it.
+fn take_datum<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
+    let (length, rest) = bytes.split_first_chunk().expect("a value has a length");
+    let datum;
+    (datum, *bytes) = rest.split_at(u32::from_le_bytes(*length) as usize);
+    datum
+}
+
+/// Returns the rows of one group in an order that depends only on their values. PostgreSQL's sort
+/// then also gives rows with equal keys the same order each time.
+fn list_sorted_rows(mut bytes: &[u8], column_count: usize) -> Vec<&[u8]> {
+    let mut rows = Vec::new();
+    while !bytes.is_empty() {
+        let row = bytes;
+        (0..column_count).for_each(|_| _ = take_datum(&mut bytes));
+        rows.push(&row[..row.len() - bytes.len()]);
+    }
+    rows.sort_unstable();
+    rows
+}
+
 /// Returns a column of group numbers, followed by the columns of the rows in `groups`.
 fn split_groups(groups: &DatumColumn, column_type_oids: &[u32]) -> Vec<ResultBatch> {
     let layouts: Vec<_> = column_type_oids
@@ -210,14 +231,12 @@ fn split_groups(groups: &DatumColumn, column_type_oids: &[u32]) -> Vec<ResultBat
     let (mut columns, mut row_count, mut start) =
         (vec![DatumColumn::default(); 1 + layouts.len()], 0, 0);
     for (group_number, &end) in (0_i64..).zip(&groups.end_offsets) {
-        let mut bytes = &groups.data[std::mem::replace(&mut start, end as usize)..end as usize];
-        while !bytes.is_empty() {
+        let bytes = &groups.data[std::mem::replace(&mut start, end as usize)..end as usize];
+        for mut row in list_sorted_rows(bytes, layouts.len()) {
             row_count += 1;
             columns[0].data.extend(group_number.to_le_bytes());
             for (column, layout) in columns[1..].iter_mut().zip(&layouts) {
-                let (length, rest) = bytes.split_first_chunk().expect("a value has a length");
-                let datum;
-                (datum, bytes) = rest.split_at(u32::from_le_bytes(*length) as usize);
+                let datum = take_datum(&mut row);
                 column.null_flags.push(datum.is_empty().into());
                 column.data.extend_from_slice(datum);
                 match layout.is_by_value {

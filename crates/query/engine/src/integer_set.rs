@@ -243,7 +243,7 @@ impl IntegerSetPlan {
                 }
             }
         }
-        let key_chunks = grouper.into_key_chunks();
+        let key_chunks = grouper.into_key_chunks()?;
         let key_rows: Vec<_> = (key_chunks.iter())
             .flat_map(|chunk| (0..chunk.row_count).map(move |row| (chunk, row)))
             .collect();
@@ -369,7 +369,7 @@ impl SetCollector<'_> {
     /// Moves the keys to `grouper`, and returns its number for each group of this collector.
     fn move_groups(&mut self, grouper: &mut Grouper) -> Result<Vec<usize>> {
         let (mut groups, empty_grouper) = (vec![0], Grouper::new(&list_types(&self.plan.keys)));
-        for chunk in std::mem::replace(&mut self.grouper, empty_grouper).into_key_chunks() {
+        for chunk in std::mem::replace(&mut self.grouper, empty_grouper).into_key_chunks()? {
             split_into_batches(
                 &chunk.columns,
                 &Bitmap::new(chunk.row_count, true),

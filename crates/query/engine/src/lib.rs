@@ -24,6 +24,7 @@ mod result_batch;
 mod row_output;
 mod source;
 mod spill;
+mod ties;
 mod top_n;
 mod unnest;
 mod window;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use lakeshared_columnar::Value;
 use lakeshared_expression::batch::{Batch, split_into_batches};
+use lakeshared_expression::representation::{compare_totally, has_representations};
 use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, apply_predicates};
 use lakeshared_expression::value::compare_values;
 use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanError, SortKey};
@@ -15,6 +16,10 @@ use lakeshared_scheduler::{Worker, run_workers};
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
 use crate::pipeline::MorselList;
+use crate::ties::{has_plain_order, list_tie_columns};
+
+/// The threshold tests at most this many of the columns that break ties.
+const MAX_THRESHOLD_TIE_COLUMN_COUNT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub struct TopN<'p> {
@@ -36,8 +41,9 @@ impl TopN<'_> {
 pub struct TopRows<'a> {
     top_n: TopN<'a>,
     types: &'a [DataType],
+    tie_columns: Vec<usize>,
     candidates: ChunkBuilder,
-    /// Accepts the rows that sort before the last row that was kept.
+    /// Accepts at least the rows that sort before the last row that was kept.
     threshold: Option<Predicate>,
     reservation: Reservation,
 }
@@ -52,9 +58,11 @@ impl<'a> TopRows<'a> {
             ExpressionCompiler::new(types)
                 .compile_comparable(&Expression::Column(key.column_index))?;
         }
+        let key_columns = Vec::from_iter(top_n.keys.iter().map(|key| key.column_index));
         Ok(TopRows {
             top_n,
             types,
+            tie_columns: list_tie_columns(types, &key_columns),
             candidates: ChunkBuilder::new(types),
             threshold: None,
             reservation: context.create_reservation(),
@@ -143,13 +151,37 @@ impl<'a> TopRows<'a> {
                 });
             }
         }
+        for &index in &self.tie_columns {
+            let [left, right] =
+                [left_row, right_row].map(|row| chunk.columns[index].get_value(row));
+            let ordering = compare_totally(self.types[index], left, right)?;
+            if ordering.is_ne() {
+                return Ok(ordering);
+            }
+        }
         Ok(Ordering::Equal)
+    }
+
+    /// Returns keys whose order `compare_rows` refines, and whether it has the same ties.
+    fn list_threshold_keys(&self) -> (Vec<SortKey>, bool) {
+        let mut keys = self.top_n.keys.to_vec();
+        for (count, &index) in self.tie_columns.iter().enumerate() {
+            if count == MAX_THRESHOLD_TIE_COLUMN_COUNT || !has_plain_order(self.types[index]) {
+                return (keys, false);
+            }
+            keys.push(SortKey::new(index, false));
+            if has_representations(self.types[index]) {
+                return (keys, false);
+            }
+        }
+        (keys, true)
     }
 
     fn compile_threshold(&self, chunk: &Chunk, row: usize) -> Result<Predicate> {
         let create_false = || Expression::Or(Vec::new());
-        let mut is_earlier = create_false();
-        for key in self.top_n.keys.iter().rev() {
+        let (keys, is_total) = self.list_threshold_keys();
+        let mut is_earlier = Expression::from_word(DataType::Bool, (!is_total).into());
+        for key in keys.iter().rev() {
             let value = chunk.columns[key.column_index].get_value(row);
             let column = Box::new(Expression::Column(key.column_index));
             let is_null = Expression::IsNull(column.clone());

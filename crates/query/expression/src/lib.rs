@@ -10,6 +10,7 @@ pub mod float_sums;
 pub mod function;
 pub mod kernels;
 pub mod numeric;
+pub mod representation;
 pub mod scalar;
 pub mod services;
 pub mod value;

@@ -189,7 +189,7 @@ impl ArgumentState<'_> {
             );
         }
         if let Some(any_values) = &mut self.any_values {
-            any_values.add_rows(group_count, groups, &valid_rows, &values.to_vector(rows)?);
+            any_values.add_rows(group_count, groups, &valid_rows, &values.to_vector(rows)?)?;
         }
         for extremum in self.min.iter_mut().chain(&mut self.max) {
             extremum.add_wide_rows(group_count, groups, &valid_rows, values)?;
@@ -235,7 +235,7 @@ impl ArgumentState<'_> {
             states.add_rows(group_count, groups, &valid_rows, vector)?;
         }
         if let Some(any_values) = &mut self.any_values {
-            any_values.add_rows(group_count, groups, &valid_rows, vector);
+            any_values.add_rows(group_count, groups, &valid_rows, vector)?;
         }
         for extremum in self.min.iter_mut().chain(&mut self.max) {
             extremum.add_rows(group_count, groups, &valid_rows, vector)?;

@@ -59,7 +59,7 @@ impl<'a> Aggregator<'a> {
     /// Returns one row for each group.
     pub fn finish(mut self) -> Result<Vec<Chunk>> {
         self.resize_accumulators();
-        let mut chunks = self.grouper.into_key_chunks();
+        let mut chunks = self.grouper.into_key_chunks()?;
         let mut first_group = DISCARD_GROUP as usize + 1;
         for chunk in &mut chunks {
             for output in &self.grouping.outputs {

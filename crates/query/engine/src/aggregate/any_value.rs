@@ -1,17 +1,20 @@
-//! `any_value`: the first input of each group that is not NULL, of any type.
+//! `any_value`: the input of each group that is first in the total order, of any type.
 
 use std::ops::Range;
 
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Value};
+use lakeshared_expression::representation::compare_totally;
 use lakeshared_expression::value::get_storage_class;
 use lakeshared_expression::vector::Vector;
 use lakeshared_plan::DataType;
 
 use super::grouper::GroupIds;
+use crate::Result;
 
 const NO_VALUE: u32 = u32::MAX;
 
 pub struct AnyValues {
+    data_type: DataType,
     /// The index of each group's value in `values`.
     indexes: Vec<u32>,
     values: ColumnBuilder,
@@ -20,6 +23,7 @@ pub struct AnyValues {
 impl AnyValues {
     pub fn new(data_type: DataType) -> AnyValues {
         AnyValues {
+            data_type,
             indexes: Vec::new(),
             values: ColumnBuilder::new(get_storage_class(data_type)).without_dictionary(),
         }
@@ -36,15 +40,20 @@ impl AnyValues {
         groups: &GroupIds,
         rows: &Bitmap,
         vector: &Vector,
-    ) {
+    ) -> Result<()> {
         self.indexes.resize(group_count, NO_VALUE);
         for row in rows.iter_ones() {
-            let index = &mut self.indexes[groups.get(row)];
-            if *index == NO_VALUE {
+            let (index, value) = (&mut self.indexes[groups.get(row)], vector.get_value(row));
+            let current = match *index {
+                NO_VALUE => Value::Null,
+                index => self.values.get_value(index as usize),
+            };
+            if value != current && compare_totally(self.data_type, value, current)?.is_lt() {
                 *index = self.values.get_row_count() as u32;
-                self.values.push_value(vector.get_value(row));
+                self.values.push_value(value);
             }
         }
+        Ok(())
     }
 
     pub fn build_column(&self, groups: Range<usize>) -> Column {

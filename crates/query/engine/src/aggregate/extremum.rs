@@ -1,4 +1,4 @@
-//! `min` and `max`.
+//! `min` and `max`. Of equal numerics, intervals or `char(n)` values, the least representation wins.
 
 use std::cmp::Ordering;
 
@@ -6,6 +6,7 @@ use lakeshared_columnar::{Bitmap, Bounds, ColumnBuilder, Interpretation, Value};
 use lakeshared_expression::decimal::{Decimal128, WideDecimals};
 use lakeshared_expression::kernels::{fill_masked, map_values};
 use lakeshared_expression::numeric::Numeric;
+use lakeshared_expression::representation::compare_representations;
 use lakeshared_expression::value::{compare_values, decode_float, encode_float, is_float};
 use lakeshared_expression::vector::Vector;
 use lakeshared_plan::DataType;
@@ -135,6 +136,9 @@ impl Extremum {
                 .and_then(|value| best.map_or(Some(self.preference), |best| value.compare(best)))
             {
                 Some(ordering) if ordering == self.preference => *best = value,
+                Some(Ordering::Equal) => {
+                    *best = (value.into_iter().chain(*best)).min_by_key(|value| value.scale)
+                }
                 Some(_) => {}
                 None => overflowed_rows.push(row),
             }
@@ -219,7 +223,12 @@ impl Extremum {
         Ok(match (candidate, current) {
             (Value::Null, _) => false,
             (_, Value::Null) => true,
-            _ => compare_values(self.data_type, candidate, current)? == self.preference,
+            _ => match compare_values(self.data_type, candidate, current)? {
+                Ordering::Equal => {
+                    compare_representations(self.data_type, candidate, current)?.is_lt()
+                }
+                ordering => ordering == self.preference,
+            },
         })
     }
 }

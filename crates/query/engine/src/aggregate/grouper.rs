@@ -5,16 +5,19 @@
 
 use std::borrow::Cow;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Bounds};
 use lakeshared_expression::batch::BatchColumn;
 use lakeshared_expression::kernels::{
     build_mask, collect_indexes, fill_masked, gather_values, map_values, subtract_rows, zip_values,
 };
+use lakeshared_expression::representation::has_representations;
 use lakeshared_expression::scalar::{Scalar, list_types};
 use lakeshared_expression::vector::{Vector, list_values};
 use lakeshared_plan::DataType;
 
+use super::representatives::Representatives;
 use super::wide_keys::WideKeyNumbering;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
@@ -65,6 +68,7 @@ impl GroupIds {
 pub struct Grouper {
     encoders: Vec<(KeyEncoder, DictionaryCache, Option<WideKeyNumbering>)>,
     table: GroupTable,
+    representatives: Vec<Representatives>,
     dense_array: Option<DenseArray>,
     /// Rows since the last change of `dense_array`. They pay for the next change.
     row_count: usize,
@@ -117,6 +121,10 @@ impl Grouper {
         Grouper {
             encoders: key_types.iter().map(create_encoder).collect(),
             table,
+            representatives: (key_types.iter().enumerate())
+                .filter(|&(_, &data_type)| has_representations(data_type))
+                .map(|(index, &data_type)| Representatives::new(index, data_type))
+                .collect(),
             dense_array: None,
             row_count: 0,
         }
@@ -165,6 +173,9 @@ impl Grouper {
             + key_builder.get_byte_size()
             + encoder_bytes
             + dense_bytes
+            + (self.representatives.iter())
+                .map(Representatives::get_byte_size)
+                .sum::<usize>()
     }
 
     /// `selection` has at least one row.
@@ -230,6 +241,10 @@ impl Grouper {
                 },
             )
         };
+        let slot_count = self.get_slot_count();
+        for state in &mut self.representatives {
+            state.add_rows(slot_count, &groups, selection, &keys[state.key_index])?;
+        }
         if self.table.key_builder.is_full() {
             self.table.seal_key_chunk();
         }
@@ -237,11 +252,21 @@ impl Grouper {
     }
 
     /// Returns the key values in group order.
-    pub fn into_key_chunks(mut self) -> Vec<Chunk> {
+    pub fn into_key_chunks(mut self) -> Result<Vec<Chunk>> {
         if self.table.key_builder.row_count > 0 {
             self.table.seal_key_chunk();
         }
-        self.table.key_chunks
+        let mut first_group = DISCARD_GROUP as usize + 1;
+        for chunk in &mut self.table.key_chunks {
+            for state in &self.representatives {
+                let keys = &mut chunk.columns[state.key_index];
+                if let Some(column) = state.replace_keys(keys, first_group)? {
+                    *keys = Arc::new(column);
+                }
+            }
+            first_group += chunk.row_count;
+        }
+        Ok(self.table.key_chunks)
     }
 
     /// Replaces a dense array that does not cover `needed`, if a new one is affordable. It prefers

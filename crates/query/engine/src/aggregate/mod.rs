@@ -16,6 +16,7 @@ mod merger;
 mod parallel;
 mod partial;
 mod partition;
+mod representatives;
 mod runs;
 mod specification;
 mod sum;

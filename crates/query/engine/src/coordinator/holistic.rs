@@ -2,6 +2,7 @@
 //!
 //! Each kind has a plan of its own, and a last aggregation joins their rows by the group keys.
 
+use lakeshared_expression::representation::has_representations;
 use lakeshared_plan::AggregateFunction::{
     AnyValue, Count, DenseDistinctCount, Mode, Percentile, Sum,
 };
@@ -120,7 +121,10 @@ impl Coordinator<'_> {
         let groups = input
             .clone()
             .add_aggregation(keys.to_vec(), plain_calls.collect());
-        if parts.is_empty() || !plain_indexes.is_empty() {
+        // The window over bitmaps finds the least representation of only one key.
+        let key_types = types[..keys.len()].iter();
+        let needs_keys = key_types.filter(|&&key| has_representations(key)).count() > 1;
+        if parts.is_empty() || !plain_indexes.is_empty() || needs_keys {
             parts.push((groups.clone(), plain_indexes));
         }
         while let Some(&first_index) = indexes.first() {

@@ -5,6 +5,7 @@ mod aggregation;
 mod builders;
 mod cluster;
 mod comparisons;
+mod determinism;
 mod dispatch;
 mod exchange_cluster;
 mod generator;

@@ -1,19 +1,23 @@
 //! Partitions, peers and frames of sorted rows. A *position* is an index in the sort order.
 
+use std::borrow::Borrow;
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
-use lakeshared_columnar::Value;
+use lakeshared_columnar::{Column, Value};
 use lakeshared_expression::kernels::{gather_values, map_values};
-use lakeshared_expression::value::compare_values;
+use lakeshared_expression::representation::has_representations;
+use lakeshared_expression::value::{compare_values, is_float};
 use lakeshared_expression::vector::{Rows, Vector};
-use lakeshared_plan::{DataType, Frame, FrameBound, RankKind, SortKey, Window};
+use lakeshared_plan::AggregateFunction::{Count, Sum};
+use lakeshared_plan::{DataType, Frame, FrameBound, RankKind, SortKey, Window, WindowFunction};
 use lakeshared_scheduler::ExecutionContext;
 
 use super::sort::{NormalizedKey, normalize_column, sort_rows};
 use crate::Result;
 use crate::chunk::Chunk;
+use crate::ties::{has_ordered_integers, list_tie_columns, sort_ties};
 
 /// Consecutive positions with equal keys.
 struct Runs {
@@ -50,6 +54,56 @@ impl Runs {
         let index = self.indexes[position as usize] as usize;
         self.starts[index]..self.starts[index + 1]
     }
+}
+
+/// Tells whether the order of peers can affect the output. A window without functions is a sort.
+fn depends_on_peer_order(window: &Window, types: &[DataType]) -> bool {
+    let is_row_offset = |bound| matches!(bound, FrameBound::Rows(_));
+    let is_dependent = |function: &WindowFunction| match *function {
+        WindowFunction::Rank(kind) => kind == RankKind::RowNumber,
+        WindowFunction::Aggregate {
+            function,
+            column,
+            frame,
+        } if !is_row_offset(frame.start) && !is_row_offset(frame.end) => {
+            column.is_some_and(|column| match function {
+                Count => false,
+                Sum => is_float(types[column]),
+                _ => has_representations(types[column]) || types[column] == DataType::OrderKey,
+            })
+        }
+        _ => true,
+    };
+    window.functions.iter().any(is_dependent)
+        || (window.limit).map_or(window.functions.is_empty(), |limit| {
+            limit.kind == RankKind::RowNumber
+        })
+}
+
+/// Reorders the peers in `order`, which is sorted by `keys`, by their values if that is visible.
+pub fn sort_peers(
+    window: &Window,
+    types: &[DataType],
+    columns: &[impl Borrow<Column>],
+    keys: &[NormalizedKey],
+    order: &mut [u32],
+    context: &ExecutionContext,
+) -> Result<()> {
+    let mut key_columns = window.partition_columns.clone();
+    key_columns.extend(window.sort_keys.iter().map(|key| key.column_index));
+    let mut tie_columns = list_tie_columns(types, &key_columns);
+    tie_columns.retain(|index| {
+        !key_columns.contains(index)
+            || !has_ordered_integers(columns[*index].borrow(), types[*index])
+    });
+    if tie_columns.is_empty() || !depends_on_peer_order(window, types) {
+        return Ok(());
+    }
+    let starts = Runs::from_keys(keys, order).starts;
+    let peers = (starts.windows(2)).map(|limits| limits[0] as usize..limits[1] as usize);
+    let ties = peers.filter(|positions| positions.len() > 1).collect();
+    let tie_columns = (tie_columns.iter()).map(|&index| (columns[index].borrow(), types[index]));
+    sort_ties(order, ties, tie_columns, context)
 }
 
 pub struct SortedRows<'a> {
@@ -89,7 +143,8 @@ impl<'a> SortedRows<'a> {
         for &key in &window.sort_keys {
             keys.extend(normalize(key)?);
         }
-        let order = sort_rows(keys.iter(), chunk.row_count, 1, context)?;
+        let mut order = sort_rows(keys.iter(), chunk.row_count, 1, context)?;
+        sort_peers(window, types, &chunk.columns, &keys, &mut order, context)?;
         context.check_cancellation()?;
         let mut rows = SortedRows {
             window,
@@ -121,6 +176,15 @@ impl<'a> SortedRows<'a> {
     fn get_peers(&self) -> &Runs {
         self.peers
             .get_or_init(|| Runs::from_keys(&self.keys, &self.order))
+    }
+
+    /// Returns the first position in `partition` whose keys equal those at `position`.
+    pub fn find_first_peer(&self, partition: &Range<usize>, position: usize) -> usize {
+        let row = self.order[position] as usize;
+        let is_earlier = |&other: &u32| {
+            (self.keys.iter()).any(|key| key.values[other as usize] != key.values[row])
+        };
+        partition.start + self.order[partition.start..position].partition_point(is_earlier)
     }
 
     /// Calls `function` with each of `positions` and its partition.

@@ -193,7 +193,9 @@ fn evaluate_function(
                     };
                     let offset =
                         weights.map_or(index as usize, |weights| find_weighted_row(weights, index));
-                    values.get_value(partition.start + offset.min(partition.len() - 1))
+                    let position = partition.start + offset.min(partition.len() - 1);
+                    // The first of equal values also represents them when they are counted.
+                    values.get_value(rows.find_first_peer(&partition, position))
                 }))
             })
         }

@@ -13,6 +13,7 @@ use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_plan::{DataType, Frame, FrameBound, SortKey, Window, WindowFunction};
 use lakeshared_scheduler::{ExecutionContext, map_items};
 
+use super::frames::sort_peers;
 use super::sort::{normalize_column, sort_rows};
 use super::{BUCKET_ROW_COUNT, BucketRows, WORK_BYTES_PER_ROW, WORK_BYTES_PER_VALUE, count_bytes};
 use crate::Result;
@@ -82,7 +83,7 @@ pub(super) fn split_into_slices(
         let shared_rows = shared_rows.clone();
         BucketRows {
             row_count: positions.len(),
-            // The bucket's sort is stable, so it moves no row.
+            // The bucket's sort gives the same order.
             visibility: Some(Arc::new(visibility)),
             append_rows: Box::new(move |builder: &mut ChunkBuilder| {
                 let (columns, order, _) = &*shared_rows;
@@ -134,5 +135,8 @@ fn sort_on_pool(
         )
     })?;
     let range_count = u8::try_from(row_count / BUCKET_ROW_COUNT).unwrap_or(u8::MAX);
-    sort_rows(keys.iter().flatten(), row_count, range_count, context)
+    let keys = Vec::from_iter(keys.into_iter().flatten());
+    let mut order = sort_rows(keys.iter(), row_count, range_count, context)?;
+    sort_peers(window, types, columns, &keys, &mut order, context)?;
+    Ok(order)
 }

@@ -164,7 +164,7 @@ impl WideDecimals {
         Some(vector.into_scaled(scale as u16, display_scales))
     }
 
-    pub(super) fn list_display_scales(&self, row_count: usize) -> Vec<i64> {
+    pub(crate) fn list_display_scales(&self, row_count: usize) -> Vec<i64> {
         collect_tiles(
             row_count,
             #[inline(always)]

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
+use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::DataType::{self, Float8};
 use lakeshared_plan::{
     DatumColumn, FastPath, FunctionRequest, PostgresFunction, ResultBatch, ScanError,
@@ -158,7 +159,13 @@ pub fn encode_rows(
         for (vector, &is_varlena) in arguments.iter().zip(varlena_flags) {
             bytes.extend([0; size_of::<u32>()]);
             let start = bytes.len();
-            append_inline_datum(vector.get_value(row), is_varlena, &mut bytes)?;
+            match vector.get_value(row) {
+                // These bytes order tied rows, so a value must always have the same header.
+                value @ Value::Bytes(_) if is_varlena => {
+                    append_long(&mut bytes, &get_payload(value)?)
+                }
+                value => value.append_datum(&mut bytes),
+            }
             let length = (bytes.len() - start) as u32;
             bytes[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
         }
