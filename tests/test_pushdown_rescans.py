@@ -552,3 +552,33 @@ def test_a_query_that_repeats_no_choice_reads_no_pages(columnar, sql):
         RETURNS TABLE (key int, total bigint) STABLE
         LANGUAGE plpgsql AS 'BEGIN RETURN QUERY EXECUTE query; END'""")
     assert count_job_blocks(columnar, sql) < MAX_PLANNING_BLOCK_COUNT
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        "'{1.00,1.0,1.000}'::numeric[]",
+        "'{-0,0,-0}'::float8[]",
+        "ARRAY['a  ', 'a', 'a ']::bpchar[]",
+        "'{30 days,1 month,720 hours}'::interval[]",
+    ],
+)
+def test_the_order_of_rows_does_not_choose_among_equal_values(columnar, values):
+    results = []
+    for shift in range(3):
+        columnar.execute(f"""DROP TABLE IF EXISTS samples; CREATE TABLE samples AS
+            SELECT ({values})[1 + (n + {shift}) % 3] AS value FROM generate_series(0, 29) n;
+            ANALYZE samples""")
+        queries = [
+            "SELECT value FROM samples GROUP BY value",
+            "SELECT min(value), max(value), any_value(value) FROM samples",
+            "SELECT array_agg(DISTINCT value), array_agg(value ORDER BY value) FROM samples",
+            "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY value) FROM samples",
+            "SELECT DISTINCT ON (value) value FROM samples",
+            "TABLE samples INTERSECT TABLE samples",
+            """SELECT array_agg(value ORDER BY value)
+                FROM (TABLE samples INTERSECT ALL TABLE samples) shared""",
+        ]
+        text_sql = "SELECT ROW(q.*)::text FROM ({}) q"
+        results.append([sorted(columnar.execute(text_sql.format(sql))) for sql in queries])
+    assert results[0] == results[1] == results[2]

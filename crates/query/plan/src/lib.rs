@@ -4,6 +4,7 @@
 //! handling and errors. A scan node that meets a value for which it cannot guarantee that refuses
 //! the query, and the extension uses the row path.
 
+mod address;
 mod builders;
 mod column_references;
 mod expression;

@@ -12,6 +12,7 @@ use super::grouper::GroupIds;
 use crate::Result;
 
 const NO_VALUE: u32 = u32::MAX;
+const PAIR_CACHE_LENGTH: usize = 512;
 
 pub struct AnyValues {
     data_type: DataType,
@@ -42,8 +43,17 @@ impl AnyValues {
         vector: &Vector,
     ) -> Result<()> {
         self.indexes.resize(group_count, NO_VALUE);
+        // A direct-mapped cache of the pairs of a group and an integer that have been compared.
+        let mut compared_pairs = [(usize::MAX, 0); PAIR_CACHE_LENGTH];
         for row in rows.iter_ones() {
-            let (index, value) = (&mut self.indexes[groups.get(row)], vector.get_value(row));
+            let pair @ (group, integer) = (groups.get(row), vector.values[row]);
+            let slot = (group * 37).wrapping_add(integer as usize) % PAIR_CACHE_LENGTH;
+            if std::mem::replace(&mut compared_pairs[slot], pair) == pair
+                && vector.display_scales.is_none()
+            {
+                continue;
+            }
+            let (index, value) = (&mut self.indexes[group], vector.get_value(row));
             let current = match *index {
                 NO_VALUE => Value::Null,
                 index => self.values.get_value(index as usize),

@@ -40,7 +40,8 @@ impl Candidates {
         let (rows, column) = (&snapshot.rows, &columns[equality.position]);
         (rows.get_zone_map(column))
             .filter(|bounds| bounds.get_span() >= MIN_ROWS_PER_CANDIDATE as u64)?;
-        let index = rows.columns.use_value_index(column.attribute_index)?;
+        let index = (rows.columns)
+            .use_value_index(rows.columns.get_stored_index(column.attribute_index))?;
         let range = index.find_candidates(equality.word);
         (range.len() * MIN_ROWS_PER_CANDIDATE <= rows.row_count).then(|| Candidates {
             equality,

@@ -110,7 +110,10 @@ struct ShardScan {
 impl ShardScan {
     fn find_damaged_group(&self) -> Option<&Arc<ColumnGroup>> {
         self.groups.iter().find(|group| {
-            let is_lost = |&index| index < group.count_columns() && group.is_column_lost(index);
+            let is_lost = |&attribute_index| {
+                let index = group.get_stored_index(attribute_index);
+                index < group.count_columns() && group.is_column_lost(index)
+            };
             group.has_lost_column() || self.attribute_indexes.iter().any(is_lost)
         })
     }

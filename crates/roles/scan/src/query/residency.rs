@@ -88,9 +88,10 @@ impl QueryServer {
                 (shards.iter()).filter_map(|shard| shard.list_column_groups(table_columns[0].0));
             let groups = Vec::from_iter(groups.flatten());
             for &column @ (_, index) in table_columns {
-                let groups = groups.iter().filter(|group| index < group.count_columns());
+                let groups = (groups.iter())
+                    .filter(|group| group.get_stored_index(index) < group.count_columns());
                 let byte_count: usize = groups
-                    .map(|group| group.get_summary(index).byte_count)
+                    .map(|group| group.get_summary(group.get_stored_index(index)).byte_count)
                     .sum();
                 sizes.push((byte_count, column));
             }

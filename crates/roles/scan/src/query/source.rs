@@ -56,7 +56,7 @@ impl SegmentInput {
     fn new(snapshot: SegmentSnapshot, columns: &[ScanColumn], use_time: Instant) -> SegmentInput {
         let find_column = |column: &ScanColumn| {
             let group = (snapshot.rows.stores_column(column)).then_some(&snapshot.rows.columns)?;
-            match group.use_column(column.attribute_index, use_time) {
+            match group.use_column(group.get_stored_index(column.attribute_index), use_time) {
                 ColumnState::Resident(column) => Some(column),
                 _ => None,
             }
@@ -97,7 +97,13 @@ impl SegmentInput {
         columns: &'a [ScanColumn],
     ) -> impl Iterator<Item = (usize, usize)> + 'a {
         let positions = (0..columns.len()).filter(|&position| self.columns[position].is_none());
-        positions.map(|position| (position, columns[position].attribute_index))
+        let group = &self.snapshot.rows.columns;
+        positions.map(|position| {
+            (
+                position,
+                group.get_stored_index(columns[position].attribute_index),
+            )
+        })
     }
 }
 

@@ -67,7 +67,7 @@ impl ColumnStream {
             .collect();
         let create_cell = |(column, &index): (Option<_>, _)| {
             Mutex::new(column.map(Cell::Resident).unwrap_or_else(|| {
-                end_offset += group.get_fetch_size(index);
+                end_offset += group.get_fetch_size(group.get_stored_index(index));
                 Cell::Unread
             }))
         };
@@ -93,6 +93,10 @@ impl ColumnStream {
         })
     }
 
+    fn get_stored_index(&self, segment_index: usize, position: usize) -> usize {
+        (self.segments[segment_index].group).get_stored_index(self.attribute_indexes[position])
+    }
+
     /// Starts reading the segments that lie within the window after the one at `index`.
     fn prefetch_segments(self: &Arc<ColumnStream>, index: usize) {
         let store = self.segments[index].group.get_store();
@@ -106,7 +110,7 @@ impl ColumnStream {
             for &position in &self.segments[index].unread_positions {
                 if !self.segments[index]
                     .group
-                    .is_remote(self.attribute_indexes[position])
+                    .is_remote(self.get_stored_index(index, position))
                 {
                     continue;
                 }
@@ -126,7 +130,9 @@ impl ColumnStream {
         let segment = &self.segments[index];
         let mut cell = segment.cells[position].lock();
         if let Cell::Unread = *cell
-            && let Ok(fetched) = segment.group.fetch_column(self.attribute_indexes[position])
+            && let Ok(fetched) = segment
+                .group
+                .fetch_column(self.get_stored_index(index, position))
         {
             *cell = Cell::Fetched(fetched);
         }
@@ -147,7 +153,7 @@ impl ColumnStream {
         };
         drop(cell);
         yield_if_due();
-        Ok((segment.group).stream_column(self.attribute_indexes[position], fetched)?)
+        Ok((segment.group).stream_column(self.get_stored_index(index, position), fetched)?)
     }
 }
 
@@ -169,7 +175,12 @@ impl DeferredColumns for DeferredSegment {
         let mut columns = segment.cells.iter().zip(&self.stream.attribute_indexes);
         columns.any(|(cell, &index)| match &*cell.lock() {
             Cell::Resident(column) => column.has_external_datums(),
-            _ => segment.group.get_summary(index).may_have_external_datums,
+            _ => {
+                (segment
+                    .group
+                    .get_summary(segment.group.get_stored_index(index)))
+                .may_have_external_datums
+            }
         })
     }
 }

@@ -55,8 +55,10 @@ impl Candidate<'_> {
     }
 
     fn needs_partitioning(&self) -> bool {
-        let blocks = self.rows.zone_maps[HiddenColumn::Block.get_index(&self.rows.descriptor)];
-        let block_count = blocks.map_or(0, |blocks| blocks.get_span());
+        let addresses = self.rows.zone_maps[HiddenColumn::Address.get_index(&self.rows.descriptor)];
+        let block_count = addresses.map_or(0, |bounds| {
+            bounds.get_span() >> lakeshared_plan::ScanColumn::ADDRESS_OFFSET_BITS
+        });
         !self.segment.is_partitioned
             && self.live_count > LARGE_SEGMENT_ROW_COUNT
             && block_count * MIN_DENSE_ROWS_PER_BLOCK > self.live_count as u64

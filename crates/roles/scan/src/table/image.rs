@@ -7,6 +7,7 @@ use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass};
 use lakeshared_parquet_image::{
     ColumnData, ColumnValues, ImageError, RowGroup, RowGroupColumns, RowVersion,
 };
+use lakeshared_plan::ScanColumn;
 use lakeshared_types::{TableDescriptor, Xid};
 
 use super::Table;
@@ -79,6 +80,9 @@ impl Table {
             });
             zone_maps.push(None);
         }
+        let [first_address, last_address] = [&rows[0], &rows[rows.len() - 1]].map(get_address);
+        zone_maps[HiddenColumn::Address.get_index(&self.descriptor)] =
+            Some(Bounds::new(first_address, last_address));
         let counts = || rows.iter().map(|row| row.attribute_count);
         SealedRows {
             descriptor: self.descriptor.clone(),
@@ -88,6 +92,10 @@ impl Table {
             attribute_counts: counts().min().unwrap_or(0)..=counts().max().unwrap_or(0),
         }
     }
+}
+
+fn get_address(row: &RowVersion) -> i64 {
+    ScanColumn::encode_address(row.block, row.offset)
 }
 
 struct ImageColumns {
@@ -114,7 +122,7 @@ impl ImageColumns {
             return Ok(builder.finish());
         }
         let get_word = |row: &RowVersion| match HiddenColumn::ALL[index - attributes.len()] {
-            HiddenColumn::Block => i64::from(row.block),
+            HiddenColumn::Address => get_address(row),
             HiddenColumn::AttributeCount => i64::from(row.attribute_count),
         };
         let words: Vec<i64> = self.columns.read_rows()?.iter().map(get_word).collect();

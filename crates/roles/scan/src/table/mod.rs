@@ -22,6 +22,7 @@ use foldhash::HashMap;
 use lakeshared_columnar::MAX_SEGMENT_ROW_COUNT;
 use lakeshared_pgformat::tuple::TupleBody;
 use lakeshared_pgformat::{BlockChange, FormatError, RowChange};
+use lakeshared_plan::ScanColumn;
 use lakeshared_types::{BlockNumber, Lsn, TableDescriptor, Xid};
 use smallvec::SmallVec;
 
@@ -154,7 +155,7 @@ impl Table {
     ) -> Result<Xid, IngestError> {
         match change {
             RowChange::Insert { offset, xid, tuple } => {
-                let row_id = self.append_tuple(block, &tuple);
+                let row_id = self.append_tuple(ScanColumn::encode_address(block, offset), &tuple);
                 self.index.insert_rows(block, [(offset, row_id)]);
                 self.pending.entry(xid).or_default().inserts.insert(row_id);
                 Ok(xid)
@@ -277,11 +278,11 @@ impl Table {
         (self.row_moves.as_ref()).map_or(Some(row_id), |moves| moves.map_row(row_id))
     }
 
-    fn append_tuple(&mut self, block: BlockNumber, tuple: &TupleBody<'_>) -> RowId {
+    fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) -> RowId {
         let id = *self.open_segment.get_or_insert_with(SegmentId::allocate);
         let segment = (self.segments.entry(id))
             .or_insert_with(|| Segment::from_open_rows(id, OpenRows::new(self.descriptor.clone())));
-        let row = segment.append_tuple(block, tuple);
+        let row = segment.append_tuple(address, tuple);
         let value_count = (row + 1) * self.descriptor.columns.len();
         if row + 1 == MAX_SEGMENT_ROW_COUNT || value_count >= MAX_OPEN_VALUE_COUNT {
             self.seal_open_segment();

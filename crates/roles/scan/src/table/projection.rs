@@ -6,7 +6,7 @@ use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass, V
 use lakeshared_plan::{ScanColumn, ScanError};
 
 use super::segment::{HiddenColumn, Origin, SealedRows, UNDECODABLE_ATTRIBUTE_COUNT};
-use crate::store::LoadError;
+use crate::store::{ColumnGroup, LoadError};
 
 /// One segment at one LSN. It stays valid whatever happens to the table afterwards.
 #[derive(Clone)]
@@ -23,10 +23,25 @@ impl From<LoadError> for ScanError {
     }
 }
 
+impl ColumnGroup {
+    /// Converts `ScanColumn::attribute_index` to the index of a segment's column.
+    pub fn get_stored_index(&self, attribute_index: usize) -> usize {
+        match attribute_index {
+            ScanColumn::ADDRESS_INDEX => {
+                self.count_columns() - HiddenColumn::ALL.len() + HiddenColumn::Address as usize
+            }
+            index => index,
+        }
+    }
+}
+
 impl SealedRows {
     /// Tells whether the stored column at `column.attribute_index` is `column` as it is.
     pub fn stores_column(&self, column: &ScanColumn) -> bool {
         let (index, expected) = (column.attribute_index, &column.descriptor);
+        if index == ScanColumn::ADDRESS_INDEX {
+            return true;
+        }
         let (min_count, max_count) = self.attribute_counts.clone().into_inner();
         let has_missing_values = usize::from(min_count) <= index;
         usize::from(max_count) > index
@@ -40,7 +55,8 @@ impl SealedRows {
     }
 
     pub fn get_zone_map(&self, column: &ScanColumn) -> Option<Bounds> {
-        (self.stores_column(column)).then(|| self.zone_maps[column.attribute_index])?
+        let index = self.columns.get_stored_index(column.attribute_index);
+        (self.stores_column(column)).then(|| self.zone_maps[index])?
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, MAX_SEGMENT_ROW_COUNT};
+use lakeshared_plan::ScanColumn;
 use lakeshared_types::BlockNumber;
 
 use super::Table;
@@ -113,11 +114,11 @@ impl Rewrite {
     /// Returns the block of each row of each source.
     fn read_blocks(&self) -> Result<Vec<Vec<BlockNumber>>, LoadError> {
         let read_source_blocks = |source: &RewriteSource| {
-            let index = HiddenColumn::Block.get_index(&source.rows.descriptor);
+            let index = HiddenColumn::Address.get_index(&source.rows.descriptor);
             let column = source.rows.columns.read_column(index)?;
-            let get_block = |row| column.get_bounds().min as u64 + column.get_codes().get(row);
+            let get_address = |row| column.get_bounds().min as u64 + column.get_codes().get(row);
             Ok((0..source.rows.row_count)
-                .map(|row| get_block(row) as u32)
+                .map(|row| (get_address(row) >> ScanColumn::ADDRESS_OFFSET_BITS) as u32)
                 .collect())
         };
         self.sources.iter().map(read_source_blocks).collect()

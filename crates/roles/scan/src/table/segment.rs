@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use lakeshared_columnar::{Bounds, Column, ColumnBuilder, StorageClass};
 use lakeshared_pgformat::tuple::{TupleBody, read_word};
-use lakeshared_types::{BlockNumber, ColumnLayout, TableDescriptor};
+use lakeshared_types::{ColumnLayout, TableDescriptor};
 
 use super::visibility::Visibility;
 use crate::store::{ColumnGroup, ColumnStore};
@@ -44,13 +44,14 @@ pub struct ScanPosition {
 /// The columns that follow the attributes.
 #[derive(Clone, Copy)]
 pub enum HiddenColumn {
-    Block,
+    /// See `ScanColumn::describe_address`.
+    Address,
     /// The number of attributes that the tuple stores, or [`UNDECODABLE_ATTRIBUTE_COUNT`].
     AttributeCount,
 }
 
 impl HiddenColumn {
-    pub const ALL: [HiddenColumn; 2] = [HiddenColumn::Block, HiddenColumn::AttributeCount];
+    pub const ALL: [HiddenColumn; 2] = [HiddenColumn::Address, HiddenColumn::AttributeCount];
 
     pub fn get_index(self, descriptor: &TableDescriptor) -> usize {
         descriptor.columns.len() + self as usize
@@ -113,7 +114,7 @@ impl OpenRows {
     }
 
     /// Dropped columns are stored too, because the transaction that dropped one can abort.
-    fn append_tuple(&mut self, block: BlockNumber, tuple: &TupleBody<'_>) {
+    fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) {
         let mut decoded_count = 0;
         let result = tuple.visit_attributes(&self.layouts, |index, attribute| {
             let builder = &mut self.builders[index];
@@ -133,7 +134,7 @@ impl OpenRows {
         let attribute_count = result.map_or(UNDECODABLE_ATTRIBUTE_COUNT, |_| {
             tuple.attribute_count as u16
         });
-        self.builders[HiddenColumn::Block.get_index(&self.descriptor)].push_word(block.into());
+        self.builders[HiddenColumn::Address.get_index(&self.descriptor)].push_word(address);
         self.builders[HiddenColumn::AttributeCount.get_index(&self.descriptor)]
             .push_word(attribute_count.into());
     }
@@ -180,11 +181,11 @@ impl Segment {
     }
 
     /// Appends an invisible row to an open segment, and returns its index.
-    pub fn append_tuple(&mut self, block: BlockNumber, tuple: &TupleBody<'_>) -> usize {
+    pub fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) -> usize {
         let Rows::Open(rows) = &mut self.rows else {
             panic!("a tuple was appended to a sealed segment");
         };
-        rows.append_tuple(block, tuple);
+        rows.append_tuple(address, tuple);
         self.visibility.push_invisible_row();
         self.visibility.count_rows() - 1
     }
