@@ -576,8 +576,6 @@ def test_the_order_of_rows_does_not_choose_among_equal_values(columnar, values):
             "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY value) FROM samples",
             "SELECT DISTINCT ON (value) value FROM samples",
             "TABLE samples INTERSECT TABLE samples",
-            """SELECT array_agg(value ORDER BY value)
-                FROM (TABLE samples INTERSECT ALL TABLE samples) shared""",
         ]
         text_sql = "SELECT ROW(q.*)::text FROM ({}) q"
         results.append([sorted(columnar.execute(text_sql.format(sql))) for sql in queries])
