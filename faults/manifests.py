@@ -1,41 +1,39 @@
 """Records the manifests that the object store holds during a run."""
 
-import io
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
+import msgpack  # type: ignore[import-untyped]
+
 from faults.history import Publication, Recorder
 from faults.injector import Injector
 
 POLL_INTERVAL = 0.01
-RECORD_MAGIC = b"LSR1"
-WRITE_ID_SIZE = 16
-
-
-def read_varint(stream: io.BytesIO) -> int:
-    value = shift = 0
-    while (byte := stream.read(1)[0]) >= 0x80:
-        value |= (byte & 0x7F) << shift
-        shift += 7
-    return value | byte << shift
+RECORD_MAGIC = b"LSR2"
+CHECKSUM_SIZE = 4
 
 
 def read_publication(path: Path) -> Publication:
-    """Decodes the record header and the first four fields of a manifest."""
-    stream = io.BytesIO(path.read_bytes())
-    magic = stream.read(len(RECORD_MAGIC))
-    read_varint(stream)  # The format version.
-    sequence_number = read_varint(stream)
-    stream.read(read_varint(stream) * WRITE_ID_SIZE)
-    shard = read_varint(stream)
-    if magic != RECORD_MAGIC or shard != int(path.parent.name):
-        raise ValueError(f"{path} has magic {magic!r} and shard {shard}")
-    owner = stream.read(read_varint(stream)).decode()
-    generation = read_varint(stream)
-    return Publication(shard, sequence_number, owner, generation, covered_lsn=read_varint(stream))
+    content = path.read_bytes()
+    if not content.startswith(RECORD_MAGIC):
+        raise ValueError(f"{path} does not start with {RECORD_MAGIC!r}")
+    # Maps stay lists of pairs, because some have structures as keys.
+    parts = msgpack.unpackb(
+        content[len(RECORD_MAGIC) : -CHECKSUM_SIZE], object_pairs_hook=list, strict_map_key=False
+    )
+    history, manifest = map(dict, parts)
+    if manifest["shard"] != int(path.parent.name):
+        raise ValueError(f"{path} has shard {manifest['shard']}")
+    return Publication(
+        manifest["shard"],
+        history["sequence_number"],
+        manifest["owner"],
+        manifest["generation"],
+        manifest["covered_lsn"],
+    )
 
 
 @contextmanager

@@ -10,6 +10,7 @@ use serde_bytes::ByteBuf;
 
 const SERVICE: Service = Service {
     name: "sink",
+    min_version: 1,
     version: 1,
 };
 const CREDENTIALS: NodeCredentials = NodeCredentials {

@@ -32,9 +32,15 @@ pub struct Connection {
     pub sender: Sender,
     pub receiver: Receiver,
     terms_version: u64,
+    pub(crate) protocol_version: u32,
 }
 
 impl Connection {
+    /// Returns the highest version of the service that both ends have.
+    pub fn get_protocol_version(&self) -> u32 {
+        self.protocol_version
+    }
+
     /// Returns whether the writer has changed since the handshake. The peer may then have WAL that an
     /// election discarded, and must get no request for data on this connection.
     pub fn has_outdated_terms(&self) -> bool {
@@ -101,6 +107,7 @@ impl Connection {
             .map(|session| TlsReader::new(session, &mut decoder));
         Ok(Connection {
             terms_version: get_terms_version(),
+            protocol_version: 0,
             sender: Sender {
                 stream: stream.clone(),
                 tls,

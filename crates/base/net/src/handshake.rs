@@ -1,6 +1,9 @@
 //! The start of a connection: TLS where it is required, then mutual challenge-response
 //! authentication with the cluster secret, which is all that protects a loopback connection.
 //! Both ends then compare their log IDs, because clusters from one file share the secret.
+//!
+//! The server states its highest protocol version, and the client selects one. These messages are
+//! the same in all versions.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -38,10 +41,18 @@ pub(crate) struct ClientProof {
     proof: [u8; 32],
     log_id: Option<u64>,
     recent_terms: Vec<u8>,
+    protocol_version: u32,
 }
 
-/// The proof, and the server's log ID and recent terms. `None` refuses the client's secret.
-pub(crate) type ServerProof = Option<([u8; 32], Option<u64>, Vec<u8>)>;
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ServerProof {
+    WrongSecret,
+    /// The proof, and the server's log ID and recent terms.
+    Accepted([u8; 32], Option<u64>, Vec<u8>),
+    UnsupportedVersion {
+        min_version: u32,
+    },
+}
 
 /// The result compares in constant time.
 fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blake3::Hash {
@@ -51,6 +62,13 @@ fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blak
 
 pub(crate) fn build_secret_error() -> NetError {
     NetError::Handshake("the peer has a different cluster_secret".to_owned())
+}
+
+fn build_version_error(service: Service, peer_name: &str, peer_version: u32) -> NetError {
+    NetError::Handshake(format!(
+        "expected protocol {} version {} to {}, but the peer speaks {peer_name} version {peer_version}",
+        service.name, service.min_version, service.version
+    ))
 }
 
 fn check_log_id(credentials: &NodeCredentials, peer_log_id: Option<u64>) -> Result<(), NetError> {
@@ -158,9 +176,15 @@ impl ClientHandshake {
                 },
                 ClientStep::Proof(mut connection, expected_proof) => {
                     match connection.receiver.try_receive::<ServerProof>()? {
-                        Some(Some((proof, log_id, terms))) if expected_proof == proof => {
+                        Some(ServerProof::Accepted(proof, log_id, terms))
+                            if expected_proof == proof =>
+                        {
                             check_log_id(&self.credentials, log_id)?;
                             handle_peer_terms(&terms)?;
+                        }
+                        Some(ServerProof::UnsupportedVersion { min_version }) => {
+                            let name = self.service.name;
+                            return Err(build_version_error(self.service, name, min_version));
                         }
                         Some(_) => return Err(build_secret_error()),
                         None => break ClientStep::Proof(connection, expected_proof),
@@ -202,13 +226,13 @@ impl ClientHandshake {
         mut connection: Connection,
         challenge: &ServerChallenge,
     ) -> Result<ClientStep, NetError> {
-        let Service { name, version } = self.service;
-        if (challenge.service_name.as_str(), challenge.service_version) != (name, version) {
-            return Err(NetError::Handshake(format!(
-                "expected protocol {name} version {version}, but the peer speaks {} version {}",
-                challenge.service_name, challenge.service_version
-            )));
+        let (service, peer_name) = (self.service, &challenge.service_name);
+        let protocol_version = service.version.min(challenge.service_version);
+        if peer_name != service.name || protocol_version < service.min_version {
+            let peer_version = challenge.service_version;
+            return Err(build_version_error(service, peer_name, peer_version));
         }
+        connection.protocol_version = protocol_version;
         let nonce = rand::random();
         let proof =
             compute_proof(&self.credentials.secret, "client", challenge.nonce, nonce).into();
@@ -218,6 +242,7 @@ impl ClientHandshake {
             proof,
             log_id,
             recent_terms: get_recent_terms(),
+            protocol_version,
         })?;
         let expected_proof =
             compute_proof(&self.credentials.secret, "server", challenge.nonce, nonce);
@@ -239,9 +264,18 @@ pub(crate) fn run_server_handshake(
     let client: ClientProof = connection.receiver.receive_within(SERVER_TIMEOUT)?;
     let is_valid = compute_proof(secret, "client", nonce, client.nonce) == client.proof;
     let proof = compute_proof(secret, "server", nonce, client.nonce).into();
-    let proof: ServerProof = is_valid.then(|| (proof, credentials.log_id, get_recent_terms()));
+    if !is_valid {
+        connection.sender.send(&ServerProof::WrongSecret)?;
+        return Err(build_secret_error());
+    }
+    let (min_version, version) = (service.min_version, client.protocol_version);
+    if !(min_version..=service.version).contains(&version) {
+        (connection.sender).send(&ServerProof::UnsupportedVersion { min_version })?;
+        return Err(build_version_error(service, service.name, version));
+    }
+    connection.protocol_version = version;
+    let proof = ServerProof::Accepted(proof, credentials.log_id, get_recent_terms());
     connection.sender.send(&proof)?;
-    is_valid.then_some(()).ok_or_else(build_secret_error)?;
     check_log_id(credentials, client.log_id)?;
     handle_peer_terms(&client.recent_terms)
 }

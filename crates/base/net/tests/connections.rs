@@ -23,6 +23,7 @@ const WRONG_SECRET: NodeCredentials = NodeCredentials {
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ECHO: Service = Service {
     name: "echo",
+    min_version: 1,
     version: 1,
 };
 
@@ -80,8 +81,41 @@ fn server_requires_matching_secret_and_version() {
             result.err().unwrap().to_string()
         };
         assert!(get_error(ECHO, &WRONG_SECRET).contains("different cluster_secret"));
-        let newer_service = Service { version: 2, ..ECHO };
+        let newer_service = Service {
+            min_version: 2,
+            version: 2,
+            ..ECHO
+        };
         assert!(get_error(newer_service, &CREDENTIALS).contains("echo version 1"));
+    }
+}
+
+#[test]
+fn both_ends_use_the_highest_common_version() {
+    let build_service = |(min_version, version)| Service {
+        min_version,
+        version,
+        ..ECHO
+    };
+    let (listener, address) = listen_on(PLAINTEXT_HOST);
+    std::thread::spawn(move || {
+        let service = build_service((3, 5));
+        serve_connections(listener, service, &CREDENTIALS, |mut connection| {
+            let version = connection.get_protocol_version();
+            connection.sender.send(&version)
+        })
+    });
+    let connect =
+        |range| Connection::connect(&address, build_service(range), &CREDENTIALS, TIMEOUT);
+    for (range, expected_version) in [((1, 3), 3), ((4, 4), 4), ((2, 9), 5), ((5, 6), 5)] {
+        let mut connection = connect(range).unwrap();
+        assert_eq!(connection.get_protocol_version(), expected_version);
+        let server_version: u32 = connection.receiver.receive().unwrap();
+        assert_eq!(server_version, expected_version);
+    }
+    for (range, expected_message) in [((1, 2), "echo version 3"), ((6, 7), "echo version 5")] {
+        let message = connect(range).err().unwrap().to_string();
+        assert!(message.ends_with(expected_message), "{message}");
     }
 }
 

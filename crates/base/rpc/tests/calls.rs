@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 const SERVICE: Service = Service {
     name: "test",
+    min_version: 1,
     version: 1,
 };
 const CREDENTIALS: NodeCredentials = NodeCredentials {

@@ -12,5 +12,5 @@ pub use descriptor::{ColumnDescriptor, ColumnLayout, Datum, TableDescriptor, typ
 pub use panic::{PanicError, PanicPolicyGuard, abort_on_panic, catch_panic, install_abort_hook};
 pub use position::{FullXid, Generation, Lsn, ParseLsnError, Term, Xid};
 pub use relation::{BlockNumber, Fork, ForkId, Oid, PAGE_SIZE, Page, PageId, RelationId};
-pub use service::{NodeCredentials, Service};
+pub use service::{FORMAT_VERSION, NodeCredentials, Service};
 pub use shard::{ShardId, ShardMap, StripeId};

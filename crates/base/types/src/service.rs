@@ -1,11 +1,17 @@
-//! The identity of a wire protocol.
+//! The versions of wire protocols and stored formats.
 
 use std::borrow::Cow;
 
-/// A protocol that a server speaks. Both ends must agree on its name and version.
+/// The newest format of the object store's contents that this release reads. A node writes a format
+/// only once the cluster's record has its version, so that nodes can upgrade one at a time.
+pub const FORMAT_VERSION: u32 = 3;
+
+/// A protocol that a server speaks. A connection uses the highest version that both ends have.
 #[derive(Clone, Copy, Debug)]
 pub struct Service {
     pub name: &'static str,
+    /// At most the previous release's `version`, or else its nodes cannot upgrade one at a time.
+    pub min_version: u32,
     pub version: u32,
 }
 

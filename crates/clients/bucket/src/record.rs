@@ -8,27 +8,14 @@
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{GetOptions, PutMode, UpdateVersion};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::client::check_relative_name;
+use crate::record_encoding::{Record, decode_record, encode_record};
 use crate::retry::{Attempt, AttemptError};
 use crate::{Bucket, BucketError};
 
-const MAGIC: &[u8; 4] = b"LSR1";
 const WRITE_HISTORY_LENGTH: usize = 16;
-
-/// A value that is stored as a record, in postcard encoding.
-pub trait Record: Serialize + DeserializeOwned {
-    /// Must change whenever the serialized form changes.
-    const FORMAT_VERSION: u32;
-
-    /// Converts a value's encoding in the earlier `version` to the current encoding. Returns `None`
-    /// if that version is unknown.
-    fn upgrade_encoding(_version: u32, _encoding: &[u8]) -> Option<Vec<u8>> {
-        None
-    }
-}
 
 /// The state of a record that a compare-and-swap expects.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,7 +44,7 @@ pub enum RecordUpdate<T> {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct WriteHistory {
+pub(crate) struct WriteHistory {
     sequence_number: u64,
     /// Newest first.
     write_ids: Vec<[u8; 16]>,
@@ -81,36 +68,6 @@ impl WriteHistory {
         let write_id = self.write_ids.get(age as usize)?;
         Some(candidate.write_ids.first() == Some(write_id))
     }
-}
-
-fn encode_record<T: Record>(history: &WriteHistory, value: &T) -> Bytes {
-    let mut content = postcard::to_extend(&(T::FORMAT_VERSION, history, value), MAGIC.to_vec())
-        .expect("a record is serializable");
-    content.extend(crc32c::crc32c(&content).to_le_bytes());
-    content.into()
-}
-
-fn decode_record<T: Record>(content: &[u8]) -> Result<(WriteHistory, T), String> {
-    let (content, checksum) = content.split_last_chunk().ok_or("it is too short")?;
-    if crc32c::crc32c(content) != u32::from_le_bytes(*checksum) {
-        return Err("its checksum does not match".to_owned());
-    }
-    let content = content.strip_prefix(MAGIC).ok_or("it is not a record")?;
-    let (version, content): (u32, _) =
-        postcard::take_from_bytes(content).map_err(|error| error.to_string())?;
-    if version == T::FORMAT_VERSION {
-        return postcard::from_bytes(content).map_err(|error| error.to_string());
-    }
-    let upgraded = (postcard::take_from_bytes(content).ok())
-        .and_then(|(history, encoding)| Some((history, T::upgrade_encoding(version, encoding)?)));
-    let Some((history, encoding)) = upgraded else {
-        return Err(format!(
-            "its format version is {version}, but this release reads {}",
-            T::FORMAT_VERSION
-        ));
-    };
-    let value = postcard::from_bytes(&encoding).map_err(|error| error.to_string())?;
-    Ok((history, value))
 }
 
 fn parse_download<T: Record>(

@@ -13,16 +13,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Entries(Vec<u32>);
 
-impl Record for Entries {
-    const FORMAT_VERSION: u32 = 1;
-}
+impl Record for Entries {}
 
 #[derive(Debug, Serialize, Deserialize)]
-struct NewerEntries(Vec<u32>);
+struct NewerEntries(Vec<String>);
 
-impl Record for NewerEntries {
-    const FORMAT_VERSION: u32 = 2;
-}
+impl Record for NewerEntries {}
 
 /// The attempt timeout is shorter than the store's slow uploads.
 fn start_store(failure_rate: f64) -> (TestStore, Bucket) {

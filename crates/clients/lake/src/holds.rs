@@ -23,7 +23,9 @@ pub struct Hold {
 }
 
 impl Record for Hold {
-    const FORMAT_VERSION: u32 = 1;
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+    }
 }
 
 fn get_hold_directory(shard: ShardId) -> String {

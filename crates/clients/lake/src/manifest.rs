@@ -37,11 +37,13 @@ pub struct Manifest {
 }
 
 impl Record for Manifest {
-    const FORMAT_VERSION: u32 = 2;
-
     /// Version 1 ends before `slot_lsn`, and postcard encodes `None` as 0.
-    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [encoding, &[0]].concat())
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        match version {
+            1 => lakeshared_bucket::decode_postcard(&[encoding, &[0]]),
+            2 => lakeshared_bucket::decode_postcard(&[encoding]),
+            _ => None,
+        }
     }
 }
 

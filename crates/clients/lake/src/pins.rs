@@ -25,7 +25,9 @@ pub struct Pin {
 }
 
 impl Record for Pin {
-    const FORMAT_VERSION: u32 = 1;
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+    }
 }
 
 /// A node's one pin. While a pin at an LSN is valid, each manifest keeps the history from that LSN

@@ -13,7 +13,8 @@ use crate::LogNode;
 
 pub const LOG_SERVICE: Service = Service {
     name: "log",
-    version: 2,
+    min_version: 3,
+    version: 3,
 };
 
 /// A log node sends a subscriber something at least this often, or once in its `min_interval`.

@@ -50,13 +50,16 @@ pub struct LogRecord {
 }
 
 impl Record for LogRecord {
-    const FORMAT_VERSION: u32 = 2;
-
     /// Version 1 lacks `takeover_term` and `lease_duration`, whose three integers become 0.
-    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
         let (_, nodes) =
             postcard::take_from_bytes::<(u64, Lsn, Ballot, Membership)>(encoding).ok()?;
-        (version == 1).then(|| [&encoding[..encoding.len() - nodes.len()], &[0; 3], nodes].concat())
+        let start = &encoding[..encoding.len() - nodes.len()];
+        match version {
+            1 => lakeshared_bucket::decode_postcard(&[start, &[0; 3], nodes]),
+            2 => lakeshared_bucket::decode_postcard(&[encoding]),
+            _ => None,
+        }
     }
 }
 

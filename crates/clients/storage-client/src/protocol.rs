@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 pub const STORAGE_SERVICE: Service = Service {
     name: "storage",
-    version: 2,
+    min_version: 3,
+    version: 3,
 };
 
 pub const MAX_PAGES_PER_REQUEST: u32 = 256;

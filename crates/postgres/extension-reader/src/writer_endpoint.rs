@@ -18,7 +18,8 @@ use crate::ffi;
 
 pub(crate) const FRESHNESS_SERVICE: Service = Service {
     name: "freshness",
-    version: 2,
+    min_version: 3,
+    version: 3,
 };
 /// The packet's length and `LIBRARY_REQUEST_CODE`.
 pub(crate) const PREAMBLE: [u8; 8] = (8 << 32 | 1234 << 16 | 7001_u64).to_be_bytes();

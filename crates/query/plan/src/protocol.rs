@@ -10,7 +10,8 @@ use crate::{Plan, QueryOrigin};
 
 pub const SCAN_SERVICE: Service = Service {
     name: "scan",
-    version: 6,
+    min_version: 7,
+    version: 7,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -43,11 +43,13 @@ pub struct ImportedAccessRules {
 pub struct AccessRulesRecord(pub Option<ImportedAccessRules>);
 
 impl Record for AccessRulesRecord {
-    const FORMAT_VERSION: u32 = 2;
-
     /// Version 1 always has rules, and postcard prefixes `Some` with 1.
-    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [&[1], encoding].concat())
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        match version {
+            1 => lakeshared_bucket::decode_postcard(&[&[1], encoding]),
+            2 => lakeshared_bucket::decode_postcard(&[encoding]),
+            _ => None,
+        }
     }
 }
 

@@ -59,6 +59,13 @@ pub fn decode_record<T: Record>(content: &[u8]) -> Result<T> {
     })
 }
 
+/// Returns the record `content` in the encoding that this release writes.
+pub fn reencode_record<T: Record>(content: &[u8]) -> Result<Vec<u8>> {
+    let bucket = Bucket::create_in_memory()?;
+    bucket.create_record("record", &decode_record::<T>(content)?)?;
+    Ok(bucket.get_object("record")?.to_vec())
+}
+
 pub fn list_manifests() -> Result<Vec<Manifest>> {
     list_files("shards/", "/manifest")
         .map(decode_record)

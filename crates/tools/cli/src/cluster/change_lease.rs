@@ -22,7 +22,9 @@ pub struct ChangeLease {
 }
 
 impl Record for ChangeLease {
-    const FORMAT_VERSION: u32 = 1;
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+    }
 }
 
 impl ChangeLease {

@@ -29,6 +29,7 @@ impl Claim {
             shard_map: config.shard_map,
             is_complete: false,
             has_access_record: true,
+            format_version: lakeshared_types::FORMAT_VERSION,
             placement: Placement::build_initial(config),
         };
         let previous = ClusterRecord::find(bucket)?;

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError, Record, RetryPolicy, Versioned};
 use lakeshared_config::{ClusterConfig, Placement};
 use lakeshared_log_client::LogRecord;
-use lakeshared_types::ShardMap;
+use lakeshared_types::{FORMAT_VERSION, ShardMap};
 use serde::{Deserialize, Serialize};
 
 pub const RECORD_NAME: &str = "cluster";
@@ -20,14 +20,19 @@ pub struct ClusterRecord {
     pub placement: Placement,
     /// Whether the creation wrote the record of the access rules, so that its absence is a loss.
     pub has_access_record: bool,
+    /// Every node reads this format, and none writes a later one.
+    pub format_version: u32,
 }
 
 impl Record for ClusterRecord {
-    const FORMAT_VERSION: u32 = 2;
-
-    /// Version 1 ends before `has_access_record`, and postcard encodes false as 0.
-    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [encoding, &[0]].concat())
+    /// Version 1 ends before `has_access_record`, and postcard encodes false as 0. Both versions end
+    /// before `format_version`, which is 3 because all nodes stop for the upgrade from them.
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        match version {
+            1 => lakeshared_bucket::decode_postcard(&[encoding, &[0, 3]]),
+            2 => lakeshared_bucket::decode_postcard(&[encoding, &[3]]),
+            _ => None,
+        }
     }
 }
 
@@ -72,6 +77,11 @@ impl ClusterRecord {
         ensure!(
             record.value.is_complete,
             "the cluster's creation has not finished; if it was interrupted, run it again"
+        );
+        ensure!(
+            record.value.format_version <= FORMAT_VERSION,
+            "the cluster has format version {}, but this release reads only up to {FORMAT_VERSION}",
+            record.value.format_version
         );
         let shard_map = record.value.shard_map;
         ensure!(

@@ -22,7 +22,7 @@ use lakeshared_types::{Generation, Lsn, PAGE_SIZE, ShardId, ShardMap, Xid};
 use serde::{Deserialize, Serialize};
 
 use super::Seeds;
-use crate::fixture::{decode_record, get_file, list_files, list_manifests};
+use crate::fixture::{decode_record, get_file, list_files, list_manifests, reencode_record};
 use crate::input::{append_checksum, join_input, split_input, strip_checksum};
 use crate::parquet_files::{finish_file, read_all_columns, split_footer_length};
 
@@ -33,7 +33,9 @@ const MAX_SEED_BYTES: usize = 16 << 10;
 struct ClusterRecord(String, ShardMap, bool, Placement);
 
 impl Record for ClusterRecord {
-    const FORMAT_VERSION: u32 = 1;
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+    }
 }
 
 fn use_temporary_directory<T>(operation: impl FnOnce(&Path) -> std::io::Result<T>) -> Result<T> {
@@ -205,21 +207,23 @@ pub fn parse_record(input: &[u8]) -> Result<()> {
 }
 
 pub fn build_record_seeds() -> Seeds {
-    let names = [
-        ("shards/", "/manifest"),
-        ("pins/", ""),
-        ("holds/", ""),
-        ("log/registry", ""),
-        ("iceberg/catalog/", ""),
-        ("cluster", "cluster"),
+    type Reencode = fn(&[u8]) -> Result<Vec<u8>>;
+    let types: [(&str, &str, Reencode); 6] = [
+        ("shards/", "/manifest", reencode_record::<Manifest>),
+        ("pins/", "", reencode_record::<Pin>),
+        ("holds/", "", reencode_record::<Hold>),
+        ("log/registry", "", reencode_record::<LogRecord>),
+        ("iceberg/catalog/", "", reencode_record::<TableRecord>),
+        ("cluster", "cluster", reencode_record::<ClusterRecord>),
     ];
-    let seeds = (0u8..)
-        .zip(names)
-        .flat_map(|(type_index, (prefix, suffix))| {
-            list_files(prefix, suffix)
-                .map(move |file| join_input(&type_index, strip_checksum(file)))
-        });
-    Ok(seeds.collect())
+    let mut seeds = Vec::new();
+    for (type_index, (prefix, suffix, reencode)) in (0u8..).zip(types) {
+        for file in list_files(prefix, suffix) {
+            seeds.push(join_input(&type_index, strip_checksum(file)));
+            seeds.push(join_input(&type_index, strip_checksum(&reencode(file)?)));
+        }
+    }
+    Ok(seeds)
 }
 
 pub fn parse_configuration(input: &[u8]) -> Result<()> {

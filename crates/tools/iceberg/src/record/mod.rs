@@ -61,13 +61,14 @@ pub struct TableRecord {
 }
 
 impl Record for TableRecord {
-    /// No release wrote version 2.
-    const FORMAT_VERSION: u32 = 3;
-
     /// Version 1 ends before `field_registry`, and postcard encodes an empty list as 0.
-    /// [`TableRecord::apply_change`] fills both lists.
-    fn upgrade_encoding(version: u32, encoding: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| [encoding, &[0, 0]].concat())
+    /// [`TableRecord::apply_change`] fills both lists. No release wrote version 2.
+    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
+        match version {
+            1 => lakeshared_bucket::decode_postcard(&[encoding, &[0, 0]]),
+            3 => lakeshared_bucket::decode_postcard(&[encoding]),
+            _ => None,
+        }
     }
 }
 
