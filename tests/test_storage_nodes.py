@@ -140,7 +140,9 @@ def test_follower_refuses_a_rolled_back_manifest(start_cluster):
 
 def test_blocked_uploads_pause_ingest_at_the_memory_limit(start_cluster):
     cluster = start_cluster(
-        "--config=storage.flush_size_mib=1", "--config=storage.unpublished_memory_mib=16"
+        "--config=storage.flush_size_mib=1",
+        "--config=storage.unpublished_memory_mib=16",
+        "--config=storage.spill_mib=0",
     )
     cluster.query("CREATE TABLE entries (id int, padding text)")
     cluster.query("INSERT INTO entries VALUES (0, '')")

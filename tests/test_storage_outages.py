@@ -73,6 +73,7 @@ def test_storage_at_its_memory_limit_refuses_transactions(start_cluster):
     cluster = start_cluster(
         "--config=storage.flush_size_mib=1",
         "--config=storage.unpublished_memory_mib=16",
+        "--config=storage.spill_mib=0",
         "--config=writer.backpressure_timeout=1s",
         "--set=shared_buffers=16MB",
         "--set=autovacuum=off",
@@ -100,6 +101,53 @@ def test_storage_at_its_memory_limit_refuses_transactions(start_cluster):
         wait_until(lambda: list_degraded_nodes(cluster) == [], "all nodes are healthy")
         connection.execute("INSERT INTO entries VALUES (0, '')")
         assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(60001,)]
+
+
+def test_transactions_continue_on_spilled_layers(start_cluster):
+    cluster = start_cluster(
+        "--config=storage.flush_size_mib=1",
+        "--config=storage.unpublished_memory_mib=16",
+        "--set=shared_buffers=4MB",
+    )
+    cluster.query("CREATE TABLE entries (id int, padding text); INSERT INTO entries VALUES (0, '')")
+    cluster.flush()
+
+    def check_entries(columnar):
+        with cluster.connect(columnar=columnar) as connection:
+            row = connection.execute("SELECT count(*), sum(id) FROM entries").fetchone()
+        assert row == (len(expected_ids), sum(expected_ids))
+
+    def list_spill_files(name):
+        return list_paths(cluster.get_node(name).data_directory, "spill/*")
+
+    expected_ids = [0]
+    check_entries("require")
+    cluster.set_store_faults(block_uploads=True)
+    cluster.query(
+        "INSERT INTO entries SELECT id, repeat('x', 500) FROM generate_series(1, 90000) id"
+    )
+    cluster.query("DELETE FROM entries WHERE id % 3 > 0")
+    expected_ids = range(0, 90001, 3)
+    check_entries("off")
+    check_entries("require")
+    for name in ["storage1", "storage2"]:
+        wait_until(lambda name=name: list_spill_files(name), f"{name} has spilled")
+        shards = cluster.wait_for_report_field(name, "shards")
+        assert all(shard["unpublished_bytes"] < 8 << 20 for shard in shards)
+
+    for path in list_spill_files("storage1"):
+        with path.open("r+b") as file:
+            file.write(bytes(path.stat().st_size))
+    check_entries("off")
+    cluster.set_store_faults()
+    cluster.flush()
+    wait_until(
+        lambda: not list_spill_files("storage1") + list_spill_files("storage2"),
+        "the spill files are deleted",
+    )
+    cluster.restart_from_empty_disks()
+    check_entries("off")
+    check_entries("require")
 
 
 def test_failed_listings_delete_no_pinned_or_held_file(start_cluster):
@@ -175,6 +223,7 @@ def test_follower_without_the_object_store_delays_no_write_and_no_reader(start_c
         "--config=storage.takeover_delay=200ms",
         "--config=storage.flush_size_mib=2",
         "--config=storage.unpublished_memory_mib=8",
+        "--config=storage.spill_mib=0",
         "--config=writer.max_publication_lag_mib=32",
     )
 

@@ -15,6 +15,8 @@ pub struct StorageSettings {
     /// Ingest pauses while unpublished changes take this much memory, divided evenly among the
     /// node's shards. Each shard gets at least twice `flush_size_mib`.
     pub unpublished_memory_mib: u64,
+    /// Local disk for the unpublished changes that exceed that memory.
+    pub spill_mib: u64,
     /// Memory for pages that are expensive to rebuild.
     pub page_cache_mib: u64,
     /// Local disk for images and log files as stored. Uncompressed hot stripes take the rest.
@@ -44,6 +46,7 @@ impl Default for StorageSettings {
             flush_interval: Duration::from_secs(30),
             flush_size_mib: 64,
             unpublished_memory_mib: 2048,
+            spill_mib: 65536,
             page_cache_mib: 256,
             disk_cache_mib: 8192,
             ingest_threads: 2,

@@ -63,7 +63,7 @@ impl Default for WriterSettings {
             bulk_publication_lag_mib: 2048,
             bulk_log_reserve_mib: 256,
             max_ingest_lag_mib: 4096,
-            max_publication_lag_mib: 8192,
+            max_publication_lag_mib: 65536,
             min_log_reserve_mib: 32,
             backpressure_timeout: Duration::from_secs(10),
             shutdown_timeout: Duration::from_secs(300),

@@ -51,7 +51,7 @@ pub struct Extent {
 
 impl Extent {
     /// Appends `content` to `file` and returns where it is.
-    pub(crate) fn append_content(file: &mut Vec<u8>, content: &[u8]) -> Extent {
+    pub fn append_content(file: &mut Vec<u8>, content: &[u8]) -> Extent {
         let offset = file.len() as u64;
         file.extend_from_slice(content);
         Extent {

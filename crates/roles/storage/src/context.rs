@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::base_backup::BaseBackups;
 use crate::cache::Caches;
 use crate::shared_state::SharedState;
+use crate::spill::SpillDirectory;
 
 /// The number of concurrent object store requests of one operation.
 pub(crate) const IO_CONCURRENCY: usize = 16;
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub(crate) settings: StorageSettings,
     pub(crate) retention: Duration,
     pub(crate) caches: Caches,
+    pub(crate) spill_directory: SpillDirectory,
     /// The stripes that clients are about to scan, each with the LSN of the scan.
     pub(crate) prefetch_queue: (Sender<Prefetch>, Receiver<Prefetch>),
     /// The number of clients' reads that have waited for the object store.
@@ -61,6 +63,7 @@ impl Context {
             base_backups: BaseBackups::default(),
             settings: config.storage.clone(),
             retention: config.retention,
+            spill_directory: SpillDirectory::open(bucket.clone(), directory, &config.storage)?,
             caches: Caches::open(bucket, directory, &config.storage)?,
             prefetch_queue: crossbeam_channel::bounded(PREFETCH_QUEUE_LENGTH),
             remote_read_count: AtomicU64::new(0),

@@ -13,6 +13,7 @@ use parking_lot::RwLock;
 use crate::layer::Layer;
 use crate::shard::ShardView;
 use crate::size_history::SizeChange;
+use crate::spill::SpillFile;
 use crate::state_history::ChangeArchiver;
 
 /// A page is reported as hot each time that it gains this many changes in one layer.
@@ -21,6 +22,8 @@ const HOT_PAGE_CHANGE_COUNT: u32 = 128;
 /// A layer that no longer changes, with the state at its end.
 pub(crate) struct FrozenLayer {
     pub(crate) layer: Layer,
+    /// If set, `layer` has only what [`Layer::clone_metadata`] keeps.
+    pub(crate) spill_file: Option<SpillFile>,
     pub(crate) state: SystemState,
     pub(crate) open_xids: Vec<Xid>,
 }
@@ -127,6 +130,7 @@ impl Head {
         }
         FrozenLayer {
             layer: std::mem::replace(open_layer, Layer::new(state.get_lsn())),
+            spill_file: None,
             state: state.clone(),
             open_xids: self.open_xids.iter().copied().collect(),
         }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use lakeshared_lake::{Outcome, Truncation};
+use lakeshared_lake::{EncodedLogFile, LogFileWriter, Outcome, Truncation};
 use lakeshared_types::{BlockNumber, Lsn, StripeId};
 
+use crate::catalog::Activity;
 use crate::size_history::SizeChange;
 
 /// Payloads are appended to buffers of this size, so that growth never copies them.
@@ -59,6 +60,52 @@ impl Layer {
             start_lsn,
             ..Layer::default()
         }
+    }
+
+    /// Returns a copy without the changes, truncations, outcomes and state changes.
+    pub(crate) fn clone_metadata(&self) -> Layer {
+        Layer {
+            size_changes: self.size_changes.clone(),
+            last_commit_time: self.last_commit_time,
+            required_images: self.required_images.clone(),
+            ..Layer::new(self.start_lsn)
+        }
+    }
+
+    /// Returns a log file of what lies above `covered_lsn`, and what it holds for each stripe.
+    pub(crate) fn encode_changes(
+        &self,
+        covered_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> (EncodedLogFile, BTreeMap<StripeId, Activity>) {
+        let mut writer = LogFileWriter::new(self.start_lsn.max(covered_lsn), end_lsn);
+        let mut summary = BTreeMap::new();
+        for stripe in self.list_stripes() {
+            let mut activity = Activity::default();
+            for &truncation in self.get_truncations(stripe) {
+                if covered_lsn < truncation.lsn {
+                    writer.add_truncation(stripe, truncation);
+                    activity.last_lsn = truncation.lsn;
+                }
+            }
+            for block in self.list_blocks(stripe) {
+                for (lsn, payload) in self.list_changes(stripe, block, covered_lsn) {
+                    writer.add_change(stripe, block, lsn, payload);
+                    activity.last_lsn = activity.last_lsn.max(lsn);
+                    activity.byte_count += payload.len() as u64;
+                }
+            }
+            if activity.last_lsn != Lsn::INVALID {
+                summary.insert(stripe, activity);
+            }
+        }
+        let outcomes = &self.outcomes[self
+            .outcomes
+            .partition_point(|(lsn, _)| *lsn <= covered_lsn)..];
+        for (lsn, outcome) in outcomes {
+            writer.add_outcome(*lsn, outcome.clone());
+        }
+        (writer.finish_file(), summary)
     }
 
     /// Returns the approximate memory use.

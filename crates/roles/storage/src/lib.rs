@@ -28,6 +28,7 @@ mod shared_state;
 #[cfg(test)]
 mod simulation;
 mod size_history;
+mod spill;
 mod state_files;
 mod state_history;
 mod subscriptions;

@@ -22,6 +22,7 @@ use crate::maintenance::{
 };
 use crate::read_pool::ReadPool;
 use crate::shard::Shard;
+use crate::spill::run_spill_round;
 use crate::threads::{WorkerPool, spawn_thread};
 
 const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -77,6 +78,13 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
         let node = node.clone();
         spawn_thread("prefetch".to_owned(), move || node.prefetch_stripes());
     }
+    let spilling_node = node.clone();
+    spawn_thread("spill".to_owned(), move || {
+        loop {
+            let delay = run_spill_round(&spilling_node.list_shards());
+            std::thread::sleep(delay);
+        }
+    });
     let watcher = node.clone();
     spawn_thread("peer-watcher".to_owned(), move || watch_peers(&watcher));
     let server = node.clone();

@@ -58,7 +58,7 @@ impl PageRead {
         let cost =
             builder.apply_version(context, &self.version, &self.list_usable_pages(), mode)?;
         for frozen in self.frozen_layers.iter() {
-            builder.apply_layer(&frozen.layer)?;
+            builder.apply_layer(frozen)?;
         }
         builder.apply_truncations(&self.truncations);
         for (block, lsn, range) in self.open_changes.changes.iter().cloned() {

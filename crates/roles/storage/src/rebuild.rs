@@ -9,7 +9,7 @@ use lakeshared_types::{BlockNumber, Lsn, PAGE_SIZE, Page, StripeId};
 
 use crate::cache::{PageVersion, ReadCost};
 use crate::context::Context;
-use crate::layer::Layer;
+use crate::head::FrozenLayer;
 use crate::version::Version;
 
 /// Bounds the memory for compressed changes.
@@ -132,7 +132,16 @@ impl PageBuilder {
         Ok(cost)
     }
 
-    pub(crate) fn apply_layer(&mut self, layer: &Layer) -> anyhow::Result<()> {
+    pub(crate) fn apply_layer(&mut self, frozen: &FrozenLayer) -> anyhow::Result<()> {
+        if let Some(file) = &frozen.spill_file {
+            self.apply_truncations(file.get_truncations(self.stripe));
+            let (blocks, after_lsn) = (self.blocks.start..=self.blocks.end - 1, self.get_min_lsn());
+            for change in file.read_changes(self.stripe, blocks, after_lsn, self.target_lsn)? {
+                self.apply_change(change.block, change.lsn, &change.payload)?;
+            }
+            return Ok(());
+        }
+        let layer = &frozen.layer;
         self.apply_truncations(layer.get_truncations(self.stripe));
         for (index, block) in self.blocks.clone().enumerate() {
             for (lsn, payload) in layer.list_changes(self.stripe, block, self.progress[index].lsn) {

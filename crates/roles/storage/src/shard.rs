@@ -18,6 +18,7 @@ use crate::maintenance::JobFailures;
 use crate::shard_group::LogPosition;
 use crate::shared_state::load_state;
 use crate::size_history::SizeHistory;
+use crate::spill::SpillFile;
 use crate::version::Version;
 
 /// A wait for an LSN checks this often whether the shard has joined another group.
@@ -40,14 +41,20 @@ pub(crate) struct ShardView {
 }
 
 impl ShardView {
-    fn has_waited_for_publication(&self, duration: Duration, now: Instant) -> bool {
+    pub(crate) fn has_waited_for_publication(&self, duration: Duration, now: Instant) -> bool {
         !self.frozen_layers.is_empty() && now - self.progress_time >= duration
     }
 
     pub(crate) fn get_memory_bytes(&self) -> u64 {
         let layers = self.frozen_layers.iter().map(|frozen| &frozen.layer);
         let layers = layers.chain([&self.open_layer]);
-        layers.map(|layer| layer.get_byte_count()).sum()
+        let files = self
+            .frozen_layers
+            .iter()
+            .flat_map(|frozen| &frozen.spill_file);
+        (layers.map(Layer::get_byte_count))
+            .chain(files.map(SpillFile::get_memory_bytes))
+            .sum()
     }
 }
 
@@ -171,12 +178,15 @@ impl Shard {
         view.has_waited_for_publication(normal_delay.saturating_add(STALL_DURATION), now)
     }
 
-    /// Returns whether publication is stalled with `percent` of the shard's memory limit in use.
+    /// Returns whether publication is stalled with `percent` of the shard's memory limit in use,
+    /// which spilling cannot free.
     pub(crate) fn is_backlogged(&self, percent: u64) -> bool {
         let limit_bytes = self.context.get_shard_memory_bytes();
         let view = self.view.read();
         view.has_waited_for_publication(STALL_DURATION, Instant::now())
             && view.get_memory_bytes() >= limit_bytes / 100 * percent
+            && (self.context.spill_directory.is_full()
+                || (view.frozen_layers.iter()).all(|frozen| frozen.spill_file.is_some()))
     }
 
     /// Returns whether the shard has applied the log through `lsn` within `timeout`.

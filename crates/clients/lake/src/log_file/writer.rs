@@ -18,7 +18,7 @@ pub struct EncodedLogFile {
     pub start_lsn: Lsn,
     pub end_lsn: Lsn,
     pub content: Bytes,
-    pub(crate) index: Extent,
+    pub index: Extent,
 }
 
 /// Builds a file in memory. Its methods panic on an LSN outside the file's range or out of order.

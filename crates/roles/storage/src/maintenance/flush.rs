@@ -1,16 +1,16 @@
 //! Conversion of frozen layers to log files, state chunks and table entries.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::sync::Arc;
 
-use lakeshared_lake::{EncodedLogFile, FileUploader, LogFileWriter, TableEntry, map_concurrently};
+use lakeshared_lake::{EncodedLogFile, FileUploader, TableEntry, map_concurrently};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 
-use crate::catalog::{Activity, Catalog, LogSummary};
+use crate::catalog::{Catalog, LogSummary};
 use crate::context::Context;
 use crate::head::FrozenLayer;
+use crate::layer::Layer;
 use crate::state_files::{add_state_files, build_sizes_key};
 use crate::state_history::{build_changes_key, build_due_checkpoint};
 use crate::threads::run_at_low_priority;
@@ -33,11 +33,13 @@ pub(super) fn flush_layers(
         "the changes between {covered_lsn} and {} are missing",
         first.layer.start_lsn
     );
-    let Ok(encoded_layers) = run_at_low_priority(|| {
+    let encoded_layers = run_at_low_priority(|| {
         map_concurrently(layers, context.io_concurrency, |frozen| {
-            Ok::<_, Infallible>(encode_layer(frozen, covered_lsn))
+            let end_lsn = frozen.state.get_lsn();
+            (context.spill_directory)
+                .read_layer(frozen, |layer| encode_layer(layer, covered_lsn, end_lsn))
         })
-    });
+    })?;
     let mut batch = uploader.start_batch();
     let log_files: Vec<_> = (encoded_layers.into_iter().flatten())
         .map(|(file, summary)| (batch.add_log_file(&file), summary, file.content))
@@ -79,7 +81,7 @@ fn encode_history(
     layers: &[Arc<FrozenLayer>],
     covered_lsn: Lsn,
     end_lsn: Lsn,
-) -> postcard::Result<Vec<(String, Vec<u8>)>> {
+) -> anyhow::Result<Vec<(String, Vec<u8>)>> {
     let mut chunks = Vec::new();
     let size_changes: Vec<_> = (layers.iter().flat_map(|frozen| &frozen.layer.size_changes))
         .filter(|change| covered_lsn < change.lsn)
@@ -90,8 +92,13 @@ fn encode_history(
             postcard::to_stdvec(&size_changes)?,
         ));
     }
-    let parts = layers.iter().map(|frozen| &frozen.layer.state_changes[..]);
-    let state_changes = parts.collect::<Vec<_>>().concat();
+    let mut state_changes = Vec::new();
+    for frozen in layers {
+        match &frozen.spill_file {
+            Some(file) => state_changes.extend_from_slice(&file.read_state_changes()?),
+            None => state_changes.extend_from_slice(&frozen.layer.state_changes),
+        }
+    }
     if !state_changes.is_empty() {
         chunks.push((build_changes_key(end_lsn), state_changes));
     }
@@ -99,37 +106,14 @@ fn encode_history(
 }
 
 /// Returns `None` if the layer has no change, truncation or outcome above `covered_lsn`.
-fn encode_layer(frozen: &FrozenLayer, covered_lsn: Lsn) -> Option<(EncodedLogFile, LogSummary)> {
-    let layer = &frozen.layer;
-    let mut writer = LogFileWriter::new(layer.start_lsn.max(covered_lsn), frozen.state.get_lsn());
-    let mut summary = BTreeMap::new();
-    for stripe in layer.list_stripes() {
-        let mut activity = Activity::default();
-        for &truncation in layer.get_truncations(stripe) {
-            if covered_lsn < truncation.lsn {
-                writer.add_truncation(stripe, truncation);
-                activity.last_lsn = truncation.lsn;
-            }
-        }
-        for block in layer.list_blocks(stripe) {
-            for (lsn, payload) in layer.list_changes(stripe, block, covered_lsn) {
-                writer.add_change(stripe, block, lsn, payload);
-                activity.last_lsn = activity.last_lsn.max(lsn);
-                activity.byte_count += payload.len() as u64;
-            }
-        }
-        if activity.last_lsn != Lsn::INVALID {
-            summary.insert(stripe, activity);
-        }
-    }
-    let outcomes = &layer.outcomes[layer
-        .outcomes
-        .partition_point(|(lsn, _)| *lsn <= covered_lsn)..];
-    for (lsn, outcome) in outcomes {
-        writer.add_outcome(*lsn, outcome.clone());
-    }
-    (!summary.is_empty() || !outcomes.is_empty())
-        .then(|| (writer.finish_file(), LogSummary::new(summary)))
+fn encode_layer(
+    layer: &Layer,
+    covered_lsn: Lsn,
+    end_lsn: Lsn,
+) -> Option<(EncodedLogFile, LogSummary)> {
+    let (file, summary) = layer.encode_changes(covered_lsn, end_lsn);
+    let has_outcome = (layer.outcomes.last()).is_some_and(|(lsn, _)| covered_lsn < *lsn);
+    (!summary.is_empty() || has_outcome).then(|| (file, LogSummary::new(summary)))
 }
 
 /// Returns the user tables of `state`. `catalog` does not include `layers` yet.

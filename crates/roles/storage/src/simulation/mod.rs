@@ -28,6 +28,7 @@ use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
 use crate::import::upload_data_directory;
+use crate::spill::spill_oldest_layer;
 use checks::{check_files_exist, check_pages, check_tables, list_object_names, list_stripes};
 use node::SimulatedNode;
 use store::{Fault, FaultPlan, SeededBug, SharedStore};
@@ -199,7 +200,11 @@ impl Simulation {
                 let lsn = self.choose_lsn(node.shard.get_applied_lsn(), end_lsn);
                 node.ingest_wal(&self.workload.lock(), lsn);
             }
-            25..37 => node.shard.freeze_open_layer(),
+            25..31 => node.shard.freeze_open_layer(),
+            31..37 => {
+                node.shard.freeze_open_layer();
+                spill_oldest_layer(&node.shard)?;
+            }
             37..72 => {
                 let time = *self.time.lock();
                 allow_store_errors(node.run_maintenance(time, self.choose_index(4) != 0))?;

@@ -1,0 +1,26 @@
+# Unpublished changes during an outage of the object store
+
+## Problem
+
+A storage node kept unpublished changes only in 2 GiB of memory, and stopped all writes at three quarters of it. At 19 MB/s
+of WAL, that is under two minutes on two nodes. The target is an outage of 30 minutes.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Verdict |
+|---|---|
+| Stop ingest, and leave the WAL on the log nodes | Commits would continue only until one needs a page that the writer has evicted |
+| Map a layer's payload buffers from a file | The per-change index stays in memory, and it is about a third of a layer of small updates. Nothing would check the file |
+| Write the layer as a log file, in the disk cache | The cache's plan would evict images for it, which cannot be downloaded again during the outage |
+| Write the layer as a log file, in its own directory | Chosen. The reader, its checksums and its fuzz target exist. Only the chunk index stays in memory, about 64 bytes for 8 KiB |
+
+The file is decoded into a layer again for its publication, although it could often be uploaded as it is. Followers freeze at
+different LSNs, so the first layer after a takeover must be cut anyway, and one path is enough. Loading one layer at a time
+bounds both the memory and the CPU time of a catch-up.
+
+Spill files do not survive a restart. A node cannot start without the store, and with the store it has the manifest and the log.
+
+`writer.max_publication_lag_mib` was the next limit, at 7 minutes, and rose from 8 to 64 GiB. The log nodes' free space still
+bounds the WAL.
