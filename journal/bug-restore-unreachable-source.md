@@ -1,4 +1,4 @@
-# A restore treated an unreachable source as lost (partly open)
+# A restore treated an unreachable source as lost
 
 **Found by.** A developer (a model), as the remainder of [an earlier fix](bug-restore-after-blocked-login.md).
 
@@ -13,8 +13,8 @@ either list of a joint membership counts.
 
 **Cost.** A restore from lost hosts needs `--to-lsn`, which the error states, or a `--to-time` before a published commit.
 
-**Open.** A firewall that refuses connections is indistinguishable from stopped nodes. The bucket was examined for other evidence, and has none:
+**Remainder,** [fixed later](bug-restore-without-proof.md). A firewall that refuses connections is indistinguishable from stopped nodes. The bucket was examined for other evidence, and has none:
 writers and log nodes renew no object there, and a scan node's pin does not show whether the log has survived.
 
 **Test.** In `tests/test_restore.py`: `test_restore_of_an_unreachable_source_needs_a_published_target`,
-`test_restore_during_a_joint_membership_omits_no_commit`, and the expected failure `test_restore_of_a_source_behind_a_rejecting_firewall_is_refused`.
+`test_restore_during_a_joint_membership_omits_no_commit`, and `test_restore_of_a_source_behind_a_rejecting_firewall_is_refused`.

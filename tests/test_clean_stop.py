@@ -98,6 +98,8 @@ def test_unlogged_rows_survive_a_stop_signal_to_all_nodes(start_cluster):
     wait_until(have_followers_exited, "the storage and scan nodes have exited")
     os.kill(writer_pid, signal.SIGTERM)
     wait_until(has_exited, "all nodes have exited")
+    # Other threads can hold a node's lock after its main thread has exited.
+    wait_until(lambda: not any(node.pid for node in cluster.list_nodes()), "all locks are free")
     cluster.start()
     assert cluster.query(SUMMARIZE_SCRATCH) == expected_summary
 

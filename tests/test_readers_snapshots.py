@@ -1,5 +1,7 @@
 """Snapshots that one reader exports and another imports."""
 
+from contextlib import closing
+
 import psycopg
 import pytest
 from psycopg import errors
@@ -67,7 +69,7 @@ def test_other_reader_requires_the_grant_for_an_earlier_position(cluster, export
 def test_modified_name_is_refused(cluster, exporter):
     [(name,)] = exporter.execute("SELECT pg_export_snapshot()")
     fields = name.split("-")
-    assert len(fields) == 7
+    assert len(fields) == 8
     for index in range(3, len(fields)):
         field = f"{int(fields[index], 16) ^ 1:0{len(fields[index])}X}"
         with pytest.raises(errors.UndefinedObject):
@@ -83,3 +85,28 @@ def test_snapshot_from_before_a_catalog_rewrite_is_imported(cluster, exporter):
     cluster.query("VACUUM FULL")
     for reader_name in ["reader1", "reader2"]:
         assert read_snapshot(cluster, name, reader_name) == [("exported",)]
+
+
+@pytest.mark.parametrize("end_statement", ["COMMIT", "ROLLBACK"])
+def test_snapshot_of_an_ended_transaction_is_refused(cluster, end_statement):
+    with cluster.connect_to_reader(name="reader1") as connection:
+        connection.execute("BEGIN")
+        [(name,)] = connection.execute("SELECT pg_export_snapshot()")
+        assert read_snapshot(cluster, name)
+        connection.execute(f"{end_statement}; BEGIN; SELECT pg_export_snapshot()")
+        for reader_name in ["reader1", "reader2"]:
+            with pytest.raises(errors.UndefinedObject):
+                read_snapshot(cluster, name, reader_name)
+
+
+def test_snapshot_of_a_killed_exporter_is_refused(cluster):
+    with closing(cluster.connect_to_reader(name="reader1")) as connection:
+        connection.execute("BEGIN")
+        [(name,)] = connection.execute("SELECT pg_export_snapshot()")
+        cluster.kill_nodes("reader1")
+    with pytest.raises(errors.ObjectNotInPrerequisiteState, match="does not answer"):
+        read_snapshot(cluster, name)
+    cluster.start()
+    for reader_name in ["reader1", "reader2"]:
+        with pytest.raises(errors.UndefinedObject):
+            read_snapshot(cluster, name, reader_name)

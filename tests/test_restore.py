@@ -25,6 +25,10 @@ from harness.writer import pause_processes
 FAST_STORE = "--store-latency-ms=0..2"
 # After this statement, the writer rejects the restore's query for its LSN.
 BREAK_LSN_QUERY = "ALTER FUNCTION current_setting(text) RENAME TO renamed"
+UNPROVEN_ERROR = "commits that are not published"
+SELECT_XID = "SELECT pg_current_xact_id()::text"
+# A new writer skips 2,048 XIDs.
+ASSIGN_XIDS = "DO $$BEGIN FOR i IN 1..2100 LOOP PERFORM txid_current(); COMMIT; END LOOP; END$$"
 QUERIES = [
     "SELECT count(*), sum(hashtext(ROW(account.*)::text)) FROM account",
     "SELECT count(*), sum(id), sum(length(body)) FROM documents",
@@ -47,6 +51,14 @@ def read_results(connection, columnar):
     return [connection.execute(query).fetchall() for query in QUERIES]
 
 
+def find_published_lsn(start_cluster, source):
+    """Returns the LSN that the refusal of a restore without a target states."""
+    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR) as error:
+        start_cluster(FAST_STORE, f"--restore={source.config_path}")
+    [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
+    return lsn
+
+
 def test_restore_to_an_lsn_under_load(source, start_cluster):
     source.query(
         """CREATE TABLE documents (id serial PRIMARY KEY, body text);
@@ -59,8 +71,12 @@ def test_restore_to_an_lsn_under_load(source, start_cluster):
         source.query("UPDATE documents SET body = 'multixact' WHERE id = 2")
         running.execute("DELETE FROM documents WHERE id = 3")
         load.wait_for_progress(2)
+        [(earlier_xid,)] = source.query(SELECT_XID)
         [(lsn,)] = source.query("SELECT lakeshared.snapshot_lsn()")
+        [(running_xid,)] = running.execute(SELECT_XID)
         running.execute("COMMIT")
+        source.query(ASSIGN_XIDS)
+        [(later_xid,)] = source.query(SELECT_XID)
         source.query("ROLLBACK PREPARED 'pending'")
         source.query("DROP TABLE documents")
         options = [FAST_STORE, "--readers=1", f"--restore={source.config_path}"]
@@ -79,6 +95,13 @@ def test_restore_to_an_lsn_under_load(source, start_cluster):
         connection.execute("INSERT INTO documents (body) VALUES ('new')")
         counts = "SELECT count(*), count(*) FILTER (WHERE id <= 100) FROM documents"
         assert connection.execute(counts).fetchall() == [(100, 99)]
+        while int(own_xid := connection.execute(SELECT_XID).fetchone()[0]) % 2**32 < int(later_xid):
+            connection.execute(ASSIGN_XIDS)
+    xids = [earlier_xid, running_xid, later_xid, own_xid]
+    for connect in [restored.connect, restored.connect_to_reader]:
+        with connect() as connection:
+            rows = connection.execute("SELECT pg_xact_status(unnest(%s::xid8[]))", [xids])
+            assert [row[0] for row in rows] == ["committed", "aborted", "aborted", "committed"]
     check_databases(restored)
     assert "No problem found" in source.run_admin_command("verify")
 
@@ -228,7 +251,8 @@ def test_restore_after_every_node_is_lost(start_cluster):
     restore_option = f"--restore={source.config_path}"
     with pytest.raises(RuntimeError, match="is outside retention: the source can be restored from"):
         start_cluster(FAST_STORE, restore_option, f"--to-lsn={first_lsn}")
-    restored = start_cluster(FAST_STORE, restore_option)
+    lsn = find_published_lsn(start_cluster, source)
+    restored = start_cluster(FAST_STORE, restore_option, f"--to-lsn={lsn}")
     with restored.connect() as connection:
         transfer_count = read_transfer_count(connection, "off")
         assert published_count <= transfer_count <= load.transfer_count
@@ -336,11 +360,11 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
             start_cluster(FAST_STORE, f"--restore={source_path}", *target_options)
     with (
         pause_processes(list_process_tree(source.get_node("writer1").pid)),
-        pytest.raises(RuntimeError, match="not published, and its writer runs"),
+        pytest.raises(RuntimeError, match=UNPROVEN_ERROR),
     ):
         start_cluster(FAST_STORE, f"--restore={source_path}", f"--to-time={last_time}")
     source.kill_nodes("writer1")
-    with pytest.raises(RuntimeError, match="a majority of its log nodes runs") as error:
+    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR) as error:
         start_cluster(FAST_STORE, f"--restore={source_path}")
     with reserve_port_range() as port:
         extended_path = tmp_path / "extended.toml"
@@ -349,7 +373,7 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
             for index in range(3)
         ]
         extended_path.write_text("\n".join([source_path.read_text(), *spare_nodes]))
-        with pytest.raises(RuntimeError, match="a majority of its log nodes runs"):
+        with pytest.raises(RuntimeError, match=UNPROVEN_ERROR):
             start_cluster(FAST_STORE, f"--restore={extended_path}")
     [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
     for target_option in [f"--to-lsn={lsn}", f"--to-time={published_time}"]:
@@ -426,9 +450,7 @@ def test_restore_of_an_unreachable_source_needs_a_published_target(start_cluster
     source.kill_nodes(*(node.name for node in source.list_nodes() if node.role != "store"))
     restore_option = f"--restore={source.config_path}"
     with drop_connection_requests(source.list_nodes(role)[:2]):
-        with pytest.raises(RuntimeError, match=f"its {role} .*is unreachable") as error:
-            start_cluster(FAST_STORE, restore_option)
-        [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
+        lsn = find_published_lsn(start_cluster, source)
         restored = start_cluster(FAST_STORE, restore_option, f"--to-lsn={lsn}")
     assert restored.query("TABLE payments") == [(1,)]
 
@@ -437,7 +459,7 @@ def test_restore_during_a_joint_membership_omits_no_commit(start_cluster):
     source = start_source_with_unpublished_commit(start_cluster)
     restore_option = f"--restore={source.config_path}"
     # Only a writer ends the joint membership.
-    source.run_local_command("stop", "writer1")
+    source.kill_nodes("writer1")
     with reserve_port_range() as port:
         config_path = source.config_path.with_name("extended.toml")
         config_path.write_text(source.config_path.read_text() + format_node("log4", "log", port))
@@ -451,15 +473,29 @@ def test_restore_during_a_joint_membership_omits_no_commit(start_cluster):
         with source.run_node_process("log4", config_path):
             wait_until(begin_joint_membership, "the membership is joint")
             source.kill_nodes("log1", "log2")
-            with pytest.raises(RuntimeError, match="a majority of its log nodes runs"):
+            with pytest.raises(RuntimeError, match=UNPROVEN_ERROR):
                 start_cluster(FAST_STORE, restore_option)
 
 
-@pytest.mark.xfail(reason="a refused connection counts as a stopped node", strict=False)
 def test_restore_of_a_source_behind_a_rejecting_firewall_is_refused(start_cluster, tmp_path):
     """No node listens on 127.0.0.2, so the kernel resets connections as such a firewall does."""
     source = start_source_with_unpublished_commit(start_cluster)
     text, source_path = source.config_path.read_text(), tmp_path / "source.toml"
     source_path.write_text(text.replace('address = "127.0.0.1:', 'address = "127.0.0.2:'))
-    with pytest.raises(RuntimeError, match="commits that are not published"):
+    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR):
         start_cluster(FAST_STORE, f"--restore={source_path}")
+
+
+def test_clean_stop_is_proof_until_another_writer_starts(start_cluster):
+    source = start_source_with_unpublished_commit(start_cluster)
+    names = [node.name for node in source.list_nodes() if node.role != "store"]
+    source.run_local_command("stop", "writer1")
+    source.kill_nodes(*(name for name in names if name != "writer1"))
+    restored = start_cluster(FAST_STORE, f"--restore={source.config_path}")
+    assert restored.query("TABLE payments") == [(2,)]
+    restored.stop()
+    source.start()
+    source.query("UPDATE payments SET id = 3")
+    source.kill_nodes(*names)
+    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR):
+        start_cluster(FAST_STORE, f"--restore={source.config_path}")

@@ -30,6 +30,7 @@ mod tests;
 mod transactions;
 mod unlogged_lsn;
 mod versioned;
+mod xid_gaps;
 
 pub use apply::is_status_truncation;
 pub use buffer_list::{BufferGroup, BufferList};
@@ -46,3 +47,4 @@ pub use state::{Effect, SystemState};
 pub use tablespaces::TABLESPACE_LOCATION_DIRECTORY;
 pub use transactions::{TransactionStatus, get_last_reserved_xid};
 pub use unlogged_lsn::{read_unlogged_lsn, write_unlogged_lsn};
+pub use xid_gaps::{XID_GAPS_PATH, translate_xid};

@@ -27,6 +27,7 @@ mod retention;
 mod settings;
 mod shared;
 mod smgr;
+mod snapshot_exporter;
 mod sparse_array;
 mod statement;
 mod storage_wait;
@@ -76,6 +77,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     settings::define_settings();
     smgr::install_hooks(node);
     statement::install_executor_hook();
+    snapshot_exporter::install_hook();
     cursors::install_hooks();
     dump_checks::install_hooks();
     temp_tables::install_hooks();

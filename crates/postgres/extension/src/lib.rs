@@ -6,6 +6,7 @@ mod json_log;
 mod snapshot_setting;
 mod status;
 mod tool_sessions;
+mod transaction_status;
 
 use lakeshared_config::{LogFormat, NodeContext, Role};
 use pgrx::prelude::*;
@@ -29,6 +30,7 @@ pub extern "C-unwind" fn _PG_init() {
     status::CLUSTER.get_or_init(|| &node.config);
     function_owner::install_hooks();
     tool_sessions::install_hooks(&node.config);
+    transaction_status::install_hook(node);
     health::define_setting(node);
     snapshot_setting::define_setting();
     if node.role == Role::Reader {

@@ -7,12 +7,16 @@ use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, RetryPolicy};
 use lakeshared_config::{ClusterConfig, WriterSettings};
 use lakeshared_log_client::{Leadership, LogRecord};
+use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
 use crate::saved_files::{delete_saved_files, has_unlogged_relations, upload_saved_files};
+use crate::stop_record::StopRecord;
 
 /// Replaces `writer.shutdown_timeout` if a failure would lose only statistics.
 const STATISTICS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limits each step of [`publish_log_end`].
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns the time by which a clean stop of the server in `data_directory` must have ended.
 pub(crate) fn compute_deadline(config: &ClusterConfig, data_directory: &Path) -> Instant {
@@ -31,11 +35,7 @@ pub(crate) fn save_local_files(
     data_directory: &Path,
     deadline: Instant,
 ) -> anyhow::Result<()> {
-    let contents = std::fs::read(data_directory.join(WriterSettings::SHUTDOWN_LSN_FILE));
-    let bytes = contents.ok().and_then(|bytes| bytes.try_into().ok());
-    let lsn = Lsn(u64::from_le_bytes(
-        bytes.context("PostgreSQL did not shut down cleanly")?,
-    ));
+    let lsn = read_shutdown_lsn(data_directory).context("PostgreSQL did not shut down cleanly")?;
     let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
         total_timeout: config.writer.shutdown_timeout,
         deadline: Some(deadline),
@@ -52,6 +52,44 @@ pub(crate) fn save_local_files(
     );
     tracing::info!(%lsn, "saved unlogged relations and statistics");
     Ok(())
+}
+
+fn read_shutdown_lsn(data_directory: &Path) -> Option<Lsn> {
+    let contents = std::fs::read(data_directory.join(WriterSettings::SHUTDOWN_LSN_FILE)).ok()?;
+    Some(Lsn(u64::from_le_bytes(contents.try_into().ok()?)))
+}
+
+/// After a clean shutdown, has the whole log published and records its end, so that a restore needs
+/// no node of this cluster. It follows the release of the lease, and so delays no standby.
+pub(crate) fn publish_log_end(
+    config: &ClusterConfig,
+    leadership: &Leadership,
+    data_directory: &Path,
+) {
+    let Some(end_lsn) = read_shutdown_lsn(data_directory) else {
+        return;
+    };
+    let run_steps = || {
+        let mut client = StorageClient::new(config);
+        client.set_timeout(PUBLICATION_TIMEOUT);
+        // Storage nodes can finish after a timeout.
+        let flush_result = client.flush_shards(end_lsn, false);
+        let bucket = Bucket::connect(&config.object_store)?.with_retry_policy(RetryPolicy {
+            deadline: Some(Instant::now() + PUBLICATION_TIMEOUT),
+            ..RetryPolicy::default()
+        });
+        let record = StopRecord {
+            takeover_term: LogRecord::read(&bucket)?.registry.takeover_term,
+            end_lsn,
+        };
+        if !leadership.has_successor(&bucket)? {
+            record.write_to_bucket(&bucket)?;
+        }
+        anyhow::Ok(flush_result?)
+    };
+    if let Err(error) = run_steps() {
+        tracing::info!(%end_lsn, "the end of the log is not confirmed as published: {error:#}");
+    }
 }
 
 /// Returns whether a log majority holds the first record of the server in `data_directory`.

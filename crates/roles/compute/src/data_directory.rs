@@ -14,7 +14,7 @@ use lakeshared_config::{
 use lakeshared_lake::join_thread;
 use lakeshared_log_client::Leadership;
 use lakeshared_net::CertificateAuthority;
-use lakeshared_pgstate::{AbortRecords, SystemState};
+use lakeshared_pgstate::{AbortRecords, SystemState, XID_GAPS_PATH};
 use lakeshared_storage_client::{ClientError, ReadPosition, StorageClient};
 use lakeshared_types::{BlockNumber, Fork, ForkId, PAGE_SIZE, Page};
 
@@ -224,6 +224,9 @@ impl StartState {
         // A reader advances no replication origin, and its `max_replication_slots` can be below their count.
         std::fs::remove_file(path.join("pg_logical/replorigin_checkpoint"))?;
         std::fs::write(path.join("standby.signal"), "")?;
+        if let Some(gaps) = self.system_state.get_file(XID_GAPS_PATH) {
+            std::fs::write(path.join(XID_GAPS_PATH), gaps)?;
+        }
         std::fs::write(
             path.join(NodeContext::BASE_BACKUP_TERMS_NAME),
             &self.encoded_terms,

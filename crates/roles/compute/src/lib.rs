@@ -8,10 +8,12 @@ mod saved_files;
 mod server;
 mod settings;
 mod source_directory;
+mod stop_record;
 mod supervisor;
 
 pub use access_rules::{AccessRulesRecord, ImportedAccessRules};
 pub use initdb::{copy_initial_data_directory, create_initial_data_directory};
 pub use saved_files::{parse_saved_part, upload_saved_files, verify_saved_files};
 pub use settings::check_settings;
+pub use stop_record::read_stop_lsn;
 pub use supervisor::run_node;

@@ -170,6 +170,7 @@ impl Supervisor<'_> {
         server.stop()?;
         if let Some(leadership) = leadership {
             leadership.release();
+            clean_stop::publish_log_end(&self.node.config, &leadership, &self.data_directory);
         }
         let Some(status) = exit_status else {
             return Ok(Outcome::Stop);

@@ -83,6 +83,7 @@ pub fn restore_cluster(
     let context = Context::new(source, "restore", source_bucket, work_directory)?;
     let mut position = find_position(&context, &manifests, target)?;
     position.state.remove_slots();
+    position.state.add_xid_gap()?;
     let builder = ClusterBuilder {
         bucket,
         shard_map,
