@@ -31,6 +31,8 @@ def cluster(start_module_cluster):
     return start_module_cluster(
         "--scan-nodes=1",
         "--retention=2s",
+        # Without new images, the tail has columns whose only copy is a local file.
+        "--config=storage.flush_interval=1h",
         f"--config=scan.table_memory_mib={TABLE_MEMORY_MIB}",
         "--config=scan.max_queued_queries=1",
         "--config=scan.queue_timeout=5m",
@@ -142,12 +144,12 @@ def test_scans_succeed_after_cache_files_are_lost(cluster, connection, damage_ca
     restart_from_images(cluster)
     cluster.query("UPDATE entries SET amount = amount + 1 WHERE id % 3 > 0")
     assert compare_scan_paths(connection, QUERIES) == []
-    reload_count = cluster.read_log("scan1").count("loading a table again")
+    reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
     for name, sql in QUERIES.items():
         wait_for_eviction(cluster)
         damage_cache(cluster.get_node("scan1").data_directory)
         assert compare_scan_paths(connection, {name: sql}) == []
-    assert cluster.read_log("scan1").count("loading a table again") > reload_count
+    assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
 
 
 def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster, connection):
@@ -155,7 +157,7 @@ def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster, connec
     sql = f"SELECT id, {' || '.join(['label'] * 8)} FROM entries"
     assert connection.execute("SELECT count(*) FROM entries").fetchall() == [(ROW_COUNT,)]
     wait_for_eviction(cluster)
-    reload_count = cluster.read_log("scan1").count("loading a table again")
+    reload_count = cluster.read_log("scan1").count("reopening damaged stripes")
     with connection.transaction(), connection.cursor("entry_rows") as cursor:
         rows = cursor.execute(sql).fetchmany(1000)
         corrupt_cache_files(cluster.get_node("scan1").data_directory)
@@ -163,7 +165,7 @@ def test_cursor_returns_each_row_once_after_cache_files_are_lost(cluster, connec
     assert sorted(rows) == [
         (id, hashlib.md5(str(id).encode()).hexdigest() * 8) for id in range(1, ROW_COUNT + 1)
     ]
-    assert cluster.read_log("scan1").count("loading a table again") > reload_count
+    assert cluster.read_log("scan1").count("reopening damaged stripes") > reload_count
 
 
 def test_zone_maps_skip_segments_of_images_and_of_the_tail(cluster, connection):

@@ -1,10 +1,10 @@
-//! What a scan node needs to load a stripe of a user table.
+//! The image and the later events of a stripe of a user table.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use lakeshared_pgformat::{BlockChange, RowChange};
-use lakeshared_types::{ForkId, Lsn, StripeId, Xid};
+use lakeshared_types::{Lsn, StripeId, Xid};
 
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{
@@ -49,46 +49,8 @@ impl ShardReader {
         })
     }
 
-    /// Like `open`, but downloads only the log files with a stripe for which `is_needed` holds,
-    /// given the LSN of its last change there. Any other is downloaded when it is read.
-    pub fn open_selectively(
-        cache: &FileCache,
-        manifest: Arc<Manifest>,
-        is_needed: impl Fn(StripeId, Lsn) -> bool + Sync,
-    ) -> Result<ShardReader, LakeError> {
-        let log_files = map_concurrently(&manifest.log_files, READ_THREAD_COUNT, |entry| {
-            let file = LogFile::open_index(cache, entry)?;
-            if (file.list_stripes()).any(|(stripe, summary)| is_needed(stripe, summary.last_lsn)) {
-                file.cache_content()?;
-            }
-            Ok::<_, LakeError>(file)
-        })?;
-        Ok(ShardReader {
-            manifest,
-            log_files,
-        })
-    }
-
     pub fn get_manifest(&self) -> &Arc<Manifest> {
         &self.manifest
-    }
-
-    /// Returns the last stripe of `fork` that lost blocks to a truncation above `lsn`.
-    pub fn find_last_truncated_stripe(&self, fork: ForkId, lsn: Lsn) -> Option<StripeId> {
-        let files = self
-            .log_files
-            .iter()
-            .filter(|file| file.get_entry().end_lsn > lsn);
-        let stripes = files
-            .flat_map(LogFile::list_stripes)
-            .filter(|(stripe, summary)| {
-                stripe.fork == fork
-                    && summary
-                        .truncations
-                        .iter()
-                        .any(|truncation| truncation.lsn > lsn)
-            });
-        stripes.map(|(stripe, _)| stripe).max()
     }
 
     /// Returns the history of a table's `stripe` from its newest image at or below `oldest_lsn`,

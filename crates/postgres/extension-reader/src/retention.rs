@@ -1,6 +1,6 @@
 //! Keeps the data of the reader's oldest view in the object store and on scan nodes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -132,9 +132,11 @@ fn send_holds(shared: &Shared, scan_node: &NodeConfig) -> Result<(), NetError> {
     let config = &shared.node.config;
     let mut detector = StallDetector::new(HOLD_STALL_TIMEOUT);
     while config.get_placement().list_all_nodes().contains(&scan_node) {
+        let mut lsns = BTreeSet::from([detector.find_retained_lsn(shared)]);
+        lsns.extend(shared.list_holds());
         connection.sender.send(&ScanRequest::HoldSnapshots {
             holder: shared.node.name.clone(),
-            oldest_lsn: detector.find_retained_lsn(shared),
+            lsns: Vec::from_iter(lsns),
         })?;
         std::thread::sleep(HOLD_INTERVAL);
     }

@@ -161,9 +161,12 @@ impl Shared {
     }
 
     pub(crate) fn find_oldest_hold(&self) -> Option<Lsn> {
+        self.list_holds().min()
+    }
+
+    pub(crate) fn list_holds(&self) -> impl Iterator<Item = Lsn> {
         (list_process_numbers().map(|number| Lsn(self.get_hold_slot(number).load(SeqCst))))
             .filter(|&lsn| lsn != Lsn::INVALID)
-            .min()
     }
 }
 

@@ -32,11 +32,11 @@ pub enum ScanRequest {
     Offer(Query),
     /// The rest of the connection carries the concurrent calls of another scan node.
     Multiplex,
-    /// Asks the node to keep the row versions from `oldest_lsn` on in memory for a few seconds. It
-    /// has no response. A scan below every hold has to load its tables again from older images.
+    /// Asks the node to keep the row versions of the snapshots at `lsns` in memory for a few seconds.
+    /// It has no response. A scan of another old snapshot has to read its rows from files.
     HoldSnapshots {
         holder: String,
-        oldest_lsn: Lsn,
+        lsns: Vec<Lsn>,
     },
     /// The response is one [`crate::ScanNodeStatus`], not a [`ScanResponse`].
     GetStatus,
@@ -94,6 +94,9 @@ pub struct ScanStatistics {
     pub image_row_count: u64,
     /// Visible rows that were ingested from WAL.
     pub tail_row_count: u64,
+    pub scanned_stripe_count: u64,
+    /// Stripes of whose image no row was read, because of its statistics.
+    pub pruned_stripe_count: u64,
     /// Rows whose partial aggregates came from the aggregate cache.
     pub cached_row_count: u64,
     /// The CPU time of a fragment that ran for another node.
@@ -107,6 +110,8 @@ impl ScanStatistics {
             .max(fragment.freshness_wait_micros);
         self.image_row_count += fragment.image_row_count;
         self.tail_row_count += fragment.tail_row_count;
+        self.scanned_stripe_count += fragment.scanned_stripe_count;
+        self.pruned_stripe_count += fragment.pruned_stripe_count;
         self.cached_row_count += fragment.cached_row_count;
     }
 }

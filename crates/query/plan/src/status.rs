@@ -44,15 +44,16 @@ pub struct ScanShardStatus {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanTableState {
+    /// All of its stripes are open.
     Loaded,
     Loading,
-    /// The next scan loads it.
+    /// It has stripes that only a scan that needs them opens.
     Unloaded,
-    /// It waits for a Parquet image, or its last load failed.
+    /// It waits for a Parquet image.
     Blocked,
 }
 
-/// One shard's part of a table. The counts are 0 unless it is loaded.
+/// One shard's part of a table. The counts leave out what closed stripes have in files.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanTableStatus {
     pub relation: RelationId,

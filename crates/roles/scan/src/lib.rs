@@ -1,9 +1,11 @@
 //! The scan node.
 //!
-//! For each shard that it follows, the node loads user tables from Parquet images and log files,
-//! and keeps them current from the committed WAL. It needs storage nodes only for TOAST values.
+//! For each shard that it follows, the node keeps the recent changes of user tables from the committed
+//! WAL, and reads the rest from Parquet images and log files when a scan needs it. It needs storage
+//! nodes only for TOAST values.
 
 mod functions;
+mod image;
 mod pin;
 mod query;
 mod resident_memory;
@@ -20,9 +22,10 @@ use lakeshared_lake::FileCache;
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 
 use crate::functions::FunctionPool;
+use crate::image::ImageResources;
 use crate::query::QueryServer;
 use crate::resident_memory::{PurgeFunction, start_purging};
-use crate::shard::{ImageSlots, IngestThreads, ShardResources, ShardSet, SnapshotHolds};
+use crate::shard::{IngestThreads, LoadSlots, OpenImages, ShardResources, ShardSet, SnapshotHolds};
 use crate::storage_probe::StorageProbe;
 use crate::store::{ColumnStore, StoreLimits};
 
@@ -57,16 +60,21 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
         .get_or_init(|| Box::new(toast::ToastReader::new(&node.config, storage_probe.clone())));
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
+    let cache = FileCache::open(
+        bucket.clone(),
+        &cache_directory,
+        settings.file_cache_mib << 20,
+    )?;
     let resources = ShardResources {
         config: node.config.clone(),
-        cache: FileCache::open(
-            bucket.clone(),
-            &cache_directory,
-            settings.file_cache_mib << 20,
-        )?,
+        images: OpenImages::new(ImageResources {
+            store: store.clone(),
+            cache: cache.clone(),
+        }),
+        cache,
         bucket: bucket.clone(),
         holds: SnapshotHolds::default(),
-        image_slots: ImageSlots::default(),
+        load_slots: LoadSlots::default(),
         ingest_threads: IngestThreads::start(settings.log_subscriptions.get(), thread_count)?,
         store,
     };

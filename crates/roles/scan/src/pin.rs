@@ -1,7 +1,6 @@
-//! Pins the files that the writer's oldest snapshot and the node's running loads need.
+//! Pins the files that the writer's oldest snapshot, and the node's running loads and scans, need.
 //!
-//! A running scan keeps its own images readable. The pin lets a node that restarts, or that evicted a
-//! table, load it again for a snapshot that is older than the retention period.
+//! The pin lets any node open a stripe for a snapshot that is older than the retention period.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -47,8 +46,8 @@ pub fn start_pin_renewal(
             let snapshot_lsns = shards
                 .iter()
                 .filter_map(|shard| shard.get_oldest_snapshot_lsn());
-            let load_lsns = shards.iter().filter_map(|shard| shard.get_load_pin_lsn());
-            load_lsns.chain(snapshot_lsns.max()).min()
+            let file_lsns = shards.iter().filter_map(|shard| shard.get_file_pin_lsn());
+            file_lsns.chain(snapshot_lsns.max()).min()
         })
     };
     std::thread::Builder::new()

@@ -36,7 +36,7 @@ pub struct LogFile {
     was_cached: AtomicBool,
 }
 
-/// A compressed run of one stripe's changes.
+/// A compressed run of one stripe's changes, or of outcomes.
 #[derive(Clone, Copy)]
 pub struct LogChunk<'a> {
     file: &'a LogFile,
@@ -46,6 +46,22 @@ pub struct LogChunk<'a> {
 impl<'a> LogChunk<'a> {
     pub fn get_extent(self) -> (&'a FileRef, Extent) {
         (&self.file.entry.file, self.chunk.extent)
+    }
+
+    /// Returns the LSNs of the first and the last record.
+    pub fn get_lsn_range(self) -> RangeInclusive<Lsn> {
+        self.chunk.min_lsn..=self.chunk.max_lsn
+    }
+
+    pub fn get_uncompressed_size(self) -> usize {
+        self.chunk.uncompressed_byte_count as usize
+    }
+
+    /// The chunk must be from [`LogFile::list_outcome_chunks`]. `content` is the verified bytes of
+    /// the extent.
+    pub fn decode_outcomes(self, content: &[u8]) -> Result<Vec<(Lsn, Outcome)>, LakeError> {
+        let content = self.file.decompress_chunk(self.chunk, content)?;
+        (self.file).decode_outcomes(content, (Bound::Unbounded, Bound::Unbounded))
     }
 
     /// Returns the changes of `blocks` above `after_lsn`, up to and including `max_lsn`, in (block,
@@ -101,7 +117,7 @@ impl LogFile {
     }
 
     /// Stores the file in the cache, once. What does not fit or is evicted is then read by ranges.
-    pub(crate) fn cache_content(&self) -> Result<(), LakeError> {
+    fn cache_content(&self) -> Result<(), LakeError> {
         if !self.was_cached.load(Ordering::Relaxed) {
             let ranges = [self.entry.file.get_whole_extent().get_range()];
             self.cache
@@ -216,6 +232,17 @@ impl LogFile {
         self.iterate_block_changes(stripe, 0..=BlockNumber::MAX, after_lsn, max_lsn)
     }
 
+    /// Returns the chunks that can have an outcome in the range, in LSN order.
+    pub fn list_outcome_chunks(
+        &self,
+        after_lsn: Lsn,
+        max_lsn: Lsn,
+    ) -> impl Iterator<Item = LogChunk<'_>> {
+        (self.index.outcome_chunks.iter())
+            .filter(move |chunk| chunk.overlaps_range(after_lsn, max_lsn))
+            .map(|chunk| LogChunk { file: self, chunk })
+    }
+
     /// Streams the outcomes in LSN order, one chunk at a time.
     pub fn iterate_outcomes(
         &self,
@@ -223,10 +250,7 @@ impl LogFile {
         max_lsn: Lsn,
     ) -> impl Iterator<Item = Result<(Lsn, Outcome), LakeError>> {
         let lsn_range = build_lsn_range(after_lsn, max_lsn);
-        let chunks = self.index.outcome_chunks.iter();
-        let chunks = chunks
-            .filter(move |chunk| chunk.overlaps_range(after_lsn, max_lsn))
-            .map(|chunk| LogChunk { file: self, chunk });
+        let chunks = self.list_outcome_chunks(after_lsn, max_lsn);
         self.stream_chunks(chunks, move |chunk, content| {
             self.decode_outcomes(self.decompress_chunk(chunk.chunk, content)?, lsn_range)
         })

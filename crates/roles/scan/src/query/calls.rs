@@ -19,7 +19,7 @@ use tokio::task::JoinHandle;
 
 use super::QueryServer;
 use super::peer::Peer;
-use super::residency::CopyCounts;
+use super::warming::ScanReport;
 
 /// A smaller result arrives as one event, so another node can take over until it is complete.
 const MAX_EVENT_BYTES: usize = 4 << 20;
@@ -47,7 +47,7 @@ pub enum PeerMessage {
 #[derive(Serialize, Deserialize)]
 pub enum PeerResponse {
     Output(FragmentOutput),
-    Columns(CopyCounts),
+    Columns(ScanReport),
     Finished(CallResult, PoolLoad),
 }
 

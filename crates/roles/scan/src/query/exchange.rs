@@ -42,7 +42,7 @@ impl QueryServer {
         send_response: &mut dyn FnMut(PeerResponse) -> Result<(), NetError>,
     ) -> Option<OutputStore> {
         if let PeerMessage::ListScannedColumns = message {
-            let columns = self.scan_history.build_report();
+            let columns = self.build_scan_report();
             send_response(PeerResponse::Columns(columns)).ok()?;
         }
         let sink =

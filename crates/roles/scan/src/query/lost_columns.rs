@@ -1,8 +1,9 @@
 //! Recovers from a missing or corrupt local file that held the only copy of a column.
 //!
-//! The table is unloaded, and the fragment runs again, which loads the table from the object store
+//! The damaged stripes are closed, and the fragment runs again, which opens them from the object store
 //! and the log.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +15,7 @@ use lakeshared_scheduler::run_blocking;
 use lakeshared_types::RelationId;
 
 use super::local::OutputSink;
-use crate::shard::{Shard, create_awaiting_image_error};
+use crate::shard::{LsnPin, Shard, create_awaiting_image_error};
 use crate::store::ColumnGroup;
 use crate::table::SegmentSnapshot;
 
@@ -105,17 +106,20 @@ struct ShardScan {
     relation: RelationId,
     attribute_indexes: Vec<usize>,
     groups: Vec<Arc<ColumnGroup>>,
+    _file_pin: LsnPin,
 }
 
 impl ShardScan {
-    fn find_damaged_group(&self) -> Option<&Arc<ColumnGroup>> {
-        self.groups.iter().find(|group| {
+    /// Checks every column, so that the lost ones are marked.
+    fn count_damaged_groups(&self) -> usize {
+        let is_damaged = |group: &&Arc<ColumnGroup>| {
             let is_lost = |&attribute_index| {
                 let index = group.get_stored_index(attribute_index);
                 index < group.count_columns() && group.is_column_lost(index)
             };
             group.has_lost_column() || self.attribute_indexes.iter().any(is_lost)
-        })
+        };
+        self.groups.iter().filter(is_damaged).count()
     }
 }
 
@@ -129,6 +133,7 @@ impl ReadSegments {
         shard: &Arc<Shard>,
         scan: &TableScan,
         snapshots: &[SegmentSnapshot],
+        file_pin: LsnPin,
     ) {
         if !snapshots.is_empty() {
             self.0.push(ShardScan {
@@ -143,21 +148,26 @@ impl ReadSegments {
                     .iter()
                     .map(|snapshot| snapshot.rows.columns.clone())
                     .collect(),
+                _file_pin: file_pin,
             });
         }
     }
 
     /// Tells whether a read has met a lost column. If so, it verifies all other local files of the
-    /// scans, because damage seldom affects only one, and unloads each table that has lost any.
-    pub fn unload_damaged_tables(&mut self) -> bool {
+    /// scans, because damage seldom affects only one, and closes each stripe that has lost any.
+    pub fn close_damaged_stripes(&mut self) -> bool {
         let mut groups = self.0.iter().flat_map(|scan| &scan.groups);
         if !groups.any(|group| group.has_lost_column()) {
             return false;
         }
-        self.0.retain(|scan| {
-            let group = scan.find_damaged_group();
-            (group.inspect(|group| scan.shard.unload_damaged_table(scan.relation, group))).is_none()
-        });
+        let mut refreshed_shards = BTreeSet::new();
+        for scan in (self.0).extract_if(.., |scan| scan.count_damaged_groups() > 0) {
+            // Garbage collection can have deleted an image that the newest manifest has replaced.
+            if refreshed_shards.insert(scan.shard.id) {
+                run_blocking(|| scan.shard.refresh_files());
+            }
+            scan.shard.discard_damaged_rows(scan.relation);
+        }
         true
     }
 }

@@ -1,11 +1,12 @@
 //! Skips segments whose zone maps contradict a scan's predicates, without reading their columns.
 
 use lakeshared_columnar::Bounds;
+use lakeshared_lake::ImageEntry;
 use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanColumn};
-use lakeshared_types::Datum;
+use lakeshared_types::{Datum, TableDescriptor};
 
 use super::indexed_rows::Equality;
-use crate::table::SealedRows;
+use crate::table::{RowFilter, SealedRows};
 
 pub struct SegmentFilter<'a> {
     columns: &'a [ScanColumn],
@@ -45,8 +46,14 @@ impl<'a> SegmentFilter<'a> {
         };
         self.predicates.iter().filter_map(get_equality).collect()
     }
+}
 
-    pub fn may_match(&self, rows: &SealedRows) -> bool {
+impl RowFilter for SegmentFilter<'_> {
+    fn may_match_image(&self, _: &ImageEntry, _: &TableDescriptor) -> bool {
+        true
+    }
+
+    fn may_match_segment(&self, rows: &SealedRows) -> bool {
         let get_bounds = |index: usize| {
             let column = self.columns.get(index)?;
             is_ordered_by_word(column.data_type).then(|| rows.get_zone_map(column))?

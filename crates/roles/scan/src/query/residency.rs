@@ -85,8 +85,8 @@ impl QueryServer {
         let (shards, mut sizes) = (self.shards.list_shards(), Vec::new());
         for table_columns in columns.chunk_by(|left, right| left.0 == right.0) {
             let groups =
-                (shards.iter()).filter_map(|shard| shard.list_column_groups(table_columns[0].0));
-            let groups = Vec::from_iter(groups.flatten());
+                (shards.iter()).flat_map(|shard| shard.list_column_groups(table_columns[0].0));
+            let groups = Vec::from_iter(groups);
             for &column @ (_, index) in table_columns {
                 let groups = (groups.iter())
                     .filter(|group| group.get_stored_index(index) < group.count_columns());

@@ -139,8 +139,8 @@ impl Session<'_> {
 
     fn execute_request(&self, request: ScanRequest) {
         match request {
-            ScanRequest::HoldSnapshots { holder, oldest_lsn } => {
-                (self.server.shards.resources.holds).renew_hold(holder, oldest_lsn)
+            ScanRequest::HoldSnapshots { holder, lsns } => {
+                (self.server.shards.resources.holds).renew_hold(holder, lsns)
             }
             ScanRequest::GetStatus => self.send_last_response(&self.server.get_status()),
             ScanRequest::Execute(_) | ScanRequest::Offer(_)

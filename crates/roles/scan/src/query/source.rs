@@ -16,7 +16,7 @@ use super::indexed_rows::{Candidates, Equality, IndexedRows};
 use super::lost_columns::{ColumnReads, ReadSegments};
 use super::pruning::SegmentFilter;
 use super::stream::ColumnStream;
-use crate::shard::{Shard, WaitLimit};
+use crate::shard::{PendingSnapshot, Shard, SnapshotRequest, WaitLimit};
 use crate::store::{ColumnState, ColumnStore};
 use crate::table::{Origin, SegmentSnapshot};
 
@@ -25,6 +25,7 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_SPECULATIVE_LOAD_BYTES: usize = 16 << 20;
 /// Cache misses make listing a segment take about 3 µs, so threads share a large table.
 const MIN_SEGMENTS_PER_THREAD: usize = 256;
+const MIN_STRIPES_PER_THREAD: u64 = 48;
 
 pub struct ShardSource<'a> {
     shards: Vec<Arc<Shard>>,
@@ -33,11 +34,13 @@ pub struct ShardSource<'a> {
     freshness_wait: Duration,
     /// Image and tail rows by relation, because the engine can ask for a table's rows repeatedly.
     row_counts: RefCell<BTreeMap<RelationId, (u64, u64)>>,
+    /// Scanned and pruned stripes by relation.
+    stripe_counts: RefCell<BTreeMap<RelationId, (u64, u64)>>,
     /// Also keeps the columns that the morsels hold charged to the store, even after a rewrite.
     read_segments: RefCell<ReadSegments>,
     column_reads: &'a ColumnReads,
     node_error: RefCell<Option<ScanError>>,
-    /// Whether a scan has had to load a table or a column.
+    /// Whether a scan has had to load a stripe or a column.
     has_missed: Cell<bool>,
     has_prefetched: Cell<bool>,
 }
@@ -116,7 +119,7 @@ impl TableSource for ShardSource<'_> {
         let filter = SegmentFilter::new(&scan.columns, predicates);
         // Repeating only this scan keeps the cost linear in the number of a table's partitions.
         let mut result = self.load_inputs(scan, &filter);
-        if result.is_err() && self.read_segments.borrow_mut().unload_damaged_tables() {
+        if result.is_err() && self.read_segments.borrow_mut().close_damaged_stripes() {
             self.column_reads.record_reload();
             result = self.load_inputs(scan, &filter);
         }
@@ -125,7 +128,7 @@ impl TableSource for ShardSource<'_> {
         let count_rows = |origin| {
             let inputs = inputs
                 .iter()
-                .filter(|input| input.snapshot.origin == origin);
+                .filter(|input| input.snapshot.position.origin == origin);
             inputs
                 .map(|input| input.snapshot.visible_count as u64)
                 .sum()
@@ -166,6 +169,7 @@ impl<'a> ShardSource<'a> {
             wait_limit,
             freshness_wait: start_time.elapsed(),
             row_counts: RefCell::default(),
+            stripe_counts: RefCell::default(),
             read_segments: RefCell::default(),
             column_reads,
             node_error: RefCell::default(),
@@ -175,35 +179,39 @@ impl<'a> ShardSource<'a> {
     }
 
     pub fn get_statistics(&self) -> ScanStatistics {
-        let row_counts = self.row_counts.borrow();
+        let (row_counts, stripe_counts) = (self.row_counts.borrow(), self.stripe_counts.borrow());
         ScanStatistics {
             freshness_wait_micros: self.freshness_wait.as_micros() as u64,
             image_row_count: row_counts.values().map(|counts| counts.0).sum(),
             tail_row_count: row_counts.values().map(|counts| counts.1).sum(),
+            scanned_stripe_count: stripe_counts.values().map(|counts| counts.0).sum(),
+            pruned_stripe_count: stripe_counts.values().map(|counts| counts.1).sum(),
             ..ScanStatistics::default()
         }
     }
 
     /// Attributes the `error` of a fragment to this node if another follower may not have it, and
-    /// unloads the tables that have lost a column.
+    /// closes the stripes that have lost a column.
     pub fn handle_error(&self, error: ScanError) -> CallError {
-        if self.read_segments.borrow_mut().unload_damaged_tables() {
+        if self.read_segments.borrow_mut().close_damaged_stripes() {
             self.column_reads.record_loss();
             return CallError::Node(error);
         }
         (self.node_error.take()).map_or(CallError::Query(error), CallError::Node)
     }
 
-    /// Starts the loads of all tables, and then those of all columns.
+    /// Starts the loads of all stripes, and then those of all columns.
     fn request_scans(&self, scans: &[(&TableScan, &[Expression])]) -> Result<(), ScanError> {
+        let filters =
+            (scans.iter()).map(|(scan, predicates)| SegmentFilter::new(&scan.columns, predicates));
+        let scans = Vec::from_iter(scans.iter().map(|(scan, _)| *scan).zip(filters));
+        let requests =
+            Vec::from_iter((scans.iter()).map(|(scan, filter)| self.create_request(scan, filter)));
         for shard in &self.shards {
-            for (scan, _) in scans {
-                shard.try_snapshot(scan.relation, self.lsn, &|_| false, self.wait_limit)?;
-            }
+            shard.start_snapshots(&requests, self.wait_limit)?;
         }
-        for (scan, predicates) in scans {
-            let filter = SegmentFilter::new(&scan.columns, predicates);
-            let mut inputs = self.list_inputs(scan, &filter)?;
+        for (scan, filter) in &scans {
+            let mut inputs = self.list_inputs(scan, filter)?;
             if let Some(first) = inputs.first() {
                 let store = first.snapshot.rows.columns.get_store().clone();
                 self.request_columns(&store, &Vec::from_iter(&mut inputs), &scan.columns)?;
@@ -234,39 +242,65 @@ impl<'a> ShardSource<'a> {
         Ok(inputs)
     }
 
+    fn create_request<'f>(
+        &self,
+        scan: &TableScan,
+        filter: &'f SegmentFilter<'_>,
+    ) -> SnapshotRequest<'f> {
+        let (relation, lsn) = (scan.relation, self.lsn);
+        SnapshotRequest {
+            relation,
+            lsn,
+            filter,
+        }
+    }
+
+    fn list_segments(
+        &self,
+        scan: &TableScan,
+        filter: &SegmentFilter<'_>,
+    ) -> Result<Vec<SegmentSnapshot>, ScanError> {
+        let (request, limit) = (self.create_request(scan, filter), self.wait_limit);
+        // All shards start their loads before this waits for one.
+        let (mut pending_snapshots, mut shards, mut stripe_count) =
+            (Vec::new(), self.shards.iter(), 0);
+        while stripe_count < MIN_STRIPES_PER_THREAD
+            && let Some(shard) = shards.next()
+        {
+            let pending = shard.start_snapshot(request, limit)?;
+            stripe_count += pending.as_ref().map_or(0, PendingSnapshot::count_stripes);
+            pending_snapshots.push(Ok(pending));
+        }
+        let other_shards = shards.as_slice().par_iter();
+        pending_snapshots
+            .par_extend(other_shards.map(|shard| shard.start_snapshot(request, limit)));
+        let (mut segments, mut stripe_counts) = (Vec::new(), (0, 0));
+        for (shard, pending) in self.shards.iter().zip(pending_snapshots) {
+            let pending = pending?;
+            if !pending.as_ref().is_some_and(PendingSnapshot::is_complete) {
+                self.has_missed.set(true);
+            }
+            let snapshot = shard.finish_snapshot(pending, request, limit)?;
+            stripe_counts.0 += snapshot.stripe_count - snapshot.pruned_stripe_count;
+            stripe_counts.1 += snapshot.pruned_stripe_count;
+            (self.read_segments.borrow_mut()).add_scan(
+                shard,
+                scan,
+                &snapshot.segments,
+                snapshot.file_pin,
+            );
+            segments.extend(snapshot.segments);
+        }
+        (self.stripe_counts.borrow_mut()).insert(scan.relation, stripe_counts);
+        Ok(segments)
+    }
+
     fn list_inputs(
         &self,
         scan: &TableScan,
         filter: &SegmentFilter<'_>,
     ) -> Result<Vec<SegmentInput>, ScanError> {
-        let (relation, lsn, limit) = (scan.relation, self.lsn, self.wait_limit);
-        let is_needed = |rows: &_| filter.may_match(rows);
-        // All shards start their loads before this waits for one.
-        let (mut ready_snapshots, mut shards) = (Vec::new(), self.shards.iter());
-        let segment_count = Cell::new(0);
-        let count_and_test = |rows: &_| {
-            segment_count.update(|count| count + 1);
-            is_needed(rows)
-        };
-        while segment_count.get() < MIN_SEGMENTS_PER_THREAD
-            && let Some(shard) = shards.next()
-        {
-            ready_snapshots.push(shard.try_snapshot(relation, lsn, &count_and_test, limit));
-        }
-        let other_shards = shards.as_slice().par_iter();
-        ready_snapshots.par_extend(
-            other_shards.map(|shard| shard.try_snapshot(relation, lsn, &is_needed, limit)),
-        );
-        let mut all_snapshots = Vec::new();
-        for (shard, snapshots) in self.shards.iter().zip(ready_snapshots) {
-            let wait = || {
-                self.has_missed.set(true);
-                shard.wait_for_snapshot(relation, lsn, &is_needed, limit)
-            };
-            let snapshots = snapshots?.map_or_else(wait, Ok)?;
-            (self.read_segments.borrow_mut()).add_scan(shard, scan, &snapshots);
-            all_snapshots.extend(snapshots);
-        }
+        let all_snapshots = self.list_segments(scan, filter)?;
         let (now, equalities) = (Instant::now(), filter.list_equalities());
         let create_input = |snapshot| {
             let mut input = SegmentInput::new(snapshot, &scan.columns, now);

@@ -1,41 +1,74 @@
-//! Decodes the columns that other scan nodes have scanned, so that any node can take any query.
+//! Decodes the stripes and columns that other scan nodes have scanned, so that any node can take any
+//! query.
 //!
-//! A node that starts is *cold* until it has done so once. It then gets work only as a last resort.
+//! A node that starts is *cold* until it has done so once, or for a few seconds. It then gets work
+//! only as a last resort.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use lakeshared_columnar::Bitmap;
+use lakeshared_lake::ImageEntry;
 use lakeshared_types::failover::MAX_SILENCE;
-use lakeshared_types::{RelationId, ShardId};
+use lakeshared_types::{Fork, RelationId, StripeId, TableDescriptor};
 use parking_lot::Mutex;
 
 use super::QueryServer;
 use super::calls::{PeerMessage, PeerResponse};
 use super::peer::Peer;
 use super::residency::{ALL_COPIES, CopyCounts, rank_followers};
-use crate::store::{ColumnGroup, ColumnState};
+use crate::shard::{Shard, SnapshotRequest, USE_LIFETIME, WaitLimit};
+use crate::table::{RowFilter, SealedRows};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A column counts as scanned for this long.
-const COLUMN_LIFETIME: Duration = Duration::from_mins(30);
+const MAX_COLD_TIME: Duration = Duration::from_secs(4);
 /// A node that serves queries decodes with at most this part of its cores.
 const BACKGROUND_THREAD_DIVISOR: usize = 4;
 const COLD_BATCH_COLUMN_COUNT: usize = 256;
+const BATCH_STRIPE_COUNT: usize = 32;
+/// Warming opens no stripe while indexes and bitmaps take this part of the table memory.
+const OVERHEAD_MEMORY_DIVISOR: usize = 4;
 
 /// A table and an attribute index.
 pub type ColumnId = (RelationId, usize);
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub struct ScanReport {
+    /// The columns of the node's queries, with the copies that its memory allows.
+    copy_counts: CopyCounts,
+    /// For each column, the indexes of the stripes in which the node has scanned it.
+    stripes: BTreeMap<ColumnId, Bitmap>,
+}
+
+/// Selects the bases of some stripes, and no rows.
+struct StripeFilter<'a>(&'a [u32]);
+
+impl RowFilter for StripeFilter<'_> {
+    fn may_match_stripe(&self, index: u32) -> bool {
+        self.0.contains(&index)
+    }
+
+    fn may_match_image(&self, _: &ImageEntry, _: &TableDescriptor) -> bool {
+        true
+    }
+
+    fn may_match_segment(&self, _: &SealedRows) -> bool {
+        false
+    }
+}
 
 #[derive(Default)]
 pub struct ScanHistory {
     /// Of the queries that this node has coordinated.
     scan_times: Mutex<BTreeMap<ColumnId, Instant>>,
     /// The latest report of each peer, by its name.
-    peer_reports: Mutex<BTreeMap<String, CopyCounts>>,
+    peer_reports: Mutex<BTreeMap<String, ScanReport>>,
     /// What this node's memory allows.
     copy_counts: Mutex<CopyCounts>,
     is_warm: AtomicBool,
+    start_time: OnceLock<Instant>,
 }
 
 impl ScanHistory {
@@ -44,17 +77,21 @@ impl ScanHistory {
         (self.scan_times.lock()).extend(columns.iter().map(|&column| (column, now)));
     }
 
-    /// Returns the columns of this node's queries, with the copies that its memory allows.
-    pub fn build_report(&self) -> CopyCounts {
+    fn list_own_columns(&self) -> CopyCounts {
         let (mut scan_times, copy_counts) = (self.scan_times.lock(), self.copy_counts.lock());
-        scan_times.retain(|_, time| time.elapsed() < COLUMN_LIFETIME);
+        scan_times.retain(|_, time| time.elapsed() < USE_LIFETIME);
         let get_count = |column| copy_counts.get(column).copied().unwrap_or(ALL_COPIES);
         (scan_times.keys().map(|column| (*column, get_count(column)))).collect()
     }
 
     pub fn list_cluster_columns(&self) -> BTreeSet<ColumnId> {
-        let mut columns = BTreeSet::from_iter(self.build_report().into_keys());
-        columns.extend(self.peer_reports.lock().values().flat_map(CopyCounts::keys));
+        let mut columns = BTreeSet::from_iter(self.list_own_columns().into_keys());
+        columns.extend(
+            self.peer_reports
+                .lock()
+                .values()
+                .flat_map(|report| report.copy_counts.keys()),
+        );
         columns
     }
 
@@ -81,21 +118,45 @@ impl ScanHistory {
         columns.iter().try_fold(ALL_COPIES, |min_count, column| {
             let peer_counts = reports
                 .values()
-                .filter_map(|report| report.get(column).copied());
+                .filter_map(|report| report.copy_counts.get(column).copied());
             Some(peer_counts.fold(min_count.min(*copy_counts.get(column)?), usize::min))
         })
     }
 
     pub fn is_warm(&self) -> bool {
         self.is_warm.load(Ordering::Relaxed)
+            || (self.start_time.get()).is_some_and(|time| time.elapsed() >= MAX_COLD_TIME)
+    }
+
+    /// Returns the attribute indexes that peers have scanned in each stripe.
+    fn list_peer_stripes(&self) -> BTreeMap<(RelationId, u32), Vec<usize>> {
+        let mut column_stripes = BTreeMap::<ColumnId, BTreeSet<usize>>::new();
+        for (&column, stripes) in
+            (self.peer_reports.lock().values()).flat_map(|report| &report.stripes)
+        {
+            column_stripes
+                .entry(column)
+                .or_default()
+                .extend(stripes.iter_ones());
+        }
+        let mut stripes = BTreeMap::<_, Vec<_>>::new();
+        for ((relation, attribute_index), indexes) in column_stripes {
+            for index in indexes {
+                stripes
+                    .entry((relation, index as u32))
+                    .or_default()
+                    .push(attribute_index);
+            }
+        }
+        stripes
     }
 }
 
 impl QueryServer {
-    /// Asks one peer after another. Columns go only into free memory, and only once.
+    /// Asks one peer after another. Columns go only into free memory.
     pub(super) fn run_warming(&self) {
         let history = &self.scan_history;
-        let mut warmed_columns = BTreeMap::<(ShardId, ColumnId), Instant>::new();
+        history.start_time.get_or_init(Instant::now);
         for round in 0.. {
             let placement = self.node.config.get_placement();
             let mut peers = self.peers.list_idle_peers(&placement);
@@ -109,30 +170,9 @@ impl QueryServer {
                 (history.peer_reports.lock()).insert(peer.node.name.clone(), report);
             }
             self.update_copy_counts();
-            let columns = history.list_cluster_columns();
-            warmed_columns.retain(|_, time| time.elapsed() < COLUMN_LIFETIME);
-            let mut is_complete = true;
-            for shard in self.shards.list_shards() {
-                let followers = rank_followers(&placement, shard.id);
-                let rank = (followers
-                    .iter()
-                    .take_while(|node| node.name != self.node.name))
-                .count();
-                for &column @ (relation, index) in &columns {
-                    if history.count_copies(&[column]) <= Some(rank) {
-                        warmed_columns.remove(&(shard.id, column));
-                        continue;
-                    } else if warmed_columns.contains_key(&(shard.id, column)) {
-                        continue;
-                    }
-                    let Some(groups) = shard.list_column_groups(relation) else {
-                        is_complete = false;
-                        continue;
-                    };
-                    self.load_column(&groups, index);
-                    warmed_columns.insert((shard.id, column), Instant::now());
-                }
-            }
+            let shards = self.shards.list_shards();
+            let is_complete = shards.iter().all(|shard| shard.get_applied_lsn().is_some());
+            self.warm_stripes();
             if is_complete && !history.is_warm.swap(true, Ordering::Relaxed) {
                 tracing::info!("decoded the columns that other nodes have scanned");
             }
@@ -141,33 +181,131 @@ impl QueryServer {
     }
 
     /// Returns no column if `peer` does not answer.
-    fn fetch_report(&self, peer: &Peer) -> CopyCounts {
+    fn fetch_report(&self, peer: &Peer) -> ScanReport {
         let fetch = async {
             let mut call = peer.start_call(&PeerMessage::ListScannedColumns).await?;
             peer.receive_response(&mut call).await
         };
         let runtime = self.peers.get_runtime();
         match runtime.block_on(async { tokio::time::timeout(MAX_SILENCE, fetch).await }) {
-            Ok(Ok(PeerResponse::Columns(columns))) => columns,
-            _ => CopyCounts::new(),
+            Ok(Ok(PeerResponse::Columns(report))) => report,
+            _ => ScanReport::default(),
         }
     }
 
-    fn load_column(&self, groups: &[Arc<ColumnGroup>], index: usize) {
-        let resources = &self.shards.resources;
-        let batch_size = match self.scan_history.is_warm() {
+    pub(super) fn build_scan_report(&self) -> ScanReport {
+        let columns = Vec::from_iter(self.scan_history.list_cluster_columns());
+        let (shards, mut stripes) = (self.shards.list_shards(), BTreeMap::new());
+        for table_columns in columns.chunk_by(|left, right| left.0 == right.0) {
+            let bases =
+                (shards.iter()).flat_map(|shard| shard.list_open_stripes(table_columns[0].0));
+            let bases = Vec::from_iter(bases);
+            let stripe_count = bases.iter().map(|(index, _)| *index as usize + 1).max();
+            for &column @ (_, attribute_index) in table_columns {
+                let was_scanned = |rows: &Arc<SealedRows>| {
+                    attribute_index < rows.descriptor.columns.len()
+                        && rows.columns.get_unreserved_bytes(attribute_index) == 0
+                        && (rows.columns.get_last_use(attribute_index))
+                            .is_some_and(|time| time.elapsed() < USE_LIFETIME)
+                };
+                let mut indexes = Bitmap::new(stripe_count.unwrap_or(0), false);
+                for (index, segments) in &bases {
+                    // A stripe that is all tail here can have a base on a node that started later.
+                    indexes.set(
+                        *index as usize,
+                        segments.is_empty() || segments.iter().any(was_scanned),
+                    );
+                }
+                stripes.insert(column, indexes);
+            }
+        }
+        ScanReport {
+            copy_counts: self.scan_history.list_own_columns(),
+            stripes,
+        }
+    }
+
+    fn warm_stripes(&self) {
+        let (config, mut tables) = (&self.node.config, BTreeMap::<_, BTreeMap<_, _>>::new());
+        for ((relation, index), attribute_indexes) in self.scan_history.list_peer_stripes() {
+            let fork = relation.with_fork(Fork::Main);
+            let shard_id = config.shard_map.get_shard(StripeId { fork, index });
+            tables
+                .entry((shard_id, relation))
+                .or_default()
+                .insert(index, attribute_indexes);
+        }
+        let placement = config.get_placement();
+        for ((shard_id, relation), mut stripes) in tables {
+            let followers = rank_followers(&placement, shard_id).into_iter();
+            let rank = followers
+                .take_while(|node| node.name != self.node.name)
+                .count();
+            let mut kept_indexes = BTreeSet::from_iter(stripes.values().flatten().copied());
+            kept_indexes
+                .retain(|&index| self.scan_history.count_copies(&[(relation, index)]) > Some(rank));
+            stripes.retain(|_, attribute_indexes| {
+                attribute_indexes.retain(|index| kept_indexes.contains(index));
+                !attribute_indexes.is_empty()
+            });
+            if let Some(shard) = self.shards.get_shard(shard_id) {
+                // The next round repeats what fails.
+                let _ = self.open_stripes(&shard, relation, stripes.keys().copied().collect());
+                self.load_columns(&shard, relation, &stripes);
+            }
+        }
+    }
+
+    fn open_stripes(
+        &self,
+        shard: &Arc<Shard>,
+        relation: RelationId,
+        mut indexes: BTreeSet<u32>,
+    ) -> Option<()> {
+        for (index, _) in shard.list_open_stripes(relation) {
+            indexes.remove(&index);
+        }
+        let (store, is_cancelled) = (&self.shards.resources.store, AtomicBool::new(false));
+        let max_overhead_bytes = store.get_limits().memory_bytes / OVERHEAD_MEMORY_DIVISOR;
+        for indexes in Vec::from_iter(indexes).chunks(BATCH_STRIPE_COUNT) {
+            if !store.has_free_memory() || store.get_overhead_bytes() > max_overhead_bytes {
+                break;
+            }
+            let (lsn, filter) = (shard.get_applied_lsn()?, &StripeFilter(indexes));
+            let request = SnapshotRequest {
+                relation,
+                lsn,
+                filter,
+            };
+            let limit = WaitLimit::new(self.node.config.scan.freshness_timeout, &is_cancelled);
+            let pending = shard.start_snapshot(request, limit).ok()?;
+            shard.finish_snapshot(pending, request, limit).ok()?;
+        }
+        Some(())
+    }
+
+    /// `stripes` has the attribute indexes to load for each stripe index.
+    fn load_columns(
+        &self,
+        shard: &Shard,
+        relation: RelationId,
+        stripes: &BTreeMap<u32, Vec<usize>>,
+    ) {
+        let mut columns = Vec::new();
+        for (stripe_index, segments) in shard.list_open_stripes(relation) {
+            for &index in stripes.get(&stripe_index).into_iter().flatten() {
+                let segments = segments.iter().filter(|rows| {
+                    index < rows.descriptor.columns.len()
+                        && rows.columns.get_unreserved_bytes(index) > 0
+                });
+                columns.extend(segments.map(|rows| (rows.columns.clone(), index, None)));
+            }
+        }
+        let batch_size = match self.scan_history.is_warm.load(Ordering::Relaxed) {
             true => (self.pool.get_thread_count()).div_ceil(BACKGROUND_THREAD_DIVISOR),
             false => COLD_BATCH_COLUMN_COUNT,
         };
-        let groups = Vec::from_iter(groups.iter().filter(|group| index < group.count_columns()));
-        let mut load_count = 0;
-        for batch in groups.chunks(batch_size) {
-            batch.iter().for_each(|group| group.request_column(index));
-            for group in batch {
-                while let ColumnState::Loading = group.use_column(index, Instant::now()) {
-                    load_count = resources.store.wait_for_load(load_count, POLL_INTERVAL);
-                }
-            }
-        }
+        (columns.chunks(batch_size))
+            .for_each(|batch| self.shards.resources.store.load_columns(batch));
     }
 }

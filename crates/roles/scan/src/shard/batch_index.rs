@@ -4,10 +4,14 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use lakeshared_log_client::protocol::SkippedRun;
 use lakeshared_log_client::{BatchPosition, ShardBatch};
+use lakeshared_pgformat::Event;
 use lakeshared_pgformat::wal::record_types::xlog;
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_types::{Lsn, ShardId, ShardMap};
 use smallvec::SmallVec;
+
+use super::wal::decode_record;
+use crate::table::{OutcomeBatch, TransactionOutcome};
 
 /// Consecutive records.
 #[derive(Clone, Copy)]
@@ -19,20 +23,36 @@ pub struct RecordRun {
 pub struct BatchIndex {
     parts: (Lsn, Bytes, Vec<SkippedRun>),
     pub runs: HashMap<ShardId, Vec<RecordRun>>,
+    pub outcomes: OutcomeBatch,
     pub end_lsn: Lsn,
     pub oldest_snapshot_lsn: Lsn,
 }
 
-/// Returns the shards whose pages `record` changes, or `None` if it can concern all shards.
-fn list_shards(record: &Record<'_>, shard_map: ShardMap) -> Option<SmallVec<[ShardId; 4]>> {
+/// Returns the shards whose pages `record` changes, or `None` if it can concern all shards. Appends
+/// the transactions that it ends to `outcomes`.
+fn list_shards(
+    record: &Record<'_>,
+    shard_map: ShardMap,
+    outcomes: &mut Vec<TransactionOutcome>,
+) -> Option<SmallVec<[ShardId; 4]>> {
     if (record.resource_manager, record.info) == (ResourceManager::Xlog, xlog::NOOP) {
         return Some(SmallVec::new());
+    }
+    if let Some(event) = record.decode_event().ok()? {
+        if let Event::Commit(end) | Event::Abort(end) = &event {
+            outcomes.extend(end.list_xids().map(|xid| TransactionOutcome {
+                lsn: record.end_lsn,
+                xid,
+                is_commit: matches!(event, Event::Commit(_)),
+            }));
+        }
+        return None;
     }
     let changes = record.list_block_changes();
     let shards: Option<SmallVec<_>> = changes
         .map(|change| Some(shard_map.get_page_shard(change.ok()?.page)))
         .collect();
-    shards.filter(|shards| !shards.is_empty() && matches!(record.decode_event(), Ok(None)))
+    shards.filter(|shards| !shards.is_empty())
 }
 
 impl BatchIndex {
@@ -45,13 +65,16 @@ impl BatchIndex {
         shards: impl Iterator<Item = ShardId>,
     ) -> BatchIndex {
         let mut runs = HashMap::from_iter(shards.map(|shard| (shard, Vec::new())));
-        let parts = batch.to_parts();
+        let (parts, mut outcomes) = (batch.to_parts(), Vec::new());
         loop {
             let start = batch.get_position();
-            let Some(record) = super::wal_cursor::decode_record(&mut batch) else {
+            let Some(record) = decode_record(&mut batch) else {
                 break;
             };
-            let (shards, end_lsn) = (list_shards(&record, shard_map), batch.get_lsn());
+            let (shards, end_lsn) = (
+                list_shards(&record, shard_map, &mut outcomes),
+                batch.get_lsn(),
+            );
             let add_record = |runs: &mut Vec<RecordRun>| match runs.last_mut() {
                 Some(last) if last.end_lsn >= start.lsn => last.end_lsn = end_lsn,
                 _ => runs.push(RecordRun { start, end_lsn }),
@@ -65,6 +88,7 @@ impl BatchIndex {
         BatchIndex {
             parts,
             runs,
+            outcomes: outcomes.into(),
             end_lsn: batch.get_lsn(),
             oldest_snapshot_lsn: batch.oldest_snapshot_lsn,
         }

@@ -1,96 +1,43 @@
 //! Routes WAL records to the tables of one shard.
 
-use std::collections::hash_map::Entry;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use lakeshared_lake::Manifest;
 use lakeshared_pgformat::custom::INFO_INITIAL_DESCRIPTOR;
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_pgformat::{BlockChange, ByteReader, Event, FormatError, TransactionEnd};
-use lakeshared_plan::ScanError;
-use lakeshared_types::{
-    BlockNumber, Fork, Lsn, RelationId, ShardId, ShardMap, TableDescriptor, Xid,
-};
+use lakeshared_types::{Fork, Lsn, RelationId, ShardId, ShardMap, TableDescriptor, Xid};
 use smallvec::SmallVec;
 
 use super::ShardResources;
 use crate::store::ColumnStore;
-use crate::table::{IngestError, Table};
+use crate::table::Table;
 
 /// `XLOG_RUNNING_XACTS`, and the offset of `oldestRunningXid` in `xl_running_xacts`.
 const RUNNING_TRANSACTIONS_INFO: u8 = 0x10;
 const OLDEST_RUNNING_XID_OFFSET: usize = 16;
 
-pub const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
-
-pub enum LoadState {
-    /// Scans wait for the loader.
-    Requested,
-    /// The next scan requests a load.
-    Evicted,
-    /// The loader starts at `start_time`, or when a scan requests it.
-    Scheduled { start_time: Instant },
-    /// Scans fail with `error`. The loader tries again from `retry_time` on, once the manifest
-    /// covers `min_covered_lsn`.
-    Blocked {
-        error: ScanError,
-        min_covered_lsn: Lsn,
-        retry_time: Instant,
-    },
-}
-
-impl LoadState {
-    fn block(error: ScanError, min_covered_lsn: Lsn, retry_delay: Duration) -> LoadState {
-        LoadState::Blocked {
-            error,
-            min_covered_lsn,
-            retry_time: Instant::now() + retry_delay,
-        }
-    }
-
-    pub fn report_failure(error: &dyn std::fmt::Display) -> LoadState {
-        let message = format!("cannot load the table: {error:#}");
-        tracing::warn!("{message}");
-        LoadState::block(
-            ScanError::Unavailable(message),
-            Lsn::INVALID,
-            FAILURE_RETRY_DELAY,
-        )
-    }
-
-    pub fn await_image(min_covered_lsn: Lsn) -> LoadState {
-        LoadState::block(
-            create_awaiting_image_error(),
-            min_covered_lsn,
-            Duration::ZERO,
-        )
-    }
-}
-
-pub fn create_awaiting_image_error() -> ScanError {
-    ScanError::Refused("the table has pages that storage has not yet written as Parquet".to_owned())
-}
-
-pub enum Relation {
+enum Relation {
     /// It has no descriptor yet, and has had no page in this shard since its creation.
-    Empty { creation_lsn: Lsn },
-    Loaded {
-        table: Box<Table>,
-        load_time: Instant,
-        last_use: Instant,
+    Empty {
+        creation_lsn: Lsn,
     },
-    /// A user table whose records are skipped. A load replays them from files and the log.
-    Unloaded(LoadState),
+    Table(Box<Table>),
 }
 
-impl Relation {
-    pub fn from_table(table: Table) -> Relation {
-        Relation::Loaded {
-            table: Box::new(table),
-            load_time: Instant::now(),
-            last_use: Instant::now(),
-        }
+/// A table, or its view at an LSN below its floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TableKey {
+    pub relation: RelationId,
+    pub view_lsn: Option<Lsn>,
+}
+
+impl From<RelationId> for TableKey {
+    fn from(relation: RelationId) -> TableKey {
+        let view_lsn = None;
+        TableKey { relation, view_lsn }
     }
 }
 
@@ -99,6 +46,8 @@ pub struct Catalog {
     shard_map: ShardMap,
     shard: ShardId,
     relations: HashMap<RelationId, Relation>,
+    /// The views of the tables in `relations`, each by the only LSN at which it is read.
+    pub views: BTreeMap<(RelationId, Lsn), Table>,
     /// The tables in which each XID has pending changes.
     written_tables: HashMap<Xid, SmallVec<[RelationId; 2]>>,
 }
@@ -110,40 +59,69 @@ impl Catalog {
             shard_map: resources.config.shard_map,
             shard,
             relations: HashMap::default(),
+            views: BTreeMap::new(),
             written_tables: HashMap::default(),
         }
     }
 
-    pub fn get_relation(&mut self, relation: RelationId) -> Option<&mut Relation> {
-        self.relations.get_mut(&relation)
+    /// Returns the tables at the manifest's covered LSN. All of their stripes are closed.
+    pub fn from_manifest(resources: &ShardResources, manifest: &Manifest) -> Catalog {
+        let mut catalog = Catalog::new(resources, manifest.shard);
+        for (&id, entry) in &manifest.tables {
+            let table = catalog.create_table(entry.descriptor.clone(), manifest.covered_lsn);
+            catalog.relations.insert(id, Relation::Table(table.into()));
+        }
+        catalog
     }
 
-    pub fn get_table(&mut self, relation: RelationId) -> Option<&mut Table> {
-        match self.relations.get_mut(&relation)? {
-            Relation::Loaded { table, .. } => Some(table),
-            _ => None,
+    pub fn get_table(&mut self, key: impl Into<TableKey>) -> Option<&mut Table> {
+        let key = key.into();
+        match (self.relations.get_mut(&key.relation)?, key.view_lsn) {
+            (Relation::Empty { .. }, _) => None,
+            (Relation::Table(table), None) => Some(table),
+            (Relation::Table(_), Some(lsn)) => self.views.get_mut(&(key.relation, lsn)),
         }
     }
 
-    pub fn list_relations(&mut self) -> impl Iterator<Item = (RelationId, &mut Relation)> {
-        self.relations
-            .iter_mut()
-            .map(|(&id, relation)| (id, relation))
+    /// Returns the creation LSN of a relation that has neither a descriptor nor a page.
+    pub fn find_empty_relation(&self, relation: RelationId) -> Option<Lsn> {
+        match self.relations.get(&relation)? {
+            Relation::Empty { creation_lsn } => Some(*creation_lsn),
+            Relation::Table(_) => None,
+        }
     }
 
-    /// A loaded table must be at the same LSN as the catalog. Returns the replaced entry, which
-    /// can be large enough that it is better dropped without a lock.
-    pub fn insert_relation(&mut self, id: RelationId, relation: Relation) -> Option<Relation> {
-        if let Relation::Loaded { table, .. } = &relation {
-            for xid in table.list_pending_xids() {
-                self.record_write(xid, id);
+    pub fn list_tables(&mut self) -> impl Iterator<Item = (RelationId, &mut Table)> {
+        (self.relations.iter_mut()).filter_map(|(&id, relation)| match relation {
+            Relation::Empty { .. } => None,
+            Relation::Table(table) => Some((id, &mut **table)),
+        })
+    }
+
+    /// Returns each table with its views.
+    pub fn list_views(
+        &self,
+    ) -> impl Iterator<Item = (RelationId, &Table, impl Iterator<Item = &Table>)> {
+        (self.relations.iter()).filter_map(|(&id, relation)| match relation {
+            Relation::Empty { .. } => None,
+            Relation::Table(table) => {
+                let views = self.views.range((id, Lsn::INVALID)..=(id, Lsn::MAX));
+                Some((id, &**table, views.map(|(_, view)| view)))
             }
-        }
-        self.relations.insert(id, relation)
+        })
     }
 
-    pub fn remove_relation(&mut self, id: RelationId) -> Option<Relation> {
-        self.relations.remove(&id)
+    /// Routes the outcomes of the transactions that a new base of `relation` awaits.
+    pub fn record_pending_writes(&mut self, relation: RelationId) {
+        let table = self.get_table(relation);
+        for xid in Vec::from_iter(table.iter().flat_map(|table| table.list_pending_xids())) {
+            self.record_write(xid, relation);
+        }
+    }
+
+    fn create_table(&self, descriptor: TableDescriptor, start_lsn: Lsn) -> Table {
+        let (store, blocks_per_stripe) = (self.store.clone(), self.shard_map.blocks_per_stripe);
+        Table::new(store, Arc::new(descriptor), blocks_per_stripe, start_lsn)
     }
 
     pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), FormatError> {
@@ -184,17 +162,11 @@ impl Catalog {
         };
         match relation {
             Relation::Empty { .. } => drop(self.relations.remove(&id)),
-            Relation::Unloaded(_) => {}
-            Relation::Loaded { table, .. } => match table.apply_change(change) {
-                Ok(Some(xid)) => self.record_write(xid, id),
-                Ok(None) => {}
-                Err(error) => {
-                    if !matches!(error, IngestError::PageReplaced) {
-                        tracing::error!(%error, page = %change.page, lsn = %change.lsn, "unloading a table");
-                    }
-                    *relation = Relation::Unloaded(LoadState::await_image(change.lsn));
+            Relation::Table(table) => {
+                if let Some(xid) = table.apply_change(change) {
+                    self.record_write(xid, id);
                 }
-            },
+            }
         }
     }
 
@@ -208,14 +180,7 @@ impl Catalog {
     fn apply_event(&mut self, event: Event, lsn: Lsn) {
         match event {
             Event::Commit(end) => {
-                let mut relations: SmallVec<[RelationId; 4]> = end
-                    .list_xids()
-                    .filter_map(|xid| self.written_tables.remove(&xid))
-                    .flatten()
-                    .collect();
-                relations.sort_unstable();
-                relations.dedup();
-                for relation in relations {
+                for relation in self.take_written_tables(end.list_xids()) {
                     if let Some(table) = self.get_table(relation) {
                         table.commit(end.list_xids(), lsn);
                     }
@@ -223,7 +188,7 @@ impl Catalog {
                 self.drop_relations(&end);
             }
             Event::Abort(end) => {
-                end.list_xids().for_each(|xid| self.abort_transaction(xid));
+                self.abort_transactions(&SmallVec::<[Xid; 4]>::from_iter(end.list_xids()));
                 self.drop_relations(&end);
             }
             Event::CreateFork(fork) if fork.fork == Fork::Main => {
@@ -234,7 +199,7 @@ impl Catalog {
                 if let Some((table, block_count)) =
                     table.zip(truncation.get_block_limit(Fork::Main))
                 {
-                    table.truncate(block_count..BlockNumber::MAX, lsn);
+                    table.truncate(block_count, lsn);
                 }
             }
             Event::DropDatabase {
@@ -244,6 +209,7 @@ impl Catalog {
                 self.relations.retain(|id, _| {
                     id.database != database || !tablespaces.contains(&id.tablespace)
                 });
+                self.drop_orphaned_views();
             }
             Event::Descriptor(descriptor) => self.apply_descriptor(descriptor, lsn),
             // Changes stay invisible without a commit, and `abort_older_transactions` frees them.
@@ -261,30 +227,46 @@ impl Catalog {
     }
 
     fn apply_descriptor(&mut self, descriptor: TableDescriptor, lsn: Lsn) {
-        let relation = match self.relations.entry(descriptor.relation) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(Relation::Unloaded(LoadState::await_image(lsn))),
-        };
-        match relation {
-            Relation::Empty { creation_lsn } => {
-                let table = Table::new(self.store.clone(), Arc::new(descriptor), *creation_lsn);
-                *relation = Relation::from_table(table);
-            }
-            Relation::Loaded { table, .. } => table.set_descriptor(&descriptor),
-            Relation::Unloaded(_) => {}
+        let id = descriptor.relation;
+        if let Some(table) = self.get_table(id) {
+            return table.set_descriptor(&descriptor);
         }
+        let mut table = self.create_table(descriptor, lsn);
+        match self.find_empty_relation(id) {
+            Some(creation_lsn) => table = table.with_creation_lsn(creation_lsn),
+            None => table.require_images(lsn),
+        }
+        self.relations.insert(id, Relation::Table(table.into()));
     }
 
     fn drop_relations(&mut self, end: &TransactionEnd) {
         for relation in &end.dropped_relations {
             self.relations.remove(relation);
         }
+        if !end.dropped_relations.is_empty() {
+            self.drop_orphaned_views();
+        }
     }
 
-    fn abort_transaction(&mut self, xid: Xid) {
-        for relation in self.written_tables.remove(&xid).unwrap_or_default() {
+    fn drop_orphaned_views(&mut self) {
+        (self.views).retain(|(relation, _), _| self.relations.contains_key(relation));
+    }
+
+    fn take_written_tables(
+        &mut self,
+        xids: impl Iterator<Item = Xid>,
+    ) -> SmallVec<[RelationId; 4]> {
+        let lists = xids.filter_map(|xid| self.written_tables.remove(&xid));
+        let mut relations: SmallVec<_> = lists.flatten().collect();
+        relations.sort_unstable();
+        relations.dedup();
+        relations
+    }
+
+    fn abort_transactions(&mut self, xids: &[Xid]) {
+        for relation in self.take_written_tables(xids.iter().copied()) {
             if let Some(table) = self.get_table(relation) {
-                table.abort(xid);
+                table.abort(xids.iter().copied());
             }
         }
     }
@@ -296,8 +278,6 @@ impl Catalog {
             .written_tables
             .keys()
             .filter(|xid| xid.precedes(oldest_running_xid));
-        for xid in xids.copied().collect::<Vec<_>>() {
-            self.abort_transaction(xid);
-        }
+        self.abort_transactions(&Vec::from_iter(xids.copied()));
     }
 }

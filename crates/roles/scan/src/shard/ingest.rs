@@ -1,23 +1,21 @@
 //! The threads that follow the log. Each has one subscription for its share of the shards.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use lakeshared_lake::{Manifest, read_manifest};
 use lakeshared_log_client::ShardSubscription;
-use lakeshared_types::{Lsn, RelationId};
+use lakeshared_types::Lsn;
 use parking_lot::MutexGuard;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Shard;
 use super::batch_index::BatchIndex;
-use super::catalog::{Catalog, LoadState, Relation};
-use super::loader::poll_load_requests;
-use super::wal_cursor::{apply_batch_records, subscribe_to_shards};
+use super::catalog::Catalog;
+use super::wal::{apply_batch_records, subscribe_to_shards};
+use crate::table::RecentOutcomes;
 
 /// The shards apply a batch of this size concurrently.
 const MIN_PARALLEL_BATCH_BYTES: usize = 128 << 10;
@@ -28,10 +26,6 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_millis(100);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Scans can take the lock after each step of this much WAL.
 const BYTES_PER_STEP: u64 = 512 << 10;
-/// Tables with images of up to this size in total are loaded as soon as the shard starts.
-const IMMEDIATE_PRELOAD_BYTES: u64 = 16 << 20;
-/// Larger tables wait for this long, so that they do not delay the tables that scans ask for.
-const PRELOAD_DELAY: Duration = Duration::from_secs(10);
 
 /// Passes shards to the threads that apply the log to them.
 pub struct IngestThreads {
@@ -105,36 +99,10 @@ fn report_error(shard: &Shard, error: &anyhow::Error) {
     shard.state.lock().ingest_error = Some(format!("{error:#}"));
 }
 
-/// Schedules the smallest tables whose images fit in the file cache, so that the node is ready to
-/// take over from the shard's other follower.
-fn create_catalog(shard: &Shard, manifest: &Manifest) -> Catalog {
-    let mut sizes: BTreeMap<RelationId, u64> = manifest.tables.keys().map(|&id| (id, 0)).collect();
-    for (stripe, images) in &manifest.images {
-        if let Some((size, image)) = sizes.get_mut(&stripe.fork.relation).zip(images.last()) {
-            *size += image.file.byte_count;
-        }
-    }
-    let mut sizes = Vec::from_iter(sizes);
-    sizes.sort_by_key(|(_, size)| *size);
-    let mut catalog = Catalog::new(&shard.resources, shard.id);
-    let mut total_bytes = 0;
-    for (id, size) in sizes {
-        total_bytes += size;
-        let load_state = match total_bytes {
-            _ if total_bytes > shard.preload_limit_bytes => LoadState::Evicted,
-            ..=IMMEDIATE_PRELOAD_BYTES => LoadState::Requested,
-            _ => LoadState::Scheduled {
-                start_time: Instant::now() + PRELOAD_DELAY,
-            },
-        };
-        catalog.insert_relation(id, Relation::Unloaded(load_state));
-    }
-    catalog
-}
-
 fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
-    let manifest = read_manifest(&shard.resources.bucket, shard.id)?;
-    let mut catalog = create_catalog(shard, &manifest);
+    let files = shard.poll_files()?;
+    let manifest = &files.directory.manifest;
+    let mut catalog = Catalog::from_manifest(&shard.resources, manifest);
     {
         let mut state = shard.state.lock();
         // Waiting scans rely on `applied_lsn` never decreasing.
@@ -146,10 +114,12 @@ fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
         );
         std::mem::swap(&mut state.catalog, &mut catalog);
         state.applied_lsn = manifest.covered_lsn;
+        state.outcomes = RecentOutcomes::default();
         state.ingest_error = None;
+        state.files = files.clone();
+        state.raise_floors_to_files();
     }
     drop(catalog);
-    poll_load_requests(shard);
     shard.state_changed.notify_all();
     tracing::info!(shard = %shard.id, lsn = %manifest.covered_lsn, "following the log");
     Ok(())
@@ -233,6 +203,7 @@ fn apply_batch(shard: &Shard, index: &BatchIndex) {
         if applied_lsn > index.end_lsn {
             return;
         }
+        state.outcomes.push_batch(&index.outcomes);
         let step_end_lsn = applied_lsn + BYTES_PER_STEP;
         while let Some(run) = runs.peek()
             && batch.get_lsn() < step_end_lsn

@@ -1,334 +1,238 @@
-//! Loads tables, on threads that exist only while a shard has load requests.
+//! Opens the stripes that scans wait for, on threads that exist only while there are any.
 //!
-//! A load builds tables at a manifest's covered LSN in a catalog of its own, replays the log from
-//! there with a second subscription, and moves the tables into the shard when both are at the same
-//! LSN. Ingest, scans and other loads continue meanwhile. A load can take any time, because it pins
-//! its manifest and buffers the log from its start.
+//! Each scan's stripes are one job. Jobs take turns by batch, so a large one delays no other, and a
+//! stripe that several need is read once. A job outlives its scan, whose next attempt then finds the
+//! stripes open.
 
-use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{Manifest, ShardReader, TableEntry, map_concurrently, read_manifest};
-use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
+use crossbeam_channel::{Receiver, Sender};
+use lakeshared_lake::LakeError;
+use lakeshared_plan::ScanError;
+use lakeshared_types::abort_on_panic;
 use parking_lot::MutexGuard;
 
-use super::catalog::{Catalog, FAILURE_RETRY_DELAY, LoadState, Relation};
-use super::table_load::load_table;
-use super::wal_cursor::WalCursor;
-use super::{Shard, ShardState};
+use super::catalog::TableKey;
+use super::stripe_reader::{PinnedFiles, measure_log, read_stripes};
+use super::{Shard, create_awaiting_image_error};
+use crate::store::LoadError;
+use crate::table::{LoadedStripe, ReplayError, StripeLoad};
 
-pub const MANIFEST_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The last step of a replay blocks ingest and scans for at most about this long.
-const LOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_millis(5);
-const UNLOCKED_RECEIVE_TIMEOUT: Duration = Duration::from_secs(1);
-/// A replay that is at most this far behind the shard tries to finish.
-const MAX_LOCKED_REPLAY_BYTES: u64 = 1 << 20;
-const CONCURRENT_TABLE_COUNT: usize = 32;
-const READ_AHEAD_DURATION: Duration = Duration::from_millis(10);
-/// The replay of a backlog reads ahead this often.
-const READ_AHEAD_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_THREAD_COUNT: usize = 4;
+const MAX_BATCH_STRIPE_COUNT: usize = 64;
+/// A batch ends once its changes reach this part of the table memory, within these bounds.
+const BATCH_MEMORY_DIVISOR: usize = 128;
+const MIN_BATCH_LOG_BYTES: usize = 1 << 20;
+const MAX_BATCH_LOG_BYTES: usize = 32 << 20;
+/// The number of full batches that a node reads at once.
+const MAX_FULL_BATCH_COUNT: usize = 16;
+/// A node reports a failed load for this long, unless a later one succeeds.
+const ERROR_LIFETIME: Duration = Duration::from_secs(15);
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Notices the requests that no scan signals, such as scheduled loads and retries.
-pub fn poll_load_requests(shard: &Arc<Shard>) {
-    match has_requests(shard) {
-        true => wake_loader(shard),
-        false => shard.loads.lock().record_no_requests(),
+/// A table and a stripe index.
+pub type StripeKey = (TableKey, u32);
+type Job = VecDeque<StripeKey>;
+
+/// Bounds the changes that the loads of a node hold in memory.
+pub struct LoadSlots(Sender<()>, Receiver<()>);
+
+impl Default for LoadSlots {
+    fn default() -> LoadSlots {
+        let (sender, receiver) = crossbeam_channel::bounded(MAX_FULL_BATCH_COUNT);
+        LoadSlots(sender, receiver)
     }
 }
 
-/// Signals the shard's loader thread, or starts it. The caller can hold the lock of `shard.state`.
-pub fn wake_loader(shard: &Arc<Shard>) {
-    if shard.is_stopped() || shard.has_loader_thread.swap(true, Ordering::AcqRel) {
-        shard.load_requested.notify_one();
-        return;
-    }
-    let loading_shard = shard.clone();
-    let builder = std::thread::Builder::new().name(format!("scan-loader-{}", shard.id));
-    let result = builder.spawn(move || {
-        run_loader(&loading_shard);
-        (loading_shard.has_loader_thread).store(false, Ordering::Release);
-        poll_load_requests(&loading_shard);
-    });
-    if let Err(error) = result {
-        tracing::warn!(shard = %shard.id, %error, "cannot start the thread that loads tables");
-        shard.has_loader_thread.store(false, Ordering::Release);
+impl LoadSlots {
+    fn acquire_slot(&self) -> impl Drop {
+        self.0.send(()).expect("the channel is open");
+        scopeguard::guard((), |()| self.1.recv().expect("the channel is open"))
     }
 }
 
-fn has_requests(shard: &Shard) -> bool {
-    !list_requests(shard, Some(Lsn::MAX)).is_empty()
+pub struct LoadQueue {
+    jobs: VecDeque<Job>,
+    thread_count: usize,
+    progress_time: Instant,
+    last_error: Option<(Instant, String)>,
+    /// The last error, even if a newer manifest could explain it. That explains it only once.
+    last_failure: Option<String>,
 }
 
-/// Returns once no load is running or requested.
-fn run_loader(shard: &Shard) {
-    let mut manifest_time = Instant::now();
-    std::thread::scope(|scope| {
-        let has_running_load = || shard.loads.lock().has_running_load();
-        while !shard.is_stopped() && (has_running_load() || has_requests(shard)) {
-            let includes_blocked = manifest_time.elapsed() >= MANIFEST_POLL_INTERVAL;
-            if list_requests(shard, includes_blocked.then_some(Lsn::MAX)).is_empty() {
-                shard.loads.lock().record_no_requests();
-            } else if !shard.loads.lock().is_full() {
-                report_error(shard, start_load(shard, scope));
-                manifest_time = Instant::now();
-            }
-            // A waiting scan repeats its signal.
-            (shard.load_requested).wait_for(&mut shard.state.lock(), MANIFEST_POLL_INTERVAL);
-        }
-    });
-}
-
-fn report_error(shard: &Shard, result: anyhow::Result<()>) {
-    if let Err(error) = result {
-        tracing::warn!(shard = %shard.id, "cannot load tables: {error:#}");
-        shard.loads.lock().record_error(format!("{error:#}"));
-        shard.sleep_unless_stopped(FAILURE_RETRY_DELAY);
-    }
-}
-
-struct LoadRequest {
-    relation: RelationId,
-    /// A snapshot that is older than the floor of the loaded table.
-    history_lsn: Option<Lsn>,
-}
-
-/// Includes the blocked tables for which `covered_lsn` suffices.
-fn list_requests(shard: &Shard, covered_lsn: Option<Lsn>) -> Vec<LoadRequest> {
-    let now = Instant::now();
-    let state = &mut *shard.state.lock();
-    let loads = shard.loads.lock();
-    let requests = state.catalog.list_relations().filter_map(|(id, relation)| {
-        let history_lsn = state
-            .history_demands
-            .get(&id)
-            .and_then(|demand| demand.requested_lsn);
-        let is_requested = match relation {
-            Relation::Unloaded(LoadState::Requested) => true,
-            Relation::Unloaded(LoadState::Scheduled { start_time }) => now >= *start_time,
-            Relation::Unloaded(LoadState::Blocked {
-                min_covered_lsn,
-                retry_time,
-                ..
-            }) => covered_lsn >= Some(*min_covered_lsn) && now >= *retry_time,
-            Relation::Loaded { table, .. } => {
-                history_lsn.is_some_and(|lsn| lsn < table.get_floor())
-            }
-            _ => false,
-        };
-        (is_requested && !loads.is_loading(id)).then_some(LoadRequest {
-            relation: id,
-            history_lsn,
-        })
-    });
-    requests.collect()
-}
-
-/// Starts a thread that loads the requested tables from the newest manifest.
-fn start_load<'s>(shard: &'s Shard, scope: &'s Scope<'s, '_>) -> anyhow::Result<()> {
-    let resources = &shard.resources;
-    let manifest = read_manifest(&resources.bucket, shard.id)?;
-    let history_floor = manifest.gc.history_floor;
-    for demand in shard.state.lock().history_demands.values_mut() {
-        if let Some(lsn) = demand.requested_lsn.filter(|&lsn| lsn < history_floor) {
-            demand.finish_request(lsn, history_floor);
+impl Default for LoadQueue {
+    fn default() -> LoadQueue {
+        LoadQueue {
+            jobs: VecDeque::new(),
+            thread_count: 0,
+            progress_time: Instant::now(),
+            last_error: None,
+            last_failure: None,
         }
     }
-    let requests = list_requests(shard, Some(manifest.covered_lsn));
-    if requests.is_empty() {
-        shard.loads.lock().record_no_requests();
-        return Ok(());
-    }
-    let relations = requests.iter().map(|request| request.relation).collect();
-    let load_id = shard
-        .loads
-        .lock()
-        .start_load(relations, manifest.covered_lsn);
-    let finish_load = move || {
-        shard
-            .loads
-            .lock()
-            .finish_load(load_id, resources.config.retention);
-        shard.load_requested.notify_one();
-    };
-    let builder = std::thread::Builder::new().name(format!("scan-load-{}", shard.id));
-    let thread = builder.spawn_scoped(scope, move || {
-        report_error(shard, load_tables(shard, &manifest, &requests));
-        finish_load();
-    });
-    thread.inspect_err(|_| finish_load())?;
-    Ok(())
 }
 
-fn load_tables(
-    shard: &Shard,
-    manifest: &Arc<Manifest>,
-    requests: &[LoadRequest],
-) -> anyhow::Result<()> {
-    let (resources, start_time) = (&shard.resources, Instant::now());
-    let mut cursor = WalCursor::new(&resources.config, shard.id, manifest.covered_lsn);
-    let (mut catalog, table_count) = std::thread::scope(|scope| {
-        let builder = std::thread::Builder::new().name(format!("scan-files-{}", shard.id));
-        let thread = builder.spawn_scoped(scope, || read_tables(shard, manifest, requests))?;
-        while !thread.is_finished() {
-            cursor.read_ahead(READ_AHEAD_DURATION, &resources.store)?;
+impl LoadQueue {
+    /// Returns why stripes do not open, if a load has failed or stalled.
+    pub fn find_problem(&self) -> Option<String> {
+        let stall_time = self.progress_time.elapsed();
+        match &self.last_error {
+            Some((time, message)) if time.elapsed() < ERROR_LIFETIME => Some(message.clone()),
+            _ => (self.thread_count > 0 && stall_time > STALL_TIMEOUT)
+                .then(|| format!("no load has made progress for {stall_time:.0?}")),
         }
-        anyhow::Ok(thread.join().expect("a panic aborts the process"))
-    })?;
-    if table_count == 0 {
-        install_relations(shard, &mut catalog, shard.state.lock(), requests);
-        return Ok(());
     }
-    replay_and_install(shard, catalog, cursor, requests)?;
-    shard.loads.lock().record_progress();
-    tracing::info!(shard = %shard.id, table_count, time = ?start_time.elapsed(), "loaded tables");
-    Ok(())
 }
 
-/// Returns the requested tables at the covered LSN of `manifest`, and how many have not failed.
-fn read_tables(
-    shard: &Shard,
-    manifest: &Arc<Manifest>,
-    requests: &[LoadRequest],
-) -> (Catalog, usize) {
-    let (resources, history_floor) = (&shard.resources, manifest.gc.history_floor);
-    let snapshot_lsn = wait_for_oldest_snapshot(shard).min(resources.holds.get_oldest_lsn());
-    // A table that the manifest lacks is newer, and the replay builds it from its creation.
-    let plan_load = |request: &LoadRequest| {
-        let oldest_lsn =
-            (request.history_lsn.unwrap_or(Lsn::MAX).min(snapshot_lsn)).max(history_floor);
-        Some((
-            request.relation,
-            (manifest.tables.get(&request.relation)?, oldest_lsn),
-        ))
-    };
-    let loads: BTreeMap<_, _> = requests.iter().filter_map(plan_load).collect();
-    let is_change_needed = |stripe: StripeId, lsn| {
-        let load = loads
-            .get(&stripe.fork.relation)
-            .filter(|_| stripe.fork.fork == Fork::Main);
-        load.is_some_and(|&(entry, oldest_lsn)| {
-            let image = manifest.find_image(stripe, entry.creation_lsn, oldest_lsn);
-            image.is_none_or(|image| image.lsn < lsn)
-        })
-    };
-    let reader =
-        ShardReader::open_selectively(&resources.cache, manifest.clone(), is_change_needed);
-    let load_relation = |&(&id, &(entry, oldest_lsn)): &(&RelationId, &(&TableEntry, Lsn))| {
-        let reader = reader
-            .as_ref()
-            .map_err(|error| LoadState::report_failure(error));
-        let result = reader.and_then(|reader| load_table(shard, reader, entry, oldest_lsn));
-        Ok::<_, Infallible>((id, result))
-    };
-    let Ok(results) = map_concurrently(
-        &Vec::from_iter(&loads),
-        CONCURRENT_TABLE_COUNT,
-        load_relation,
-    );
+struct Batch {
+    files: PinnedFiles,
+    keys: Vec<TableKey>,
+    loads: Vec<StripeLoad>,
+    is_full: bool,
+}
 
-    let mut catalog = Catalog::new(resources, shard.id);
-    let mut table_count = requests.len();
-    for (id, result) in results {
-        table_count -= usize::from(result.is_err());
-        catalog.insert_relation(
-            id,
-            result.map_or_else(Relation::Unloaded, Relation::from_table),
-        );
+impl Shard {
+    /// The caller must not hold the lock of `state`.
+    pub(super) fn start_loads(self: &Arc<Shard>, stripes: Vec<StripeKey>) {
+        if stripes.is_empty() {
+            return;
+        }
+        let mut queue = self.loads.lock();
+        queue.jobs.push_back(stripes.into());
+        if queue.thread_count == MAX_THREAD_COUNT {
+            return;
+        } else if queue.thread_count == 0 {
+            queue.progress_time = Instant::now();
+        }
+        queue.thread_count += 1;
+        drop(queue);
+        let (shard, name) = (self.clone(), format!("scan-load-{}", self.id));
+        let builder = std::thread::Builder::new().name(name);
+        if let Err(error) = builder.spawn(move || shard.run_jobs()) {
+            tracing::warn!(shard = %self.id, %error, "cannot start a thread that opens stripes");
+            self.run_jobs();
+        }
     }
-    (catalog, table_count)
-}
 
-/// Returns `Lsn::MAX`, which selects the newest images, if no writer has reported a snapshot.
-fn wait_for_oldest_snapshot(shard: &Shard) -> Lsn {
-    let is_unknown = |state: &mut ShardState| state.oldest_snapshot_lsn == Lsn::INVALID;
-    shard.state_changed.wait_while_for(
-        &mut shard.state.lock(),
-        is_unknown,
-        UNLOCKED_RECEIVE_TIMEOUT,
-    );
-    shard.get_oldest_snapshot_lsn().unwrap_or(Lsn::MAX)
-}
+    pub fn record_load_error(&self, message: String) {
+        tracing::warn!(shard = %self.id, "cannot load a stripe: {message}");
+        self.loads.lock().last_error = Some((Instant::now(), message));
+    }
 
-fn replay_and_install(
-    shard: &Shard,
-    mut catalog: Catalog,
-    mut cursor: WalCursor,
-    requests: &[LoadRequest],
-) -> anyhow::Result<()> {
-    let (start_lsn, mut read_ahead_time) = (cursor.get_lsn(), Instant::now());
-    let mut progress_lsn = start_lsn;
-    while !shard.is_stopped() {
-        if cursor.has_backlog() && read_ahead_time.elapsed() >= READ_AHEAD_INTERVAL {
-            cursor.read_ahead(READ_AHEAD_DURATION, &shard.resources.store)?;
-            read_ahead_time = Instant::now();
-            if std::mem::replace(&mut progress_lsn, cursor.get_lsn()) < cursor.get_lsn() {
-                shard.loads.lock().record_progress();
+    fn run_jobs(&self) {
+        let _policy = abort_on_panic();
+        let mut queue = self.loads.lock();
+        while let Some(mut job) = queue.jobs.pop_front() {
+            MutexGuard::unlocked(&mut queue, || self.run_batch(&mut job));
+            queue.progress_time = Instant::now();
+            if !job.is_empty() && !self.is_stopped() {
+                queue.jobs.push_back(job);
             }
         }
-        let mut state = shard.state.lock();
-        let target_lsn = state.applied_lsn;
-        cursor.get_requester().request_lsn(target_lsn);
-        let is_connected = cursor.get_lsn() > start_lsn;
-        let lag_bytes = target_lsn.bytes_since(cursor.get_lsn());
-        if is_connected && (1..=MAX_LOCKED_REPLAY_BYTES).contains(&lag_bytes) {
-            cursor.receive_wal(LOCKED_RECEIVE_TIMEOUT)?;
-            cursor.apply_records(&mut catalog, target_lsn);
-        }
-        // Records that the cursor has passed beyond `target_lsn` belong to other shards.
-        if (start_lsn..=cursor.get_lsn()).contains(&target_lsn) {
-            install_relations(shard, &mut catalog, state, requests);
-            return Ok(());
-        }
-        if start_lsn > target_lsn {
-            shard
-                .state_changed
-                .wait_for(&mut state, UNLOCKED_RECEIVE_TIMEOUT);
-            continue;
-        }
-        drop(state);
-        cursor.receive_wal(UNLOCKED_RECEIVE_TIMEOUT)?;
-        cursor.apply_records(&mut catalog, target_lsn);
-        shard.resources.store.apply_backpressure();
+        queue.thread_count -= 1;
     }
-    Ok(())
+
+    fn start_batch(&self, job: &mut Job) -> Batch {
+        let max_log_bytes = (self.resources.store.get_limits().memory_bytes / BATCH_MEMORY_DIVISOR)
+            .clamp(MIN_BATCH_LOG_BYTES, MAX_BATCH_LOG_BYTES);
+        let mut state = self.state.lock();
+        let (mut keys, mut loads, mut log_bytes) = (Vec::new(), Vec::new(), 0);
+        let files = state.pin_files();
+        while loads.len() < MAX_BATCH_STRIPE_COUNT
+            && log_bytes < max_log_bytes
+            && let Some((key, index)) = job.pop_front()
+        {
+            let table = state.catalog.get_table(key);
+            if let Some(load) =
+                table.and_then(|table| table.start_load(index, &files.files.directory))
+            {
+                log_bytes += measure_log(&files.files, &load);
+                keys.push(key);
+                loads.push(load);
+            }
+        }
+        Batch {
+            files,
+            keys,
+            loads,
+            is_full: log_bytes >= max_log_bytes,
+        }
+    }
+
+    fn run_batch(&self, job: &mut Job) {
+        let batch = self.start_batch(job);
+        if batch.loads.is_empty() {
+            return;
+        }
+        let slot = (batch.is_full).then(|| self.resources.load_slots.acquire_slot());
+        let results = read_stripes(self, &batch.files, &batch.loads);
+        drop(slot);
+        let mut failures = Vec::new();
+        match results {
+            Err(error) => failures.push((0..batch.loads.len(), error)),
+            Ok(results) => {
+                for (position, result) in results.into_iter().enumerate() {
+                    match result {
+                        Ok(loaded) => job.extend(self.finish_load(batch.keys[position], loaded)),
+                        Err(error) => failures.push((position..position + 1, error)),
+                    }
+                }
+            }
+        }
+        if failures.is_empty() {
+            self.loads.lock().last_error = None;
+        } else if !failures
+            .iter()
+            .any(|(_, error)| is_store_unavailable(error))
+        {
+            // Garbage collection can have deleted a file or WAL that a newer manifest does not need.
+            self.refresh_files();
+        }
+        for (positions, error) in failures {
+            let is_outdated = !Arc::ptr_eq(&self.state.lock().files, &batch.files.files);
+            let error = self.convert_load_error(&error, is_outdated);
+            let mut state = self.state.lock();
+            for position in positions {
+                if let Some(table) = state.catalog.get_table(batch.keys[position]) {
+                    table.fail_load(&batch.loads[position], error.as_ref());
+                }
+            }
+        }
+        self.state_changed.notify_all();
+        self.resources.store.apply_backpressure();
+    }
+
+    /// Returns the stripe if it needs another load.
+    fn finish_load(&self, key: TableKey, loaded: LoadedStripe) -> Option<StripeKey> {
+        let (mut guard, index) = (self.state.lock(), loaded.load.stripe.index);
+        let state = &mut *guard;
+        let table = state.catalog.get_table(key)?;
+        let is_awaited = table.finish_load(loaded, &state.outcomes, state.applied_lsn);
+        state.catalog.record_pending_writes(key.relation);
+        MutexGuard::unlock_fair(guard);
+        is_awaited.then_some((key, index))
+    }
+
+    /// Returns `None` if the scans should start again, with the newer manifest.
+    fn convert_load_error(&self, error: &anyhow::Error, is_outdated: bool) -> Option<ScanError> {
+        if let Some(ReplayError::PageReplaced) = error.downcast_ref() {
+            return Some(create_awaiting_image_error());
+        }
+        let message = format!("{error:#}");
+        let previous_message = self.loads.lock().last_failure.replace(message.clone());
+        if is_outdated && previous_message.as_ref() != Some(&message) {
+            return None;
+        }
+        self.record_load_error(message.clone());
+        Some(ScanError::Unavailable(format!(
+            "cannot load a stripe: {message}"
+        )))
+    }
 }
 
-/// A relation that was dropped during the load is missing from both catalogs, or its ID names a
-/// newer relation that both have followed from its creation.
-fn install_relations(
-    shard: &Shard,
-    source: &mut Catalog,
-    mut state: MutexGuard<'_, ShardState>,
-    requests: &[LoadRequest],
-) {
-    let mut replaced_relations = Vec::new();
-    for &LoadRequest {
-        relation: id,
-        history_lsn,
-    } in requests
-    {
-        let get_floor =
-            |catalog: &mut Catalog| catalog.get_table(id).map(|table| table.get_floor());
-        let is_improvement = match (state.catalog.get_relation(id), get_floor(source)) {
-            (Some(Relation::Unloaded(_)), _) => true,
-            (Some(Relation::Loaded { table, .. }), Some(floor)) => floor < table.get_floor(),
-            _ => false,
-        };
-        if is_improvement && let Some(mut relation) = source.remove_relation(id) {
-            if let Relation::Loaded { last_use, .. } = &mut relation {
-                *last_use = Instant::now();
-            }
-            replaced_relations.push(state.catalog.insert_relation(id, relation));
-        }
-        let floor = get_floor(&mut state.catalog).unwrap_or(Lsn::INVALID);
-        if let Some((lsn, demand)) = history_lsn.zip(state.history_demands.get_mut(&id)) {
-            demand.finish_request(lsn, floor);
-        }
-    }
-    drop(state);
-    shard.state_changed.notify_all();
+fn is_store_unavailable(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(LoadError::Unavailable(_)))
+        || (error.downcast_ref()).is_some_and(LakeError::is_store_unavailable)
 }

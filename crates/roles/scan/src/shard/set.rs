@@ -8,9 +8,10 @@ use lakeshared_config::{ClusterConfig, NodeContext};
 use lakeshared_types::ShardId;
 use parking_lot::RwLock;
 
-use super::image_file::{get_image_poll_interval, poll_images};
-use super::loader::{MANIFEST_POLL_INTERVAL, poll_load_requests};
-use super::maintenance::{ACCOUNTING_INTERVAL, account_for_memory, compact_tables};
+use super::eviction::{ACCOUNTING_INTERVAL, account_for_memory};
+use super::files::MIN_POLL_INTERVAL;
+use super::maintenance::compact_tables;
+use super::rebase::rebase_stripes;
 use super::stall::get_stall_check_interval;
 use super::{Shard, ShardResources};
 
@@ -28,7 +29,7 @@ struct PeriodicTask {
     run: fn(&Arc<Shard>) -> bool,
 }
 
-fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
+fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
     let thread_count = MAX_TASK_THREAD_COUNT.min(config.shard_map.list_shards().count());
     [
         PeriodicTask {
@@ -38,12 +39,12 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
             run: |shard| compact_tables(shard),
         },
         PeriodicTask {
-            name: "images",
+            name: "rebase",
             thread_count,
-            interval: get_image_poll_interval(config.retention),
+            interval: MIN_POLL_INTERVAL,
             run: |shard| {
-                poll_images(shard);
-                false
+                shard.refresh_files_if_due();
+                rebase_stripes(shard)
             },
         },
         PeriodicTask {
@@ -61,15 +62,6 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
             interval: ACCOUNTING_INTERVAL,
             run: |shard| {
                 account_for_memory(shard);
-                false
-            },
-        },
-        PeriodicTask {
-            name: "preload",
-            thread_count: 1,
-            interval: MANIFEST_POLL_INTERVAL,
-            run: |shard| {
-                poll_load_requests(shard);
                 false
             },
         },
@@ -148,7 +140,7 @@ impl ShardSet {
         }
         for &id in ids {
             if self.get_shard(id).is_none() {
-                let shard = Shard::start(id, self.resources.clone(), ids.len())?;
+                let shard = Shard::start(id, self.resources.clone())?;
                 self.shards.write().insert(id, shard);
             }
         }

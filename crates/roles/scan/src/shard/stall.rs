@@ -5,7 +5,7 @@ use std::time::Duration;
 use lakeshared_types::Lsn;
 
 use super::Shard;
-use super::image_file::get_image_poll_interval;
+use super::files::get_idle_poll_interval;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -25,7 +25,7 @@ impl IngestCheck {
 }
 
 pub(super) fn get_stall_check_interval(retention: Duration) -> Duration {
-    get_image_poll_interval(retention).max(MIN_CHECK_INTERVAL)
+    get_idle_poll_interval(retention).max(MIN_CHECK_INTERVAL)
 }
 
 impl Shard {
@@ -46,10 +46,10 @@ impl Shard {
             };
         } else if check.is_behind {
             check.is_stalled = true;
-        } else if let Ok(manifest) = self.poll_manifest()
-            && applied_lsn < manifest.covered_lsn
+        } else if let Ok(files) = self.poll_files()
+            && applied_lsn < files.get_covered_lsn()
         {
-            self.requester.lock().request_lsn(manifest.covered_lsn);
+            self.requester.lock().request_lsn(files.get_covered_lsn());
             check.is_behind = true;
         }
         self.state.lock().ingest_check = check;

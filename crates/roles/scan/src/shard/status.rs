@@ -1,53 +1,39 @@
 //! Describes a shard for monitoring.
 
-use std::time::Duration;
-
-use lakeshared_plan::{ScanError, ScanShardStatus, ScanTableState, ScanTableStatus};
+use lakeshared_plan::{ScanShardStatus, ScanTableState, ScanTableStatus};
 use lakeshared_types::Lsn;
 
-use super::catalog::{LoadState, Relation};
 use super::{Shard, ShardState};
-use crate::table::TableSize;
-
-const LOAD_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+use crate::table::{StripeDirectory, Table};
 
 impl Shard {
     pub fn get_status(&self) -> ScanShardStatus {
-        let mut state = self.state.lock();
-        let describe_table = |(id, relation): (_, &mut Relation)| {
-            let (state, size) = match relation {
-                Relation::Empty { .. } => return None,
-                Relation::Loaded { table, .. } => (ScanTableState::Loaded, table.measure_size()),
-                Relation::Unloaded(load_state) => {
-                    (describe_state(load_state), TableSize::default())
-                }
-            };
+        let state = self.state.lock();
+        let mut tables = Vec::new();
+        for (relation, table, views) in state.catalog.list_views() {
+            let mut size = table.measure_size();
+            table.measure_views(views, &mut size);
             let visible_count = size.visible_image_row_count + size.visible_tail_row_count;
-            Some(ScanTableStatus {
-                relation: id,
-                state,
+            tables.push(ScanTableStatus {
+                relation,
+                state: describe_state(table, &state.files.directory),
                 image_row_count: size.visible_image_row_count as u64,
                 tail_row_count: size.visible_tail_row_count as u64,
                 dead_row_count: (size.stored_row_count - visible_count) as u64,
                 memory_bytes: (size.column_bytes + size.overhead_bytes) as u64,
-            })
-        };
-        let mut tables: Vec<_> = state
-            .catalog
-            .list_relations()
-            .filter_map(describe_table)
-            .collect();
+            });
+        }
         tables.sort_unstable_by_key(|table| table.relation);
         ScanShardStatus {
             shard: self.id,
             applied_lsn: state.applied_lsn,
             memory_bytes: tables.iter().map(|table| table.memory_bytes).sum(),
             tables,
-            problem: self.find_problem(&mut state),
+            problem: self.find_problem(&state),
         }
     }
 
-    fn find_problem(&self, state: &mut ShardState) -> Option<String> {
+    fn find_problem(&self, state: &ShardState) -> Option<String> {
         if state.applied_lsn == Lsn::INVALID {
             return Some("has not read its manifest yet".to_owned());
         }
@@ -57,22 +43,19 @@ impl Shard {
         if state.ingest_check.is_stalled_at(state.applied_lsn) {
             return Some("does not follow the log".to_owned());
         }
-        for (id, relation) in state.catalog.list_relations() {
-            if let Relation::Unloaded(LoadState::Blocked { error, .. }) = relation
-                && let ScanError::Unavailable(message) = error
-            {
-                return Some(format!("cannot serve relation {id}: {message}"));
-            }
-        }
-        let problem = self.loads.lock().find_problem(LOAD_STALL_TIMEOUT)?;
-        Some(format!("cannot load tables: {problem}"))
+        let problem = self.loads.lock().find_problem()?;
+        Some(format!("cannot load stripes: {problem}"))
     }
 }
 
-fn describe_state(load_state: &LoadState) -> ScanTableState {
-    match load_state {
-        LoadState::Requested | LoadState::Scheduled { .. } => ScanTableState::Loading,
-        LoadState::Evicted => ScanTableState::Unloaded,
-        LoadState::Blocked { .. } => ScanTableState::Blocked,
+fn describe_state(table: &Table, directory: &StripeDirectory) -> ScanTableState {
+    if table.is_awaiting_image(directory) {
+        ScanTableState::Blocked
+    } else if table.is_loading() {
+        ScanTableState::Loading
+    } else if table.is_open(directory) {
+        ScanTableState::Loaded
+    } else {
+        ScanTableState::Unloaded
     }
 }

@@ -23,7 +23,7 @@ pub enum LoadError {
     /// A retry can succeed.
     #[error("{0}")]
     Unavailable(String),
-    /// The column's only copy is missing or corrupt, so its table must be loaded again.
+    /// The column's only copy is missing or corrupt, so its stripe must be opened again.
     #[error("{0}")]
     Lost(String),
 }
@@ -169,6 +169,10 @@ impl ColumnGroup {
 
     pub fn get_last_use(&self, index: usize) -> Option<Instant> {
         self.slots[index].lock().last_use
+    }
+
+    pub fn is_loading(&self, index: usize) -> bool {
+        matches!(self.slots[index].lock().state, ColumnState::Loading)
     }
 
     /// Records a scan of the column at `time`, and returns its state.

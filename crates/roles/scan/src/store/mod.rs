@@ -43,7 +43,7 @@ pub struct ColumnStore {
     limits: StoreLimits,
     /// Columns in memory or being loaded, and all other [`MemoryCharge`]s.
     memory_bytes: Arc<AtomicUsize>,
-    /// The part of `memory_bytes` that only unloading a table frees.
+    /// The part of `memory_bytes` that only evicting stripes frees.
     overhead_bytes: Arc<AtomicUsize>,
     directory: Arc<LocalDirectory>,
     groups: Mutex<Vec<Weak<ColumnGroup>>>,
@@ -135,6 +135,11 @@ impl ColumnStore {
         self.get_memory_bytes() > self.limits.memory_bytes
     }
 
+    /// Tells whether loads can take another tenth of the memory.
+    pub fn has_free_memory(&self) -> bool {
+        self.get_memory_bytes() + self.limits.memory_bytes / 10 < self.get_load_limit()
+    }
+
     /// Tells whether evicting columns is not enough to stay within the limits.
     pub fn is_exhausted(&self) -> bool {
         self.overhead_bytes.load(Ordering::Relaxed) > self.get_load_limit()
@@ -197,6 +202,21 @@ impl ColumnStore {
             }
             store.is_warming.store(false, Ordering::Relaxed);
         });
+    }
+
+    /// Loads those of `columns` that fit in free memory, and waits for them. Each has its index and
+    /// the time at which a scan last used its rows, if one has.
+    pub fn load_columns(&self, columns: &[(Arc<ColumnGroup>, usize, Option<Instant>)]) {
+        (columns.iter()).for_each(|(group, index, _)| group.request_column(*index));
+        let mut load_count = 0;
+        for &(ref group, index, use_time) in columns {
+            while group.is_loading(index) {
+                load_count = self.wait_for_load(load_count, EVICTION_INTERVAL);
+            }
+            if let Some(time) = use_time.max(group.get_last_use(index)) {
+                group.use_column(index, time);
+            }
+        }
     }
 
     /// Evicts idle columns until `byte_count` more bytes can be loaded, as far as that is possible.

@@ -1,7 +1,7 @@
-//! Finds the newest row version at a tuple address.
+//! Finds the newest row version of the tail at a tuple address.
 //!
 //! One entry covers up to 64 line pointers whose versions are consecutive rows, so the index takes
-//! about a byte for each row that came from an image or a bulk load.
+//! about a byte for each row that came from a bulk load.
 
 use std::ops::Range;
 
@@ -147,22 +147,6 @@ impl AddressIndex {
         });
     }
 
-    /// Moves in the entries of `other`, which has different blocks.
-    pub fn absorb(&mut self, other: AddressIndex) {
-        self.heap_bytes += other.heap_bytes;
-        for (chunk_index, other_chunk) in other.chunks {
-            let Some(chunk) = self.chunks.get_mut(&chunk_index) else {
-                self.chunks.insert(chunk_index, other_chunk);
-                continue;
-            };
-            for (entries, other_entries) in chunk.iter_mut().zip(*other_chunk) {
-                if !other_entries.is_empty() {
-                    *entries = other_entries;
-                }
-            }
-        }
-    }
-
     pub fn get_byte_size(&self) -> usize {
         self.chunks.len() * size_of::<Chunk>() + self.heap_bytes
     }
@@ -174,6 +158,9 @@ impl AddressIndex {
         self.heap_bytes -= get_heap_bytes(entries);
         change(entries);
         self.heap_bytes += get_heap_bytes(entries);
+        if entries.is_empty() && chunk.iter().all(|entries| entries.is_empty()) {
+            self.chunks.remove(&(block / BLOCKS_PER_CHUNK));
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Chooses the segments to rewrite.
+//! Chooses the segments of the tail to rewrite.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use lakeshared_columnar::MAX_SEGMENT_ROW_COUNT;
 use super::Table;
 use super::rewrite::{Rewrite, RewriteSource};
 use super::row_set::RowWord;
-use super::segment::{HiddenColumn, SealedRows, Segment, SegmentId};
+use super::segment::{SealedRows, Segment, SegmentId};
 
 /// A segment is rewritten once one in this many of its rows is dead.
 const DEAD_ROW_DIVISOR: usize = 4;
@@ -44,21 +44,13 @@ impl Candidate<'_> {
         row_count.saturating_sub(self.live_count) * DEAD_ROW_DIVISOR >= row_count
     }
 
-    /// Rows that can still be read from an image are copied only to drop dead ones.
-    fn is_mergeable(&self) -> bool {
-        !self.rows.columns.has_source() || self.has_many_dead_rows()
-    }
-
     fn is_compatible(&self, other: &Candidate<'_>) -> bool {
-        self.segment.position.origin == other.segment.position.origin
-            && Arc::ptr_eq(&self.rows.descriptor, &other.rows.descriptor)
+        Arc::ptr_eq(&self.rows.descriptor, &other.rows.descriptor)
     }
 
     fn needs_partitioning(&self) -> bool {
-        let addresses = self.rows.zone_maps[HiddenColumn::Address.get_index(&self.rows.descriptor)];
-        let block_count = addresses.map_or(0, |bounds| {
-            bounds.get_span() >> lakeshared_plan::ScanColumn::ADDRESS_OFFSET_BITS
-        });
+        let blocks = self.rows.get_block_range();
+        let block_count = u64::from(blocks.end() - blocks.start());
         !self.segment.is_partitioned
             && self.live_count > LARGE_SEGMENT_ROW_COUNT
             && block_count * MIN_DENSE_ROWS_PER_BLOCK > self.live_count as u64
@@ -155,9 +147,7 @@ fn select_merges<'a, 'b>(mut candidates: &'a [Candidate<'b>]) -> Vec<&'a [Candid
     while let Some(last) = candidates.last() {
         let (mut run_length, mut row_count) = (1, last.live_count);
         for candidate in candidates.iter().rev().skip(1) {
-            let is_merged = last.is_mergeable()
-                && candidate.is_mergeable()
-                && candidate.is_compatible(last)
+            let is_merged = candidate.is_compatible(last)
                 && candidate.live_count <= (2 * row_count).max(TINY_SEGMENT_ROW_COUNT)
                 && candidate.live_count + row_count <= MAX_SEGMENT_ROW_COUNT
                 && run_length < MAX_MERGED_SEGMENT_COUNT;

@@ -1,97 +1,135 @@
 //! The row versions of one table in one shard, as encoded columns.
 //!
-//! An insert appends a row to the open segment. A delete resolves its tuple address to a row
-//! position. Both stay pending until their transaction commits, which flips visibility bits, so a
-//! scan sees only columns and a bitmap.
+//! Each stripe's rows are divided at an LSN of its own. Those inserted earlier are its *base*, which
+//! files can rebuild, so it is opened only for a scan. Later records are its *tail*, which needs no
+//! base: an insert appends a row to a segment that all stripes share, and a delete is logged by tuple
+//! address. Both stay pending until their transaction commits, which flips visibility bits, so a
+//! scan sees only columns and a bitmap. `journal/stripes.md` has the alternatives.
 
 mod address_index;
+mod address_map;
+mod changes;
 mod compaction;
-mod image;
+mod files;
+mod memory;
+mod opening;
+mod outcomes;
 mod projection;
+mod rebase;
+mod replay;
 mod rewrite;
 mod row_set;
 mod segment;
+mod snapshot;
+mod stripe;
 #[cfg(test)]
 mod tests;
+mod views;
 mod visibility;
 
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
-use lakeshared_columnar::MAX_SEGMENT_ROW_COUNT;
+use lakeshared_lake::Truncation;
 use lakeshared_pgformat::tuple::TupleBody;
-use lakeshared_pgformat::{BlockChange, FormatError, RowChange};
-use lakeshared_plan::ScanColumn;
+use lakeshared_pgformat::{BlockChange, RowChange};
 use lakeshared_types::{BlockNumber, Lsn, TableDescriptor, Xid};
 use smallvec::SmallVec;
 
 use self::address_index::AddressIndex;
+pub use self::address_map::Address;
+pub use self::changes::SegmentChanges;
+use self::files::TableFiles;
+pub use self::files::{FileError, StripeDirectory};
+pub use self::opening::StripeLoad;
+use self::outcomes::CommitLsn;
+pub use self::outcomes::{OutcomeBatch, OutcomeSweep, RecentOutcomes, TransactionOutcome};
 pub use self::projection::SegmentSnapshot;
+pub use self::rebase::Rebase;
+pub use self::replay::{ImageRows, LoadedStripe, ReplayError, StripeLog, StripeReplay};
 pub use self::rewrite::Rewrite;
 use self::rewrite::RowMoves;
-use self::row_set::{RowId, RowSet, RowWord};
+use self::row_set::{RowId, RowSet};
+pub use self::segment::{HiddenColumn, Origin, SealedRows};
 use self::segment::{OpenRows, Segment, SegmentId};
-pub use self::segment::{Origin, SealedRows};
-use crate::store::{ColumnGroup, ColumnStore};
-
-/// Bounds rows times columns. A value takes up to 12 bytes until it is encoded, even if it is NULL.
-const MAX_OPEN_VALUE_COUNT: usize = 1 << 22;
-
-/// After either error, the table must be loaded again from a newer image.
-#[derive(Debug, thiserror::Error)]
-pub enum IngestError {
-    #[error("heap pages were logged whole, and storage has not yet written them as Parquet")]
-    PageReplaced,
-    #[error("WAL deletes tuple ({block},{offset}), which no image or record inserted")]
-    UnknownRow { block: BlockNumber, offset: u16 },
-    #[error("invalid heap record: {0}")]
-    InvalidRecord(#[from] FormatError),
-}
+pub use self::snapshot::{ImageOpener, RowFilter, TableSnapshot};
+use self::stripe::{Base, Deletion, Stripe};
+use crate::store::ColumnStore;
 
 /// The changes of a transaction or subtransaction that has not ended.
 #[derive(Default)]
 struct PendingChanges {
     inserts: RowSet,
     deletes: RowSet,
-}
-
-#[derive(Default)]
-pub struct TableSize {
-    pub visible_image_row_count: usize,
-    pub visible_tail_row_count: usize,
-    pub stored_row_count: usize,
-    /// The stored rows whose columns have no image to be read from.
-    pub private_row_count: usize,
-    pub column_bytes: usize,
-    /// The memory that eviction cannot free.
-    pub overhead_bytes: usize,
+    /// The stripes that have logged its deletions, by index, each with the LSN of the first.
+    first_deletions: SmallVec<[(u32, Lsn); 1]>,
 }
 
 pub struct Table {
     store: Arc<ColumnStore>,
     descriptor: Arc<TableDescriptor>,
+    blocks_per_stripe: u32,
+    /// The table has existed, under its present ID, at least since this LSN.
+    known_lsn: Lsn,
+    /// The table has no rows to read below this LSN, unless the manifest lists an earlier creation.
+    start_lsn: Lsn,
+    /// Only a manifest that covers this LSN tells which stripes await an image.
+    min_covered_lsn: Lsn,
+    /// By index. A stripe without an entry is closed, and log files have all of its records.
+    stripes: BTreeMap<u32, Stripe>,
+    base_segments: HashMap<SegmentId, Segment>,
+    /// The truncations that log files can lack, or that lie above a stripe's `tail_start_lsn`.
+    truncations: Vec<Truncation>,
+    /// The tails of all stripes.
     segments: HashMap<SegmentId, Segment>,
     open_segment: Option<SegmentId>,
+    /// Of the rows in `segments`.
     index: AddressIndex,
     /// The last rewrite, while `index` still refers to its sources.
     row_moves: Option<RowMoves>,
     pending: HashMap<Xid, PendingChanges>,
     /// The oldest LSN at which the table can be read.
     floor: Lsn,
+    /// When a scan last read the table.
+    last_use: Option<Instant>,
 }
 
 impl Table {
-    pub fn new(store: Arc<ColumnStore>, descriptor: Arc<TableDescriptor>, floor: Lsn) -> Table {
+    /// The caller applies every record above `start_lsn`. Files have the earlier ones, if any.
+    pub fn new(
+        store: Arc<ColumnStore>,
+        descriptor: Arc<TableDescriptor>,
+        blocks_per_stripe: u32,
+        start_lsn: Lsn,
+    ) -> Table {
         Table {
             store,
             descriptor,
+            blocks_per_stripe,
+            known_lsn: start_lsn,
+            start_lsn,
+            min_covered_lsn: Lsn::INVALID,
+            stripes: BTreeMap::new(),
+            base_segments: HashMap::default(),
+            truncations: Vec::new(),
             segments: HashMap::default(),
             open_segment: None,
             index: AddressIndex::default(),
             row_moves: None,
             pending: HashMap::default(),
-            floor,
+            floor: start_lsn,
+            last_use: None,
+        }
+    }
+
+    /// Makes a table without rows readable from `creation_lsn` on.
+    pub fn with_creation_lsn(self, creation_lsn: Lsn) -> Table {
+        Table {
+            start_lsn: creation_lsn,
+            floor: creation_lsn,
+            ..self
         }
     }
 
@@ -99,37 +137,27 @@ impl Table {
         self.floor
     }
 
+    pub fn get_last_use(&self) -> Option<Instant> {
+        self.last_use
+    }
+
     pub fn list_pending_xids(&self) -> impl Iterator<Item = Xid> {
         self.pending.keys().copied()
     }
 
-    pub fn list_column_groups(&self) -> Vec<Arc<ColumnGroup>> {
-        let sealed_rows = self.segments.values().filter_map(Segment::get_sealed_rows);
-        sealed_rows.map(|rows| rows.columns.clone()).collect()
+    pub fn is_awaiting_image(&self, directory: &StripeDirectory) -> bool {
+        directory.manifest.covered_lsn < self.min_covered_lsn
+            || self.get_files(directory).is_awaiting_image()
     }
 
-    pub fn measure_size(&self) -> TableSize {
-        let mut size = TableSize::default();
-        size.overhead_bytes += self.index.get_byte_size();
-        for changes in self.pending.values() {
-            size.overhead_bytes +=
-                changes.inserts.get_byte_size() + changes.deletes.get_byte_size();
-        }
-        for segment in self.segments.values() {
-            let row_count = segment.visibility.count_rows();
-            let columns = segment.get_sealed_rows().map(|rows| &rows.columns);
-            *match segment.position.origin {
-                Origin::Image => &mut size.visible_image_row_count,
-                Origin::Tail => &mut size.visible_tail_row_count,
-            } += segment.visibility.count_visible_rows();
-            size.stored_row_count += row_count;
-            if !columns.is_some_and(|columns| columns.has_source()) {
-                size.private_row_count += row_count;
-            }
-            size.column_bytes += columns.map_or(0, |columns| columns.get_resident_bytes());
-            size.overhead_bytes += segment.get_overhead_bytes();
-        }
-        size
+    /// Returns the lowest floor at which the files of `directory` can open the stripes.
+    pub fn find_min_floor(&self, directory: &StripeDirectory) -> Lsn {
+        self.get_files(directory).find_min_floor(self.start_lsn)
+    }
+
+    /// Records that the table has rows from at or below `lsn` that only an image can provide.
+    pub fn require_images(&mut self, lsn: Lsn) {
+        self.min_covered_lsn = lsn;
     }
 
     pub fn set_descriptor(&mut self, descriptor: &TableDescriptor) {
@@ -140,130 +168,159 @@ impl Table {
     }
 
     /// Applies the row changes in `change`, and returns the XID that they belong to.
-    pub fn apply_change(&mut self, change: &BlockChange<'_>) -> Result<Option<Xid>, IngestError> {
+    pub fn apply_change(&mut self, change: &BlockChange<'_>) -> Option<Xid> {
+        let (page, lsn) = (change.page, change.lsn);
+        let row_changes = change.list_row_changes().unwrap_or_else(|error| {
+            tracing::error!(%error, %page, %lsn, "a heap record is invalid");
+            [RowChange::PageReplaced].into_iter().collect()
+        });
         let mut writer = None;
-        for row_change in change.list_row_changes()? {
-            writer = Some(self.apply_row_change(change.page.block, row_change)?);
+        for row_change in row_changes {
+            writer = self.apply_row_change(page.block, lsn, row_change);
         }
-        Ok(writer)
+        writer
     }
 
     fn apply_row_change(
         &mut self,
         block: BlockNumber,
+        lsn: Lsn,
         change: RowChange<'_>,
-    ) -> Result<Xid, IngestError> {
+    ) -> Option<Xid> {
+        let stripe_index = block / self.blocks_per_stripe;
+        self.get_or_create_stripe(stripe_index).last_record_lsn = lsn;
         match change {
             RowChange::Insert { offset, xid, tuple } => {
-                let row_id = self.append_tuple(ScanColumn::encode_address(block, offset), &tuple);
+                let row_id = self.append_tuple(Address { block, offset }, lsn, &tuple);
                 self.index.insert_rows(block, [(offset, row_id)]);
                 self.pending.entry(xid).or_default().inserts.insert(row_id);
-                Ok(xid)
+                Some(xid)
             }
             RowChange::Delete { offset, xid } => {
-                let row_id = self.find_row(block, offset);
-                let row_id = row_id.ok_or(IngestError::UnknownRow { block, offset })?;
-                self.pending.entry(xid).or_default().deletes.insert(row_id);
-                Ok(xid)
+                self.delete_row(Address { block, offset }, lsn, xid);
+                Some(xid)
             }
-            RowChange::PageReplaced => Err(IngestError::PageReplaced),
+            RowChange::PageReplaced => {
+                self.require_images(lsn);
+                self.discard_base(stripe_index);
+                self.get_or_create_stripe(stripe_index).last_replacement_lsn = lsn;
+                None
+            }
+        }
+    }
+
+    fn delete_row(&mut self, address: Address, record_lsn: Lsn, xid: Xid) {
+        let stripe_index = address.block / self.blocks_per_stripe;
+        let deletion = Deletion {
+            record_lsn,
+            commit_lsn: CommitLsn::PENDING,
+            xid,
+            block_index: (address.block % self.blocks_per_stripe) as u16,
+            offset: address.offset,
+        };
+        let stripe = self.get_or_create_stripe(stripe_index);
+        stripe.deletions.push_back(deletion);
+        let base_row = (stripe.get_indexed_base()).and_then(|base| base.find_row(address));
+        // After a rebase, the tail keeps an invisible copy of the base's row until a rewrite.
+        let rows = [base_row, self.find_tail_row(address)];
+        let changes = self.pending.entry(xid).or_default();
+        (rows.into_iter().flatten()).for_each(|row_id| changes.deletes.insert(row_id));
+        let firsts = &mut changes.first_deletions;
+        if let Err(position) = firsts.binary_search_by_key(&stripe_index, |(index, _)| *index) {
+            firsts.insert(position, (stripe_index, record_lsn));
         }
     }
 
     /// Makes the changes of a transaction and its subtransactions visible from `lsn` on.
     pub fn commit(&mut self, xids: impl Iterator<Item = Xid>, lsn: Lsn) {
-        let changes: SmallVec<[PendingChanges; 1]> =
-            xids.filter_map(|xid| self.pending.remove(&xid)).collect();
+        let changes = self.end_transaction(xids, CommitLsn(lsn));
         // Inserts come first, because the transaction can delete rows that it inserted.
         let inserts = changes.iter().map(|changes| (&changes.inserts, true));
         let deletes = changes.iter().map(|changes| (&changes.deletes, false));
         for (row_set, is_visible) in inserts.chain(deletes) {
             for (segment_id, rows) in row_set.list_words() {
-                if let Some(segment) = self.segments.get_mut(&segment_id) {
+                if let Some(segment) = self.get_segment(segment_id) {
                     segment.visibility.set_rows(rows, is_visible, lsn);
                 }
             }
         }
     }
 
-    pub fn abort(&mut self, xid: Xid) {
-        self.pending.remove(&xid);
+    pub fn abort(&mut self, xids: impl Iterator<Item = Xid>) {
+        self.end_transaction(xids, CommitLsn::ABORTED);
     }
 
-    /// Ends the rows in `blocks` at `lsn`. Vacuum truncates only dead rows, but `TRUNCATE` of a
-    /// relation that the same transaction created removes live ones without logging deletes.
-    pub fn truncate(&mut self, blocks: Range<BlockNumber>, lsn: Lsn) {
+    fn end_transaction(
+        &mut self,
+        xids: impl Iterator<Item = Xid>,
+        commit_lsn: CommitLsn,
+    ) -> SmallVec<[PendingChanges; 1]> {
+        let take_changes = |xid: Xid| Some((xid.0, self.pending.remove(&xid)?));
+        let (mut xids, changes): (SmallVec<[u32; 4]>, SmallVec<[PendingChanges; 1]>) =
+            xids.filter_map(take_changes).unzip();
+        xids.sort_unstable();
+        let firsts = changes.iter().flat_map(|changes| &changes.first_deletions);
+        let mut firsts: SmallVec<[(u32, Lsn); 4]> = firsts.copied().collect();
+        firsts.sort_unstable();
+        firsts.dedup_by_key(|(index, _)| *index);
+        for (index, first_lsn) in firsts {
+            if let Some(stripe) = self.stripes.get_mut(&index) {
+                stripe.end_deletions(first_lsn, &xids, commit_lsn);
+            }
+        }
+        changes
+    }
+
+    /// Ends the rows from block `block_count` on at `lsn`. Vacuum truncates only dead rows, but
+    /// `TRUNCATE` of a relation that the same transaction created removes live ones without logging
+    /// deletes.
+    pub fn truncate(&mut self, block_count: BlockNumber, lsn: Lsn) {
         self.update_index(usize::MAX);
-        self.index.remove_blocks(&blocks, |row_id| {
-            let (segment_id, row) = row_id.split();
-            if let Some(segment) = self.segments.get_mut(&segment_id) {
-                (segment.visibility).set_rows(RowWord::from_row(row), false, lsn);
+        self.truncations.push(Truncation { lsn, block_count });
+        let mut rows = RowSet::default();
+        let blocks = block_count..BlockNumber::MAX;
+        (self.index).remove_blocks(&blocks, |row_id| rows.insert(row_id));
+        self.end_rows(&rows, lsn);
+        let stripes = self.stripes.range(block_count / self.blocks_per_stripe..);
+        for index in Vec::from_iter(stripes.map(|(&index, _)| index)) {
+            match self.stripes[&index].base {
+                Base::Unindexed(_) => self.close_base(index),
+                _ => self.truncate_base(index, Truncation { lsn, block_count }),
+            }
+        }
+    }
+
+    fn truncate_base(&mut self, index: u32, truncation: Truncation) {
+        let (mut rows, base) = (RowSet::default(), self.stripes[&index].get_indexed_base());
+        for segment in base.into_iter().flat_map(|base| base.list_segments()) {
+            let row_count = self.base_segments[&segment.id].visibility.count_rows();
+            let first_row = segment.addresses.find_first_row(truncation.block_count);
+            (first_row.unwrap_or(row_count)..row_count)
+                .for_each(|row| rows.insert(RowId::new(segment.id, row)));
+        }
+        self.end_rows(&rows, truncation.lsn);
+    }
+
+    /// Makes `rows` invisible from `lsn` on, even if their insertion commits later.
+    fn end_rows(&mut self, rows: &RowSet, lsn: Lsn) {
+        for (segment_id, rows) in rows.list_words() {
+            if let Some(segment) = self.get_segment(segment_id) {
+                segment.visibility.set_rows(rows, false, lsn);
             }
             for changes in self.pending.values_mut() {
-                changes.inserts.remove(row_id);
+                changes.inserts.remove_word(segment_id, rows);
             }
-        });
-    }
-
-    /// Moves in the rows of `other`, which holds different blocks at the same LSN and has had no
-    /// rewrite.
-    pub fn absorb(&mut self, mut other: Table) {
-        other.seal_open_segment();
-        self.segments.extend(other.segments);
-        self.index.absorb(other.index);
-        for (xid, changes) in other.pending {
-            let combined = self.pending.entry(xid).or_default();
-            combined.inserts.absorb(changes.inserts);
-            combined.deletes.absorb(changes.deletes);
         }
-        self.floor = self.floor.max(other.floor);
     }
 
     /// Gives up the ability to read below `floor`, so that a rewrite can drop older versions.
     pub fn raise_floor(&mut self, floor: Lsn) {
         if floor > self.floor {
             self.floor = floor;
-            for segment in self.segments.values_mut() {
+            for segment in (self.segments.values_mut()).chain(self.base_segments.values_mut()) {
                 segment.visibility.trim_history(floor);
             }
         }
-    }
-
-    /// Returns the rows that are visible at `lsn` in the segments that pass `is_needed`. The caller
-    /// must have applied the log through `lsn`, which must not be below the floor.
-    pub fn take_snapshot(
-        &mut self,
-        lsn: Lsn,
-        is_needed: &dyn Fn(&SealedRows) -> bool,
-    ) -> Vec<SegmentSnapshot> {
-        assert!(
-            lsn >= self.floor,
-            "snapshot at {lsn} is below the floor {}",
-            self.floor
-        );
-        let open_segment = self.open_segment.map(|id| &self.segments[&id]);
-        if open_segment.is_some_and(|segment| segment.visibility.get_visible_rows(lsn).1 > 0) {
-            self.seal_open_segment();
-        }
-        let mut segments: Vec<_> = (self.segments.iter())
-            .filter_map(|(id, segment)| {
-                let rows = segment.get_sealed_rows().filter(|rows| is_needed(rows))?;
-                Some(((segment.position, *id), rows, &segment.visibility))
-            })
-            .collect();
-        segments.sort_unstable_by_key(|(key, ..)| *key);
-        let snapshots = segments
-            .into_iter()
-            .filter_map(|((position, _), rows, visibility)| {
-                let (visible_rows, visible_count) = visibility.get_visible_rows(lsn);
-                (visible_count > 0).then(|| SegmentSnapshot {
-                    origin: position.origin,
-                    rows: rows.clone(),
-                    visible_rows,
-                    visible_count,
-                })
-            });
-        snapshots.collect()
     }
 
     pub fn seal_open_segment(&mut self) {
@@ -273,18 +330,36 @@ impl Table {
         }
     }
 
-    fn find_row(&self, block: BlockNumber, offset: u16) -> Option<RowId> {
+    fn get_files<'a>(&self, directory: &'a StripeDirectory) -> TableFiles<'a> {
+        directory.get_table_files(self.descriptor.relation, self.known_lsn)
+    }
+
+    fn get_or_create_stripe(&mut self, index: u32) -> &mut Stripe {
+        (self.stripes.entry(index)).or_insert_with(|| Stripe::new(self.floor))
+    }
+
+    fn get_segment(&mut self, id: SegmentId) -> Option<&mut Segment> {
+        (self.segments.get_mut(&id)).or_else(|| self.base_segments.get_mut(&id))
+    }
+
+    /// Returns the truncations above `after_lsn` that remove blocks of the stripe at `index`.
+    fn list_truncations(&self, index: u32, after_lsn: Lsn) -> impl Iterator<Item = Truncation> {
+        (self.truncations.iter().copied()).filter(move |truncation| {
+            truncation.lsn > after_lsn && truncation.block_count / self.blocks_per_stripe <= index
+        })
+    }
+
+    fn find_tail_row(&self, Address { block, offset }: Address) -> Option<RowId> {
         let row_id = self.index.find_row(block, offset)?;
         (self.row_moves.as_ref()).map_or(Some(row_id), |moves| moves.map_row(row_id))
     }
 
-    fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) -> RowId {
+    fn append_tuple(&mut self, address: Address, lsn: Lsn, tuple: &TupleBody<'_>) -> RowId {
         let id = *self.open_segment.get_or_insert_with(SegmentId::allocate);
         let segment = (self.segments.entry(id))
             .or_insert_with(|| Segment::from_open_rows(id, OpenRows::new(self.descriptor.clone())));
-        let row = segment.append_tuple(address, tuple);
-        let value_count = (row + 1) * self.descriptor.columns.len();
-        if row + 1 == MAX_SEGMENT_ROW_COUNT || value_count >= MAX_OPEN_VALUE_COUNT {
+        let (row, is_full) = segment.append_tuple(address, lsn, tuple);
+        if is_full {
             self.seal_open_segment();
         }
         RowId::new(id, row)

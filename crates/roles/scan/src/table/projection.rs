@@ -5,13 +5,13 @@ use std::sync::Arc;
 use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass, Value};
 use lakeshared_plan::{ScanColumn, ScanError};
 
-use super::segment::{HiddenColumn, Origin, SealedRows, UNDECODABLE_ATTRIBUTE_COUNT};
+use super::segment::{HiddenColumn, ScanPosition, SealedRows, UNDECODABLE_ATTRIBUTE_COUNT};
 use crate::store::{ColumnGroup, LoadError};
 
 /// One segment at one LSN. It stays valid whatever happens to the table afterwards.
 #[derive(Clone)]
 pub struct SegmentSnapshot {
-    pub origin: Origin,
+    pub position: ScanPosition,
     pub rows: Arc<SealedRows>,
     pub visible_rows: Arc<Bitmap>,
     pub visible_count: usize,
@@ -27,9 +27,7 @@ impl ColumnGroup {
     /// Converts `ScanColumn::attribute_index` to the index of a segment's column.
     pub fn get_stored_index(&self, attribute_index: usize) -> usize {
         match attribute_index {
-            ScanColumn::ADDRESS_INDEX => {
-                self.count_columns() - HiddenColumn::ALL.len() + HiddenColumn::Address as usize
-            }
+            ScanColumn::ADDRESS_INDEX => HiddenColumn::Address.get_index(self.count_columns()),
             index => index,
         }
     }
@@ -80,7 +78,7 @@ impl SegmentSnapshot {
             .filter(|stored| stored.layout == expected.layout)
             .map(|_| rows.columns.read_column(index))
             .transpose()?;
-        let counts_index = HiddenColumn::AttributeCount.get_index(&rows.descriptor);
+        let counts_index = HiddenColumn::AttributeCount.get_index(rows.zone_maps.len());
         let attribute_counts = rows.columns.read_column(counts_index)?;
         let mut builder = ColumnBuilder::with_capacity(class, rows.row_count);
         for row in 0..rows.row_count {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, MAX_SEGMENT_ROW_COUNT};
-use lakeshared_plan::ScanColumn;
 use lakeshared_types::BlockNumber;
 
 use super::Table;
+use super::address_map::Address;
 use super::row_set::RowId;
 use super::segment::{HiddenColumn, SealedRows, Segment, SegmentId};
 use super::visibility::Visibility;
@@ -26,7 +26,7 @@ pub(super) struct RewriteSource {
 }
 
 pub struct Rewrite {
-    /// In scan order. They share an origin and a descriptor.
+    /// In scan order. They share a descriptor.
     pub(super) sources: Vec<RewriteSource>,
     /// Whether each result gets one range of blocks. Otherwise there is at most one result.
     pub(super) partitions_rows: bool,
@@ -114,12 +114,10 @@ impl Rewrite {
     /// Returns the block of each row of each source.
     fn read_blocks(&self) -> Result<Vec<Vec<BlockNumber>>, LoadError> {
         let read_source_blocks = |source: &RewriteSource| {
-            let index = HiddenColumn::Address.get_index(&source.rows.descriptor);
-            let column = source.rows.columns.read_column(index)?;
-            let get_address = |row| column.get_bounds().min as u64 + column.get_codes().get(row);
-            Ok((0..source.rows.row_count)
-                .map(|row| (get_address(row) >> ScanColumn::ADDRESS_OFFSET_BITS) as u32)
-                .collect())
+            let words = source.rows.read_hidden_words(HiddenColumn::Address)?;
+            Ok(Vec::from_iter(
+                words.into_iter().map(|word| Address::from_word(word).block),
+            ))
         };
         self.sources.iter().map(read_source_blocks).collect()
     }
@@ -197,7 +195,7 @@ fn gather_rows(columns: &[Option<Arc<Column>>], rows_by_source: &ResultRows) -> 
 }
 
 impl Table {
-    /// Does nothing if a source is gone, because the table was reloaded meanwhile. The caller should
+    /// Does nothing if a source is gone, because the tail was discarded meanwhile. The caller should
     /// then call [`Table::update_index`] until it returns true.
     pub fn install_rewrite(&mut self, encoded: &mut EncodedRewrite) {
         let sources = &encoded.rewrite.sources;
@@ -230,7 +228,8 @@ impl Table {
             || segments.iter().all(|segment| segment.is_partitioned);
         for (index, (rows, visibility)) in encoded.results.drain(..).zip(visibilities).enumerate() {
             let position = segments[index].position;
-            let segment = Segment::from_sealed_rows(rows, visibility, position, is_partitioned);
+            let segment =
+                Segment::from_sealed_rows(Arc::new(rows), visibility, position, is_partitioned);
             self.segments.insert(moves.result_ids[index], segment);
         }
         for changes in self.pending.values_mut() {

@@ -1,8 +1,9 @@
 //! Row positions, and sets of them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use lakeshared_columnar::MAX_SEGMENT_ROW_COUNT;
+use lakeshared_columnar::{Bitmap, MAX_SEGMENT_ROW_COUNT};
 
 use super::segment::SegmentId;
 
@@ -72,18 +73,26 @@ impl RowSet {
         self.last_word.1 |= 1 << (row_id.0 % 64);
     }
 
-    pub fn remove(&mut self, row_id: RowId) {
-        self.flush_last_word();
-        if let Some(mask) = self.words.get_mut(&(row_id.0 / 64)) {
-            *mask &= !(1 << (row_id.0 % 64));
-        }
+    pub fn remove_word(&mut self, segment: SegmentId, rows: RowWord) {
+        let key = segment.0 * WORDS_PER_SEGMENT + u64::from(rows.index);
+        self.remove_masks(key..key + 1, |_| rows.mask);
     }
 
-    pub fn absorb(&mut self, other: RowSet) {
-        for (key, mask) in other.words.into_iter().chain([other.last_word]) {
-            self.flush_last_word();
-            self.last_word = (key, mask);
+    pub fn remove_rows(&mut self, segment: SegmentId, rows: &Bitmap) {
+        let first_key = segment.0 * WORDS_PER_SEGMENT;
+        let get_mask = |key| rows.as_words()[(key - first_key) as usize];
+        self.remove_masks(first_key..first_key + WORDS_PER_SEGMENT, get_mask);
+    }
+
+    fn remove_masks(&mut self, keys: Range<u64>, get_mask: impl Fn(u64) -> u64) {
+        if keys.contains(&self.last_word.0) {
+            self.last_word.1 &= !get_mask(self.last_word.0);
         }
+        let empty_words = self.words.extract_if(keys, |&key, mask| {
+            *mask &= !get_mask(key);
+            *mask == 0
+        });
+        empty_words.for_each(drop);
     }
 
     /// A word can appear twice.

@@ -5,16 +5,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
-use lakeshared_columnar::{Bounds, Column, ColumnBuilder, StorageClass};
+use lakeshared_columnar::{Bounds, Column, ColumnBuilder, MAX_SEGMENT_ROW_COUNT, StorageClass};
 use lakeshared_pgformat::tuple::{TupleBody, read_word};
-use lakeshared_types::{ColumnLayout, TableDescriptor};
+use lakeshared_types::{BlockNumber, ColumnLayout, Lsn, TableDescriptor};
 
+use super::address_map::Address;
 use super::visibility::Visibility;
-use crate::store::{ColumnGroup, ColumnStore};
+use crate::store::{ColumnGroup, ColumnStore, LoadError};
 
 /// The attribute count of a tuple that contradicts the descriptor, which happens only to rows of an
 /// aborted `ADD COLUMN`.
 pub const UNDECODABLE_ATTRIBUTE_COUNT: u16 = u16::MAX;
+/// Bounds rows times columns. A value takes up to 12 bytes until it is encoded, even if it is NULL.
+const MAX_OPEN_VALUE_COUNT: usize = 1 << 22;
+/// It exceeds the rank of every segment of a base.
+const FIRST_TAIL_RANK: u64 = 1 << 62;
 
 /// Unique within the process, so that tables can exchange segments. It is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,28 +38,39 @@ pub enum Origin {
     Tail,
 }
 
-/// Scans return image rows in block order, and then tail rows in insertion order. A rewrite keeps
-/// the positions of its sources.
+/// Scans return the image rows and then the logged rows in address order, and then the tail's rows in
+/// insertion order. A rewrite keeps the positions of its sources.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScanPosition {
     pub origin: Origin,
     pub rank: u64,
 }
 
+impl ScanPosition {
+    pub fn in_base(origin: Origin, stripe_index: u32, segment_index: usize) -> ScanPosition {
+        let rank = u64::from(stripe_index) << 32 | segment_index as u64;
+        ScanPosition { origin, rank }
+    }
+}
+
 /// The columns that follow the attributes.
 #[derive(Clone, Copy)]
 pub enum HiddenColumn {
-    /// See `ScanColumn::describe_address`.
+    /// The LSN of the record that inserted the row. An image lacks this column.
+    InsertLsn,
+    /// See [`Address::to_word`].
     Address,
     /// The number of attributes that the tuple stores, or [`UNDECODABLE_ATTRIBUTE_COUNT`].
     AttributeCount,
 }
 
 impl HiddenColumn {
-    pub const ALL: [HiddenColumn; 2] = [HiddenColumn::Address, HiddenColumn::AttributeCount];
+    pub const IN_IMAGE: [HiddenColumn; 2] = [HiddenColumn::Address, HiddenColumn::AttributeCount];
+    const COUNT: usize = 3;
 
-    pub fn get_index(self, descriptor: &TableDescriptor) -> usize {
-        descriptor.columns.len() + self as usize
+    /// `column_count` includes the hidden columns.
+    pub fn get_index(self, column_count: usize) -> usize {
+        column_count + self as usize - HiddenColumn::COUNT
     }
 }
 
@@ -76,7 +92,7 @@ impl SealedRows {
         descriptor: Arc<TableDescriptor>,
         columns: Vec<(Column, Option<Instant>)>,
     ) -> SealedRows {
-        let (attribute_counts, _) = &columns[HiddenColumn::AttributeCount.get_index(&descriptor)];
+        let (attribute_counts, _) = &columns[HiddenColumn::AttributeCount.get_index(columns.len())];
         let Bounds { min, max } = attribute_counts.get_bounds();
         let get_zone_map = |(column, _): &(Column, _)| {
             (column.get_class() == StorageClass::Word).then(|| column.get_bounds())
@@ -88,6 +104,27 @@ impl SealedRows {
             attribute_counts: min as u16..=max as u16,
             columns: ColumnGroup::from_columns(store, columns),
         }
+    }
+
+    /// Returns a range that contains the block of each row.
+    pub fn get_block_range(&self) -> RangeInclusive<BlockNumber> {
+        let bounds = self.zone_maps[HiddenColumn::Address.get_index(self.zone_maps.len())];
+        bounds.map_or(0..=BlockNumber::MAX, |Bounds { min, max }| {
+            Address::from_word(min).block..=Address::from_word(max).block
+        })
+    }
+
+    /// The rows must not be those of an image.
+    pub(super) fn read_hidden_words(&self, column: HiddenColumn) -> Result<Vec<i64>, LoadError> {
+        let column = (self.columns).read_column(column.get_index(self.zone_maps.len()))?;
+        let (min, codes) = (column.get_bounds().min, column.get_codes());
+        let get_word = |row| min.wrapping_add_unsigned(codes.get(row));
+        Ok((0..self.row_count).map(get_word).collect())
+    }
+
+    /// Returns the memory that evicting the columns does not free.
+    pub fn get_overhead_bytes(&self) -> usize {
+        self.columns.get_overhead_bytes() + size_of_val(&*self.zone_maps)
     }
 }
 
@@ -106,7 +143,7 @@ impl OpenRows {
             layouts: columns.clone().map(|column| column.layout).collect(),
             builders: columns
                 .map(StorageClass::from_descriptor)
-                .chain(HiddenColumn::ALL.map(|_| StorageClass::Word))
+                .chain([StorageClass::Word; HiddenColumn::COUNT])
                 .map(ColumnBuilder::new)
                 .collect(),
             descriptor,
@@ -114,7 +151,7 @@ impl OpenRows {
     }
 
     /// Dropped columns are stored too, because the transaction that dropped one can abort.
-    fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) {
+    pub fn append_tuple(&mut self, address: Address, lsn: Lsn, tuple: &TupleBody<'_>) {
         let mut decoded_count = 0;
         let result = tuple.visit_attributes(&self.layouts, |index, attribute| {
             let builder = &mut self.builders[index];
@@ -134,9 +171,27 @@ impl OpenRows {
         let attribute_count = result.map_or(UNDECODABLE_ATTRIBUTE_COUNT, |_| {
             tuple.attribute_count as u16
         });
-        self.builders[HiddenColumn::Address.get_index(&self.descriptor)].push_word(address);
-        self.builders[HiddenColumn::AttributeCount.get_index(&self.descriptor)]
-            .push_word(attribute_count.into());
+        let words = [lsn.0 as i64, address.to_word(), attribute_count.into()];
+        let hidden_builders = &mut self.builders[self.descriptor.columns.len()..];
+        for (builder, word) in hidden_builders.iter_mut().zip(words) {
+            builder.push_word(word);
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        let row_count = self.builders[0].get_row_count();
+        row_count == MAX_SEGMENT_ROW_COUNT
+            || row_count * self.descriptor.columns.len() >= MAX_OPEN_VALUE_COUNT
+    }
+
+    /// No row can be appended afterwards.
+    pub fn seal(&mut self, store: &Arc<ColumnStore>) -> Arc<SealedRows> {
+        let columns = (self.builders.drain(..)).map(|builder| (builder.finish(), None));
+        Arc::new(SealedRows::from_columns(
+            store,
+            self.descriptor.clone(),
+            columns.collect(),
+        ))
     }
 }
 
@@ -160,45 +215,45 @@ impl Segment {
             visibility: Visibility::default(),
             position: ScanPosition {
                 origin: Origin::Tail,
-                rank: id.0,
+                rank: FIRST_TAIL_RANK + id.0,
             },
             is_partitioned: false,
         }
     }
 
     pub fn from_sealed_rows(
-        rows: SealedRows,
+        rows: Arc<SealedRows>,
         visibility: Visibility,
         position: ScanPosition,
         is_partitioned: bool,
     ) -> Segment {
         Segment {
-            rows: Rows::Sealed(Arc::new(rows)),
+            rows: Rows::Sealed(rows),
             visibility,
             position,
             is_partitioned,
         }
     }
 
-    /// Appends an invisible row to an open segment, and returns its index.
-    pub fn append_tuple(&mut self, address: i64, tuple: &TupleBody<'_>) -> usize {
+    /// Appends an invisible row to an open segment. Returns its index, and whether the segment is full.
+    pub fn append_tuple(
+        &mut self,
+        address: Address,
+        lsn: Lsn,
+        tuple: &TupleBody<'_>,
+    ) -> (usize, bool) {
         let Rows::Open(rows) = &mut self.rows else {
             panic!("a tuple was appended to a sealed segment");
         };
-        rows.append_tuple(address, tuple);
+        rows.append_tuple(address, lsn, tuple);
         self.visibility.push_invisible_row();
-        self.visibility.count_rows() - 1
+        (self.visibility.count_rows() - 1, rows.is_full())
     }
 
     /// Encodes the columns if the segment is still open.
     pub fn seal(&mut self, store: &Arc<ColumnStore>) {
         if let Rows::Open(rows) = &mut self.rows {
-            let columns = rows
-                .builders
-                .drain(..)
-                .map(|builder| (builder.finish(), None));
-            let rows = SealedRows::from_columns(store, rows.descriptor.clone(), columns.collect());
-            self.rows = Rows::Sealed(Arc::new(rows));
+            self.rows = Rows::Sealed(rows.seal(store));
         }
     }
 
@@ -213,7 +268,7 @@ impl Segment {
     pub fn get_overhead_bytes(&self) -> usize {
         let row_bytes = match &self.rows {
             Rows::Open(rows) => rows.builders.iter().map(ColumnBuilder::get_byte_size).sum(),
-            Rows::Sealed(rows) => rows.columns.get_overhead_bytes() + size_of_val(&*rows.zone_maps),
+            Rows::Sealed(rows) => rows.get_overhead_bytes(),
         };
         row_bytes + self.visibility.get_byte_size()
     }

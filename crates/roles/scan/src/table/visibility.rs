@@ -43,10 +43,11 @@ pub struct Visibility {
 }
 
 impl Visibility {
-    pub fn new(latest: Bitmap) -> Visibility {
+    pub fn new(latest: impl Into<Arc<Bitmap>>) -> Visibility {
+        let latest = latest.into();
         Visibility {
             visible_count: latest.count_ones(),
-            latest: Arc::new(latest),
+            latest,
             ..Default::default()
         }
     }
@@ -105,7 +106,7 @@ impl Visibility {
     pub fn get_visible_rows(&self, lsn: Lsn) -> (Arc<Bitmap>, usize) {
         let mut bitmap = self.latest.clone();
         let mut visible_count = self.visible_count;
-        if self.history.back().is_some_and(|last| last.lsn > lsn) {
+        if self.has_changed_after(lsn) {
             let words = Arc::make_mut(&mut bitmap).as_words_mut();
             let transitions = self.history.iter().rev();
             for transition in transitions.take_while(|transition| transition.lsn > lsn) {
@@ -118,6 +119,37 @@ impl Visibility {
             }
         }
         (bitmap, visible_count)
+    }
+
+    pub fn has_changed_after(&self, lsn: Lsn) -> bool {
+        self.history.back().is_some_and(|last| last.lsn > lsn)
+    }
+
+    /// Returns the rows that became visible, and those that became invisible, above `after_lsn` and
+    /// up to and including `max_lsn`.
+    pub fn list_changes(&self, after_lsn: Lsn, max_lsn: Lsn) -> (Vec<u32>, Vec<u32>) {
+        let (mut inserted_rows, mut deleted_rows) = (Vec::new(), Vec::new());
+        let transitions = (self.history.iter().rev()).skip_while(|last| last.lsn > max_lsn);
+        for transition in transitions.take_while(|transition| transition.lsn > after_lsn) {
+            let rows = transition.get_rows().list_rows().map(|row| row as u32);
+            match transition.became_visible {
+                true => inserted_rows.extend(rows),
+                false => deleted_rows.extend(rows),
+            }
+        }
+        (inserted_rows, deleted_rows)
+    }
+
+    /// Makes `rows` invisible at every LSN.
+    pub fn remove_rows(&mut self, rows: &Bitmap) {
+        Arc::make_mut(&mut self.latest).subtract(rows);
+        self.visible_count = self.latest.count_ones();
+        self.history.retain_mut(|transition| {
+            transition.mask &= !rows.as_words()[usize::from(transition.word_index)];
+            transition.mask != 0
+        });
+        let deletions = self.history.iter().filter(|entry| !entry.became_visible);
+        self.deleted_count = deletions.map(Transition::count_rows).sum();
     }
 
     pub fn trim_history(&mut self, floor: Lsn) {

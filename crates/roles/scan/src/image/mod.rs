@@ -1,64 +1,134 @@
 //! Segments whose columns are decoded from a Parquet image on demand.
 
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder, StorageClass};
+use lakeshared_bucket::BucketError;
+use lakeshared_columnar::{Bounds, Column, ColumnBuilder, StorageClass};
+use lakeshared_lake::{Extent, FileCache, FileRef, ImageEntry, LakeError, map_concurrently};
 use lakeshared_parquet_image::{
-    ColumnData, ColumnValues, ImageError, RowGroup, RowGroupColumns, RowVersion,
+    ChunkSource, ColumnData, ColumnValues, ImageError, ImageReader, RowGroup, RowGroupColumns,
+    RowVersion,
 };
 use lakeshared_plan::ScanColumn;
-use lakeshared_types::{TableDescriptor, Xid};
+use lakeshared_types::TableDescriptor;
 
-use super::Table;
-use super::row_set::RowId;
-use super::segment::{HiddenColumn, Origin, ScanPosition, SealedRows, Segment, SegmentId};
-use super::visibility::Visibility;
-use crate::store::{ColumnGroup, ColumnSource, ColumnSummary, LoadError};
+use crate::store::{ColumnGroup, ColumnSource, ColumnStore, ColumnSummary, LoadError};
+use crate::table::{HiddenColumn, SealedRows};
 
+const CONCURRENT_IMAGE_COUNT: usize = 32;
 /// Codes are byte-aligned, so they take more than the bit-packed values in the image.
 const ESTIMATED_EXTRA_BYTES_PER_ROW: usize = 2;
 /// A small dictionary in the image can expand to a row group's 32 MiB, which no reservation covers.
 const DATUM_BATCH_COUNT: usize = 32;
 
-impl Table {
-    /// Adds the rows of `row_group`, of which there are from 1 to `MAX_SEGMENT_ROW_COUNT`.
-    pub fn add_image_rows(&mut self, row_group: RowGroup, file_name: Arc<str>) {
-        let RowGroup { rows, columns } = row_group;
-        let id = SegmentId::allocate();
-        let mut first_row = 0;
-        for block_rows in rows.chunk_by(|left, right| left.block == right.block) {
-            let row_ids = (first_row..).map(|row| RowId::new(id, row));
-            let offsets = block_rows.iter().map(|row| row.offset);
-            self.index
-                .insert_rows(block_rows[0].block, offsets.zip(row_ids));
-            first_row += block_rows.len();
-        }
-        let mut visible_rows = Bitmap::new(rows.len(), true);
-        for (row, version) in rows.iter().enumerate() {
-            if version.pending_inserter != Xid::INVALID {
-                visible_rows.set(row, false);
-                let changes = self.pending.entry(version.pending_inserter).or_default();
-                changes.inserts.insert(RowId::new(id, row));
-            }
-            if version.pending_deleter != Xid::INVALID {
-                let changes = self.pending.entry(version.pending_deleter).or_default();
-                changes.deletes.insert(RowId::new(id, row));
-            }
-        }
-        let position = ScanPosition {
-            origin: Origin::Image,
-            rank: rows[0].block.into(),
+#[derive(Clone)]
+pub struct ImageResources {
+    pub store: Arc<ColumnStore>,
+    pub cache: FileCache,
+}
+
+pub struct Image {
+    store: Arc<ColumnStore>,
+    descriptor: Arc<TableDescriptor>,
+    file: Arc<ImageFile>,
+    segments: OnceLock<Vec<Arc<SealedRows>>>,
+}
+
+pub type ImageRowsResult = Result<Vec<Vec<RowVersion>>, LoadError>;
+
+/// Passes the index of each of `images` to `consume`, with the rows of each of its segments.
+pub fn read_rows(images: &[Arc<Image>], consume: &(dyn Fn(usize, ImageRowsResult) + Sync)) {
+    let indexes = Vec::from_iter(0..images.len());
+    let Ok(_) = map_concurrently(&indexes, CONCURRENT_IMAGE_COUNT, |&index| {
+        consume(index, images[index].read_rows());
+        Ok::<_, std::convert::Infallible>(())
+    });
+}
+
+struct ImageFile {
+    file: FileRef,
+    cache: FileCache,
+}
+
+impl ChunkSource for ImageFile {
+    fn read_chunk(&self, range: Range<u64>, checksum: u32) -> Result<Bytes, ImageError> {
+        let extent = Extent {
+            offset: range.start,
+            byte_count: range.end - range.start,
+            checksum,
         };
-        let source = ImageColumns {
-            descriptor: self.descriptor.clone(),
-            columns,
-            file_name,
+        (self.cache.fetch_extent(&self.file, extent)).map_err(|error| match error.into() {
+            LoadError::Lost(message) => ImageError::Invalid(message),
+            LoadError::Unavailable(message) => ImageError::Unavailable(message),
+        })
+    }
+
+    fn is_remote(&self) -> bool {
+        let empty_extent = Extent {
+            offset: 0,
+            byte_count: 0,
+            checksum: crc32c::crc32c(&[]),
         };
-        let sealed_rows = self.describe_image_rows(&rows, source);
-        let segment =
-            Segment::from_sealed_rows(sealed_rows, Visibility::new(visible_rows), position, true);
-        self.segments.insert(id, segment);
+        (self.cache.read_local_extent(&self.file, empty_extent)).is_none()
+    }
+}
+
+impl From<LakeError> for LoadError {
+    fn from(error: LakeError) -> LoadError {
+        match error {
+            LakeError::Bucket(BucketError::NotFound { .. }) | LakeError::Corrupt { .. } => {
+                LoadError::Lost(error.to_string())
+            }
+            _ => LoadError::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl Image {
+    pub fn new(
+        resources: &ImageResources,
+        entry: &ImageEntry,
+        descriptor: Arc<TableDescriptor>,
+    ) -> Arc<Image> {
+        let (file, cache) = (entry.file.clone(), resources.cache.clone());
+        Arc::new(Image {
+            store: resources.store.clone(),
+            descriptor,
+            file: Arc::new(ImageFile { file, cache }),
+            segments: OnceLock::new(),
+        })
+    }
+
+    /// Returns `None` until [`read_rows`] has succeeded.
+    pub fn get_segments(&self) -> Option<&[Arc<SealedRows>]> {
+        self.segments.get().map(Vec::as_slice)
+    }
+
+    fn read_rows(&self) -> ImageRowsResult {
+        let content = self.file.cache.read_file(&self.file.file)?;
+        let file_name: Arc<str> = self.file.file.name.as_str().into();
+        let (mut segments, mut versions) = (Vec::new(), Vec::new());
+        let result = self.store.run_decoding(|| {
+            let reader = ImageReader::open(content)?.with_chunk_source(self.file.clone())?;
+            for index in 0..reader.get_row_group_count() {
+                let RowGroup { rows, columns } = reader.read_row_group(index)?;
+                if !rows.is_empty() {
+                    let source = ImageColumns {
+                        descriptor: self.descriptor.clone(),
+                        columns,
+                        file_name: file_name.clone(),
+                    };
+                    segments.push(Arc::new(self.describe_image_rows(&rows, source)));
+                    versions.push(rows);
+                }
+            }
+            Ok(())
+        });
+        result.map_err(|error| LoadError::Lost(format!("cannot read {file_name}: {error:#}")))?;
+        self.segments.get_or_init(|| segments);
+        Ok(versions)
     }
 
     fn describe_image_rows(&self, rows: &[RowVersion], source: ImageColumns) -> SealedRows {
@@ -73,7 +143,7 @@ impl Table {
             let range = source.columns.get_word_range(index, column);
             zone_maps.push(range.map(|range| Bounds::new(*range.start(), *range.end())));
         }
-        for _ in HiddenColumn::ALL {
+        for _ in HiddenColumn::IN_IMAGE {
             summaries.push(ColumnSummary {
                 byte_count: rows.len() * ESTIMATED_EXTRA_BYTES_PER_ROW,
                 may_have_external_datums: false,
@@ -81,7 +151,7 @@ impl Table {
             zone_maps.push(None);
         }
         let [first_address, last_address] = [&rows[0], &rows[rows.len() - 1]].map(get_address);
-        zone_maps[HiddenColumn::Address.get_index(&self.descriptor)] =
+        zone_maps[HiddenColumn::Address.get_index(summaries.len())] =
             Some(Bounds::new(first_address, last_address));
         let counts = || rows.iter().map(|row| row.attribute_count);
         SealedRows {
@@ -121,9 +191,9 @@ impl ImageColumns {
             }
             return Ok(builder.finish());
         }
-        let get_word = |row: &RowVersion| match HiddenColumn::ALL[index - attributes.len()] {
+        let get_word = |row: &RowVersion| match HiddenColumn::IN_IMAGE[index - attributes.len()] {
             HiddenColumn::Address => get_address(row),
-            HiddenColumn::AttributeCount => i64::from(row.attribute_count),
+            _ => i64::from(row.attribute_count),
         };
         let words: Vec<i64> = self.columns.read_rows()?.iter().map(get_word).collect();
         Ok(Column::from_integers(&words, None, None))

@@ -1,23 +1,23 @@
-//! Random histories, checked against a model that keeps every committed state.
+mod model;
+mod simulation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bounds, MAX_SEGMENT_ROW_COUNT, Value};
+use lakeshared_columnar::{MAX_SEGMENT_ROW_COUNT, Value};
 use lakeshared_pgformat::RowChange;
 use lakeshared_pgformat::tuple::TupleBody;
 use lakeshared_plan::{DataType, ScanColumn, ScanError};
 use lakeshared_types::{
     ColumnDescriptor, ColumnLayout, Datum, Lsn, RelationId, TableDescriptor, Xid, type_oids,
 };
-use rand::rngs::StdRng;
-use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
 
-use super::rewrite::EncodedRewrite;
-use super::{IngestError, SealedRows, Table};
+use self::model::{Model, ValueFilter};
+use super::{RecentOutcomes, SealedRows, SegmentSnapshot, Table};
 use crate::store::{ColumnStore, StoreLimits};
+
+const BLOCKS_PER_STRIPE: u32 = 128;
 
 type Address = (u32, u16);
 
@@ -58,27 +58,51 @@ fn create_table() -> (Table, TempDir) {
     };
     let store = ColumnStore::open(directory.path(), limits).unwrap();
     let descriptor = describe_table(&[describe_column(8, Datum::Null)]);
-    (Table::new(store, Arc::new(descriptor), Lsn(0)), directory)
+    (
+        Table::new(store, Arc::new(descriptor), BLOCKS_PER_STRIPE, Lsn(0)),
+        directory,
+    )
+}
+
+/// `data` has 8 bytes for each attribute.
+fn create_tuple(data: &[u8]) -> TupleBody<'_> {
+    TupleBody {
+        infomask: 0,
+        attribute_count: data.len() / 8,
+        null_bitmap: &[],
+        data,
+    }
 }
 
 fn insert_row(table: &mut Table, (block, offset): Address, xid: Xid, values: &[i64]) {
-    let data: Vec<u8> = values
-        .iter()
-        .flat_map(|value| value.to_le_bytes())
-        .collect();
-    let tuple = TupleBody {
-        infomask: 0,
-        attribute_count: values.len(),
-        null_bitmap: &[],
-        data: &data,
-    };
-    table
-        .apply_row_change(block, RowChange::Insert { offset, xid, tuple })
-        .unwrap();
+    let data = Vec::from_iter(values.iter().flat_map(|value| value.to_le_bytes()));
+    let tuple = create_tuple(&data);
+    table.apply_row_change(
+        block,
+        table.floor + 1,
+        RowChange::Insert { offset, xid, tuple },
+    );
 }
 
-fn delete_row(table: &mut Table, (block, offset): Address, xid: Xid) -> Result<Xid, IngestError> {
-    table.apply_row_change(block, RowChange::Delete { offset, xid })
+fn delete_row(table: &mut Table, (block, offset): Address, xid: Xid) {
+    table.apply_row_change(block, table.floor + 1, RowChange::Delete { offset, xid });
+}
+
+/// The table must have no files.
+fn list_segments(table: &mut Table, lsn: Lsn, values: Range<i64>) -> Vec<SegmentSnapshot> {
+    let model = Model::new(table.store.clone(), table.descriptor.clone());
+    let filter = ValueFilter(&model, values);
+    let snapshot = table.take_snapshot(lsn, &model.directory, &filter, &model);
+    snapshot.unwrap().into_segments(&filter)
+}
+
+fn read_segment_values(rows: &SealedRows, indexes: impl Iterator<Item = usize>) -> Vec<i64> {
+    let column = rows.columns.read_column(0).unwrap();
+    let get_word = |row| match column.get_value(row) {
+        Value::Word(word) => word,
+        _ => panic!("not a word"),
+    };
+    indexes.map(get_word).collect()
 }
 
 fn read_column(
@@ -95,7 +119,7 @@ fn read_column(
         descriptor,
     };
     let mut values = Vec::new();
-    for snapshot in table.take_snapshot(lsn, &|_| true) {
+    for snapshot in list_segments(table, lsn, i64::MIN..i64::MAX) {
         assert_eq!(snapshot.visible_count, snapshot.visible_rows.count_ones());
         let column = match snapshot.rows.stores_column(&scan_column) {
             true => snapshot.rows.columns.read_column(attribute_index)?,
@@ -122,149 +146,6 @@ fn run_rewrites(table: &mut Table) {
     table.store.enforce_limits();
 }
 
-#[derive(Default)]
-struct Transaction {
-    /// The top-level XID and the subtransactions that have not aborted.
-    xids: Vec<Xid>,
-    inserts: BTreeMap<Address, i64>,
-    deletes: BTreeSet<Address>,
-}
-
-struct Simulation {
-    random: StdRng,
-    table: Table,
-    lsn: Lsn,
-    committed_rows: BTreeMap<Address, i64>,
-    states: BTreeMap<Lsn, Vec<i64>>,
-    transactions: [Transaction; 4],
-    rewrites: Vec<EncodedRewrite>,
-}
-
-impl Simulation {
-    fn run_step(&mut self) {
-        self.lsn = self.lsn + 1;
-        let index = self.random.random_range(0..self.transactions.len());
-        if self.transactions[index].xids.is_empty() || self.random.random_ratio(1, 8) {
-            self.transactions[index]
-                .xids
-                .push(Xid(self.lsn.0 as u32 + 2));
-        }
-        match self.random.random_range(0..100) {
-            0..40 => self.insert_random_row(index),
-            40..62 => self.delete_random_row(index),
-            62..72 => self.commit(index),
-            72..74 => std::mem::take(&mut self.transactions[index])
-                .xids
-                .into_iter()
-                .for_each(|xid| self.table.abort(xid)),
-            // A crash ends a transaction without a record.
-            74 => self.transactions[index] = Transaction::default(),
-            75..78 => {
-                let floor = self
-                    .random
-                    .random_range(self.table.get_floor().0..=self.lsn.0);
-                self.table.raise_floor(Lsn(floor));
-            }
-            78..84 if self.rewrites.is_empty() => {
-                self.rewrites = self
-                    .table
-                    .plan_rewrites()
-                    .into_iter()
-                    .map(|rewrite| rewrite.encode().unwrap())
-                    .collect();
-            }
-            78..84 => self
-                .rewrites
-                .drain(..)
-                .for_each(|mut rewrite| self.table.install_rewrite(&mut rewrite)),
-            84..87 => drop(self.table.update_index(self.random.random_range(0..8))),
-            _ => {
-                let lsn = Lsn(self
-                    .random
-                    .random_range(self.table.get_floor().0..=self.lsn.0));
-                let (_, expected) = self.states.range(..=lsn).next_back().unwrap();
-                // The values ascend with time, so this also checks the scan order.
-                assert_eq!(&read_values(&mut self.table, lsn), expected, "at {lsn}");
-            }
-        }
-    }
-
-    /// Reuses addresses, as PostgreSQL does after pruning.
-    fn insert_random_row(&mut self, index: usize) {
-        let address = (
-            self.random.random_range(0..10) * 20,
-            *[1, 2, 3, 4, 5, 6, 7, 8, 63, 64, 65, 66, 200]
-                .iter()
-                .choose(&mut self.random)
-                .unwrap(),
-        );
-        let is_pending = self
-            .transactions
-            .iter()
-            .any(|other| other.inserts.contains_key(&address));
-        if !is_pending && !self.committed_rows.contains_key(&address) {
-            let transaction = &mut self.transactions[index];
-            let value = self.lsn.0 as i64;
-            insert_row(
-                &mut self.table,
-                address,
-                *transaction.xids.last().unwrap(),
-                &[value],
-            );
-            transaction.inserts.insert(address, value);
-        }
-    }
-
-    fn delete_random_row(&mut self, index: usize) {
-        let addresses = self
-            .committed_rows
-            .keys()
-            .chain(self.transactions[index].inserts.keys());
-        let Some(&address) = addresses.choose(&mut self.random) else {
-            return;
-        };
-        if !self
-            .transactions
-            .iter()
-            .any(|other| other.deletes.contains(&address))
-        {
-            let transaction = &mut self.transactions[index];
-            let xid = *transaction.xids.iter().choose(&mut self.random).unwrap();
-            delete_row(&mut self.table, address, xid).unwrap();
-            transaction.deletes.insert(address);
-        }
-    }
-
-    fn commit(&mut self, index: usize) {
-        let transaction = std::mem::take(&mut self.transactions[index]);
-        self.table.commit(transaction.xids.into_iter(), self.lsn);
-        self.committed_rows.extend(transaction.inserts);
-        self.committed_rows
-            .retain(|address, _| !transaction.deletes.contains(address));
-        let values: BTreeSet<i64> = self.committed_rows.values().copied().collect();
-        self.states.insert(self.lsn, values.into_iter().collect());
-    }
-}
-
-#[test]
-fn every_snapshot_equals_the_committed_state_at_its_lsn() {
-    for seed in 0..100 {
-        let (table, _directory) = create_table();
-        let mut simulation = Simulation {
-            random: StdRng::seed_from_u64(seed),
-            table,
-            lsn: Lsn(0),
-            committed_rows: BTreeMap::new(),
-            states: BTreeMap::from([(Lsn(0), Vec::new())]),
-            transactions: Default::default(),
-            rewrites: Vec::new(),
-        };
-        for _ in 0..3000 {
-            simulation.run_step();
-        }
-    }
-}
-
 #[test]
 fn a_hot_row_leaves_few_versions_and_segments() {
     let (mut table, _directory) = create_table();
@@ -272,7 +153,7 @@ fn a_hot_row_leaves_few_versions_and_segments() {
     table.commit([Xid(3)].into_iter(), Lsn(1));
     for update in 1..5000u32 {
         let (xid, lsn) = (Xid(update + 3), Lsn(u64::from(update) + 1));
-        delete_row(&mut table, (update - 1, 1), xid).unwrap();
+        delete_row(&mut table, (update - 1, 1), xid);
         insert_row(&mut table, (update, 1), xid, &[i64::from(update)]);
         table.commit([xid].into_iter(), lsn);
         assert_eq!(read_values(&mut table, lsn), [i64::from(update)]);
@@ -297,7 +178,7 @@ fn frequent_scans_leave_few_segments() {
         insert_row(&mut table, (index, 1), xid, &[1]);
         table.commit([xid].into_iter(), lsn);
         if index % 50 == 0 {
-            table.take_snapshot(lsn, &|_| true);
+            list_segments(&mut table, lsn, 0..0);
             run_rewrites(&mut table);
         }
     }
@@ -316,13 +197,9 @@ fn truncation_discards_pending_rows_and_keeps_older_snapshots() {
     table.commit([Xid(3)].into_iter(), Lsn(10));
     insert_row(&mut table, (0, 1), Xid(4), &[2]);
     insert_row(&mut table, (5, 2), Xid(4), &[3]);
-    delete_row(&mut table, (5, 2), Xid(4)).unwrap();
+    delete_row(&mut table, (5, 2), Xid(4));
     insert_row(&mut table, (5, 3), Xid(4), &[4]);
-    table.truncate(1..u32::MAX, Lsn(20));
-    assert!(matches!(
-        delete_row(&mut table, (5, 3), Xid(4)),
-        Err(IngestError::UnknownRow { .. })
-    ));
+    table.truncate(1, Lsn(20));
     insert_row(&mut table, (5, 1), Xid(4), &[5]);
     table.commit([Xid(4)].into_iter(), Lsn(30));
 
@@ -377,11 +254,11 @@ fn a_scattered_tail_is_partitioned_into_block_ranges() {
     }
     table.commit([Xid(3)].into_iter(), Lsn(10));
     for row in (0..ROW_COUNT).step_by(10) {
-        delete_row(&mut table, get_address(row), Xid(5)).unwrap();
+        delete_row(&mut table, get_address(row), Xid(5));
     }
     run_rewrites(&mut table);
     for row in (1..ROW_COUNT).step_by(10) {
-        delete_row(&mut table, get_address(row), Xid(4)).unwrap();
+        delete_row(&mut table, get_address(row), Xid(4));
     }
     table.commit([Xid(4), Xid(5)].into_iter(), Lsn(20));
 
@@ -396,24 +273,22 @@ fn a_scattered_tail_is_partitioned_into_block_ranges() {
         values.sort_unstable();
         assert!(values == expected, "the values differ at {lsn}");
     }
-    let contains_value =
-        |rows: &SealedRows| rows.zone_maps[0].unwrap().contains(Bounds::new(3000, 3000));
-    assert_eq!(table.take_snapshot(Lsn(20), &contains_value).len(), 2);
+    assert_eq!(list_segments(&mut table, Lsn(20), 3000..3001).len(), 2);
 }
 
 #[test]
-fn updating_every_row_takes_a_few_bytes_per_row() {
+fn an_update_of_every_row_takes_no_memory_once_files_cover_it() {
     const ROW_COUNT: u32 = 300_000;
     let get_address = |row: u32| (row / 60, (row % 60 + 1) as u16);
     let (mut table, _directory) = create_table();
     (0..ROW_COUNT).for_each(|row| insert_row(&mut table, get_address(row), Xid(3), &[1]));
     table.commit([Xid(3)].into_iter(), Lsn(10));
     for row in 0..ROW_COUNT {
-        delete_row(&mut table, get_address(row), Xid(4)).unwrap();
+        delete_row(&mut table, get_address(row), Xid(4));
         insert_row(&mut table, get_address(ROW_COUNT + row), Xid(4), &[2]);
     }
     table.seal_open_segment();
-    assert!(table.measure_size().overhead_bytes < 4 * ROW_COUNT as usize);
+    assert!(table.measure_size().overhead_bytes < 50 * ROW_COUNT as usize);
 
     table.commit([Xid(4)].into_iter(), Lsn(20));
     assert!(read_values(&mut table, Lsn(19)) == [1; ROW_COUNT as usize]);
@@ -421,4 +296,39 @@ fn updating_every_row_takes_a_few_bytes_per_row() {
     run_rewrites(&mut table);
     assert_eq!(table.measure_size().stored_row_count, ROW_COUNT as usize);
     assert!(read_values(&mut table, Lsn(20)) == [2; ROW_COUNT as usize]);
+
+    let stripes = table.list_cuttable_stripes(Lsn(20));
+    let mut cut = table.plan_cut(stripes.map(|(index, _)| (index, Lsn(20))).collect());
+    cut.find_rows().unwrap();
+    table.install_cut(&mut cut, Vec::new(), &RecentOutcomes::default(), Lsn(20));
+    run_rewrites(&mut table);
+    table.update_index(usize::MAX);
+    let mut model = Model::new(table.store.clone(), table.descriptor.clone());
+    model.publish_manifest(|_, manifest| manifest.covered_lsn = Lsn(20));
+    table.remove_stored_state(&model.directory);
+    let size = table.measure_size();
+    assert_eq!((size.stored_row_count, size.overhead_bytes), (0, 0));
+}
+
+#[test]
+fn a_view_keeps_one_version_of_each_row() {
+    const ROW_COUNT: u32 = 2000;
+    let (mut table, _directory) = create_table();
+    let mut view = None;
+    for round in 0..15 {
+        let (xid, lsn) = (Xid(round + 3), Lsn(u64::from(round) + 1));
+        for block in 0..ROW_COUNT {
+            delete_row(&mut table, (block, round as u16), xid);
+            insert_row(&mut table, (block, round as u16 + 1), xid, &[round.into()]);
+        }
+        table.commit([xid].into_iter(), lsn);
+        view.get_or_insert_with(|| table.freeze_at(lsn));
+        table.raise_floor(lsn);
+        table.seal_open_segment();
+        run_rewrites(&mut table);
+    }
+    let mut size = table.measure_size();
+    table.measure_views(view.iter(), &mut size);
+    assert_eq!(size.stored_row_count, 2 * ROW_COUNT as usize);
+    assert!(read_values(&mut view.unwrap(), Lsn(1)) == [0; ROW_COUNT as usize]);
 }

@@ -1,0 +1,97 @@
+//! Decides which row versions stay in memory.
+//!
+//! A table keeps every version since its floor, which follows the oldest snapshot for a limited
+//! time. An announced snapshot that the floor passes gets a view, which keeps only its own versions.
+//! Any other snapshot below the floor gets a view from files, so this decides only the cost of a scan.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use lakeshared_types::Lsn;
+use parking_lot::Mutex;
+
+use super::{ShardState, USE_LIFETIME};
+use crate::table::Table;
+
+const HOLD_LIFETIME: Duration = Duration::from_secs(5);
+/// The writer announces only its oldest snapshot, which hides the others. Nearly all are younger than this.
+const MAX_FLOOR_AGE: Duration = Duration::from_secs(45);
+/// Applies instead while memory is short, and to a table with many deleted versions.
+const SHORT_FLOOR_AGE: Duration = Duration::from_secs(5);
+/// A view whose LSN is not announced stays for this long after its last scan.
+const VIEW_LIFETIME: Duration = Duration::from_secs(60);
+
+/// The snapshots of each PostgreSQL server other than the writer.
+#[derive(Default)]
+pub struct SnapshotHolds(Mutex<HashMap<String, (Vec<Lsn>, Instant)>>);
+
+impl SnapshotHolds {
+    pub fn renew_hold(&self, holder: String, lsns: Vec<Lsn>) {
+        self.0.lock().insert(holder, (lsns, Instant::now()));
+    }
+
+    pub fn list_lsns(&self) -> BTreeSet<Lsn> {
+        let mut holds = self.0.lock();
+        holds.retain(|_, (_, renewal_time)| renewal_time.elapsed() < HOLD_LIFETIME);
+        holds.values().flat_map(|(lsns, _)| lsns).copied().collect()
+    }
+}
+
+/// When the shard had applied each LSN, oldest first, back to `MAX_FLOOR_AGE`.
+#[derive(Default)]
+pub struct LsnSamples(VecDeque<(Instant, Lsn)>);
+
+impl LsnSamples {
+    fn add_sample(&mut self, lsn: Lsn) {
+        self.0.push_back((Instant::now(), lsn));
+        while (self.0.get(1)).is_some_and(|(time, _)| time.elapsed() >= MAX_FLOOR_AGE) {
+            self.0.pop_front();
+        }
+    }
+
+    fn find_lsn(&self, min_age: Duration) -> Lsn {
+        let now = Instant::now();
+        let sample = self.0.iter().rfind(|(time, _)| now - *time >= min_age);
+        sample.map_or(Lsn::INVALID, |(_, lsn)| *lsn)
+    }
+}
+
+impl ShardState {
+    /// Raises each floor to the oldest snapshot, or further if that is too old.
+    /// Returns the expired views, which are better dropped without the lock.
+    pub(super) fn raise_floors(&mut self, holds: &SnapshotHolds, needs_memory: bool) -> Vec<Table> {
+        self.lsn_samples.add_sample(self.applied_lsn);
+        let mut held_lsns = holds.list_lsns();
+        held_lsns.insert(self.oldest_snapshot_lsn);
+        let oldest_lsn = *held_lsns.first().expect("the writer's snapshot is held");
+        let [low_floor, high_floor] = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE]
+            .map(|age| oldest_lsn.max(self.lsn_samples.find_lsn(age)));
+        let mut views = Vec::new();
+        for (id, table) in self.catalog.list_tables() {
+            let needs_high_floor =
+                low_floor < high_floor && (needs_memory || table.has_many_old_versions());
+            let floor = if needs_high_floor {
+                high_floor
+            } else {
+                low_floor
+            };
+            if table.get_floor() < floor && is_used_within(table, USE_LIFETIME) {
+                let passed_lsns = held_lsns.range(table.get_floor()..floor);
+                views.extend(passed_lsns.map(|&lsn| ((id, lsn), table.freeze_at(lsn))));
+            }
+            table.raise_floor(floor);
+        }
+        self.catalog.views.extend(views);
+        let covered_lsn = (self.load_pins.get_min_lsn()).unwrap_or(self.files.get_covered_lsn());
+        self.outcomes.trim_through(covered_lsn);
+        let expired_views = self.catalog.views.extract_if(.., |(_, lsn), view| {
+            !held_lsns.contains(lsn) && !view.is_loading() && !is_used_within(view, VIEW_LIFETIME)
+        });
+        expired_views.map(|(_, view)| view).collect()
+    }
+}
+
+fn is_used_within(table: &Table, duration: Duration) -> bool {
+    (table.get_last_use()).is_some_and(|time| time.elapsed() < duration)
+}
