@@ -338,7 +338,6 @@ def test_stalled_wal_insertion_does_not_expire_the_lease(start_cluster):
         stall_wal_insertion(writer, observer, read_during_stall).result()
 
 
-@pytest.mark.xfail(reason="a blocked streamer's lease is renewed for 60 s", strict=False)
 def test_standby_replaces_a_writer_with_a_blocked_streamer(start_cluster):
     cluster = start_cluster("--standby-writers=1", "--set=wal_buffers=64kB", "--set=autovacuum=off")
     with closing(cluster.connect()) as writer, closing(cluster.connect()) as observer:

@@ -5,7 +5,7 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 
 import psycopg
 import pytest
@@ -202,6 +202,41 @@ def test_standby_replaces_a_starting_writer_that_reaches_no_storage_node(start_c
         cluster.start_node("writer2")
         wait_until(lambda: is_elected("writer2"), "writer2 wins", 60)
         insert_when_available(cluster, 1)
+
+
+def test_writer_without_storage_is_replaced_only_by_a_standby_that_has_storage(start_cluster):
+    cluster = start_event_cluster(start_cluster, "--standby-writers=1")
+    cluster.kill_nodes("writer1", "writer2")
+    storage_names = ["storage1", "storage2"]
+    writer_faults, standby_faults = LinkFaults(), LinkFaults(is_blocked=True)
+    with ExitStack() as stack:
+        stack.enter_context(
+            run_node_behind_proxies(cluster, "writer1", storage_names, writer_faults)
+        )
+        insert_when_available(cluster, 1)
+        session = stack.enter_context(closing(cluster.connect()))
+        session.execute("SELECT true")
+        stack.enter_context(
+            run_node_behind_proxies(cluster, "writer2", storage_names, standby_faults)
+        )
+        log_length = len(cluster.read_log("writer1"))
+        writer_faults.is_blocked = True
+        wait_until(
+            lambda: "asking for a standby" in cluster.read_log("writer1")[log_length:],
+            "writer1 notices the fault",
+        )
+        # A writer with a ready standby would resign after 5 s.
+        time.sleep(7)
+        assert session.execute("SELECT true").fetchone() == (True,)
+        standby_faults.is_blocked = False
+        wait_until(
+            lambda: "a standby is ready" in cluster.read_log("writer1")[log_length:],
+            "writer1 resigns",
+        )
+        insert_when_available(cluster, 2)
+        with cluster.connect() as connection:
+            assert get_active_writer(cluster, connection) == "writer2"
+            assert connection.execute(LIST_IDS).fetchall() == [([1, 2],)]
 
 
 def test_standby_replaces_a_writer_whose_start_stalls(start_cluster):

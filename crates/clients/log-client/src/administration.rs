@@ -61,6 +61,34 @@ pub fn fetch_log_end_lsn(config: &ClusterConfig) -> Option<Lsn> {
     flush_lsns.into_iter().max().filter(|_| has_majority)
 }
 
+/// Returns the log's commit LSN if the members that answer within `timeout` could elect a new writer.
+/// A member whose disk hangs does not answer.
+pub fn check_election(
+    config: &ClusterConfig,
+    record: &LogRecord,
+    timeout: Duration,
+) -> Option<Lsn> {
+    let membership = &record.registry.membership;
+    let fetch_status = |id: NodeId| {
+        let node = &record.nodes[id.0 as usize];
+        let mut connection = open_session(config, node, Purpose::Status, timeout).ok()?;
+        Some((id, connection.receiver.receive_within(timeout).ok()?))
+    };
+    let statuses: HashMap<NodeId, NodeStatus> = std::thread::scope(|scope| {
+        let threads: Vec<_> = membership
+            .list_nodes()
+            .map(|id| scope.spawn(move || fetch_status(id)))
+            .collect();
+        threads
+            .into_iter()
+            .filter_map(|thread| thread.join().ok()?)
+            .collect()
+    });
+    let is_verified = |id| statuses.get(&id).map(|status| status.is_verified);
+    let commit_lsn = statuses.values().map(|status| status.commit_lsn).max();
+    commit_lsn.filter(|_| membership.can_elect_new_writer(is_verified))
+}
+
 /// Returns the members of the log, including those that are being added or removed.
 pub fn list_members(config: &ClusterConfig) -> Result<Vec<LogNode>, BucketError> {
     Ok(LogRecord::read(&Bucket::connect(&config.object_store)?)?.list_members())

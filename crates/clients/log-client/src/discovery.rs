@@ -1,7 +1,6 @@
 //! Finds the log's current members when the nodes that a subscription knows no longer serve it.
 
 use std::collections::BTreeMap;
-use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::ClusterConfig;
@@ -38,17 +37,6 @@ pub(crate) fn refresh_members(config: &ClusterConfig) {
         let thread = spawn_without_signals("log-discovery", move || read_members(&config));
         discovery.is_refreshing = thread.is_ok();
     }
-}
-
-/// Reads the registry. After `timeout`, the read continues in the background.
-pub(crate) fn wait_for_members(config: &ClusterConfig, timeout: Duration) {
-    let (config, (sender, receiver)) = (config.clone(), mpsc::channel::<()>());
-    // The channel closes when the thread ends, or if it cannot start.
-    let _ = spawn_without_signals("log-discovery", move || {
-        read_members(&config);
-        drop(sender);
-    });
-    let _ = receiver.recv_timeout(timeout);
 }
 
 fn read_members(config: &ClusterConfig) {

@@ -15,7 +15,7 @@ use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 
 use crate::background::{Background, Completion};
-use crate::lease_renewer::{ExpiryHandler, LeaseRenewer};
+use crate::streamer_link::LauncherLink;
 use crate::{LogNode, read_boot_clock};
 
 /// The interval of retries and of timer checks.
@@ -28,14 +28,13 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_WRITE_BYTES_PER_SECOND: f64 = 20e6;
 /// Replaces that rate for a node that grants lease renewals, and so is not partitioned.
 const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 1e6;
-/// Renewals keep the lease for this long after acknowledged appends alone would have lost it.
 /// PostgreSQL's largest record takes 54 s at `MIN_WRITE_BYTES_PER_SECOND`.
-pub(crate) const MAX_REPLICATION_DELAY: Duration = Duration::from_secs(60);
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(60);
 
 /// Returns how long a reachable log node can take to receive and store `byte_count` bytes.
 pub fn compute_max_transfer_time(byte_count: usize) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / MIN_TRANSFER_BYTES_PER_SECOND)
-        .min(MAX_REPLICATION_DELAY)
+        .min(MAX_TRANSFER_TIME)
 }
 
 pub(crate) fn build_settings(settings: &LogSettings) -> ProposerSettings {
@@ -155,7 +154,7 @@ pub(crate) struct EventLoop {
     /// `None` while a thread connects.
     links: BTreeMap<NodeId, Option<Link>>,
     next_check_time: Duration,
-    renewer: Option<LeaseRenewer>,
+    pub(crate) launcher: Option<LauncherLink>,
 }
 
 impl EventLoop {
@@ -171,18 +170,14 @@ impl EventLoop {
             background: Background::new(config, nodes)?,
             links: BTreeMap::new(),
             next_check_time: Duration::ZERO,
-            renewer: None,
+            launcher: None,
         };
         event_loop.update_links()?;
         Ok(event_loop)
     }
 
-    pub(crate) fn start_lease_renewal(&mut self, handle_expiry: ExpiryHandler) {
-        self.renewer = Some(LeaseRenewer::new(self.background.clone(), handle_expiry));
-    }
-
     pub(crate) fn get_lease_expiry(&self) -> Duration {
-        let renewed_expiry = self.renewer.as_ref().map(LeaseRenewer::get_lease_expiry);
+        let renewed_expiry = self.launcher.as_ref().map(LauncherLink::get_lease_expiry);
         (self.proposer.get_lease_expiry()).max(renewed_expiry.unwrap_or_default())
     }
 
@@ -205,9 +200,9 @@ impl EventLoop {
         let now = read_boot_clock();
         let mut is_readable = readable.into_iter();
         let has_completions = is_readable.next() == Some(true);
-        let renewer = self.renewer.as_ref();
+        let launcher = self.launcher.as_ref();
         let is_reachable =
-            |node| renewer.is_some_and(|renewer| renewer.is_node_reachable(node, now));
+            |node| launcher.is_some_and(|launcher| launcher.is_node_reachable(node, now));
         retain_links(&mut self.links, |link, node| match is_readable.next() {
             Some(true) => link.receive_replies(&mut self.proposer, node, now),
             _ if link.timer.is_expired(now, || is_reachable(node)) => Err(NetError::Timeout),
@@ -216,8 +211,8 @@ impl EventLoop {
         if has_completions {
             self.handle_completions(now);
         }
-        if let Some(renewer) = &mut self.renewer {
-            renewer.follow_proposer(&self.proposer)?;
+        if let Some(launcher) = &mut self.launcher {
+            launcher.follow_proposer(&self.proposer);
         }
         if let Some(registration) = self.proposer.take_registration() {
             self.has_started_registration = true;

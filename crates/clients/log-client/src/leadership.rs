@@ -1,8 +1,9 @@
-//! The launcher's side of a term: the election, and the lease while PostgreSQL starts.
+//! The launcher's side of a term: the election, the renewals and the release.
 
 use std::io;
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -10,24 +11,25 @@ use std::time::{Duration, Instant};
 use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Proposer, Reply, Request, TermHandover, WriterId};
+use lakeshared_lease::StreamerReport;
 use lakeshared_net::NetError;
 use lakeshared_types::{Lsn, Term};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::background::spawn_without_signals;
-use crate::discovery::{get_discovered_members, refresh_members, wait_for_members};
-use crate::event_loop::{EventLoop, RETRY_INTERVAL, build_settings};
+use crate::background::{Background, spawn_without_signals};
+use crate::discovery::get_discovered_members;
+use crate::event_loop::{EventLoop, build_settings};
+use crate::lease_renewer::LeaseRenewer;
 use crate::protocol::{Purpose, open_session};
 use crate::stop_order::StopDelay;
-use crate::{LogNode, LogRecord, ProposerError};
+use crate::streamer_link::{MessageStream, StreamerMessage};
+use crate::{LogNode, LogRecord, ProposerError, read_boot_clock};
 
 const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(5);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MIN_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_LEASE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a standby has to register a term and collect votes, after a lease has expired.
-const ELECTION_DURATION: Duration = Duration::from_secs(5);
 /// A release waits this long for the object store, so only that of a longer lease is recorded there.
 const RELEASE_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -49,34 +51,23 @@ impl Handover {
     }
 }
 
-/// A won election. A thread renews the lease until a [`crate::Proposer`] resumes the term, another
-/// writer wins, or this value is released or dropped.
+/// A won election. Until a [`crate::Proposer`] resumes the term, a thread sends empty appends, which
+/// announce the log end and renew the lease. Other renewals need [`Leadership::renew_lease_until`].
 pub struct Leadership {
     handover: Handover,
     config: ClusterConfig,
-    /// The thread stops when this is dropped.
-    renewal: Arc<Renewal>,
-    lease_thread: JoinHandle<()>,
+    /// The threads stop when this is dropped.
+    shared: Arc<Shared>,
+    heartbeat_thread: JoinHandle<()>,
+    /// The launcher's end of the socket to the process that appends.
+    link: Mutex<Option<UnixStream>>,
 }
 
-/// What the launcher shares with the thread that renews its lease.
-struct Renewal {
+struct Shared {
     is_deposed: AtomicBool,
-    is_released: AtomicBool,
-    election_time: Instant,
-    /// See [`Leadership::limit_lease`].
-    timeout: Mutex<Duration>,
-    suspension_duration: Duration,
-}
-
-impl Renewal {
-    fn is_suspended(&self) -> bool {
-        let overdue_time = self
-            .election_time
-            .elapsed()
-            .checked_sub(*self.timeout.lock());
-        overdue_time.is_some_and(|time| time.div_duration_f64(self.suspension_duration) % 2.0 < 1.0)
-    }
+    is_abandoned: AtomicBool,
+    renewer: LeaseRenewer,
+    streamer_report: Mutex<Option<(StreamerReport, Duration)>>,
 }
 
 impl Leadership {
@@ -116,21 +107,25 @@ impl Leadership {
         tracing::info!(term = %term.ballot.term, log_end = %term.log_end, "won an election");
 
         let nodes = event_loop.list_known_nodes();
-        let renewal = Arc::new(Renewal {
+        let shared = Arc::new(Shared {
             is_deposed: false.into(),
-            is_released: false.into(),
-            election_time: Instant::now(),
-            timeout: Duration::MAX.into(),
-            suspension_duration: config.log.lease + ELECTION_DURATION,
+            is_abandoned: false.into(),
+            renewer: LeaseRenewer::new(Background::new(config, nodes.clone())?),
+            streamer_report: Mutex::default(),
         });
-        let weak_renewal = Arc::downgrade(&renewal);
-        let lease_thread =
-            spawn_without_signals("log-lease", move || renew_lease(event_loop, &weak_renewal))?;
+        shared
+            .renewer
+            .follow_term(term.create_lease_grants(&build_settings(&config.log)))?;
+        let weak_shared = Arc::downgrade(&shared);
+        let heartbeat_thread = spawn_without_signals("log-heartbeat", move || {
+            send_heartbeats(event_loop, &weak_shared)
+        })?;
         Ok(Some(Leadership {
             handover: Handover { term, nodes },
             config: config.clone(),
-            renewal,
-            lease_thread,
+            shared,
+            heartbeat_thread,
+            link: Mutex::default(),
         }))
     }
 
@@ -138,34 +133,54 @@ impl Leadership {
         self.handover.clone()
     }
 
-    /// From `timeout` after the election until the term is resumed, lets the lease expire periodically
-    /// so that a standby can win. Without one, the term stays valid. The lowest `timeout` applies.
-    pub fn limit_lease(&self, timeout: Duration) {
-        let mut current_timeout = self.renewal.timeout.lock();
-        *current_timeout = timeout.min(*current_timeout);
+    /// Sends renewals until `deadline` on the boot clock. A later call replaces it.
+    pub fn renew_lease_until(&self, deadline: Duration) {
+        self.shared.renewer.set_deadline(deadline);
     }
 
-    /// Returns whether the term was lost or released before it was resumed.
+    /// Returns the socket for [`crate::Proposer::connect_launcher`].
+    pub fn open_link(&self) -> io::Result<UnixStream> {
+        let (own_end, other_end) = UnixStream::pair()?;
+        *self.link.lock() = Some(own_end.try_clone()?);
+        let (shared, interval) = (
+            Arc::downgrade(&self.shared),
+            self.config.log.get_heartbeat_interval(),
+        );
+        spawn_without_signals("streamer-link", move || {
+            let mut stream = MessageStream::new(own_end);
+            while exchange_with_streamer(&mut stream, &shared).is_some() {
+                std::thread::sleep(interval);
+            }
+        })?;
+        Ok(other_end)
+    }
+
+    /// Returns the last report from the process that appends, and its arrival time.
+    pub fn get_streamer_report(&self) -> Option<(StreamerReport, Duration)> {
+        *self.shared.streamer_report.lock()
+    }
+
+    /// Returns whether the term was lost or abandoned before it was resumed.
     pub fn is_deposed(&self) -> bool {
-        self.renewal.is_deposed.load(Ordering::Relaxed)
+        self.shared.is_deposed.load(Ordering::Relaxed)
     }
 
-    /// Returns whether a [`crate::Proposer`] is known to have resumed the term.
-    pub fn is_resumed(&self) -> bool {
-        self.lease_thread.is_finished() && !self.is_deposed()
-    }
-
-    /// Learns the members that have joined since the election, for [`Leadership::release`] and
-    /// [`Leadership::hold_lease_during`]. It waits at most `timeout` for the object store.
-    pub fn discover_members(&self, timeout: Duration) {
-        wait_for_members(&self.config, timeout);
+    /// Stops all renewals without blocking, and disconnects the process that appends. The lease then
+    /// expires, even if a hung disk keeps some process from exiting.
+    pub fn abandon_term(&self) {
+        self.shared.is_abandoned.store(true, Ordering::Relaxed);
+        self.renew_lease_until(Duration::ZERO);
+        if let Some(link) = &*self.link.lock() {
+            // The only failure is that the socket is already disconnected.
+            let _ = link.shutdown(Shutdown::Both);
+        }
     }
 
     /// Keeps log nodes that receive a stop signal running until the result is dropped.
     pub fn delay_log_node_stops(&self) -> StopDelay {
         StopDelay::start(
             &self.config,
-            list_all_nodes(&self.config, &self.handover.nodes),
+            list_all_nodes(&self.config, &self.shared.renewer.list_known_nodes()),
         )
     }
 
@@ -179,30 +194,27 @@ impl Leadership {
     /// lease, such as a PostgreSQL backend, may still be running. A log node that does not answer
     /// within a tenth of `log.lease` (0.2 s to 10 s) keeps its lease until it expires.
     pub fn release(&self) {
-        self.renewal.is_released.store(true, Ordering::Relaxed);
+        self.abandon_term();
         // A heartbeat after the release would renew the lease.
-        while !self.lease_thread.is_finished() {
+        while !self.heartbeat_thread.is_finished() {
             std::thread::sleep(THREAD_POLL_INTERVAL);
         }
-        let Handover { term, nodes } = &self.handover;
-        release_lease(&self.config, nodes, term.ballot.writer, term.takeover_term);
+        let (term, nodes) = (&self.handover.term, self.shared.renewer.list_known_nodes());
+        release_lease(&self.config, &nodes, term.ballot.writer, term.takeover_term);
     }
+}
 
-    /// Keeps other writers from winning while `action` runs, after the proposer has stopped.
-    pub fn hold_lease_during<T>(&self, action: impl FnOnce() -> T) -> T {
-        let (_completion_sender, completion_receiver) = mpsc::channel::<()>();
-        let (config, Handover { term, nodes }) = (self.config.clone(), self.get_handover());
-        let interval = config.log.get_heartbeat_interval();
-        // The thread is not joined, because it can be waiting for a paused log node. A node ignores
-        // a hold that arrives after the release.
-        std::thread::spawn(move || {
-            while completion_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
-                refresh_members(&config);
-                send_to_all_nodes(&config, &nodes, &Request::Hold(term.ballot.writer));
-            }
-        });
-        action()
+/// Returns `None` once the other process or the [`Leadership`] is gone.
+fn exchange_with_streamer(stream: &mut MessageStream, shared: &Weak<Shared>) -> Option<()> {
+    let grants = shared.upgrade()?.renewer.get_grants();
+    stream.send_message(&grants).ok()?;
+    let (report, term): StreamerMessage = stream.receive_message().ok()?;
+    let shared = shared.upgrade()?;
+    *shared.streamer_report.lock() = Some((report, read_boot_clock()));
+    if let Some(Err(error)) = term.map(|term| shared.renewer.follow_term(term)) {
+        tracing::error!(%error, "cannot renew the lease on every log node");
     }
+    Some(())
 }
 
 /// Reads the registry on a thread, which is detached if `is_cancelled` returns true first.
@@ -322,20 +334,18 @@ fn win_term(
     Ok(None)
 }
 
-fn renew_lease(mut event_loop: EventLoop, renewal: &Weak<Renewal>) {
-    while let Some(renewal) = renewal.upgrade()
-        && !renewal.is_released.load(Ordering::Relaxed)
+fn send_heartbeats(mut event_loop: EventLoop, shared: &Weak<Shared>) {
+    while let Some(shared) = shared.upgrade()
+        && !shared.is_abandoned.load(Ordering::Relaxed)
         && !event_loop.proposer.is_finished()
     {
-        if renewal.is_suspended() {
-            std::thread::sleep(RETRY_INTERVAL);
-        } else if let Err(error) = event_loop.poll(None, Duration::MAX) {
-            tracing::error!(%error, "cannot renew the lease");
+        if let Err(error) = event_loop.poll(None, Duration::MAX) {
+            tracing::error!(%error, "cannot send heartbeats");
             break;
         }
     }
     let was_resumed = event_loop.proposer.is_finished() && !event_loop.proposer.is_deposed();
-    if let Some(renewal) = renewal.upgrade() {
-        renewal.is_deposed.store(!was_resumed, Ordering::Relaxed);
+    if let Some(shared) = shared.upgrade() {
+        shared.is_deposed.store(!was_resumed, Ordering::Relaxed);
     }
 }

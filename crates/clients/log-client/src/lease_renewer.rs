@@ -1,86 +1,68 @@
-//! Renews the lease on one thread and connection for each log node, so that neither a large entry
-//! nor a blocked event loop lets it expire.
+//! Renews the lease from the launcher, on one thread and connection for each log node, so that
+//! neither a large entry nor a blocked event loop lets it expire.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lakeshared_consensus::{Ballot, LeaseGrants, NodeId, Proposer};
+use lakeshared_consensus::{Ballot, LeaseGrants, NodeId};
 use lakeshared_net::NetError;
 use parking_lot::Mutex;
 
 use crate::background::{Background, spawn_without_signals};
-use crate::event_loop::{MAX_REPLICATION_DELAY, REPLY_TIMEOUT};
+use crate::event_loop::REPLY_TIMEOUT;
 use crate::protocol::Purpose;
-use crate::read_boot_clock;
-
-/// Gets each new expiry of the lease, on any thread and in any order.
-pub(crate) type ExpiryHandler = Box<dyn Fn(Duration) + Send + Sync>;
+use crate::{LogNode, read_boot_clock};
 
 /// The threads end after this is dropped.
 pub(crate) struct LeaseRenewer {
     shared: Arc<Shared>,
-    ballot: Option<Ballot>,
 }
 
 struct Shared {
     background: Arc<Background>,
-    handle_expiry: ExpiryHandler,
-    /// In nanoseconds of the boot clock. The event loop takes no lock for these two.
-    lease_expiry: AtomicU64,
-    /// No renewal is sent after this time, so that a standby replaces a writer that cannot replicate.
-    deadline: AtomicU64,
     state: Mutex<State>,
 }
 
 #[derive(Default)]
 struct State {
     grants: Option<LeaseGrants>,
+    /// No renewal is sent after this time of the boot clock.
+    deadline: Duration,
     nodes_with_threads: BTreeSet<NodeId>,
 }
 
 impl LeaseRenewer {
-    pub(crate) fn new(background: Arc<Background>, handle_expiry: ExpiryHandler) -> LeaseRenewer {
+    pub(crate) fn new(background: Arc<Background>) -> LeaseRenewer {
+        let state = Mutex::default();
         LeaseRenewer {
-            shared: Arc::new(Shared {
-                background,
-                handle_expiry,
-                lease_expiry: 0.into(),
-                deadline: 0.into(),
-                state: Mutex::default(),
-            }),
-            ballot: None,
+            shared: Arc::new(Shared { background, state }),
         }
     }
 
-    /// Moves the deadline, and changes to the proposer's term once that is committed.
-    pub(crate) fn follow_proposer(&mut self, proposer: &Proposer) -> io::Result<()> {
-        let deadline = proposer.get_lease_expiry() + MAX_REPLICATION_DELAY;
-        (self.shared.deadline).store(deadline.as_nanos() as u64, Ordering::Relaxed);
-        if self.ballot != proposer.get_ballot()
-            && let Some(grants) = proposer.create_lease_grants()
-        {
-            self.ballot = Some(grants.get_ballot());
-            let state = &mut *self.shared.state.lock();
-            for node in state.grants.insert(grants).get_membership().list_nodes() {
-                if state.nodes_with_threads.insert(node) {
-                    let shared = self.shared.clone();
-                    spawn_without_signals("log-renewal", move || shared.run_thread(node))?;
-                }
+    pub(crate) fn set_deadline(&self, deadline: Duration) {
+        self.shared.state.lock().deadline = deadline;
+    }
+
+    /// Changes to the committed term of `grants`.
+    pub(crate) fn follow_term(&self, grants: LeaseGrants) -> io::Result<()> {
+        let state = &mut *self.shared.state.lock();
+        for node in state.grants.insert(grants).get_membership().list_nodes() {
+            if state.nodes_with_threads.insert(node) {
+                let shared = self.shared.clone();
+                spawn_without_signals("log-renewal", move || shared.run_thread(node))?;
             }
         }
         Ok(())
     }
 
-    pub(crate) fn get_lease_expiry(&self) -> Duration {
-        Duration::from_nanos(self.shared.lease_expiry.load(Ordering::Relaxed))
+    pub(crate) fn get_grants(&self) -> Option<LeaseGrants> {
+        self.shared.state.lock().grants.clone()
     }
 
-    pub(crate) fn is_node_reachable(&self, node: NodeId, now: Duration) -> bool {
-        let state = self.shared.state.lock();
-        (state.grants.as_ref()).is_some_and(|grants| grants.has_live_grant(node, now))
+    pub(crate) fn list_known_nodes(&self) -> Vec<LogNode> {
+        self.shared.background.nodes.lock().clone()
     }
 }
 
@@ -120,7 +102,7 @@ impl Shared {
         let find_ballot = || self.state.lock().find_ballot(node);
         while let Some(ballot) = find_ballot() {
             let send_time = read_boot_clock();
-            if send_time < Duration::from_nanos(self.deadline.load(Ordering::Relaxed)) {
+            if send_time < self.state.lock().deadline {
                 connection
                     .sender
                     .send(&(ballot, self.background.config.log.lease))?;
@@ -136,9 +118,6 @@ impl Shared {
     fn record_grant(&self, node: NodeId, ballot: Ballot, send_time: Duration) {
         if let Some(grants) = &mut self.state.lock().grants {
             grants.record_grant(node, ballot, send_time);
-            let expiry = grants.compute_lease_expiry();
-            (self.lease_expiry).fetch_max(expiry.as_nanos() as u64, Ordering::Relaxed);
-            (self.handle_expiry)(expiry);
         }
     }
 

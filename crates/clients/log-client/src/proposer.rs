@@ -1,6 +1,7 @@
 //! The event loop of the process that appends to the log.
 
 use std::os::fd::BorrowedFd;
+use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use lakeshared_consensus::{self as consensus, Announcement};
 use lakeshared_types::Lsn;
 
 use crate::event_loop::{EventLoop, build_settings};
+use crate::streamer_link::{LauncherHandler, LauncherLink};
 use crate::{Handover, read_boot_clock};
 
 /// Limits the bytes that wait for the quorum.
@@ -50,13 +52,15 @@ impl Proposer {
         Ok(Proposer { event_loop })
     }
 
-    /// Makes threads renew the lease while an entry or the caller delays [`Proposer::poll`], for up to
-    /// a minute. They call `handle_expiry` with each result, which can be below an earlier one.
-    pub fn start_lease_renewal(
+    /// Starts a thread that exchanges progress and lease renewals with the launcher, also while an
+    /// entry or the caller delays [`Proposer::poll`]. `stream` is from [`crate::Leadership::open_link`].
+    pub fn connect_launcher(
         &mut self,
-        handle_expiry: impl Fn(Duration) + Send + Sync + 'static,
-    ) {
-        self.event_loop.start_lease_renewal(Box::new(handle_expiry));
+        stream: UnixStream,
+        handler: impl LauncherHandler,
+    ) -> std::io::Result<()> {
+        self.event_loop.launcher = Some(LauncherLink::start(stream, handler)?);
+        Ok(())
     }
 
     /// Returns the LSN at which the next entry starts.
@@ -87,7 +91,7 @@ impl Proposer {
     /// Sends what is queued (one write for each node), then waits until a log node replies,
     /// `wake_fd` is readable, a signal handler runs, or at most `timeout`, and handles the replies.
     /// Returns whether `wake_fd` is readable; the caller drains it. The lease needs regular calls, or
-    /// [`Proposer::start_lease_renewal`].
+    /// the launcher's renewals.
     pub fn poll(
         &mut self,
         wake_fd: Option<BorrowedFd<'_>>,
@@ -106,7 +110,7 @@ impl Proposer {
         self.event_loop.get_lease_expiry()
     }
 
-    /// Returns whether the lease would be live without [`Proposer::start_lease_renewal`].
+    /// Returns whether the lease would be live without the launcher's renewals.
     pub fn has_recent_acknowledgements(&self) -> bool {
         read_boot_clock() < self.event_loop.proposer.get_lease_expiry()
     }

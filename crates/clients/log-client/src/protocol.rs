@@ -48,6 +48,8 @@ pub enum Purpose {
     ReloadRegistry,
     /// The node answers each `Ballot` and lease duration with whether it has extended the lease.
     RenewLease,
+    /// The node answers each process ID and `WriterStatus` with the recent statuses of other processes.
+    ExchangeStatuses,
     /// A writer sends `true` periodically during its clean stop.
     DelayStop,
     /// The node sends one [`crate::stop_order::StopStatus`].

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use lakeshared_types::Lsn;
 
-use crate::membership::compute_majority_value;
 use crate::{AcceptorState, Ballot, Membership, NodeId, ProposerSettings, WriterId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -93,7 +92,7 @@ impl Round {
         let has_voted = |node| self.votes.contains_key(&node);
         let is_trusted = |node| {
             let vote = self.votes.get(&node);
-            vote.is_some_and(|vote| vote.is_verified || settings.trust_unverified_nodes)
+            vote.map(|vote| vote.is_verified || settings.trust_unverified_nodes)
         };
         let donor = self.votes.values().max_by_key(|vote| {
             let last_term = vote.history.find_term_at(vote.flush_lsn);
@@ -102,11 +101,7 @@ impl Round {
         let donor = donor
             .filter(|_| self.membership.compute_quorum_value(has_voted))
             .ok_or(ElectionObstacle::NoQuorum)?;
-        // Every commit is on a majority of `members`, which meets any verified majority. Without
-        // one, hearing from all members finds a copy unless all copies were lost.
-        let members = &self.membership.members;
-        let has_all_commits = compute_majority_value(members, is_trusted)
-            || members.iter().copied().all(has_voted)
+        let has_all_commits = self.membership.can_elect_new_writer(is_trusted)
             || self
                 .incumbent
                 .is_some_and(|writer| donor.has_log_of(writer, commit_lsn));

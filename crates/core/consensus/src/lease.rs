@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Ballot, Membership, NodeId, WriterId};
 
 /// An acceptor's promise to vote for no other writer.
@@ -35,10 +37,13 @@ impl Lease {
     }
 
     /// Extends the lease, and returns `true`, if the acceptor has accepted nothing after `ballot`.
+    /// The lease of another ballot of the same writer is extended too, but proves nothing.
     pub fn renew_ballot(&mut self, ballot: Ballot, duration: Duration, now: Duration) -> bool {
         let is_holder = self.holder == Some(ballot);
         if is_holder {
             self.grant_with_duration(ballot, duration, now);
+        } else {
+            self.hold_for(ballot.writer, now);
         }
         is_holder
     }
@@ -122,7 +127,7 @@ impl LeaseCell for SharedLease {
 }
 
 /// The renewals that acceptors have granted in one committed term.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseGrants {
     ballot: Ballot,
     membership: Membership,

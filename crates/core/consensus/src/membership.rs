@@ -25,6 +25,18 @@ impl Membership {
         self.list_nodes().any(|member| member == node)
     }
 
+    /// Returns whether the voters form a quorum that holds every commit. `is_verified` returns `None`
+    /// for a node that does not vote.
+    ///
+    /// Every commit is on a majority of `members`, which meets any verified majority. Without one,
+    /// hearing from all members finds a copy unless all copies were lost.
+    pub fn can_elect_new_writer(&self, is_verified: impl Fn(NodeId) -> Option<bool>) -> bool {
+        let has_voted = |node| is_verified(node).is_some();
+        self.compute_quorum_value(has_voted)
+            && (compute_majority_value(&self.members, |node| is_verified(node) == Some(true))
+                || self.members.iter().copied().all(has_voted))
+    }
+
     /// Returns the highest value that a quorum has reached.
     pub(crate) fn compute_quorum_value<T: Ord + Copy + Default>(
         &self,

@@ -50,6 +50,17 @@ pub struct TermHandover {
     lease_expiry: Duration,
 }
 
+impl TermHandover {
+    /// Returns an empty record of renewals for the term.
+    pub fn create_lease_grants(&self, settings: &ProposerSettings) -> LeaseGrants {
+        LeaseGrants::new(
+            self.ballot,
+            self.membership.clone(),
+            settings.lease_duration,
+        )
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stage {
     /// No term is committed yet, so any log is acceptable.

@@ -11,6 +11,7 @@ mod config_reload;
 mod descriptor_upgrade;
 mod ffi;
 mod huge_pages;
+mod launcher_link;
 mod lease;
 mod limits;
 mod local_disk;
@@ -170,6 +171,7 @@ extern "C-unwind" fn initialize_shared_memory() {
 }
 
 fn create_shared_state(node: &'static NodeContext) -> anyhow::Result<()> {
+    launcher_link::take_socket().context("cannot take the launcher's socket")?;
     let variable = WriterSettings::HANDOVER_VARIABLE;
     let handover = std::env::var(variable).with_context(|| format!("cannot read {variable}"))?;
     Shared::create(&node.config, serde_json::from_str(&handover)?)

@@ -1,14 +1,12 @@
 //! The background worker that sends WAL to the log nodes and publishes what they acknowledge.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::WriterSettings;
 use lakeshared_log_client::{
     BusyPoll, Proposer, ProposerError, ProposerState, compute_max_transfer_time, get_cpu_count,
-    read_boot_clock,
 };
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
@@ -21,7 +19,9 @@ use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
 use crate::snapshot::find_oldest_snapshot_lsn;
-use crate::{config_reload, huge_pages, prewarm, shutdown, wal_reader, wal_writeback};
+use crate::{
+    config_reload, huge_pages, launcher_link, prewarm, shutdown, wal_reader, wal_writeback,
+};
 
 /// WAL that no process waits for is sent this often.
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,6 +33,8 @@ const MAX_BATCHES_IN_FLIGHT: usize = 256;
 /// The log is stalled once it has accepted no WAL for this long in addition to `log.lease`, or for
 /// `writer.majority_timeout` if that is longer. This is the time that a log node gets to catch up.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A committing backend is stalled once it has kept acknowledged WAL invisible for this long.
+const BACKEND_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// More time between two ticks was spent in the streamer, and does not count as a stall of the log.
 const MAX_TICK_DURATION: Duration = Duration::from_secs(1);
 
@@ -90,8 +92,7 @@ impl Streamer {
         wal_writeback::start_writeback(shared)?;
         prewarm::start_prewarming(shared)?;
         let mut proposer = Proposer::resume(shared.config, shared.handover.clone())?;
-        let lease_expiry = &shared.positions.lease_expiry;
-        proposer.start_lease_renewal(|expiry| publish_lease_expiry(lease_expiry, expiry));
+        launcher_link::connect_launcher(&mut proposer)?;
         Ok(Streamer {
             shared,
             proposer,
@@ -198,6 +199,12 @@ impl Streamer {
             || overdue_duration > timeout.max(STALL_TIMEOUT))
             && (self.batch_ends.iter()).all(|&(_, deadline)| self.tick_time > deadline);
         (self.shared.positions.is_log_stalled).store(is_stalled, SeqCst);
+        // Another writer would wait for a log node that catches up, but not for this one's backend
+        // or connections.
+        let is_backend_stalled = visible_lsn < self.proposer.get_flushed_lsn()
+            && self.last_progress.1 > BACKEND_STALL_TIMEOUT;
+        let are_appends_lost = is_stalled && !self.proposer.has_recent_acknowledgements();
+        launcher_link::record_tick(is_backend_stalled || are_appends_lost);
     }
 
     /// Tells the launcher that the previous writer's saved files are no longer valid.
@@ -258,8 +265,7 @@ impl Streamer {
         {
             self.shared.reset_wake_event();
         }
-        let expiry = self.proposer.get_lease_expiry();
-        publish_lease_expiry(&self.shared.positions.lease_expiry, expiry);
+        launcher_link::publish_lease_expiry(self.proposer.get_lease_expiry());
         let state = self.proposer.get_state();
         if std::mem::replace(&mut self.proposer_state, state) != state {
             match state {
@@ -269,12 +275,5 @@ impl Streamer {
             }
         }
         Ok(())
-    }
-}
-
-/// Timeouts count from the expiry, so a renewal that arrives too late must not move it.
-fn publish_lease_expiry(published_expiry: &AtomicU64, expiry: Duration) {
-    if expiry > read_boot_clock() {
-        published_expiry.fetch_max(expiry.as_nanos() as u64, SeqCst);
     }
 }

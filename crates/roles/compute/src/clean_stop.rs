@@ -41,13 +41,10 @@ pub(crate) fn save_local_files(
         deadline: Some(deadline),
         ..RetryPolicy::default()
     });
-    let has_successor = leadership.hold_lease_during(|| {
-        let log_id = LogRecord::read(&bucket)?.log_id;
-        upload_saved_files(&bucket, data_directory, log_id, lsn)?;
-        anyhow::Ok(leadership.has_successor(&bucket)?)
-    })?;
+    let log_id = LogRecord::read(&bucket)?.log_id;
+    upload_saved_files(&bucket, data_directory, log_id, lsn)?;
     ensure!(
-        !has_successor,
+        !leadership.has_successor(&bucket)?,
         "another writer started before the upload ended"
     );
     tracing::info!(%lsn, "saved unlogged relations and statistics");

@@ -112,12 +112,11 @@ pub(crate) struct StartState {
 
 impl StartState {
     /// Fetches the state at the end of the log, and retries while storage is unavailable. Returns
-    /// `None` if another writer wins an election meanwhile, which a failure allows `retry_timeout`
-    /// after the election.
+    /// `None` if another writer wins an election meanwhile, or if this one resigns.
     pub(crate) fn fetch(
         node: &NodeContext,
         leadership: &Leadership,
-        retry_timeout: Duration,
+        report_failure: impl Fn(),
     ) -> anyhow::Result<Option<StartState>> {
         let config = &node.config;
         let bucket = Bucket::connect(&config.object_store)?;
@@ -135,7 +134,7 @@ impl StartState {
             });
             match result {
                 Err(error) if is_transient_error(&error) => {
-                    leadership.limit_lease(retry_timeout);
+                    report_failure();
                     wait_before_retry(error.root_cause());
                 }
                 Ok(_) if leadership.is_deposed() => {}

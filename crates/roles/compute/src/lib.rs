@@ -4,12 +4,14 @@ mod access_rules;
 mod clean_stop;
 mod data_directory;
 mod initdb;
+mod lease_driver;
 mod saved_files;
 mod server;
 mod settings;
 mod source_directory;
 mod stop_record;
 mod supervisor;
+mod writer_checks;
 
 pub use access_rules::{AccessRulesRecord, ImportedAccessRules};
 pub use initdb::{copy_initial_data_directory, create_initial_data_directory};

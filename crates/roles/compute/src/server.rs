@@ -39,6 +39,18 @@ impl Server {
         self.postmaster.kill()
     }
 
+    /// Makes the postmaster clean up and exit without waiting for a backend that is paused.
+    pub(crate) fn kill_backends(&mut self) -> io::Result<()> {
+        if self.get_exit_status()?.is_none() {
+            let pid = self.postmaster.id();
+            for backend in read_pids(&format!("/proc/{pid}/task/{pid}/children"))? {
+                // The only failure is that the process has exited.
+                let _ = kill(backend, Signal::SIGKILL);
+            }
+        }
+        Ok(())
+    }
+
     fn send_signal(&mut self, signal: Signal) -> io::Result<()> {
         if self.get_exit_status()?.is_none() {
             for signal in [signal, Signal::SIGCONT] {
@@ -69,7 +81,11 @@ impl Server {
 }
 
 fn list_children() -> io::Result<Vec<Pid>> {
-    let text = std::fs::read_to_string("/proc/thread-self/children")?;
+    read_pids("/proc/thread-self/children")
+}
+
+fn read_pids(path: &str) -> io::Result<Vec<Pid>> {
+    let text = std::fs::read_to_string(path)?;
     let parse_pid = |word: &str| word.parse().map(Pid::from_raw).map_err(io::Error::other);
     text.split_whitespace().map(parse_pid).collect()
 }

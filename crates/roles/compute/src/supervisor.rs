@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use anyhow::{Context, ensure};
 use lakeshared_config::{
     DiskProbe, NodeContext, Placement, Role, WriterSettings, measure_disk_space,
 };
+use lakeshared_lease::Phase;
 use lakeshared_log_client::{Leadership, announce_term};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
@@ -21,6 +23,7 @@ use crate::clean_stop;
 use crate::data_directory::{
     CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_placement,
 };
+use crate::lease_driver::{HeldTerm, LeaseDriver};
 use crate::server::Server;
 use crate::settings::{LIBRARIES_SETTING, Settings, build_library_list};
 use lakeshared_installation::{Installation, run_to_completion};
@@ -38,21 +41,12 @@ const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
 const RESTART_DELAY: Duration = Duration::from_secs(2);
-/// A clean stop waits this long for the log's current members.
-const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A fault can end single starts, but this many in a row have a cause that a restart keeps.
 const MAX_FAILED_START_COUNT: u32 = 5;
 /// A start that fails later than this was waiting for another node.
 const MAX_FAILED_START_TIME: Duration = Duration::from_secs(10);
-/// A writer gives its lease up if PostgreSQL takes longer than this to resume the term.
-const INITIAL_START_TIMEOUT: Duration = Duration::from_secs(30);
-/// A standby can replace a writer whose requests for its start state still fail after this long.
-const INITIAL_FETCH_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Ending a server costs more than skipping a scan node, so its disk may hang for longer.
 const HUNG_DISK_TIMEOUT: Duration = Duration::from_secs(60);
-/// A writer that reports no failure, such as one with a blocked disk, gets this many times as long.
-const SLOW_START_FACTOR: u32 = 10;
 
 /// Runs the node until it fails or receives SIGTERM or SIGINT. It must be called on the main
 /// thread before any other starts, because later threads inherit its signal mask.
@@ -62,14 +56,16 @@ pub fn run_node(
 ) -> anyhow::Result<()> {
     let stop_signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     stop_signals.thread_block()?;
+    let disk_probe = DiskProbe::start(&node.data_directory)?;
+    let start_driver = || LeaseDriver::start(&node.config, disk_probe.clone());
     let supervisor = Supervisor {
         node,
         installation: Installation::locate(&node.data_directory)?,
         settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
         data_directory: node.data_directory.join("pgdata"),
-        disk_probe: DiskProbe::start(&node.data_directory)?,
+        lease_driver: (node.role == Role::Writer).then(start_driver).transpose()?,
+        disk_probe,
         failed_start_count: Cell::new(0),
-        start_timeout: Cell::new(INITIAL_START_TIMEOUT),
         has_stop_signal: Cell::new(false),
         stop_signals: SignalFd::with_flags(
             &stop_signals,
@@ -97,10 +93,10 @@ struct Supervisor<'a> {
     settings: Settings,
     data_directory: PathBuf,
     disk_probe: Arc<DiskProbe>,
+    /// A reader has none.
+    lease_driver: Option<Arc<LeaseDriver>>,
     /// How many servers in a row have exited by themselves before their first commit.
     failed_start_count: Cell<u32>,
-    /// Doubles each time that it expires, so that a slow start finally succeeds.
-    start_timeout: Cell<Duration>,
     stop_signals: SignalFd,
     has_stop_signal: Cell<bool>,
 }
@@ -112,21 +108,26 @@ impl Supervisor<'_> {
         if !self.can_write_to_disk()? {
             self.wait_for_disk()?;
         }
-        let preparation = match self.node.role {
-            Role::Reader => self
+        let preparation = match &self.lease_driver {
+            None => self
                 .run_on_thread(|node| StartState::fetch_latest(&node.config))?
                 .map(|state| (None, state)),
-            _ => (self.win_term()?).map(|(leadership, state)| (Some(leadership), state)),
+            Some(driver) => (self.win_term(driver)?).map(|(term, state)| (Some(term), state)),
         };
-        let Some((leadership, start_state)) = preparation else {
+        let Some((term, start_state)) = preparation else {
             return Ok(Outcome::Stop);
         };
         let mut placement = self.node.config.get_placement();
         if let Err(error) = self.write_start_files(start_state, &placement) {
-            if let Some(leadership) = leadership {
-                leadership.release();
+            if let Some(term) = term {
+                term.release_lease();
             }
             return Err(error.context(format!("cannot build {}", self.data_directory.display())));
+        }
+        let leadership = term.as_ref().map(|term| term.leadership.clone());
+        let has_resigned = || term.as_ref().is_some_and(HeldTerm::has_resigned);
+        if let Some(term) = &term {
+            term.enter_phase(Phase::Running);
         }
         let mut server = Server::start(self.build_server_command(leadership.as_deref())?)
             .context("cannot start PostgreSQL")?;
@@ -134,7 +135,6 @@ impl Supervisor<'_> {
         let mut start_lsn = leadership
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
-        let mut has_timed_out = false;
         let exit_status = self.wait_until(|| {
             self.forward_placement(&mut placement);
             if let Some(lsn) =
@@ -142,12 +142,11 @@ impl Supervisor<'_> {
             {
                 clean_stop::start_deleting_saved_files(&self.node.config, lsn);
             }
-            if start_lsn.is_some()
-                && start_time.elapsed() > self.start_timeout.get()
-                && leadership.as_ref().is_some_and(|term| !term.is_resumed())
-            {
-                has_timed_out = true;
-                server.kill_postmaster()?;
+            if has_resigned() {
+                server.kill_backends()?;
+                if start_lsn.is_some() {
+                    server.kill_postmaster()?;
+                }
             }
             // An idle server would keep running, and refuse each connection with an error after which
             // clients try no other host.
@@ -156,29 +155,28 @@ impl Supervisor<'_> {
             }
             Ok(server.get_exit_status()?)
         })?;
-        let stopping_leadership =
-            (leadership.as_ref()).filter(|_| exit_status.is_none_or(|status| status.success()));
-        let _stop_delay = stopping_leadership.map(|leadership| {
-            leadership.discover_members(DISCOVERY_TIMEOUT);
-            leadership.delay_log_node_stops()
+        let stopping_term = (term.as_ref())
+            .filter(|_| !has_resigned() && exit_status.is_none_or(|status| status.success()));
+        let _stop_delay = stopping_term.map(|term| {
+            term.enter_phase(Phase::Stopping);
+            term.leadership.delay_log_node_stops()
         });
-        if let Some(leadership) = stopping_leadership
-            && let Err(error) = self.stop_cleanly(&mut server, leadership)
+        if let Some(term) = stopping_term
+            && let Err(error) = self.stop_cleanly(&mut server, &term.leadership)
         {
             tracing::error!("cannot keep unlogged relations and statistics: {error:#}");
         }
         server.stop()?;
-        if let Some(leadership) = leadership {
-            leadership.release();
+        let has_resigned = has_resigned();
+        if let Some((term, leadership)) = term.zip(leadership) {
+            term.release_lease();
             clean_stop::publish_log_end(&self.node.config, &leadership, &self.data_directory);
         }
         let Some(status) = exit_status else {
             return Ok(Outcome::Stop);
         };
-        if has_timed_out {
-            let timeout = self.start_timeout.replace(self.start_timeout.get() * 2);
-            tracing::error!("PostgreSQL did not start within {timeout:?}; starting over");
-            return self.delay_restart();
+        if has_resigned {
+            return Ok(Outcome::Restart);
         }
         let is_failed_start = start_lsn.is_some()
             && status.code().is_some()
@@ -197,18 +195,27 @@ impl Supervisor<'_> {
 
     /// A standby stays in this function for as long as another writer holds the lease. Returns `None`
     /// if the node must stop.
-    fn win_term(&self) -> anyhow::Result<Option<(Arc<Leadership>, StartState)>> {
-        let (mut timeout, mut previous_log_end) = (INITIAL_FETCH_TIMEOUT, None);
-        let run_campaign = || {
+    fn win_term(
+        &self,
+        driver: &Arc<LeaseDriver>,
+    ) -> anyhow::Result<Option<(HeldTerm, StartState)>> {
+        let is_cancelled = || Ok(self.is_stop_requested()? || !driver.request_campaign());
+        while self
+            .wait_until(|| Ok(driver.request_campaign().then_some(())))?
+            .is_some()
+        {
             tracing::info!("campaigning");
-            Leadership::campaign_until_cancelled(&self.node.config, || self.is_stop_requested())
-        };
-        while let Some(leadership) = run_campaign()?.map(Arc::new) {
+            let Some(leadership) =
+                Leadership::campaign_until_cancelled(&self.node.config, is_cancelled)?
+            else {
+                continue;
+            };
             let handover = leadership.get_handover();
+            let term = driver.begin_term(leadership);
             tracing::info!(term = %handover.get_term(), log_end = %handover.get_log_end(), "elected");
             announce_term(&handover);
             if !self.can_write_to_disk()? {
-                leadership.release();
+                term.release_lease();
                 // Only a new start recreates a data directory that was lost.
                 ensure!(
                     !self.disk_probe.has_last_probe_failed(),
@@ -218,22 +225,18 @@ impl Supervisor<'_> {
                 self.wait_for_disk()?;
                 continue;
             }
-            // While no writer starts, elections become rare, and a slow start finally succeeds.
-            let log_end = handover.get_log_end();
-            timeout = match previous_log_end.replace(log_end) == Some(log_end) {
-                true => MAX_FETCH_TIMEOUT.min(timeout * 2),
-                false => INITIAL_FETCH_TIMEOUT,
-            };
-            leadership.limit_lease(timeout * SLOW_START_FACTOR);
-            let term = leadership.clone();
-            match self.run_on_thread(move |node| StartState::fetch(node, &term, timeout)) {
+            let (leadership, driver) = (term.leadership.clone(), driver.clone());
+            let report_failure = move || driver.report_fetch_failure();
+            match self
+                .run_on_thread(move |node| StartState::fetch(node, &leadership, report_failure))
+            {
                 Ok(Some(Some(start_state))) if !self.is_stop_requested()? => {
-                    return Ok(Some((leadership, start_state)));
+                    return Ok(Some((term, start_state)));
                 }
-                // Another writer has won.
-                Ok(Some(None)) => {}
+                // Another writer has won, or this one has resigned.
+                Ok(Some(None)) => term.release_lease(),
                 result => {
-                    leadership.release();
+                    term.release_lease();
                     return result.map(|_| None);
                 }
             }
@@ -391,6 +394,7 @@ impl Supervisor<'_> {
         match leadership {
             Some(leadership) => {
                 let handover = serde_json::to_string(&leadership.get_handover())?;
+                command.stdin(OwnedFd::from(leadership.open_link()?));
                 command.env(WriterSettings::HANDOVER_VARIABLE, handover)
             }
             None => command.args(READER_ARGUMENTS),

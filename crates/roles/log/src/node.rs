@@ -10,7 +10,7 @@ use crossbeam_channel::Sender;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage, SharedLease};
-use lakeshared_log_client::{LogNode, LogRecord, NodeStatus};
+use lakeshared_log_client::{LogNode, LogRecord, NodeStatus, StatusRelay};
 use lakeshared_types::Lsn;
 use parking_lot::{Condvar, Mutex};
 
@@ -32,6 +32,7 @@ pub(crate) struct Node {
     pub(crate) acceptor: Mutex<Acceptor<DiskLog, SharedLease>>,
     /// The acceptor's lease. Renewals take no other lock.
     pub(crate) lease: SharedLease,
+    pub(crate) status_relay: StatusRelay,
     /// Signalled when the acceptor needs to catch up.
     pub(crate) gap_detected: Condvar,
     pub(crate) view: Arc<LogView>,

@@ -42,6 +42,9 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
             filter,
         } => serve_subscription(node, connection, start_lsn, min_interval, filter),
         Purpose::RenewLease => serve_renewals(node, connection),
+        Purpose::ExchangeStatuses => node
+            .status_relay
+            .serve_connection(connection, CLIENT_TIMEOUT),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
         Purpose::StopStatus => connection.sender.send(&get_stop_status(node)),

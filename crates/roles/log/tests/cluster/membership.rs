@@ -112,15 +112,18 @@ fn stopped_writer_holds_the_lease_on_members_that_joined_in_its_term() {
     writer.run_until("the change ends", |_| change.is_finished());
     change.join().unwrap().unwrap();
 
-    writer.leadership.discover_members(TIMEOUT);
+    writer.start_renewals();
     writer.commit(10_000);
+    let min_expiry = read_boot_clock() + cluster.config.log.lease;
+    wait_until("the launcher renews the new term", || {
+        writer.proposer.get_lease_expiry() > min_expiry
+    });
     drop(writer.proposer);
     let config = cluster.config.clone();
     let standby = std::thread::spawn(move || Leadership::campaign(&config).unwrap());
-    writer.leadership.hold_lease_during(|| {
-        std::thread::sleep(cluster.config.log.lease * 2);
-        assert!(!standby.is_finished());
-    });
+    std::thread::sleep(cluster.config.log.lease * 2);
+    assert!(!standby.is_finished());
+    writer.leadership.renew_lease_until(Duration::ZERO);
     standby.join().unwrap();
     assert!(
         (writer.leadership)
@@ -133,7 +136,7 @@ fn stopped_writer_holds_the_lease_on_members_that_joined_in_its_term() {
 fn blocked_writer_renews_its_lease_on_the_current_members() {
     let mut cluster = Cluster::start();
     let mut writer = Writer::elect(&cluster.config, 1);
-    writer.proposer.start_lease_renewal(|_| {});
+    writer.start_renewals();
     for _ in 0..2 {
         let node = cluster.add_node(Role::Log);
         cluster.start_node(node);

@@ -1,12 +1,10 @@
 //! Elections, leases and the loss of a majority.
 
-use std::io::{ErrorKind, Read};
-use std::net::TcpListener;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Registration, WriterId};
 use lakeshared_log_client::protocol::{Delivery, Purpose, open_session};
 use lakeshared_log_client::{
@@ -178,17 +176,15 @@ fn cancelled_campaign_releases_its_lease() {
 }
 
 #[test]
-fn end_of_a_hold_does_not_wait_for_an_unresponsive_node() {
-    let mut cluster = Cluster::start_with(|config| config.log.lease = TIMEOUT * 2);
-    let node = cluster.add_node(Role::Log);
-    let listener = TcpListener::bind(&cluster.config.list_nodes(Role::Log)[node].address).unwrap();
+fn release_ends_renewals_without_waiting_for_an_unresponsive_node() {
+    let cluster = Cluster::start_with(|config| config.log.lease = TIMEOUT * 2);
     let leadership = Leadership::campaign(&cluster.config).unwrap();
-    wait_until("a hold ends while its connection is open", || {
-        let (mut connection, _) = leadership.hold_lease_during(|| listener.accept().unwrap());
-        connection.set_nonblocking(true).unwrap();
-        let result = connection.read_to_end(&mut Vec::new());
-        result.is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-    });
+    leadership.renew_lease_until(Duration::MAX);
+    let standby = start_standby(&cluster.config);
+    cluster.signal_node(2, Signal::SIGSTOP);
+    let release = std::thread::spawn(move || leadership.release());
+    wait_until("the standby wins", || standby.is_finished());
+    assert!(!release.is_finished());
 }
 
 #[test]
@@ -274,19 +270,26 @@ fn free_space_of_a_stopped_node_does_not_count() {
 }
 
 #[test]
-fn limited_lease_passes_to_a_standby_and_otherwise_keeps_its_term() {
+fn abandoned_term_passes_to_a_standby_and_disconnects_the_streamer() {
     let cluster = Cluster::start();
     let first = Leadership::campaign(&cluster.config).unwrap();
-    first.limit_lease(Duration::ZERO);
-    let standby = start_standby(&cluster.config);
-    wait_until("the first writer is deposed", || first.is_deposed());
+    first.renew_lease_until(Duration::MAX);
+    first.abandon_term();
+    let mut second = Writer::elect(&cluster.config, 2);
+    assert!(first.is_deposed());
 
-    let second = standby.join().unwrap().0;
-    let term = read_registered_term(&cluster.config);
-    second.limit_lease(Duration::ZERO);
-    std::thread::sleep(cluster.config.log.lease * 2);
-    Writer::resume(&cluster.config, second, 2).commit(10_000);
-    assert_eq!(read_registered_term(&cluster.config), term);
+    let disconnection = second.start_renewals();
+    let end_lsn = second.commit(10_000);
+    wait_until("the streamer reports", || {
+        second.leadership.get_streamer_report().is_some()
+    });
+    assert!(disconnection.try_recv().is_err());
+    second.leadership.abandon_term();
+    disconnection.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(
+        Writer::elect(&cluster.config, 3).proposer.get_end_lsn(),
+        end_lsn
+    );
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! A writer, and a subscriber that checks what it wrote.
 
 use std::ops::Range;
+use std::sync::mpsc;
 use std::time::Duration;
 
 use lakeshared_config::ClusterConfig;
-use lakeshared_log_client::{Leadership, Proposer, Subscription};
+use lakeshared_log_client::{LauncherHandler, Leadership, Proposer, StreamerReport, Subscription};
 use lakeshared_types::Lsn;
 
 use super::wait_until;
@@ -13,6 +14,20 @@ use super::wait_until;
 fn generate_bytes(range: Range<Lsn>, tag: u8) -> Vec<u8> {
     let generate_byte = |lsn: u64| (lsn.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56) as u8 ^ tag;
     (range.start.0..range.end.0).map(generate_byte).collect()
+}
+
+struct DisconnectionHandler(mpsc::Sender<()>);
+
+impl LauncherHandler for DisconnectionHandler {
+    fn measure_progress(&mut self) -> StreamerReport {
+        StreamerReport::default()
+    }
+
+    fn handle_lease_expiry(&mut self, _expiry: Duration) {}
+
+    fn handle_disconnection(&mut self) {
+        let _ = self.0.send(());
+    }
 }
 
 pub struct Writer {
@@ -32,6 +47,17 @@ impl Writer {
             tag,
             leadership,
         }
+    }
+
+    /// Renews the lease as a launcher does. The result gets a message once the launcher disconnects.
+    pub fn start_renewals(&mut self) -> mpsc::Receiver<()> {
+        let (sender, receiver) = mpsc::channel();
+        let stream = self.leadership.open_link().unwrap();
+        self.proposer
+            .connect_launcher(stream, DisconnectionHandler(sender))
+            .unwrap();
+        self.leadership.renew_lease_until(Duration::MAX);
+        receiver
     }
 
     /// Queues at least `byte_count` bytes as entries of varied sizes, and returns the log end.

@@ -1,0 +1,173 @@
+//! Runs the lease's state machine on its own thread, which waits for no disk and no other node.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lakeshared_config::{ClusterConfig, DiskProbe};
+use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
+use lakeshared_log_client::{Leadership, StatusExchange, read_boot_clock, spawn_without_signals};
+use parking_lot::Mutex;
+
+use crate::writer_checks::{Check, Checker};
+
+const STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// Each step allows renewals for this long, so that they also end if the thread stops.
+const RENEWAL_PERIOD: Duration = Duration::from_secs(5);
+const CAMPAIGN_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A test write that takes this long impairs a writer.
+const WRITER_DISK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Shorter, so that a standby on an equally busy disk is not ready.
+const STANDBY_DISK_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct LeaseDriver {
+    disk_probe: Arc<DiskProbe>,
+    checker: Arc<Checker>,
+    state: Mutex<State>,
+}
+
+struct State {
+    owner: LeaseOwner,
+    exchange: StatusExchange,
+    phase: Phase,
+    leadership: Option<Arc<Leadership>>,
+    has_fetch_failed: bool,
+    /// Of the last [`LeaseDriver::request_campaign`]. A node with a full disk makes no such call.
+    campaign_time: Duration,
+    decision: Decision,
+}
+
+impl LeaseDriver {
+    pub(crate) fn start(
+        config: &ClusterConfig,
+        disk_probe: Arc<DiskProbe>,
+    ) -> io::Result<Arc<LeaseDriver>> {
+        let driver = Arc::new(LeaseDriver {
+            disk_probe,
+            checker: Checker::start(config)?,
+            state: Mutex::new(State {
+                owner: LeaseOwner::default(),
+                exchange: StatusExchange::new(config),
+                phase: Phase::Standby,
+                leadership: None,
+                has_fetch_failed: false,
+                campaign_time: Duration::ZERO,
+                decision: Decision::default(),
+            }),
+        });
+        let thread_driver = driver.clone();
+        spawn_without_signals("lease-owner", move || {
+            loop {
+                thread_driver.run_step(&mut thread_driver.state.lock());
+                std::thread::sleep(STEP_INTERVAL);
+            }
+        })?;
+        Ok(driver)
+    }
+
+    /// The supervisor polls this whenever it is able to campaign.
+    pub(crate) fn request_campaign(&self) -> bool {
+        let mut state = self.state.lock();
+        state.campaign_time = read_boot_clock();
+        !state.decision.delays_campaign
+    }
+
+    /// Takes over a term that the node has just won.
+    pub(crate) fn begin_term(self: &Arc<Self>, leadership: Leadership) -> HeldTerm {
+        let leadership = Arc::new(leadership);
+        let state = &mut *self.state.lock();
+        (state.phase, state.leadership) = (Phase::Fetching, Some(leadership.clone()));
+        self.run_step(state);
+        HeldTerm {
+            driver: self.clone(),
+            leadership,
+        }
+    }
+
+    pub(crate) fn report_fetch_failure(&self) {
+        let mut state = self.state.lock();
+        state.has_fetch_failed = state.phase == Phase::Fetching;
+    }
+
+    fn run_step(&self, state: &mut State) {
+        let (now, leadership) = (read_boot_clock(), state.leadership.as_ref());
+        let streamer_report = leadership.and_then(|term| term.get_streamer_report());
+        let check = match (leadership, streamer_report) {
+            (_, Some((report, _))) => Some(Check::Storage(report.visible_lsn)),
+            (Some(term), None) => Some(Check::Storage(term.get_handover().get_log_end())),
+            (None, None) => state.decision.checks_readiness.then_some(Check::Readiness),
+        };
+        let check_result = self.checker.poll_check(check);
+        let lacks_storage = check_result == Some(false);
+        let has_disk_failed = self.disk_probe.has_failed_or_exceeded(WRITER_DISK_TIMEOUT);
+        let observation = Observation {
+            phase: state.phase,
+            streamer_report,
+            has_fault: lacks_storage || has_disk_failed || state.has_fetch_failed,
+            is_ready: check_result == Some(true)
+                && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
+                && !self.disk_probe.has_failed_or_exceeded(STANDBY_DISK_TIMEOUT),
+            peer_statuses: &state.exchange.list_peer_statuses(),
+        };
+        let decision = state.owner.run_step(&observation, now);
+        let previous = std::mem::replace(&mut state.decision, decision);
+        match decision.status {
+            status if status == previous.status => {}
+            WriterStatus::Impaired => tracing::warn!(
+                lacks_storage,
+                has_disk_failed,
+                "the writer makes no progress; asking for a standby"
+            ),
+            WriterStatus::Ready => tracing::info!("ready to replace the writer"),
+            WriterStatus::Idle | WriterStatus::Healthy => {}
+        }
+        if let Err(error) = state.exchange.publish_status(decision.status) {
+            tracing::warn!(%error, "cannot publish the writer's status");
+        }
+        match (leadership, decision.resignation) {
+            (Some(term), Some(reason)) => {
+                if previous.resignation.is_none() {
+                    tracing::error!("{reason}; giving the lease up");
+                }
+                term.abandon_term();
+            }
+            (Some(term), None) => {
+                term.renew_lease_until(now + RENEWAL_PERIOD * decision.renews_lease.into());
+            }
+            (None, _) => {}
+        }
+    }
+}
+
+/// The supervisor's handle to a term. If it is dropped without a release, the lease expires.
+pub(crate) struct HeldTerm {
+    driver: Arc<LeaseDriver>,
+    pub(crate) leadership: Arc<Leadership>,
+}
+
+impl HeldTerm {
+    pub(crate) fn enter_phase(&self, phase: Phase) {
+        let state = &mut *self.driver.state.lock();
+        (state.phase, state.has_fetch_failed) = (phase, false);
+        state.leadership.take_if(|_| phase == Phase::Standby);
+        self.driver.run_step(state);
+    }
+
+    pub(crate) fn has_resigned(&self) -> bool {
+        self.driver.state.lock().decision.resignation.is_some()
+    }
+
+    /// No process of PostgreSQL may still be running.
+    pub(crate) fn release_lease(self) {
+        let leadership = self.leadership.clone();
+        drop(self);
+        leadership.release();
+    }
+}
+
+impl Drop for HeldTerm {
+    fn drop(&mut self) {
+        self.enter_phase(Phase::Standby);
+        self.leadership.abandon_term();
+    }
+}
