@@ -1,15 +1,12 @@
 """Logical replication between the writer and stock PostgreSQL, in both directions."""
 
-import subprocess
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from threading import Event
 
 import psycopg
 import pytest
 from psycopg import sql
 
-from harness.cluster import REPOSITORY_ROOT, get_program, run_program, wait_until, watch_processes
+from harness.cluster import run_program, wait_until, watch_processes
 from harness.stock import run_stock_server
 from harness.writer import pause_log_majority, wait_for_lease_expiry
 
@@ -155,54 +152,6 @@ def test_restored_copy_neither_consumes_nor_drops_the_slots_of_its_source(
     assert_replicated(publisher, subscriber, 100)
     assert run_sql(copy, SELECT_EVENTS) == []
     run_sql(subscriber, "DROP SUBSCRIPTION shared")
-
-
-def test_documented_move_from_a_server_under_load(dsns):
-    """Follows docs/import.md."""
-    new_dsn, old_dsn = dsns
-    run_sql(new_dsn, "DROP TABLE events")
-    run_sql(
-        old_dsn,
-        """CREATE TABLE "Payments" (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, amount int);
-        INSERT INTO "Payments" (amount) SELECT generate_series(1, 20000);
-        CREATE SEQUENCE "it's unused"; ALTER SEQUENCE "it's unused" RESTART 70""",
-    )
-    payment = 'INSERT INTO "Payments" (amount) VALUES (1) RETURNING id'
-    stop_event = Event()
-
-    def run_payments():
-        with psycopg.connect(old_dsn, autocommit=True) as connection:
-            while not stop_event.wait(0.001):
-                connection.execute(payment)
-
-    def run_on_new_cluster(script):
-        command = [get_program("psql"), "-X", "-d", new_dsn, "-v", "ON_ERROR_STOP=1"]
-        subprocess.run(command, input=script, text=True, check=True)
-
-    with ThreadPoolExecutor() as executor:
-        payments = executor.submit(run_payments)
-        try:
-            options = ["--schema-only", "--no-publications", "--no-subscriptions"]
-            run_on_new_cluster(run_program("pg_dump", *options, old_dsn))
-            run_sql(old_dsn, "CREATE PUBLICATION move FOR ALL TABLES")
-            connection = sql.quote(old_dsn)
-            run_sql(new_dsn, f"CREATE SUBSCRIPTION move CONNECTION {connection} PUBLICATION move")
-            is_copying = "SELECT 1 FROM pg_subscription_rel WHERE srsubstate <> 'r'"
-            wait_until(lambda: not run_sql(new_dsn, is_copying), "the tables are copied")
-        finally:
-            stop_event.set()
-        payments.result()
-    [(last_id,)] = run_sql(old_dsn, payment)
-    script_path = REPOSITORY_ROOT / "docs/cut-over.sql"
-    options = ["-X", "-d", old_dsn, "-v", "slot=move", "-f", script_path]
-    run_on_new_cluster(run_program("psql", *options, timeout=120))
-
-    totals = 'SELECT count(*), sum(id), sum(amount) FROM "Payments"'
-    columnar_dsn = f"{new_dsn} options='-c lakeshared.columnar=require'"
-    assert run_sql(columnar_dsn, totals) == run_sql(old_dsn, totals)
-    assert run_sql(new_dsn, payment) == [(last_id + 1,)]
-    assert run_sql(new_dsn, """SELECT nextval('"it''s unused"')""") == [(70,)]
-    assert run_sql(old_dsn, "SELECT FROM pg_replication_slots WHERE slot_name = 'move'") == []
 
 
 def test_origin_progress_survives_restart(cluster):

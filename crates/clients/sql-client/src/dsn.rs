@@ -46,7 +46,7 @@ fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
     dsn + " dbname=postgres"
 }
 
-fn quote_dsn_value(value: &str) -> String {
+pub fn quote_dsn_value(value: &str) -> String {
     if !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
         return value.to_owned();
     }

@@ -16,7 +16,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use crate::client::Client;
-pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn};
+pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn, quote_dsn_value};
 
 /// Returns the snapshot's LSN as text, also in a database without the extension.
 pub const SELECT_SNAPSHOT_LSN: &str = "SELECT current_setting('lakeshared.snapshot_lsn')";

@@ -1,6 +1,7 @@
 //! Commands that move data into or out of a cluster, or check it.
 
 mod iceberg;
+mod migrate;
 pub mod restore;
 mod restore_source;
 mod verify;
@@ -62,6 +63,9 @@ pub enum DataCommand {
         #[command(flatten)]
         work_directory: WorkDirectory,
     },
+    /// Move a database from a running PostgreSQL server into the cluster.
+    #[command(subcommand)]
+    Migrate(migrate::MigrateCommand),
     /// Publish tables as Apache Iceberg snapshots in the cluster's bucket.
     #[command(subcommand)]
     Iceberg(iceberg::IcebergCommand),
@@ -72,6 +76,7 @@ pub enum DataCommand {
 pub fn run_command(command: DataCommand) -> anyhow::Result<()> {
     let (config, origin, work_directory) = match command {
         DataCommand::Iceberg(command) => return iceberg::run_command(command),
+        DataCommand::Migrate(command) => return migrate::run_command(command),
         DataCommand::Verify(arguments) => return verify::verify_cluster(&arguments),
         DataCommand::Import {
             source,

@@ -1,0 +1,143 @@
+//! `lakeshared migrate`.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use indicatif::HumanBytes;
+use lakeshared_migrate::{CutOverOptions, Migration, Phase, Status};
+
+use super::WorkDirectory;
+use crate::admin::ConfigFile;
+use crate::progress::Progress;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Servers {
+    /// A superuser's connection string for the database to move. The writer connects with it too.
+    #[arg(long, value_name = "DSN")]
+    source: String,
+    #[command(flatten)]
+    config: ConfigFile,
+}
+
+impl Servers {
+    fn connect(&self) -> anyhow::Result<Migration> {
+        Migration::connect(&self.config.load()?, &self.source)
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum MigrateCommand {
+    /// List what prevents the move. It changes nothing.
+    Check(Servers),
+    /// Copy the roles, the schema and the rows, and then follow the source's commits.
+    Start {
+        #[command(flatten)]
+        servers: Servers,
+        /// Return while the cluster still copies the rows.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Print the progress of the copy, and the lag.
+    Status {
+        #[command(flatten)]
+        servers: Servers,
+        /// Print JSON.
+        #[arg(long)]
+        json: bool,
+    },
+    /// After the application has stopped: make the source read-only, compare and complete the copy.
+    CutOver {
+        #[command(flatten)]
+        servers: Servers,
+        /// How many tables are compared at once. 0 skips the comparison.
+        #[arg(long, value_name = "COUNT", default_value_t = 8)]
+        comparison_jobs: u8,
+        /// Proceed although the source's schema has changed since the start.
+        #[arg(long)]
+        ignore_schema_changes: bool,
+        #[command(flatten)]
+        work_directory: WorkDirectory,
+    },
+    /// End the replication without a cut-over, so that the source stops keeping WAL for it.
+    Cancel(Servers),
+}
+
+pub fn run_command(command: MigrateCommand) -> anyhow::Result<()> {
+    match command {
+        MigrateCommand::Check(servers) => {
+            let problems = servers.connect()?.list_problems()?;
+            ensure!(problems.is_empty(), "{}", problems.join("\n"));
+            println!("The database can be moved.");
+        }
+        MigrateCommand::Start { servers, no_wait } => {
+            let migration = servers.connect()?;
+            migration.start()?;
+            print_status(&match no_wait {
+                true => migration.get_status()?,
+                false => wait_for_copy(&migration)?,
+            });
+        }
+        MigrateCommand::Status { servers, json } => {
+            let status = servers.connect()?.get_status()?;
+            match json {
+                true => println!("{}", serde_json::to_string_pretty(&status)?),
+                false => print_status(&status),
+            }
+            status.check_slot()?;
+        }
+        MigrateCommand::CutOver {
+            servers,
+            comparison_jobs,
+            ignore_schema_changes,
+            work_directory,
+        } => {
+            let work_directory = work_directory.create()?;
+            let options = CutOverOptions {
+                comparison_job_count: comparison_jobs.into(),
+                ignores_schema_changes: ignore_schema_changes,
+                work_directory: work_directory.path(),
+            };
+            servers
+                .connect()?
+                .cut_over(&options, |step| eprintln!("{step}"))?;
+            println!("The database is moved. Connect the application to the cluster.");
+        }
+        MigrateCommand::Cancel(servers) => {
+            servers.connect()?.cancel()?;
+            println!("The replication has ended. The cluster keeps its partial copy.");
+        }
+    }
+    Ok(())
+}
+
+fn wait_for_copy(migration: &Migration) -> anyhow::Result<Status> {
+    let (progress, mut status) = (Progress::new("Copying"), migration.get_status()?);
+    let start_error_count = status.error_count;
+    while !status.pending_tables.is_empty() {
+        progress.report_bytes(status.copied_bytes, status.total_bytes);
+        std::thread::sleep(POLL_INTERVAL);
+        status = migration.get_status()?;
+        status.check_progress(start_error_count)?;
+    }
+    Ok(status)
+}
+
+fn print_status(status: &Status) {
+    match status.phase {
+        Phase::NotStarted => println!("No migration is in progress."),
+        Phase::CutOver => println!("The cut-over was interrupted in its clean-up. Run it again."),
+        Phase::Replicating => println!(
+            "{} of {} tables are copied ({} of {}). Lag: {}. Errors: {}.",
+            status.table_count - status.pending_tables.len(),
+            status.table_count,
+            HumanBytes(status.copied_bytes),
+            HumanBytes(status.total_bytes),
+            status
+                .lag_bytes
+                .map_or("unknown".to_owned(), |bytes| HumanBytes(bytes).to_string()),
+            status.error_count
+        ),
+    }
+}

@@ -1,0 +1,24 @@
+SELECT format('the source runs PostgreSQL %s, but must have version 14 to 17', current_setting('server_version'))
+WHERE current_setting('server_version_num')::int / 10000 NOT BETWEEN 14 AND 17
+UNION ALL
+SELECT 'the source is a standby; connect to its primary' WHERE pg_is_in_recovery()
+UNION ALL
+SELECT format('the role %I is not a superuser on the source', current_user)
+WHERE NOT current_setting('is_superuser')::bool
+UNION ALL
+SELECT format('the source has wal_level = %s; set it to logical and restart it', current_setting('wal_level'))
+WHERE current_setting('wal_level') <> 'logical'
+UNION ALL
+SELECT format('the source needs 3 unused of its %s', name)
+FROM (VALUES ('max_replication_slots', (SELECT count(*) FROM pg_replication_slots)),
+    ('max_wal_senders', (SELECT count(*) FROM pg_stat_replication))) limits (name, used_count)
+WHERE current_setting(name)::int - used_count < 3
+UNION ALL
+SELECT format('table %s has no replica identity, so its updates and deletes would fail on the source;'
+    ' add a primary key, or run ALTER TABLE %1$s REPLICA IDENTITY FULL', oid::regclass)
+FROM pg_class
+WHERE relkind = 'r' AND pg_relation_is_publishable(oid) AND relreplident <> 'f' AND NOT EXISTS (
+    SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisvalid AND indimmediate
+        AND (relreplident = 'd' AND indisprimary OR relreplident = 'i' AND indisreplident))
+UNION ALL
+SELECT 'the source has a schema named lakeshared; rename it' FROM pg_namespace WHERE nspname = 'lakeshared'
