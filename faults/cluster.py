@@ -36,6 +36,8 @@ CLUSTER_OPTIONS = [
     f"--config=scan.query_memory_mib={QUERY_MEMORY_MIB}",
     "--config=scan.table_memory_mib=256",
     "--set=max_connections=300",
+    # Two extents exercise the cache, and leave most page reads to storage.
+    "--set=lakeshared.disk_cache_size=4MB",
     "--set=temp_buffers=800kB",
     "--set=autovacuum_naptime=3s",
     "--set=client_connection_check_interval=1s",

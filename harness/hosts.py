@@ -27,6 +27,7 @@ INIT_OPTIONS = [
     "--option=storage.flush_interval=2s",
     "--option=scan.worker_threads=2",
     "--set=shared_buffers=16MB",
+    "--set=lakeshared.disk_cache_size=0",
 ]
 
 

@@ -68,6 +68,6 @@ transaction was already 10 to 50 ms, so this needs an idle machine. Nothing was 
 | 8 cores, alternating; autovacuum ran in three of the four runs with a cache | 7,400; 7,700 | 14,200; 9,400 | 10,000; 6,000 |
 | 32 cores, one run, before [ingest was fixed](storage-cache.md#two-regressions) | 24,600 | 48,000 | |
 
-The writer has no such cache. It clearly wins only where memory holds it, and the same memory in `shared_buffers` gives 62,900 commits/s. On the
+This cache was rejected, and [another](writer-disk-cache.md) was built later. It clearly wins only where memory holds it, and the same memory in `shared_buffers` gives 62,900 commits/s. On the
 device it shows no consistent gain, and it would write at least 330 MB/s at 40,000 commits/s, where an eviction now writes nothing. Without it, the mix now reaches 38,800/s,
 0.63 of its warm rate. Storage nodes were on the same machine. Measure again where a round trip takes much longer than a read of the local device.

@@ -1,8 +1,9 @@
-"""Measures storage nodes on a ledger that is 20 times as large as shared buffers.
+"""Measures storage nodes on a ledger that is 16 times as large as shared buffers.
 
 Usage: build/venv/bin/python -m bench.storage SCENARIO... [--loans N] [OPTION_OF_LOCAL_UP...]
 
   curve    the write mix's throughput with disk caches from 4 down to 0.1 times the data
+  headroom the same with caches of a quarter of the data, and disk caches on the writer
   faults   latency at a fixed rate while storage nodes fail, and throughput after a restart
   readers  the writer's point reads beside readers that scan pages
   shards   threads, CPU time, latency and manifest polls with 16 and with 256 shards
@@ -15,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from bench.commits.runs import format_transactions
 from bench.storage.faults import measure_faults
+from bench.storage.headroom import measure_headroom
 from bench.storage.workload import (
     LOAN_EXPRESSIONS,
     POINT_READS,
@@ -117,7 +119,12 @@ def measure_shards(ledger: Ledger, arguments: argparse.Namespace) -> str:
     return ", ".join(parts)
 
 
-SCENARIOS = {"curve": measure_curve, "faults": measure_faults, "readers": measure_readers}
+SCENARIOS = {
+    "curve": measure_curve,
+    "headroom": measure_headroom,
+    "faults": measure_faults,
+    "readers": measure_readers,
+}
 
 
 def main() -> None:
@@ -130,6 +137,9 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=10, help="the length of each measurement")
     parser.add_argument("--warm-up-seconds", type=int, default=5)
     parser.add_argument("--ratios", type=float, nargs="+", default=[4, 2, 1, 0.5, 0.25, 0.1])
+    parser.add_argument("--writer-ratios", type=float, nargs="+", default=[2, 0.5, 0.25, 0])
+    parser.add_argument("--writer-cores", type=int, default=12, help="for headroom")
+    parser.add_argument("--rounds", type=int, default=3, help="for headroom")
     parser.add_argument("--fault-ratio", type=float, default=1, help="for faults and readers")
     parser.add_argument("--keys", choices=LOAN_EXPRESSIONS, default="uniform")
     parser.add_argument("--rate", type=int, default=10_000, help="offered commits a second")

@@ -19,7 +19,7 @@ from harness.cluster import Cluster, run_temporary_cluster
 from harness.ledger import LEDGER_DIRECTORY, QUERIES, load_ledger, read_text_rows
 
 MIB = 1 << 20
-SHARED_BUFFERS_FRACTION = 0.05
+SHARED_BUFFERS_FRACTION = 1 / 16
 # Sixteen nodes with the default page_cache_mib have this share of a 2 TB ledger.
 PAGE_CACHE_FRACTION = 0.002
 LOAN_EXPRESSIONS = {
@@ -49,14 +49,19 @@ class Ledger:
     def read_cpu_seconds(self, role: str) -> float:
         return read_cpu_seconds(self.list_pids(role))
 
-    def set_cache_ratio(self, ratio: float) -> None:
-        """Restarts the cluster with disk caches that total `ratio` times the current data."""
+    def set_cache_ratio(self, ratio: float, *options: str) -> None:
+        """Restarts the cluster with disk caches that total `ratio` times the current data.
+
+        The writer has no disk cache, unless `options` of `local up` give it one.
+        """
         share_mib = measure_size_mib(self.cluster) / len(self.cluster.list_nodes("storage"))
         self.cluster.stop()
         self.cluster.start(
             f"--set=shared_buffers={int(self.size_mib * SHARED_BUFFERS_FRACTION * 1024)}kB",
             f"--config=storage.disk_cache_mib={int(share_mib * ratio)}",
             f"--config=storage.page_cache_mib={math.ceil(share_mib * PAGE_CACHE_FRACTION)}",
+            "--set=lakeshared.disk_cache_size=0",
+            *options,
         )
 
     def run_clients(

@@ -91,6 +91,11 @@ impl Streamer {
         huge_pages::start_collapsing()?;
         wal_writeback::start_writeback(shared)?;
         prewarm::start_prewarming(shared)?;
+        lakeshared_extension_pages::start_filling(
+            shared.config,
+            shared.handover.get_log_end(),
+            || Lsn(get_shared().get_visible_lsn()),
+        )?;
         let mut proposer = Proposer::resume(shared.config, shared.handover.clone())?;
         launcher_link::connect_launcher(&mut proposer)?;
         Ok(Streamer {

@@ -15,7 +15,7 @@ use crate::ffi::{ForkNumber, to_locator};
 use crate::relation_cache::Property;
 use crate::shared_state::get_shared_state;
 use crate::written_lsn::LsnKey;
-use crate::{storage, wal};
+use crate::{disk_cache, storage, wal};
 
 /// The cached size of a fork that does not exist.
 const MISSING_FORK: u64 = u64::MAX;
@@ -78,8 +78,8 @@ pub fn create_fork(fork: ForkId) -> Lsn {
 pub fn extend_fork(fork: ForkId, new_blocks: Range<BlockNumber>) {
     let state = get_shared_state();
     let lsn = wal::log_extension(fork, new_blocks.end);
-    let old_size = (state.relations).get_value(fork.relation, Property::Size(fork.fork));
-    let is_contiguous = old_size == Some(new_blocks.start.into());
+    let old_size = find_cached_block_count(fork);
+    let is_contiguous = old_size == Some(new_blocks.start);
     if is_contiguous && new_blocks.len() <= MAX_TRACKED_EXTENSION_BLOCKS {
         for block in new_blocks.clone() {
             let key = LsnKey::Page(fork.with_block(block));
@@ -88,13 +88,19 @@ pub fn extend_fork(fork: ForkId, new_blocks: Range<BlockNumber>) {
     } else {
         invalidate_all_pages(fork, lsn);
     }
+    // They can be cached from a dropped relation with the same ID.
+    disk_cache::remove_pages(
+        fork,
+        old_size.unwrap_or(0).min(new_blocks.start)..new_blocks.end,
+    );
     record_size(fork, Some(new_blocks.end), lsn);
 }
 
-/// Records a truncation, or with `None` a removal, that PostgreSQL has already logged.
-pub fn shrink_fork(fork: ForkId, block_count: Option<BlockNumber>) {
+/// Records a truncation, or without `block_count` a removal, that PostgreSQL has already logged.
+pub fn shrink_fork(fork: ForkId, old_block_count: BlockNumber, block_count: Option<BlockNumber>) {
     let lsn = wal::get_insert_lsn();
     invalidate_all_pages(fork, lsn);
+    disk_cache::remove_pages(fork, block_count.unwrap_or(0)..old_block_count);
     record_size(fork, block_count, lsn);
 }
 
@@ -118,6 +124,15 @@ pub fn get_block_count(fork: ForkId) -> Option<BlockNumber> {
         Some(value) => Some(value as BlockNumber),
         None => fetch_block_count(fork),
     }
+}
+
+/// Returns `None` if the fork does not exist or its size is not cached. It does not call PostgreSQL.
+pub fn find_cached_block_count(fork: ForkId) -> Option<BlockNumber> {
+    let cache = &get_shared_state().relations;
+    cache
+        .get_value(fork.relation, Property::Size(fork.fork))?
+        .try_into()
+        .ok()
 }
 
 /// Raises an error if `block` is beyond the end of `fork`.

@@ -9,6 +9,7 @@
 mod descriptor;
 mod descriptor_export;
 mod descriptor_log;
+mod disk_cache;
 pub mod ffi;
 mod forks;
 mod init_forks;
@@ -28,6 +29,7 @@ pub mod written_lsn;
 
 pub use descriptor::{build_descriptor, copy_datum};
 pub use descriptor_log::{log_altered_descriptors, log_table_descriptor};
+pub use disk_cache::start_filling;
 pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
@@ -42,6 +44,7 @@ pub fn install_hooks(node: &'static NodeContext) {
         error!("lakeshared requires wal_level = logical");
     }
     storage::configure_client(&node.config, &source::NewestPages);
+    disk_cache::define_settings();
     shared_state::install_hooks();
     wal::register_resource_manager();
     read::install_hooks();

@@ -8,8 +8,8 @@ use lakeshared_types::Lsn;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
 
 use crate::relation_cache::{Bucket, ENTRIES_PER_BUCKET, RelationCache};
-use crate::wal;
 use crate::written_lsn::WrittenLsnTable;
+use crate::{disk_cache, wal};
 
 static WRITTEN_LSN_SLOTS: GucSetting<i32> = GucSetting::<i32>::new(1 << 20);
 static RELATION_CACHE_ENTRIES: GucSetting<i32> = GucSetting::<i32>::new(1 << 18);
@@ -109,6 +109,9 @@ unsafe extern "C-unwind" fn initialize_memory() {
     };
     if SHARED_STATE.set(state).is_err() {
         pgrx::error!("lakeshared requires restart_after_crash = off");
+    }
+    if let Err(error) = disk_cache::create_cache() {
+        pgrx::error!("could not create the disk cache: {error}");
     }
 }
 

@@ -5,12 +5,12 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page, PageId};
 use pgrx::pg_sys::{self, Oid, RelFileLocatorBackend, RmgrIds, SMgrRelation};
 use pgrx::{PgSqlErrorCode, ereport, pg_guard};
 
 use crate::ffi::{self, ExternalStorageRoutine, ForkNumber, StorageManagerRoutine, to_fork_id};
-use crate::{descriptor_log, forks, init_forks, read, read_ahead, wal, write_out};
+use crate::{descriptor_log, disk_cache, forks, init_forks, read, read_ahead, wal, write_out};
 
 /// The resource managers for which storage nodes have redo code.
 const NATIVE_RESOURCE_MANAGERS: [RmgrIds::Type; 6] = [
@@ -132,7 +132,11 @@ unsafe extern "C-unwind" fn unlink_fork(
         // SAFETY: the arguments are plain values.
         unsafe { ffi::mdunlink(locator, fork_number, is_redo) };
     } else {
-        forks::shrink_fork(fork, None);
+        forks::shrink_fork(
+            fork,
+            forks::find_cached_block_count(fork).unwrap_or(0),
+            None,
+        );
     }
 }
 
@@ -186,7 +190,11 @@ unsafe extern "C-unwind" fn prefetch_blocks(
         // SAFETY: see the module comment.
         return unsafe { ffi::mdprefetch(relation, fork_number, block, block_count) };
     };
-    read::prefetch_pages(fork, block..block.saturating_add(block_count as u32));
+    let blocks = block..block.saturating_add(block_count as u32);
+    read::prefetch_pages(
+        fork,
+        disk_cache::prefetch_cached_pages(fork, blocks).into_iter(),
+    );
     true
 }
 
@@ -223,7 +231,7 @@ unsafe extern "C-unwind" fn read_blocks(
         match get_remote_fork(relation, fork_number) {
             Some(fork) => {
                 let pages = std::slice::from_raw_parts(buffers.cast(), block_count as usize);
-                read::read_pages(fork.with_block(block), pages);
+                read_pages(fork.with_block(block), pages);
                 // Storage checks the fork's size only at its newest LSN, and otherwise sends zeros.
                 if (pages.last()).is_some_and(|&page| pg_sys::PageIsNew(page.cast())) {
                     forks::check_block_exists(fork, block + block_count - 1);
@@ -231,6 +239,25 @@ unsafe extern "C-unwind" fn read_blocks(
             }
             None => ffi::mdreadv(relation, fork_number, block, buffers, block_count),
         }
+    }
+}
+
+/// Reads from storage only the pages from the disk cache's first miss through its last.
+///
+/// # Safety
+/// Each buffer must be a writable page.
+unsafe fn read_pages(first_page: PageId, buffers: &[*mut Page]) {
+    let get_id = |index: usize| first_page.fork.with_block(first_page.block + index as u32);
+    let is_miss = |&index: &usize| {
+        let buffer = buffers[index];
+        // SAFETY: the caller's guarantee.
+        !disk_cache::read_page(get_id(index), unsafe { &mut *buffer })
+    };
+    let mut missed_indexes = (0..buffers.len()).filter(is_miss);
+    if let Some(first_index) = missed_indexes.next() {
+        let last_index = missed_indexes.next_back().unwrap_or(first_index);
+        // SAFETY: the caller's guarantee.
+        unsafe { read::read_pages(get_id(first_index), &buffers[first_index..=last_index]) };
     }
 }
 
@@ -307,7 +334,11 @@ unsafe extern "C-unwind" fn truncate_fork(
     block_count: BlockNumber,
 ) {
     match get_remote_fork(relation, fork_number) {
-        Some(fork) => forks::shrink_fork(fork, Some(block_count.min(old_block_count))),
+        Some(fork) => forks::shrink_fork(
+            fork,
+            old_block_count,
+            Some(block_count.min(old_block_count)),
+        ),
         // SAFETY: see the module comment.
         None => unsafe { ffi::mdtruncate(relation, fork_number, old_block_count, block_count) },
     }

@@ -7,10 +7,10 @@ use lakeshared_types::{Fork, PAGE_SIZE, Page, PageId, RelationId};
 use pgrx::pg_sys;
 
 use crate::ffi::{ForkNumber, to_locator};
-use crate::forks;
 use crate::shared_state::get_shared_state;
 use crate::wal::{self, is_all_zeros};
 use crate::written_lsn::LsnKey;
+use crate::{disk_cache, forks};
 
 /// The special space of a sequence page: `SEQ_MAGIC` and padding.
 const SEQUENCE_SPECIAL_SPACE: [u8; 8] = 0x1717_u64.to_le_bytes();
@@ -32,6 +32,8 @@ pub unsafe fn write_page(page_id: PageId, buffer: *mut Page) {
     };
     let written_lsns = &get_shared_state().written_lsns;
     written_lsns.advance(LsnKey::Page(page_id), lsn);
+    // SAFETY: concurrent changes are limited to hints, for which any value is valid.
+    disk_cache::write_page(page_id, || unsafe { buffer.read() });
 }
 
 /// Call this after `CREATE DATABASE` has copied `relation`. The `log_cnt` of a copied sequence counts

@@ -51,12 +51,14 @@ pub fn find_process(
     find_lock_holder(&directory.get_lock_path(node))
 }
 
-/// A killed process keeps its lock and its port until the kernel has released its memory.
-fn is_killed(pid: Pid) -> bool {
+/// A process that is killed or exits keeps its lock and its port until the kernel has released its memory.
+fn is_exiting(pid: Pid) -> bool {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
     let pending_signals = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
     let mask = pending_signals.and_then(|text| u64::from_str_radix(text.trim(), 16).ok());
     mask.is_some_and(|mask| mask >> (Signal::SIGKILL as u32 - 1) & 1 == 1)
+        // The main thread loses its memory map when it starts to exit.
+        || status.contains("State:") && !status.contains("VmSize:")
 }
 
 /// Fails unless `node` can listen on its addresses.
@@ -82,7 +84,7 @@ impl StartedNode {
     /// Starts `node` in a new session, or returns `None` if it is running.
     pub fn spawn(directory: &ClusterDirectory, node: &NodeConfig) -> anyhow::Result<Option<Self>> {
         wait_until(EXIT_TIMEOUT, || {
-            Ok(!find_process(directory, node)?.is_some_and(is_killed))
+            Ok(!find_process(directory, node)?.is_some_and(is_exiting))
         })?;
         if find_process(directory, node)?.is_some() {
             return Ok(None);

@@ -1,0 +1,79 @@
+"""The writer's disk cache returns each page as it was last written out, or nothing."""
+
+import json
+
+import pytest
+
+from harness.cluster import run_program, wait_until
+from harness.ledger import QUERIES, load_ledger, run_write_mix
+
+LOAN_COUNT = 100_000
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    """The cache has fewer extents than the ledger and the catalogs, so some are replaced."""
+    return start_module_cluster(
+        "--store-latency-ms=0..2",
+        "--set=shared_buffers=2MB",
+        "--set=lakeshared.disk_cache_size=64MB",
+    )
+
+
+def get_statistic(cluster, name):
+    [(text,)] = cluster.query("SHOW lakeshared.disk_cache_statistics")
+    return json.loads(text)[name]
+
+
+def test_ledger_stays_exact_while_the_files_are_rolled_back_and_truncated(cluster):
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    paths = list((cluster.get_node("writer1").data_directory / "pgdata/disk_cache").iterdir())
+
+    def check_ledger_after_hits():
+        expected_count = get_statistic(cluster, "hits") + 3000
+        wait_until(lambda: get_statistic(cluster, "hits") > expected_count, "the cache has hits")
+        for columnar in ["off", "require"]:
+            with cluster.connect(columnar=columnar) as connection:
+                assert connection.execute(QUERIES["reconciliation"]).fetchone() == (0,)
+
+    with run_write_mix(cluster.dsn, LOAN_COUNT, "--client=4", "--time=600") as write_mix:
+        check_ledger_after_hits()
+        old_contents = {path: path.read_bytes() for path in paths}
+        check_ledger_after_hits()
+        for path, content in old_contents.items():
+            path.write_bytes(content)
+        check_ledger_after_hits()
+        cluster.query("VACUUM loans")
+        for path in paths:
+            path.write_bytes(b"")
+        check_ledger_after_hits()
+        assert write_mix.is_running()
+    run_program("pg_amcheck", "--install-missing", "--heapallindexed", "-s", "public", cluster.dsn)
+
+
+def test_cached_pages_do_not_return_after_a_truncation(cluster):
+    sum_randomly = """SELECT sum((SELECT version FROM notes WHERE id = step * 7919 % 20000))
+                      FROM generate_series(1, 20000) step"""
+    with cluster.connect(columnar="off") as connection:
+        connection.execute(
+            """CREATE TABLE notes (id int PRIMARY KEY, version int, padding text)
+               WITH (autovacuum_enabled = off)"""
+        )
+
+        def is_table_cached(version):
+            miss_count = get_statistic(cluster, "misses")
+            assert connection.execute(sum_randomly).fetchone() == (20000 * version,)
+            return get_statistic(cluster, "misses") < miss_count + 1000
+
+        def is_table_truncated():
+            connection.execute("VACUUM notes")
+            return connection.execute("SELECT pg_relation_size('notes')").fetchone() == (0,)
+
+        for version in [1, 2]:
+            # COPY extends the table by more blocks than it writes.
+            with connection.cursor().copy("COPY notes FROM STDIN") as copy:
+                copy.write("".join(f"{key}\t{version}\t{'x' * 300}\n" for key in range(20000)))
+            assert connection.execute("SELECT count(*) FROM notes").fetchone() == (20000,)
+            wait_until(lambda version=version: is_table_cached(version), "the table is cached")
+            connection.execute("DELETE FROM notes")
+            wait_until(is_table_truncated, "the table is truncated")
