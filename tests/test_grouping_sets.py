@@ -107,7 +107,7 @@ def test_expressions_read_the_null_keys(connection, sql, expected_rows):
     assert connection.execute(sql).fetchall() == expected_rows
 
 
-@pytest.mark.parametrize("condition", ["", "WHERE n > 5"])
+@pytest.mark.parametrize("condition", ["", "WHERE n <> 5"])
 @pytest.mark.parametrize(
     "tail", ["HAVING a + 1 IS NULL AND copy > 1", "ORDER BY a + 1, 2, 3 DESC LIMIT 7"]
 )
