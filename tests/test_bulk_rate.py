@@ -20,7 +20,7 @@ def test_bulk_transaction_waits_until_it_is_cancelled_or_other_commits_stop(star
     with cluster.connect() as connection, ThreadPoolExecutor() as executor:
         connection.execute("SET lakeshared.bulk_wal_rate = '1kB'")
         with pytest.raises(errors.InvalidParameterValue):
-            connection.execute("SET lakeshared.bulk_wal_rate = -1")
+            connection.execute("SET lakeshared.bulk_wal_rate = -2")
         expected_pids = [(connection.info.backend_pid,)]
         futures = []
 

@@ -9,7 +9,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 
-from bench.commits.bulk_interference import compare_interference
+from bench.commits.bulk_interference import compare_interference, compare_wal_rates
 from bench.commits.comparisons import STOCK_SETTINGS, compare_orders, compare_runs
 from bench.commits.failures import measure_node_failures, measure_writer_failure
 from bench.commits.fixed_rate import measure_sustained_rate
@@ -29,6 +29,7 @@ SCENARIOS = {
     "sustained": "A fixed rate for --minutes",
     "stalls": "A fixed rate for --minutes, with the activity during its slowest intervals",
     "bulk": "A fixed rate without and with a bulk transaction, on both systems",
+    "pacing": "A fixed rate without and with a bulk update, under three limits of its WAL",
     "scans": "A fixed rate in phases of --minutes, without and with scan clients on a reader",
     "node-failures": "A log or storage node is paused or killed at peak traffic",
     "failover": "The writer is killed at peak traffic",
@@ -90,6 +91,8 @@ def run_scenario(
             measure_stalls(cluster, fixed_rate)
         case "bulk":
             compare_interference(cluster.dsn, stock_dsn, fixed_rate)
+        case "pacing":
+            compare_wal_rates(cluster.dsn, fixed_rate)
         case "scans":
             compare_scan_phases(
                 cluster,

@@ -1,44 +1,100 @@
-//! Limits the rate at which a bulk transaction writes WAL while other transactions commit often.
+//! Limits the rate at which bulk transactions write WAL while clients commit often.
 //!
 //! A commit waits for all earlier WAL, so it queues behind whatever a bulk transaction writes faster
-//! than the log syncs. See journal/commit-isolation.md.
+//! than the log syncs. See journal/bulk-pacing.md.
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicU64;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use lakeshared_log_client::read_boot_clock;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_sys};
 
+use crate::rate_controller::{CONTROL_INTERVAL, IntervalSample, RateController};
 use crate::shared::{Shared, get_shared};
 
-/// Commits are frequent while each `COUNT_INTERVAL` has at least this many.
-const MIN_FREQUENT_COMMIT_COUNT: usize = 20;
-const COUNT_INTERVAL: Duration = Duration::from_millis(200);
+/// Commits are frequent while the last `HISTORY_LENGTH` intervals have at least this many. Storage
+/// lags while it has not applied the WAL that was visible before those intervals.
+const MIN_FREQUENT_COMMIT_COUNT: u64 = 25;
+const HISTORY_LENGTH: usize = 5;
 /// A transaction is delayed each time it has written this much.
 const DELAY_INTERVAL_BYTES: u64 = 32 << 10;
 /// Unused time beyond this allows no later burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
+/// Bounds the delay that one large record causes for the other bulk transactions.
+const MAX_SHARED_DELAY: Duration = Duration::from_secs(1);
 /// Short transactions that wait for each other's locks stay below this.
 const LONG_LOCK_WAIT_MICROSECONDS: i64 = 50_000;
 
-static RATE_KIB: GucSetting<i32> = GucSetting::<i32>::new(16 << 10);
+static RATE_KIB: GucSetting<i32> = GucSetting::<i32>::new(-1);
+static TOLERANCE_MILLISECONDS: GucSetting<i32> = GucSetting::<i32>::new(3);
 
 thread_local! {
-    /// The process's WAL volume at its last delay, and the end of that delay.
-    static LAST_DELAY: Cell<(u64, Instant)> = Cell::new((0, Instant::now()));
+    /// The process's WAL volume at its last delay, and the end of that delay on the boot-time clock.
+    static LAST_DELAY: Cell<(u64, Duration)> = const { Cell::new((0, Duration::ZERO)) };
 }
 
-pub(crate) fn define_setting() {
+/// The streamer sets the first three fields, and takes the values of the counters.
+pub(crate) struct PacingState {
+    pub(crate) are_commits_frequent: AtomicBool,
+    bytes_per_second: AtomicU64,
+    slow_wait_nanoseconds: AtomicU64,
+    commit_count: AtomicU64,
+    slow_commit_count: AtomicU64,
+    bulk_byte_count: AtomicU64,
+    /// Nanoseconds on the boot-time clock, until which the shared rate is used up.
+    delay_end_time: AtomicU64,
+}
+
+impl PacingState {
+    /// Records how long a client's short transaction has waited for the log.
+    pub(crate) fn record_commit(&self, wait: Duration) {
+        self.commit_count.fetch_add(1, Relaxed);
+        if wait > Duration::from_nanos(self.slow_wait_nanoseconds.load(Relaxed)) {
+            self.slow_commit_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Takes `byte_count` from the shared rate, and returns when the process may continue.
+    fn reserve_bytes(&self, byte_count: u64, now: Duration) -> Duration {
+        let duration = Duration::from_secs_f64(
+            byte_count as f64 / self.bytes_per_second.load(Relaxed).max(1) as f64,
+        );
+        let extend_delay = |end_time| {
+            let start_time =
+                Duration::from_nanos(end_time).max(now.saturating_sub(MAX_BURST_DURATION));
+            (start_time + duration).min(now + MAX_SHARED_DELAY)
+        };
+        let (Ok(end_time) | Err(end_time)) =
+            (self.delay_end_time).fetch_update(Relaxed, Relaxed, |time| {
+                Some(extend_delay(time).as_nanos() as u64)
+            });
+        extend_delay(end_time)
+    }
+}
+
+pub(crate) fn define_settings() {
     GucRegistry::define_int_guc(
         c"lakeshared.bulk_wal_rate",
         c"Sets the WAL that a bulk transaction writes per second while others commit often.",
-        c"0 means no limit.",
+        c"-1 means a rate that follows the latency of commits and the lag of storage. 0 means no limit.",
         &RATE_KIB,
-        0,
+        -1,
         i32::MAX,
         GucContext::Userset,
         GucFlags::UNIT_KB,
+    );
+    GucRegistry::define_int_guc(
+        c"lakeshared.bulk_latency_tolerance",
+        c"Sets how much bulk transactions may add to the p99 of a commit's wait for the log.",
+        c"",
+        &TOLERANCE_MILLISECONDS,
+        0,
+        i32::MAX,
+        GucContext::Sighup,
+        GucFlags::UNIT_MS,
     );
 }
 
@@ -50,59 +106,105 @@ pub(crate) fn count_due_bytes(total_bytes: u64, exempt_bytes: u64) -> Option<u64
         .filter(|&byte_count| byte_count >= DELAY_INTERVAL_BYTES)
 }
 
-/// Returns when the process may continue. The parameters are those of [`count_due_bytes`].
-pub(crate) fn schedule_delay(total_bytes: u64, exempt_bytes: u64) -> Option<Instant> {
+/// Returns when the process may continue, on the boot-time clock. The parameters are those of
+/// [`count_due_bytes`].
+pub(crate) fn schedule_delay(total_bytes: u64, exempt_bytes: u64) -> Option<Duration> {
     let byte_count = count_due_bytes(total_bytes, exempt_bytes)?;
-    let is_limited = get_shared().positions.are_commits_frequent.load(Relaxed);
-    let duration = match RATE_KIB.get() {
-        rate @ 1.. if is_limited => Duration::from_secs(byte_count >> 10) / rate.cast_unsigned(),
-        _ => Duration::ZERO,
+    let (pacing, now) = (&get_shared().positions.pacing, read_boot_clock());
+    pacing.bulk_byte_count.fetch_add(byte_count, Relaxed);
+    let end_time = match RATE_KIB.get() {
+        _ if !pacing.are_commits_frequent.load(Relaxed) => now,
+        0 => now,
+        ..0 => pacing.reserve_bytes(byte_count, now),
+        // An interrupt can have ended the last delay early.
+        rate => {
+            LAST_DELAY
+                .get()
+                .1
+                .clamp(now.saturating_sub(MAX_BURST_DURATION), now)
+                + Duration::from_secs(byte_count >> 10) / rate.cast_unsigned()
+        }
     };
-    // An interrupt can have ended the last delay early.
-    let now = Instant::now();
-    let end_time = LAST_DELAY.get().1.clamp(now - MAX_BURST_DURATION, now) + duration;
     LAST_DELAY.set((total_bytes, end_time));
     Some(end_time)
 }
 
-/// Returns whether any process has waited long for a lock. The bulk transaction may hold that lock,
-/// and a delay would then extend the wait.
+/// Returns whether any process has waited long for a lock that this transaction can hold. A delay
+/// would then extend the wait.
 pub(crate) fn has_long_lock_wait() -> bool {
     // SAFETY: `allProcs` has `allProcCount` entries in shared memory. `waitStart` is an atomic
-    // timestamp, which is 0 unless its process waits for a lock.
+    // timestamp, which is 0 unless its process waits for a lock. `waitLock` is null or points into
+    // the shared lock table, and an outdated tag only misjudges one delay.
     unsafe {
         let max_start_time = pg_sys::GetCurrentTimestamp() - LONG_LOCK_WAIT_MICROSECONDS;
         (0..(*pg_sys::ProcGlobal).allProcCount as usize).any(|index| {
             let process = (*pg_sys::ProcGlobal).allProcs.add(index);
             let start_time = AtomicU64::from_ptr(&raw mut (*process).waitStart.value);
+            let lock = (&raw const (*process).waitLock).read_volatile();
             (1..max_start_time).contains(&start_time.load(Relaxed).cast_signed())
+                && !lock.is_null()
+                && can_hold_lock((&raw const (*lock).tag).read_volatile())
         })
     }
 }
 
-/// The streamer's count of recent commits.
-pub(crate) struct CommitCounter {
-    count: usize,
-    start_time: Instant,
+/// The holder of a tuple lock is itself waiting for a transaction.
+fn can_hold_lock(tag: pg_sys::LOCKTAG) -> bool {
+    match tag.locktag_type.into() {
+        // SAFETY: the function reads the backend's own state.
+        pg_sys::LockTagType::LOCKTAG_TRANSACTION => unsafe {
+            pg_sys::TransactionIdIsCurrentTransactionId(tag.locktag_field1.into())
+        },
+        lock_type => lock_type != pg_sys::LockTagType::LOCKTAG_TUPLE,
+    }
 }
 
-impl CommitCounter {
-    pub(crate) fn new() -> CommitCounter {
-        CommitCounter {
-            count: 0,
-            start_time: Instant::now(),
+/// The streamer's side, which passes the counters to the controller and publishes its decisions.
+pub(crate) struct Pacer {
+    controller: RateController,
+    interval_start_time: Instant,
+    /// The commit count of each recent interval, and the visible LSN at its end. Newest first.
+    history: VecDeque<(u64, u64)>,
+}
+
+impl Pacer {
+    pub(crate) fn new() -> Pacer {
+        Pacer {
+            controller: RateController::new(),
+            interval_start_time: Instant::now(),
+            history: VecDeque::new(),
         }
     }
 
-    pub(crate) fn add_commits(&mut self, count: usize) {
-        self.count += count;
-    }
-
-    pub(crate) fn publish_frequency(&mut self, shared: &Shared) {
-        if self.start_time.elapsed() >= COUNT_INTERVAL {
-            let is_frequent = self.count >= MIN_FREQUENT_COMMIT_COUNT;
-            (shared.positions.are_commits_frequent).store(is_frequent, Relaxed);
-            *self = CommitCounter::new();
+    /// Every shard has applied the log through `applied_lsn`.
+    pub(crate) fn update_rate(&mut self, shared: &Shared, applied_lsn: u64) {
+        let (pacing, duration) = (&shared.positions.pacing, self.interval_start_time.elapsed());
+        if duration < CONTROL_INTERVAL {
+            return;
         }
+        self.interval_start_time += duration;
+        let commit_count = pacing.commit_count.swap(0, Relaxed);
+        self.history
+            .push_front((commit_count, shared.get_visible_lsn()));
+        let expired_interval = self.history.remove(HISTORY_LENGTH);
+        self.controller.add_sample(IntervalSample {
+            commit_count,
+            slow_commit_count: pacing.slow_commit_count.swap(0, Relaxed),
+            bulk_bytes_per_second: pacing.bulk_byte_count.swap(0, Relaxed) as f64
+                / duration.as_secs_f64(),
+            is_storage_lagging: expired_interval.is_some_and(|(_, lsn)| applied_lsn < lsn),
+        });
+        let tolerance = Duration::from_millis(TOLERANCE_MILLISECONDS.get() as u64);
+        let slow_wait = self.controller.get_slow_wait(tolerance);
+        pacing
+            .slow_wait_nanoseconds
+            .store(slow_wait.as_nanos() as u64, Relaxed);
+        pacing
+            .bytes_per_second
+            .store(self.controller.get_bytes_per_second(), Relaxed);
+        let recent_count: u64 = self.history.iter().map(|(count, _)| count).sum();
+        pacing
+            .are_commits_frequent
+            .store(recent_count >= MIN_FREQUENT_COMMIT_COUNT, Relaxed);
     }
 }

@@ -19,6 +19,7 @@ mod outcome;
 mod prepared_locks;
 mod prewarm;
 mod publisher;
+mod rate_controller;
 mod shared;
 mod shutdown;
 mod slot;
@@ -96,7 +97,7 @@ pub fn install_hooks(node: &'static NodeContext) {
         pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
     }
     lakeshared_extension_pages::set_storage_wait_callback(cancellation::check_storage_wait);
-    bulk_rate::define_setting();
+    bulk_rate::define_settings();
     busy_backend::define_settings();
     let builder = BackgroundWorkerBuilder::new("lakeshared streamer")
         .set_library("lakeshared")

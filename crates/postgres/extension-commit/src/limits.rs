@@ -53,6 +53,15 @@ impl WriteLimits {
         })
     }
 
+    /// Returns the LSN through which every shard has applied the log.
+    pub(crate) fn get_applied_lsn(&self) -> u64 {
+        let lsns = self
+            .shards
+            .iter()
+            .map(|shard| shard.applied_lsn.load(Relaxed));
+        lsns.min().unwrap_or(u64::MAX)
+    }
+
     pub(crate) fn update(&mut self, log_free_bytes: u64) {
         let local_free_bytes = self.local_disk.measure_free_bytes(self.shared);
         let free_bytes = log_free_bytes.min(local_free_bytes.unwrap_or(u64::MAX));

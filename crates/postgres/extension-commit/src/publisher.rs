@@ -22,9 +22,8 @@ pub(crate) struct Publisher {
 
 impl Publisher {
     /// Advances the visible LSN to `flushed_lsn`, or to just below the first committer that has not
-    /// finished updating the CLOG, and returns the number of commits that this made visible.
-    /// `wake_waiters` must follow before the next call.
-    pub(crate) fn publish(&mut self, shared: &Shared, flushed_lsn: u64) -> usize {
+    /// finished updating the CLOG. `wake_waiters` must follow before the next call.
+    pub(crate) fn publish(&mut self, shared: &Shared, flushed_lsn: u64) {
         let mut limit = flushed_lsn;
         for slot in shared.wait_slots {
             match slot.get_state() {
@@ -40,11 +39,9 @@ impl Publisher {
         self.waiters.retain(|waiter| waiter.lsn <= visible_lsn);
         let store_visible_lsn = || shared.positions.visible_lsn.store(visible_lsn, SeqCst);
         let commits = self.waiters.iter().filter_map(|waiter| waiter.commit);
-        let commit_count = commits.clone().count();
-        if commit_count == 0 {
+        if commits.clone().next().is_none() {
             // The same transactions are visible at both LSNs.
-            store_visible_lsn();
-            return 0;
+            return store_visible_lsn();
         }
         with_proc_array_lock(|| {
             for commit in commits {
@@ -53,7 +50,6 @@ impl Publisher {
             }
             store_visible_lsn();
         });
-        commit_count
     }
 
     /// Wake-ups are the streamer's largest cost, so it delegates most of them to the processes that

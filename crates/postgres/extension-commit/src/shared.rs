@@ -10,6 +10,7 @@ use lakeshared_log_client::{Handover, announce_term};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use pgrx::pg_sys;
 
+use crate::bulk_rate::PacingState;
 use crate::prewarm::PrewarmState;
 use crate::slot::WaitSlot;
 
@@ -30,7 +31,7 @@ impl<T> std::ops::Deref for Padded<T> {
     }
 }
 
-/// Only the streamer's process writes these, except for the last four.
+/// Only the streamer's process writes these, except for the last five.
 pub(crate) struct Positions {
     /// A log majority holds the WAL through this record boundary, and exactly the commits at or
     /// below it are visible. It passes a commit only while `ProcArrayLock` is held exclusively.
@@ -47,14 +48,13 @@ pub(crate) struct Positions {
     pub(crate) bulk_limit_lsn: Padded<AtomicU64>,
     /// All transactions wait once their WAL passes this LSN.
     pub(crate) write_limit_lsn: Padded<AtomicU64>,
-    /// While this is set, bulk transactions are limited to `lakeshared.bulk_wal_rate`.
-    pub(crate) are_commits_frequent: Padded<AtomicBool>,
     /// Earlier XIDs belong to earlier writers.
     pub(crate) first_xid: Padded<AtomicU32>,
     /// No later writer assigns this full XID or a lower one.
     pub(crate) last_reserved_xid: Padded<AtomicU64>,
     /// The buffers below this index are in huge pages, or a process is moving them there.
     pub(crate) collapsed_buffer_count: Padded<AtomicUsize>,
+    pub(crate) pacing: Padded<PacingState>,
     pub(crate) prewarm: Padded<PrewarmState>,
     request_flags: Padded<AtomicU32>,
 }

@@ -11,7 +11,7 @@ use lakeshared_log_client::{
 use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 
-use crate::bulk_rate::CommitCounter;
+use crate::bulk_rate::Pacer;
 use crate::descriptor_upgrade::DescriptorUpgrade;
 use crate::ffi::{exit_as_crash, exit_if_postmaster_died};
 use crate::lease::MajorityWait;
@@ -68,7 +68,7 @@ struct Streamer {
     proposer_state: ProposerState,
     publisher: Publisher,
     write_limits: WriteLimits,
-    commit_counter: CommitCounter,
+    pacer: Pacer,
     descriptor_upgrade: DescriptorUpgrade,
     /// The end of each unacknowledged batch, and until when the log nodes may be receiving it.
     batch_ends: VecDeque<(Lsn, Instant)>,
@@ -104,7 +104,7 @@ impl Streamer {
             proposer_state: ProposerState::Leading,
             publisher: Publisher::default(),
             write_limits: WriteLimits::start(shared)?,
-            commit_counter: CommitCounter::new(),
+            pacer: Pacer::new(),
             descriptor_upgrade: DescriptorUpgrade::new(),
             batch_ends: VecDeque::new(),
             batch_time: Instant::now(),
@@ -137,8 +137,7 @@ impl Streamer {
             let is_batch_due = is_requested || is_tick || self.has_backlog;
             let has_appended = is_batch_due && self.append_batch()?;
             if is_requested || flushed_lsn.0 > self.shared.get_visible_lsn() {
-                let commit_count = self.publisher.publish(self.shared, flushed_lsn.0);
-                self.commit_counter.add_commits(commit_count);
+                self.publisher.publish(self.shared, flushed_lsn.0);
             }
             // While more acknowledgements are due, an announcement waits to share a message.
             if has_appended || self.batch_ends.is_empty() {
@@ -172,7 +171,8 @@ impl Streamer {
         config_reload::process_pending_reload();
         self.write_limits.update(self.proposer.get_free_bytes());
         self.detect_stall(tick_duration);
-        self.commit_counter.publish_frequency(self.shared);
+        self.pacer
+            .update_rate(self.shared, self.write_limits.get_applied_lsn());
         self.descriptor_upgrade.start_leader_if_due(self.tick_time);
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);

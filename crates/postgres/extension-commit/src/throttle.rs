@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_extension_pages::storage::is_waiting_for_response;
 use lakeshared_extension_pages::wal::get_insert_lsn;
+use lakeshared_log_client::read_boot_clock;
 use pgrx::pg_sys::XLogRecPtr;
 use pgrx::prelude::*;
 
@@ -35,7 +36,7 @@ fn get_bulk_start_bytes() -> u64 {
     EARLIER_WAL_BYTES.load(Relaxed) + BULK_WAL_BYTES
 }
 
-fn is_bulk_transaction() -> bool {
+pub(crate) fn is_bulk_transaction() -> bool {
     get_total_wal_bytes() > get_bulk_start_bytes()
 }
 
@@ -123,9 +124,13 @@ fn is_interrupted() -> bool {
 
 fn wait_for_bulk_rate() {
     let end_time = bulk_rate::schedule_delay(get_total_wal_bytes(), get_bulk_start_bytes());
-    while let Some(delay) = end_time.and_then(|time| time.checked_duration_since(Instant::now()))
+    while let Some(delay) = end_time.and_then(|time| time.checked_sub(read_boot_clock()))
         && !is_interrupted()
-        && get_shared().positions.are_commits_frequent.load(Relaxed)
+        && get_shared()
+            .positions
+            .pacing
+            .are_commits_frequent
+            .load(Relaxed)
         && !bulk_rate::has_long_lock_wait()
     {
         exit_if_postmaster_died();

@@ -5,7 +5,7 @@
 
 use std::ffi::{c_char, c_int};
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
 
@@ -13,6 +13,7 @@ use crate::ffi::{PqCommMethods, exit_if_postmaster_died};
 use crate::lease::MajorityWait;
 use crate::shared::{get_process_number, get_shared};
 use crate::slot::Commit;
+use crate::throttle::is_bulk_transaction;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -46,7 +47,17 @@ pub(crate) extern "C" fn finish_commit(
         process,
         latest_xid,
     };
+    let start_time = Instant::now();
     wait_until_visible(lsn, Some(commit));
+    // No client waits for the commit of a background worker, such as a subscription's.
+    // SAFETY: PostgreSQL sets the variable when the process starts.
+    if unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_BACKEND && !is_bulk_transaction()
+    {
+        get_shared()
+            .positions
+            .pacing
+            .record_commit(start_time.elapsed());
+    }
 }
 
 fn wait_until_visible(lsn: XLogRecPtr, commit: Option<Commit>) {

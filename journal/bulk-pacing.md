@@ -1,0 +1,21 @@
+# Pacing bulk work
+
+## Problem
+
+Each bulk process was [limited to 16 MB/s](commit-isolation.md#bulk-transactions) of WAL while the writer had 100 commits/s. That was too slow for a
+fast log, too fast for a slow one or for several processes, and it also applied to a subscription's initial copy beside the subscription's own commits.
+
+## The controller
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which latency | Whole transactions. They include the client's time and the waits for the batch's own locks, and one slow statement type hides the rest | A commit's wait for the log. It is the same for all transactions, and includes the wait for a CPU after the wake-up |
+| Which target | A fixed one. Log nodes in three zones can exceed it without any bulk work | The p99 without bulk work, plus a tolerance |
+| How to get a p99 | A histogram in each interval. At 100 commits/s, an interval has five samples | Backends count the commits above one threshold. The logarithm of the rate moves by the slow share minus 1%, which is stationary at the p99 for any sample size. Without bulk work, the same rule moves the threshold |
+| The storage lag | In bytes, as for backpressure. 128 MiB are seconds of WAL | In time, because a page read waits that long if its written-LSN slot is ahead of storage |
+
+A noisy host was the reason not to build this earlier. Three bounds limit that: a step changes the rate by at most a third, the rate stays above 8 MB/s, and at that
+minimum slow commits raise the baseline instead.
+
+The old rule lifted the limit whenever any session had waited 50 ms for any lock. Hot rows have such waits exactly when commits stall, which would disable the controller when it is
+needed. A row lock now counts only if the bulk transaction holds it.
