@@ -62,7 +62,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
         "--controls",
         nargs="+",
         default=[],
-        choices=["interrupt", "unrelated"],
+        choices=["interrupt", "unrelated", "spinning"],
         help="add phases with scans on the disk interrupt's CPU, or with unrelated load",
     )
     add_option(

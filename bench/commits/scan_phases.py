@@ -34,8 +34,11 @@ WARM_UP_SECONDS = 60
 CONNECTION_SECONDS = 5
 # After each switch, this much time is not measured, so that running scans can finish.
 TRANSITION_SECONDS = 2
-UNRELATED_LOAD_TITLE = "unrelated load"
-MEMORY_SCAN_PROGRAM = "data = b'x' * (256 << 20)\nwhile True: data.count(b'y')"
+# Python programs that never contact the cluster, by the name of their control phase.
+UNRELATED_PROGRAMS = {
+    "unrelated": "data = b'x' * (256 << 20)\nwhile True: data.count(b'y')",
+    "spinning": "while True: pass",
+}
 
 
 @dataclass(frozen=True)
@@ -64,11 +67,11 @@ class ScanClients:
 
 
 @contextmanager
-def run_memory_scans(process_count: int) -> Iterator[None]:
+def run_unrelated_load(title: str, process_count: int) -> Iterator[None]:
     """The processes inherit the calling thread's CPUs."""
     with ExitStack() as stack:
-        for _ in range(process_count):
-            process = subprocess.Popen([sys.executable, "-c", MEMORY_SCAN_PROGRAM])
+        for _ in range(process_count if title in UNRELATED_PROGRAMS else 0):
+            process = subprocess.Popen([sys.executable, "-c", UNRELATED_PROGRAMS[title]])
             stack.callback(stack.enter_context(process).kill)
         yield
 
@@ -112,16 +115,15 @@ def compare_scan_phases(
     """Readers, scan nodes and scan clients get `scan_core_count` cores, and the rest the others.
 
     The CPUs that complete the log's disk requests stay on the application's side. Each of
-    `controls` adds a kind of phase: "interrupt" lets scans use one of those CPUs, and "unrelated"
-    occupies the scan cores with processes that never contact the cluster.
+    `controls` adds a kind of phase: "interrupt" lets scans use one of those CPUs, "unrelated"
+    occupies the scan cores with processes that read memory, and "spinning" with empty loops.
     """
     application_cpus, scan_cpus = split_cpus(scan_core_count)
     cpus = application_cpus + scan_cpus
     variants = [("off", False, scan_cpus), ("on", True, scan_cpus)]
     if "interrupt" in controls:
         variants.append(("on the disk's CPU", True, [application_cpus.pop(0), *scan_cpus[1:]]))
-    if "unrelated" in controls:
-        variants.append((UNRELATED_LOAD_TITLE, False, scan_cpus))
+    variants += [(name, False, scan_cpus) for name in controls if name in UNRELATED_PROGRAMS]
     pin_nodes(cluster, [], application_cpus)
     if has_dedicated_cores:
         application_cpus = dedicate_cores(cluster, application_cpus)
@@ -153,7 +155,7 @@ def compare_scan_phases(
             for title, is_active, phase_cpus in variants * round_count:
                 clients.is_active = is_active
                 pin_nodes(cluster, ["reader", "scan"], phase_cpus)
-                with run_memory_scans(scan_core_count if title == UNRELATED_LOAD_TITLE else 0):
+                with run_unrelated_load(title, scan_core_count):
                     time.sleep(TRANSITION_SECONDS)
                     start_counters = read_counters(threads, application_cpus)
                     start_time = time.time()

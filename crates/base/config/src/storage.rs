@@ -20,7 +20,8 @@ pub struct StorageSettings {
     /// Memory for pages that are expensive to rebuild.
     pub page_cache_mib: u64,
     /// Local disk for images and log files as stored. Uncompressed hot stripes take the rest.
-    pub disk_cache_mib: u64,
+    /// `None` means half of the space that the node finds at its start.
+    pub disk_cache_mib: Option<u64>,
     /// Threads that apply the log. Each has one subscription for its share of the shards.
     pub ingest_threads: usize,
     /// Low-priority threads that write images and merge log files.
@@ -48,7 +49,7 @@ impl Default for StorageSettings {
             unpublished_memory_mib: 2048,
             spill_mib: 65536,
             page_cache_mib: 256,
-            disk_cache_mib: 8192,
+            disk_cache_mib: None,
             ingest_threads: 2,
             background_threads: 4,
             reimage_percent: 25,

@@ -4,13 +4,14 @@ mod hydrated_image;
 mod plan;
 mod warmer;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::StorageSettings;
+use lakeshared_config::{StorageSettings, measure_disk_space};
 use lakeshared_lake::{
     Extent, FileCache, ImageEntry, ImageKind, LakeError, ReadMode, decode_page_image,
     decompress_page_frames, locate_page_frames,
@@ -96,13 +97,15 @@ impl Caches {
     ) -> anyhow::Result<Caches> {
         // Release 0.1 kept three quarters of the cache in this file.
         let _ = std::fs::remove_file(directory.join("hydrated-images"));
-        let disk_mib = settings.disk_cache_mib;
+        let files_directory = directory.join("files");
+        let disk_mib =
+            (settings.disk_cache_mib).map_or_else(|| measure_default_mib(&files_directory), Ok)?;
         let index_bytes = (disk_mib / INDEX_MEMORY_DIVISOR)
             .clamp(MIN_INDEX_MEMORY_MIB, MAX_INDEX_MEMORY_MIB)
             << 20;
         let index_count = (index_bytes / ESTIMATED_INDEX_BYTES) as usize;
         Ok(Caches {
-            files: FileCache::open(bucket.clone(), &directory.join("files"), disk_mib << 20)?,
+            files: FileCache::open(bucket.clone(), &files_directory, disk_mib << 20)?,
             bucket,
             pages: Cache::new((settings.page_cache_mib << 20) as usize / PAGE_SIZE),
             indexes: Cache::with_weighter(index_count, index_bytes, IndexWeighter),
@@ -267,6 +270,17 @@ impl Caches {
         let extents = [(&image.file, image.get_extent())];
         Ok(self.files.fetch_extents(&extents, mode)?.remove(0))
     }
+}
+
+/// Returns half of the space that is free or holds the files in `directory`.
+fn measure_default_mib(directory: &Path) -> std::io::Result<u64> {
+    std::fs::create_dir_all(directory)?;
+    let mut byte_count = measure_disk_space(directory)?.free_bytes;
+    for entry in std::fs::read_dir(directory)? {
+        // The files are sparse, and `st_blocks` counts 512-byte units.
+        byte_count += entry?.metadata()?.blocks() * 512;
+    }
+    Ok((byte_count / 2) >> 20)
 }
 
 /// A page of an indexed page image is decompressed almost as fast as it is copied.
