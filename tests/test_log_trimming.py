@@ -1,4 +1,4 @@
-"""Log nodes delete the WAL that the object store has held for the retention period."""
+"""Log nodes delete the WAL that the object store has held for the manifest window, or earlier."""
 
 import time
 
@@ -23,3 +23,15 @@ def test_node_that_restarts_more_often_than_retention_trims(start_cluster):
         return status and status["start_lsn"] > initial_start_lsn
 
     wait_until(restart_and_check_start_lsn, "log1 trims", timeout=60)
+
+
+def test_long_retention_does_not_fill_the_log(start_cluster):
+    cluster = start_cluster("--config=log.max_bytes=200000000")
+    for _ in range(25):
+        cluster.query("SELECT pg_logical_emit_message(true, 'padding', repeat('x', 10000000))")
+        end_lsn = cluster.flush()
+    wait_until(
+        lambda: end_lsn - cluster.wait_for_report_field("log1", "log")["start_lsn"] < 100_000_000,
+        "log1 trims",
+        timeout=60,
+    )

@@ -345,16 +345,13 @@ def test_cursor_on_a_truncated_table_survives_an_unrelated_role_change(writer, r
     assert reader.execute("FETCH ids").fetchall() == [(2,)]
 
 
-def test_position_before_a_catalog_rewrite_is_refused_after_a_restart(cluster, writer, reader):
+def test_position_before_a_catalog_rewrite_is_readable_after_a_restart(cluster, writer, reader):
     lsn = commit_change(writer, "CREATE TABLE survivors AS SELECT 1")
     writer.execute("VACUUM FULL pg_class")
     assert query_as_of(reader, lsn, "TABLE survivors") == [(1,)]
     restart_reader(cluster)
-    with (
-        cluster.connect_to_reader() as connection,
-        pytest.raises(errors.DatabaseError, match="outside retention"),
-    ):
-        query_as_of(connection, lsn, "TABLE survivors")
+    with cluster.connect_to_reader() as connection:
+        assert query_as_of(connection, lsn, "TABLE survivors") == [(1,)]
 
 
 def test_position_is_exact_until_it_leaves_retention(start_cluster):

@@ -120,7 +120,7 @@ pub struct ClusterConfig {
     pub cluster_id: String,
     /// Authenticates and encrypts connections between nodes.
     pub cluster_secret: Secret,
-    /// How long replaced objects, and WAL that manifests cover, are kept.
+    /// How much history the object store keeps.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
     #[serde(default)]
@@ -152,7 +152,7 @@ impl ClusterConfig {
             format_version: CONFIG_FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
             cluster_secret,
-            retention: Duration::from_secs(300),
+            retention: Duration::from_hours(7 * 24),
             log_format: LogFormat::default(),
             shard_map: ShardMap {
                 shard_count: 4,
@@ -196,6 +196,11 @@ impl ClusterConfig {
         })?;
         config.validate()?;
         Ok(config)
+    }
+
+    /// Returns how much history a manifest lists, and how long a file outlives its removal from one.
+    pub fn get_manifest_window(&self) -> Duration {
+        self.retention.min(self.storage.manifest_window)
     }
 
     pub fn get_node(&self, name: &str) -> Result<&NodeConfig, ConfigError> {

@@ -30,6 +30,9 @@ pub struct StorageSettings {
     pub reimage_percent: u64,
     /// A shard with more log files than this merges small ones.
     pub target_log_file_count: usize,
+    /// A manifest lists this much history. Archived manifests have the rest of `retention`.
+    #[serde(with = "humantime_serde")]
+    pub manifest_window: Duration,
     /// A follower takes over a shard whose owner is unreachable and has left work undone this long.
     #[serde(with = "humantime_serde")]
     pub takeover_delay: Duration,
@@ -54,6 +57,7 @@ impl Default for StorageSettings {
             background_threads: 4,
             reimage_percent: 25,
             target_log_file_count: 32,
+            manifest_window: Duration::from_secs(300),
             takeover_delay: Duration::from_secs(3),
             hedge_delay: Duration::from_millis(20),
             request_timeout: Duration::from_secs(180),

@@ -15,5 +15,5 @@ pub use check::PROBE_OBJECT_NAME;
 pub use client::{Bucket, ObjectInfo};
 pub use error::BucketError;
 pub use record::{RecordUpdate, RecordVersion, Versioned};
-pub use record_encoding::{Record, decode_postcard};
+pub use record_encoding::{Record, decode_postcard, decode_tagged};
 pub use retry::RetryPolicy;

@@ -55,7 +55,8 @@ pub(crate) fn decode_record<T: Record>(content: &[u8]) -> Result<(WriteHistory, 
 }
 
 /// Fails if writing the result again would lose a field.
-fn decode_tagged<T: Record>(content: &[u8]) -> Result<(WriteHistory, T), String> {
+/// Decodes MessagePack with field names, and refuses a field that `T` lacks.
+pub fn decode_tagged<T: Serialize + DeserializeOwned>(content: &[u8]) -> Result<T, String> {
     let mut deserializer = rmp_serde::Deserializer::from_read_ref(content);
     deserializer.set_max_depth(MAX_NESTING_DEPTH);
     let record = Deserialize::deserialize(&mut deserializer).map_err(|error| error.to_string())?;

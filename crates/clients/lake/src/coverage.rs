@@ -3,9 +3,10 @@
 use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion};
 use lakeshared_types::{Lsn, ShardId};
 
+use crate::LakeError;
 use crate::files::get_manifest_name;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
-use crate::{LakeError, Manifest, ManifestWatcher};
+use crate::watcher::read_root;
 
 /// Each round of a poll reads up to this many times as many manifests as the round before.
 const ROUND_GROWTH_FACTOR: usize = 4;
@@ -73,32 +74,21 @@ impl CoverageWatcher {
 
     fn poll_shard(&self, known: &ShardCoverage) -> Result<ShardCoverage, LakeError> {
         let shard = known.shard;
-        let (covered_lsn, slot_lsn, version) = match &known.version {
-            None => {
-                let watcher = ManifestWatcher::open(&self.bucket, shard)?;
-                (
-                    watcher.manifest.covered_lsn,
-                    watcher.manifest.slot_lsn,
-                    watcher.version,
-                )
-            }
-            Some(version) => {
-                let name = get_manifest_name(shard);
-                match self.bucket.poll_record::<Manifest>(&name, version)? {
-                    RecordUpdate::Unchanged => return Ok(known.clone()),
-                    RecordUpdate::Changed(record) => (
-                        record.value.covered_lsn,
-                        record.value.slot_lsn,
-                        record.version,
-                    ),
-                }
-            }
+        let root = match &known.version {
+            None => read_root(&self.bucket, shard)?,
+            Some(version) => match self
+                .bucket
+                .poll_record(&get_manifest_name(shard), version)?
+            {
+                RecordUpdate::Unchanged => return Ok(known.clone()),
+                RecordUpdate::Changed(root) => root,
+            },
         };
         Ok(ShardCoverage {
             shard,
-            covered_lsn,
-            slot_lsn,
-            version: Some(version),
+            covered_lsn: root.value.covered_lsn,
+            slot_lsn: root.value.slot_lsn,
+            version: Some(root.version),
         })
     }
 }

@@ -41,6 +41,10 @@ pub enum LakeError {
     },
     #[error("the command's pin was not renewed in time, so files may have been deleted")]
     PinExpired,
+    #[error("{0:?} already exists")]
+    DuplicateSnapshot(String),
+    #[error("snapshot {0:?} does not exist")]
+    UnknownSnapshot(String),
     #[error("{0} cannot be scanned until it has a newer Parquet image")]
     AwaitingImage(StripeId),
     #[error("the manifest has no user table {0}")]

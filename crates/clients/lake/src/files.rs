@@ -7,11 +7,14 @@ use lakeshared_bucket::Bucket;
 use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{EncodedLogFile, LakeError, LogFileEntry};
+use crate::{EncodedLogFile, LakeError, LogFileEntry, LogSummary};
+
+pub(crate) const SHARD_DIRECTORY: &str = "shards";
 
 /// An immutable object.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileRef {
+    /// A leading `/` marks a key outside the cluster's prefix, which belongs to a branch's ancestor.
     pub name: String,
     pub byte_count: u64,
     /// The CRC-32C of the whole content.
@@ -19,6 +22,21 @@ pub struct FileRef {
 }
 
 impl FileRef {
+    /// Makes a file of the cluster at `prefix` readable by another cluster in the same bucket.
+    pub fn add_foreign_prefix(&mut self, prefix: &str) {
+        if !self.name.starts_with('/') {
+            let segments = [""].into_iter().chain(prefix.split_terminator('/'));
+            self.name = Vec::from_iter(segments.chain([&*self.name])).join("/");
+        }
+    }
+
+    /// Gives the file the name that it has in the cluster that uploaded it.
+    pub(crate) fn remove_foreign_prefix(&mut self) {
+        if let Some(index) = self.name.rfind(&format!("/{SHARD_DIRECTORY}/")) {
+            self.name.drain(..=index);
+        }
+    }
+
     pub fn get_whole_extent(&self) -> Extent {
         Extent {
             offset: 0,
@@ -77,6 +95,7 @@ pub enum FileKind<'a> {
     PageImages { lsn: Lsn },
     ParquetImage { stripe: StripeId, lsn: Lsn },
     StateChunk { name: &'a str },
+    Metadata { name: &'static str },
 }
 
 /// Uploads files for one generation of a shard. Threads can use clones of it concurrently.
@@ -85,6 +104,8 @@ pub struct FileUploader {
     bucket: Bucket,
     shard: ShardId,
     generation: Generation,
+    /// No archive with a lower number can name the uploaded files.
+    pub(crate) archive_number: u64,
 }
 
 impl FileUploader {
@@ -94,6 +115,7 @@ impl FileUploader {
             bucket,
             shard,
             generation,
+            archive_number: 0,
         }
     }
 
@@ -134,10 +156,15 @@ impl FileUploader {
                 let name = name.replace(|letter: char| !letter.is_ascii_alphanumeric(), "_");
                 (format!("state/{name}"), "state")
             }
+            FileKind::Metadata { name } => (format!("metadata/{name}"), "meta"),
         };
         let directory = get_shard_directory(self.shard);
         let (generation, unique_id) = (self.generation, rand::random::<u64>());
-        format!("{directory}/{stem}-g{generation}-{unique_id:016x}.{extension}")
+        let number = match self.archive_number {
+            0 => String::new(),
+            number => format!("{number}_"),
+        };
+        format!("{directory}/{stem}-g{generation}-{number}{unique_id:016x}.{extension}")
     }
 }
 
@@ -176,6 +203,8 @@ impl UploadBatch<'_> {
             end_lsn,
             file: self.add_file(kind, log_file.content.clone()),
             index: log_file.index,
+            summary: LogSummary::default(),
+            file_end_lsn: None,
         }
     }
 
@@ -188,7 +217,7 @@ impl UploadBatch<'_> {
 }
 
 pub fn get_shard_directory(shard: ShardId) -> String {
-    format!("shards/{:04}", shard.0)
+    format!("{SHARD_DIRECTORY}/{:04}", shard.0)
 }
 
 pub fn get_manifest_name(shard: ShardId) -> String {
@@ -204,4 +233,17 @@ pub fn get_write_probe_name(shard: ShardId) -> String {
 pub(crate) fn parse_generation(name: &str) -> Option<Generation> {
     let generation = name.rsplit('-').nth(1)?.strip_prefix('g')?;
     generation.parse().ok().map(Generation)
+}
+
+/// Returns the number of the first archive that can name the file.
+pub(crate) fn parse_archive_number(name: &str) -> u64 {
+    let digits = name.rsplit('-').next().and_then(|id| id.split_once('_'));
+    digits
+        .and_then(|(digits, _)| digits.parse().ok())
+        .unwrap_or(0)
+}
+
+/// Returns whether garbage collection of `shard` may delete the file.
+pub(crate) fn is_owned_by(name: &str, shard: ShardId) -> bool {
+    (name.strip_prefix(&get_shard_directory(shard))).is_some_and(|path| path.starts_with('/'))
 }

@@ -9,14 +9,15 @@ use lakeshared_types::{Lsn, ShardId, ShardMap};
 use parking_lot::Mutex;
 
 use crate::pins::{PIN_LIFETIME, PinHolder};
-use crate::{LakeError, Manifest, read_manifests};
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
+use crate::{ArchiveReader, LakeError, Manifest, read_manifests, read_roots};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 /// Allows for a write in progress, and for clocks that differ.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(120);
 
 /// Stops garbage collection at the current horizons until it is dropped. Each manifest that is read
-/// meanwhile keeps its files, and its history from `gc.horizon` on.
+/// meanwhile keeps its files, and its history from `gc.retention_horizon` on.
 pub struct HistoryPin {
     bucket: Bucket,
     shards: Vec<ShardId>,
@@ -34,16 +35,16 @@ impl HistoryPin {
     ) -> Result<HistoryPin, LakeError> {
         let name = format!("{purpose}-{:016x}", rand::random::<u64>());
         let shards: Vec<ShardId> = shard_map.list_shards().collect();
-        let lsn = read_horizon_bound(bucket, &shards);
+        let lsns = read_horizon_bounds(bucket, &shards);
         // Without shards no horizon is checked, so the pin keeps whatever history there is.
         let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);
         // A delayed attempt of the first write can create the record again after its deletion.
         holder.write_expired_pin()?;
-        let valid_until = Arc::new(Mutex::new(write_pin(&mut holder, lsn)?));
+        let valid_until = Arc::new(Mutex::new(write_pin(&mut holder, lsns)?));
         let (stop_sender, stop_receiver) = mpsc::channel();
         let shared_time = valid_until.clone();
         let thread = std::thread::spawn(move || {
-            renew_until_stopped(&mut holder, lsn, &shared_time, &stop_receiver);
+            renew_until_stopped(&mut holder, lsns, &shared_time, &stop_receiver);
             if let Err(error) = holder.delete_pin() {
                 tracing::warn!(%error, "cannot delete the pin; it expires by itself");
             }
@@ -60,9 +61,30 @@ impl HistoryPin {
         &self.bucket
     }
 
+    pub fn list_shards(&self) -> &[ShardId] {
+        &self.shards
+    }
+
     /// Returns the current manifests, in shard order.
     pub fn read_manifests(&self) -> Result<Vec<Arc<Manifest>>, LakeError> {
         read_manifests(&self.bucket, &self.shards)
+    }
+
+    /// Returns the manifests whose history includes `lsn`, which must be within retention.
+    pub fn read_manifests_at(&self, lsn: Lsn) -> Result<Vec<Arc<Manifest>>, LakeError> {
+        let archives = ArchiveReader::new(self.bucket.clone());
+        map_concurrently(&self.read_manifests()?, READ_THREAD_COUNT, |current| {
+            let (shard, oldest_lsn) = (current.shard, current.gc.retention_horizon);
+            // The pin does not protect the files of a named snapshot.
+            if lsn < oldest_lsn.min(current.gc.history_floor) {
+                return Err(LakeError::OutsideRetention {
+                    shard,
+                    lsn,
+                    oldest_lsn,
+                });
+            }
+            archives.read_manifest_at(current, lsn)
+        })
     }
 
     /// Fails if the pin may have expired at any time.
@@ -82,31 +104,38 @@ impl Drop for HistoryPin {
     }
 }
 
-/// Returns an LSN at or below the horizon, and below the covered LSN, of every later manifest. It
-/// advances with the horizons, so that overlapping pins do not stop garbage collection forever.
-/// Returns `Lsn::INVALID` if a manifest is unreadable, which the pin's user reports.
-fn read_horizon_bound(bucket: &Bucket, shards: &[ShardId]) -> Lsn {
-    let manifests = read_manifests(bucket, shards).unwrap_or_default();
-    let bounds = (manifests.iter())
-        .map(|manifest| Lsn(manifest.covered_lsn.0.saturating_sub(1)).min(manifest.gc.horizon));
-    bounds.min().unwrap_or(Lsn::INVALID)
+/// Returns LSNs at or below the horizon and the retention horizon, and below the covered LSN, of every
+/// later manifest. They advance with the horizons, so that overlapping pins do not stop garbage
+/// collection forever. They are `Lsn::INVALID` if a manifest is unreadable, which the pin's user reports.
+fn read_horizon_bounds(bucket: &Bucket, shards: &[ShardId]) -> (Lsn, Lsn) {
+    let roots = read_roots(bucket, shards).unwrap_or_default();
+    let bounds =
+        (roots.iter()).map(|root| Lsn(root.covered_lsn.0.saturating_sub(1)).min(root.gc.horizon));
+    let archive_bounds = roots.iter().map(|root| root.gc.retention_horizon);
+    (
+        bounds.min().unwrap_or_default(),
+        archive_bounds.min().unwrap_or_default(),
+    )
 }
 
 /// Returns the time until which the pin is certain to be valid.
-fn write_pin(holder: &mut PinHolder, lsn: Lsn) -> Result<SystemTime, LakeError> {
+fn write_pin(
+    holder: &mut PinHolder,
+    (lsn, archive_lsn): (Lsn, Lsn),
+) -> Result<SystemTime, LakeError> {
     let now = SystemTime::now();
-    holder.renew_pin(lsn, now)?;
+    holder.renew_with_archives(lsn, archive_lsn, now)?;
     Ok(now + PIN_LIFETIME - EXPIRY_MARGIN)
 }
 
 fn renew_until_stopped(
     holder: &mut PinHolder,
-    lsn: Lsn,
+    lsns: (Lsn, Lsn),
     valid_until: &Mutex<SystemTime>,
     stop_receiver: &mpsc::Receiver<()>,
 ) {
     while stop_receiver.recv_timeout(RENEWAL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
-        match write_pin(holder, lsn) {
+        match write_pin(holder, lsns) {
             Ok(time) => {
                 let mut valid_until = valid_until.lock();
                 if SystemTime::now() < *valid_until {

@@ -6,33 +6,50 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
-use lakeshared_bucket::{Bucket, BucketError, ObjectInfo, Record};
+use lakeshared_bucket::{Bucket, BucketError, ObjectInfo, Record, decode_postcard};
 use lakeshared_types::{ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::gc::has_elapsed;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
-use crate::{HistoryPin, LakeError};
+use crate::{HistoryPin, LakeError, ManifestRoot};
 
+pub(crate) const HOLD_DIRECTORY: &str = "holds";
 /// S3 refuses a request 15 minutes after it was signed.
-const RELEASED_HOLD_LIFETIME: Duration = Duration::from_hours(1);
+pub(crate) const RELEASED_HOLD_LIFETIME: Duration = Duration::from_hours(1);
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Hold {
-    file_names: BTreeSet<String>,
+    pub(crate) file_names: BTreeSet<String>,
+    /// That of a named snapshot.
+    #[serde(default)]
+    pub(crate) manifest: Option<ManifestRoot>,
+    #[serde(default)]
+    pub(crate) expiry_time: Option<SystemTime>,
+}
+
+impl Hold {
+    fn new(file_names: BTreeSet<String>) -> Hold {
+        Hold {
+            file_names,
+            ..Hold::default()
+        }
+    }
 }
 
 impl Record for Hold {
     fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
-        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+        decode_postcard(&[encoding])
+            .filter(|_| version == 1)
+            .map(Hold::new)
     }
 }
 
 fn get_hold_directory(shard: ShardId) -> String {
-    format!("holds/{:04}", shard.0)
+    format!("{HOLD_DIRECTORY}/{:04}", shard.0)
 }
 
-fn get_hold_name(shard: ShardId, id: &str) -> String {
+pub(crate) fn get_hold_name(shard: ShardId, id: &str) -> String {
     format!("{}/{id}", get_hold_directory(shard))
 }
 
@@ -45,7 +62,7 @@ impl HistoryPin {
         file_names: BTreeMap<ShardId, BTreeSet<String>>,
     ) -> Result<(), LakeError> {
         let holds: Vec<_> = (file_names.into_iter())
-            .map(|(shard, file_names)| (get_hold_name(shard, id), Hold { file_names }))
+            .map(|(shard, file_names)| (get_hold_name(shard, id), Hold::new(file_names)))
             .collect();
         map_concurrently(&holds, READ_THREAD_COUNT, |(name, hold)| {
             self.get_bucket().create_record(name, hold)
@@ -93,16 +110,30 @@ pub struct HoldCache {
 }
 
 impl HoldCache {
+    /// Reads again after it has seen a release, which can follow the creation of another
+    /// one with the same files.
     pub fn refresh_holds(&mut self, bucket: &Bucket, shard: ShardId) -> Result<(), BucketError> {
-        let objects = bucket.list_objects(&get_hold_directory(shard))?;
-        let mut objects: HashSet<ObjectInfo> = objects.into_iter().collect();
-        self.holds.retain(|object, _| objects.remove(object));
-        for object in objects {
-            if let Some(record) = bucket.read_record(&object.name)? {
-                self.holds.insert(object, record.value);
+        loop {
+            let objects = bucket.list_objects(&get_hold_directory(shard))?;
+            let mut objects: HashSet<ObjectInfo> = objects.into_iter().collect();
+            self.holds.retain(|object, _| objects.remove(object));
+            let mut has_release = false;
+            for object in objects {
+                if let Some(record) = bucket.read_record::<Hold>(&object.name)? {
+                    has_release |= record.value.file_names.is_empty();
+                    self.holds.insert(
+                        object,
+                        Hold {
+                            manifest: None,
+                            ..record.value
+                        },
+                    );
+                }
+            }
+            if !has_release {
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     pub(crate) fn delete_released_holds(
@@ -111,15 +142,21 @@ impl HoldCache {
         now: SystemTime,
     ) -> Result<(), BucketError> {
         let expired_holds = self.holds.iter().filter(|(object, hold)| {
-            hold.file_names.is_empty()
-                && has_elapsed(RELEASED_HOLD_LIFETIME, object.modification_time, now)
+            let release_time = hold
+                .file_names
+                .is_empty()
+                .then_some(object.modification_time);
+            (release_time.or(hold.expiry_time))
+                .is_some_and(|time| has_elapsed(RELEASED_HOLD_LIFETIME, time, now))
         });
         bucket.delete_objects(&Vec::from_iter(
             expired_holds.map(|(object, _)| &object.name),
         ))
     }
 
-    pub fn list_file_names(&self) -> BTreeSet<&String> {
-        (self.holds.values().flat_map(|hold| &hold.file_names)).collect()
+    pub fn list_file_names(&self, now: SystemTime) -> BTreeSet<&String> {
+        let holds =
+            (self.holds.values()).filter(|hold| hold.expiry_time.is_none_or(|time| now < time));
+        holds.flat_map(|hold| &hold.file_names).collect()
     }
 }

@@ -4,6 +4,8 @@
 //! [`Manifest`] with [`ShardOwner::publish`]. Readers follow it with a [`ManifestWatcher`], read
 //! files through a [`FileCache`], and keep history from deletion with a [`PinHolder`].
 
+mod archive;
+mod backup;
 mod cache;
 mod coverage;
 mod error;
@@ -14,12 +16,16 @@ mod history_pin;
 mod holds;
 mod log_file;
 mod manifest;
+mod manifest_format;
 mod owner;
 mod page_image;
 mod pins;
+mod snapshots;
 mod threads;
 mod watcher;
 
+pub use archive::{Archive, ArchiveReader, IndexEntry};
+pub use backup::{BackupReport, copy_backup, delete_old_backups};
 pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
 pub use coverage::CoverageWatcher;
 pub use error::LakeError;
@@ -27,7 +33,7 @@ pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
     get_write_probe_name, is_relation_image,
 };
-pub use gc::{Collection, Collector};
+pub use gc::{Collection, Collector, Retention};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
 pub use history_pin::HistoryPin;
 pub use holds::{HoldCache, read_held_names, release_holds};
@@ -37,7 +43,10 @@ pub use log_file::{
     EncodedLogFile, LogChunk, LogFile, LogFileWriter, MergeFloors, Outcome, StoredChange,
     StripeSummary, Truncation, merge_log_files,
 };
-pub use manifest::{GcState, ImageEntry, ImageKind, LogFileEntry, Manifest, TableEntry};
+pub use manifest::{
+    Activity, GcState, ImageEntry, ImageKind, LogFileEntry, LogSummary, Manifest, TableEntry,
+};
+pub use manifest_format::{LayoutLimits, ManifestRoot};
 pub use owner::{ShardOwner, create_manifest};
 pub use page_image::{
     PageImageWriter, decode_page_image, decompress_page_frames, locate_page_frames,
@@ -45,5 +54,8 @@ pub use page_image::{
 pub use pins::{
     PIN_LIFETIME, PinHolder, compute_renewal_interval, read_pinned_lsn, renew_pin_forever,
 };
+pub use snapshots::{
+    Snapshot, SnapshotCatalog, find_snapshot_at, is_valid_snapshot_name, read_snapshots,
+};
 pub use threads::{join_thread, map_concurrently};
-pub use watcher::{ManifestWatcher, read_manifest, read_manifests};
+pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_roots};

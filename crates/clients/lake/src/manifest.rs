@@ -1,12 +1,14 @@
 //! The list of a shard's files.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use lakeshared_bucket::Record;
+use bytes::Bytes;
 use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId, TableDescriptor, Xid};
 use serde::{Deserialize, Serialize};
 
+use crate::archive::ArchiveIndex;
 use crate::{Extent, FileRef};
 
 /// The files suffice to rebuild the shard's pages at each LSN from `gc.history_floor` to
@@ -14,7 +16,7 @@ use crate::{Extent, FileRef};
 ///
 /// Images and changes below a relation's creation LSN belong to a dropped relation with the same
 /// ID. Readers ignore them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     pub shard: ShardId,
     /// The owning node's name. It is empty after an import.
@@ -36,17 +38,6 @@ pub struct Manifest {
     pub slot_lsn: Option<Lsn>,
 }
 
-impl Record for Manifest {
-    /// Version 1 ends before `slot_lsn`, and postcard encodes `None` as 0.
-    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
-        match version {
-            1 => lakeshared_bucket::decode_postcard(&[encoding, &[0]]),
-            2 => lakeshared_bucket::decode_postcard(&[encoding]),
-            _ => None,
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableEntry {
     pub descriptor: TableDescriptor,
@@ -59,7 +50,6 @@ pub struct TableEntry {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredImage", into = "StoredImage")]
 pub struct ImageEntry {
     pub lsn: Lsn,
     /// The number of pages, from the stripe's first block.
@@ -68,6 +58,8 @@ pub struct ImageEntry {
     pub kind: ImageKind,
     /// The part of `file` that locates single pages. Images of format version 1 have none.
     pub page_index: Option<Extent>,
+    /// A Parquet image's statistics, as `parquet-image` encodes them. Formats 1 and 2 have none.
+    pub summary: Bytes,
 }
 
 impl ImageEntry {
@@ -80,55 +72,7 @@ impl ImageEntry {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct StoredImage(Lsn, u32, FileRef, StoredKind);
-
-/// The page index is in additional variants, so that the images of version 1 keep their encoding.
-#[derive(Serialize, Deserialize)]
-enum StoredKind {
-    Parquet(Vec<Xid>),
-    Pages(Extent),
-    IndexedParquet(Vec<Xid>, Extent),
-    IndexedPages(Extent, Extent),
-}
-
-impl From<StoredImage> for ImageEntry {
-    fn from(StoredImage(lsn, block_count, file, kind): StoredImage) -> ImageEntry {
-        use ImageKind::{Pages, Parquet};
-        let (kind, page_index) = match kind {
-            StoredKind::Parquet(pending_xids) => (Parquet { pending_xids }, None),
-            StoredKind::Pages(extent) => (Pages { extent }, None),
-            StoredKind::IndexedParquet(pending_xids, index) => {
-                (Parquet { pending_xids }, Some(index))
-            }
-            StoredKind::IndexedPages(extent, index) => (Pages { extent }, Some(index)),
-        };
-        ImageEntry {
-            lsn,
-            block_count,
-            file,
-            kind,
-            page_index,
-        }
-    }
-}
-
-impl From<ImageEntry> for StoredImage {
-    fn from(image: ImageEntry) -> StoredImage {
-        use ImageKind::{Pages, Parquet};
-        let kind = match (image.kind, image.page_index) {
-            (Parquet { pending_xids }, None) => StoredKind::Parquet(pending_xids),
-            (Pages { extent }, None) => StoredKind::Pages(extent),
-            (Parquet { pending_xids }, Some(index)) => {
-                StoredKind::IndexedParquet(pending_xids, index)
-            }
-            (Pages { extent }, Some(index)) => StoredKind::IndexedPages(extent, index),
-        };
-        StoredImage(image.lsn, image.block_count, image.file, kind)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ImageKind {
     /// The whole file. Its rows await the outcomes of `pending_xids`.
     Parquet { pending_xids: Vec<Xid> },
@@ -143,22 +87,108 @@ pub struct LogFileEntry {
     pub end_lsn: Lsn,
     pub file: FileRef,
     pub index: Extent,
+    pub summary: LogSummary,
+    /// The end of a file that continues above `end_lsn`. A branch must not see that part.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file_end_lsn: Option<Lsn>,
+}
+
+/// What one log file holds for one stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Activity {
+    /// No change or truncation is above this LSN.
+    pub last_lsn: Lsn,
+    /// The uncompressed size of the changes.
+    pub byte_count: u64,
+}
+
+/// The activity of each stripe in a log file, sorted by stripe. A large shard has tens of thousands
+/// of entries in all, so copies share them, and they are stored in postcard encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
+pub struct LogSummary(Arc<Vec<(StripeId, Activity)>>);
+
+impl LogSummary {
+    pub fn new(activities: BTreeMap<StripeId, Activity>) -> LogSummary {
+        LogSummary(Arc::new(activities.into_iter().collect()))
+    }
+
+    pub fn list_activities(&self) -> impl Iterator<Item = (StripeId, Activity)> {
+        self.0.iter().copied()
+    }
+
+    /// Returns the activities from `first_stripe` on.
+    pub fn list_from(&self, first_stripe: StripeId) -> &[(StripeId, Activity)] {
+        &self.0[self.0.partition_point(|(stripe, _)| *stripe < first_stripe)..]
+    }
+
+    pub fn find_activity(&self, stripe: StripeId) -> Option<Activity> {
+        let &(first_stripe, activity) = self.list_from(stripe).first()?;
+        (first_stripe == stripe).then_some(activity)
+    }
+}
+
+impl From<LogSummary> for Bytes {
+    fn from(summary: LogSummary) -> Bytes {
+        Bytes::from(postcard::to_stdvec(&*summary.0).expect("a summary is serializable"))
+    }
+}
+
+impl TryFrom<Bytes> for LogSummary {
+    type Error = postcard::Error;
+
+    fn try_from(encoding: Bytes) -> postcard::Result<LogSummary> {
+        postcard::from_bytes(&encoding).map(LogSummary::new)
+    }
 }
 
 /// Only [`crate::ShardOwner`] changes this part of a manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GcState {
-    /// New pins below this LSN are refused.
+    /// Reads below this LSN are outside retention. It is at most `horizon`.
+    pub retention_horizon: Lsn,
+    /// A new pin below this LSN protects only archived manifests.
     pub horizon: Lsn,
     /// No valid pin is below this LSN, so the owner may drop what only earlier LSNs need. It is at
     /// most `horizon`.
     pub history_floor: Lsn,
+    #[serde(skip)]
     pub(crate) dropped_files: BTreeMap<String, DroppedFile>,
     /// When GC first saw each covered LSN above `horizon`, oldest first.
     pub(crate) lsn_samples: VecDeque<(SystemTime, Lsn)>,
+    /// The files that store this manifest together with its root, oldest first.
+    pub(crate) segments: Vec<FileRef>,
+    pub(crate) archives: ArchiveIndex,
+    /// No file of an earlier generation has a higher archive number in its name.
+    pub(crate) takeover_archive_number: u64,
+    /// No orphan has a lower archive number in its name.
+    pub(crate) swept_archive_number: u64,
 }
 
 impl GcState {
+    /// Returns the state of a manifest whose history starts at `lsn`.
+    pub fn new(lsn: Lsn) -> GcState {
+        GcState {
+            retention_horizon: lsn,
+            horizon: lsn,
+            history_floor: lsn,
+            dropped_files: BTreeMap::new(),
+            lsn_samples: VecDeque::new(),
+            segments: Vec::new(),
+            archives: ArchiveIndex::default(),
+            takeover_archive_number: 0,
+            swept_archive_number: 0,
+        }
+    }
+
+    pub fn list_segments(&self) -> &[FileRef] {
+        &self.segments
+    }
+
+    pub fn get_archive_count(&self) -> u64 {
+        (self.archives.next_number).saturating_sub(self.archives.first_number)
+    }
+
     /// Returns the number of files that await deletion.
     pub fn get_dropped_file_count(&self) -> usize {
         self.dropped_files.len()
@@ -171,6 +201,8 @@ pub(crate) struct DroppedFile {
     pub last_covered_lsn: Lsn,
     /// When GC first saw the file dropped in a published manifest.
     pub drop_time: Option<SystemTime>,
+    /// The newest archive that can name the file.
+    pub archive_number: Option<u64>,
 }
 
 impl Manifest {
@@ -186,12 +218,7 @@ impl Manifest {
             log_files: Vec::new(),
             state_chunks: BTreeMap::new(),
             storage_state: Vec::new(),
-            gc: GcState {
-                horizon: covered_lsn,
-                history_floor: covered_lsn,
-                dropped_files: BTreeMap::new(),
-                lsn_samples: VecDeque::new(),
-            },
+            gc: GcState::new(covered_lsn),
             slot_lsn: None,
         }
     }
@@ -217,6 +244,18 @@ impl Manifest {
             let old_count = images.partition_point(|image| image.lsn <= self.gc.history_floor);
             images.drain(..old_count.saturating_sub(1));
         }
+    }
+
+    pub fn list_files_mut(&mut self) -> impl Iterator<Item = &mut FileRef> {
+        let images = self
+            .images
+            .values_mut()
+            .flatten()
+            .map(|image| &mut image.file);
+        let log_files = self.log_files.iter_mut().map(|entry| &mut entry.file);
+        images
+            .chain(log_files)
+            .chain(self.state_chunks.values_mut())
     }
 
     /// Returns the files in use. A file of page images appears once for each image.

@@ -7,13 +7,21 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_types::ShardId;
 use parking_lot::Mutex;
 
-use crate::files::get_manifest_name;
+use crate::files::{get_manifest_name, is_owned_by};
+use crate::gc::CollectorCache;
 use crate::manifest::DroppedFile;
-use crate::{FileUploader, GcState, HoldCache, LakeError, Manifest, ManifestWatcher};
+use crate::manifest_format::{Delta, StoredManifest, encode_part};
+use crate::{
+    FileKind, FileRef, FileUploader, GcState, LakeError, LayoutLimits, Manifest, ManifestRoot,
+    ManifestWatcher,
+};
 
 /// Publishes a shard's first manifest. It fails with a conflict if the shard has one.
 pub fn create_manifest(bucket: &Bucket, manifest: &Manifest) -> Result<(), LakeError> {
-    bucket.create_record(&get_manifest_name(manifest.shard), manifest)?;
+    bucket.create_record(
+        &get_manifest_name(manifest.shard),
+        &ManifestRoot::from_manifest(manifest),
+    )?;
     Ok(())
 }
 
@@ -21,7 +29,8 @@ pub fn create_manifest(bucket: &Bucket, manifest: &Manifest) -> Result<(), LakeE
 pub struct ShardOwner {
     /// Always at a manifest of this owner's generation.
     pub(crate) published: ManifestWatcher,
-    pub(crate) holds: Arc<Mutex<HoldCache>>,
+    pub(crate) collector_cache: Arc<Mutex<CollectorCache>>,
+    pub limits: LayoutLimits,
 }
 
 impl ShardOwner {
@@ -41,22 +50,20 @@ impl ShardOwner {
         watcher: &ManifestWatcher,
         name: &str,
     ) -> Result<Option<ShardOwner>, LakeError> {
-        let manifest = Manifest {
-            owner: name.to_owned(),
-            generation: watcher.manifest.generation.next(),
-            ..Manifest::clone(&watcher.manifest)
-        };
-        Ok(
-            swap_manifest(watcher, manifest)?.map(|published| ShardOwner {
-                published,
-                holds: Arc::default(),
-            }),
-        )
+        let mut stored = watcher.stored.clone();
+        let manifest = Arc::make_mut(&mut stored.manifest);
+        (manifest.owner, manifest.generation) = (name.to_owned(), manifest.generation.next());
+        manifest.gc.takeover_archive_number = manifest.gc.archives.next_number;
+        Ok(swap_manifest(watcher, stored)?.map(|published| ShardOwner {
+            collector_cache: Arc::new(CollectorCache::new(watcher.bucket.clone()).into()),
+            published,
+            limits: LayoutLimits::default(),
+        }))
     }
 
     /// Returns the last manifest that is known to be published.
     pub fn get_manifest(&self) -> &Arc<Manifest> {
-        &self.published.manifest
+        self.published.get_manifest()
     }
 
     /// See [`ManifestWatcher::get_sequence_number`].
@@ -66,7 +73,9 @@ impl ShardOwner {
 
     pub fn create_uploader(&self) -> FileUploader {
         let (bucket, manifest) = (&self.published.bucket, self.get_manifest());
-        FileUploader::new(bucket.clone(), manifest.shard, manifest.generation)
+        let mut uploader = FileUploader::new(bucket.clone(), manifest.shard, manifest.generation);
+        uploader.archive_number = manifest.gc.archives.next_number;
+        uploader
     }
 
     /// Replaces the manifest. The `owner`, `generation` and `gc` of `manifest` are ignored. Files
@@ -76,7 +85,9 @@ impl ShardOwner {
     /// After [`LakeError::Bucket`] the manifest may have been published. The caller can try again
     /// with the same or a later one.
     pub fn publish(&mut self, manifest: &Manifest) -> Result<(), LakeError> {
-        self.update_manifest(|published| {
+        let (uploader, limits) = (self.create_uploader(), self.limits);
+        self.update_manifest(|stored| {
+            let published = stored.manifest.clone();
             if manifest.covered_lsn < published.covered_lsn {
                 return Err(LakeError::CoveredLsnRegression {
                     shard: published.shard,
@@ -84,34 +95,36 @@ impl ShardOwner {
                     proposed: manifest.covered_lsn,
                 });
             }
-            Ok(Manifest {
+            stored.manifest = Arc::new(Manifest {
                 shard: published.shard,
                 owner: published.owner.clone(),
                 generation: published.generation,
-                gc: record_dropped_files(published, manifest),
+                gc: record_dropped_files(&published, manifest),
                 ..manifest.clone()
-            })
+            });
+            add_due_segment(stored, &published, &uploader, limits)
         })
     }
 
-    /// Publishes what `derive_manifest` makes of the current manifest.
+    /// Publishes what `change` makes of the current manifest.
     pub(crate) fn update_manifest(
         &mut self,
-        derive_manifest: impl Fn(&Manifest) -> Result<Manifest, LakeError>,
+        change: impl Fn(&mut StoredManifest) -> Result<(), LakeError>,
     ) -> Result<(), LakeError> {
         loop {
-            let manifest = derive_manifest(self.get_manifest())?;
-            let (shard, generation) = (manifest.shard, manifest.generation);
-            if let Some(published) = swap_manifest(&self.published, manifest)? {
+            let mut stored = self.published.stored.clone();
+            change(&mut stored)?;
+            let (shard, generation) = (stored.manifest.shard, stored.manifest.generation);
+            if let Some(published) = swap_manifest(&self.published, stored)? {
                 self.published = published;
                 return Ok(());
             }
             let current = ManifestWatcher::open(&self.published.bucket, shard)?;
-            if current.manifest.generation != generation {
+            if current.get_manifest().generation != generation {
                 return Err(LakeError::Fenced {
                     shard,
-                    owner: current.manifest.owner.clone(),
-                    generation: current.manifest.generation,
+                    owner: current.get_manifest().owner.clone(),
+                    generation: current.get_manifest().generation,
                 });
             }
             // Only this owner writes its generation: an earlier call that failed has landed.
@@ -123,13 +136,14 @@ impl ShardOwner {
 /// Returns `None` if the stored manifest is no longer `expected`.
 fn swap_manifest(
     expected: &ManifestWatcher,
-    manifest: Manifest,
+    stored: StoredManifest,
 ) -> Result<Option<ManifestWatcher>, BucketError> {
-    let (bucket, name) = (&expected.bucket, get_manifest_name(manifest.shard));
-    match bucket.swap_record(&name, &expected.version, &manifest) {
+    let root = ManifestRoot::from_segments(&stored.manifest, &stored.segments);
+    let (bucket, name) = (&expected.bucket, get_manifest_name(root.shard));
+    match bucket.swap_record(&name, &expected.version, &root) {
         Ok(version) => Ok(Some(ManifestWatcher {
             bucket: bucket.clone(),
-            manifest: Arc::new(manifest),
+            stored,
             version,
         })),
         Err(BucketError::Conflict { .. }) => Ok(None),
@@ -145,12 +159,44 @@ fn record_dropped_files(published: &Manifest, next: &Manifest) -> GcState {
         .retain(|name, _| !next_names.contains(name));
     for file in published.list_files() {
         if !next_names.contains(&file.name) {
-            let dropped_file = DroppedFile {
-                last_covered_lsn: published.covered_lsn,
-                drop_time: None,
-            };
-            gc.dropped_files.insert(file.name.clone(), dropped_file);
+            drop_file(&mut gc, published, file);
         }
     }
     gc
+}
+
+/// `published` is the last manifest that names `file`.
+fn drop_file(gc: &mut GcState, published: &Manifest, file: &FileRef) {
+    if is_owned_by(&file.name, published.shard) {
+        let dropped_file = DroppedFile {
+            last_covered_lsn: published.covered_lsn,
+            drop_time: None,
+            archive_number: gc.archives.next_number.checked_sub(1),
+        };
+        gc.dropped_files.insert(file.name.clone(), dropped_file);
+    }
+}
+
+/// Moves a large inline delta of `next` to a segment. Only [`ShardOwner::publish`] does that, because
+/// its failure ends the generation, so that the segment is swept.
+fn add_due_segment(
+    next: &mut StoredManifest,
+    published: &Manifest,
+    uploader: &FileUploader,
+    limits: LayoutLimits,
+) -> Result<(), LakeError> {
+    let root = ManifestRoot::from_segments(&next.manifest, &next.segments);
+    let Some(kept_count) = root.plan_segment(limits) else {
+        return Ok(());
+    };
+    let manifest = Arc::make_mut(&mut next.manifest);
+    next.segments.truncate(kept_count);
+    for file in manifest.gc.segments.split_off(kept_count) {
+        drop_file(&mut manifest.gc, published, &file);
+    }
+    let delta = Delta::compute_difference(&next.segments, manifest);
+    let file = uploader.upload_file(FileKind::Metadata { name: "segment" }, encode_part(&delta))?;
+    manifest.gc.segments.push(file);
+    next.segments.push(Arc::new(delta));
+    Ok(())
 }

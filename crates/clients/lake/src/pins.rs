@@ -2,13 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use lakeshared_bucket::{Bucket, BucketError, Record, RecordVersion};
+use lakeshared_bucket::{Bucket, BucketError, Record, RecordVersion, decode_postcard};
 use lakeshared_types::{Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::LakeError;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
-use crate::watcher::read_manifests;
+use crate::watcher::read_roots;
 
 const PIN_DIRECTORY: &str = "pins";
 /// How long the pin of a stopped node delays garbage collection.
@@ -22,11 +22,24 @@ const TAKEOVER_WRITE_COUNT: u32 = 3;
 pub struct Pin {
     lsn: Lsn,
     expiry_time: SystemTime,
+    /// Archives are kept from this LSN on. It is at most `lsn`.
+    archive_lsn: Lsn,
+}
+
+impl Pin {
+    fn new(lsn: Lsn, expiry_time: SystemTime) -> Pin {
+        Pin {
+            lsn,
+            expiry_time,
+            archive_lsn: lsn,
+        }
+    }
 }
 
 impl Record for Pin {
     fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
-        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
+        let (lsn, expiry_time) = decode_postcard(&[encoding]).filter(|_| version == 1)?;
+        Some(Pin::new(lsn, expiry_time))
     }
 }
 
@@ -47,8 +60,8 @@ pub struct PinHolder {
     valid_pin: Option<Pin>,
     /// The last confirmed write and the later attempts, any of which can be the stored pin.
     recent_pins: Vec<Pin>,
-    /// The LSN of the pin that this holder has replaced, and how many more writes must cover it.
-    takeover: Option<(Lsn, u32)>,
+    /// The pin that this holder has replaced, and how many more writes must cover it.
+    takeover: Option<(Pin, u32)>,
 }
 
 impl PinHolder {
@@ -75,22 +88,33 @@ impl PinHolder {
     /// Sets or renews the pin. If `lsn` is below a shard's horizon and the previous pin did not
     /// protect it, this fails with [`LakeError::OutsideRetention`] and the previous pin holds.
     pub fn renew_pin(&mut self, lsn: Lsn, now: SystemTime) -> Result<(), LakeError> {
+        self.renew_with_archives(lsn, lsn, now)
+    }
+
+    /// Like [`Self::renew_pin`], but also keeps the archived history from `archive_lsn` on, which
+    /// makes no manifest grow. An `lsn` of `Lsn::MAX` pins only that.
+    pub fn renew_with_archives(
+        &mut self,
+        lsn: Lsn,
+        archive_lsn: Lsn,
+        now: SystemTime,
+    ) -> Result<(), LakeError> {
+        let archive_lsn = archive_lsn.min(lsn);
         let pin = Pin {
             lsn,
             expiry_time: now + self.lifetime,
+            archive_lsn,
         };
         // The margin covers the write, which must land before the previous pin expires.
-        let is_protected = self.valid_pin.is_some_and(|previous| {
-            previous.lsn <= lsn && now + self.lifetime / 4 < previous.expiry_time
-        });
+        let previous =
+            (self.valid_pin).filter(|previous| now + self.lifetime / 4 < previous.expiry_time);
         if let Some(previous) = &mut self.valid_pin {
             // The write can land even if it fails.
             previous.lsn = previous.lsn.max(lsn);
+            previous.archive_lsn = previous.archive_lsn.max(archive_lsn);
         }
         self.write_pin(pin)?;
-        if !is_protected || self.valid_pin.is_none() {
-            self.check_horizons(lsn)?;
-        }
+        self.check_horizons(pin, self.valid_pin.and(previous))?;
         self.valid_pin = Some(pin);
         Ok(())
     }
@@ -107,10 +131,7 @@ impl PinHolder {
     }
 
     pub(crate) fn write_expired_pin(&mut self) -> Result<(), BucketError> {
-        self.write_pin(Pin {
-            lsn: Lsn::MAX,
-            expiry_time: SystemTime::UNIX_EPOCH,
-        })
+        self.write_pin(Pin::new(Lsn::MAX, SystemTime::UNIX_EPOCH))
     }
 
     /// Removes a pin whose name is never used again.
@@ -121,8 +142,9 @@ impl PinHolder {
     /// Writes conditionally, so that a delayed earlier write cannot replace this one.
     fn write_pin(&mut self, mut pin: Pin) -> Result<(), BucketError> {
         loop {
-            if let Some((lsn, 1..)) = self.takeover {
-                pin.lsn = pin.lsn.min(lsn);
+            if let Some((replaced_pin, 1..)) = self.takeover {
+                pin.lsn = pin.lsn.min(replaced_pin.lsn);
+                pin.archive_lsn = pin.archive_lsn.min(replaced_pin.archive_lsn);
             }
             self.recent_pins.push(pin);
             let result = match &self.version {
@@ -157,24 +179,47 @@ impl PinHolder {
                 tracing::warn!(pin = self.name, "another process has this node's name");
                 self.name += &format!(".{:016x}", rand::random::<u64>());
                 self.version = None;
-                self.valid_pin.take_if(|valid_pin| valid_pin.lsn < pin.lsn);
+                self.valid_pin.take_if(|valid_pin| {
+                    valid_pin.lsn < pin.lsn || valid_pin.archive_lsn < pin.archive_lsn
+                });
             }
             Some(pin) if pin.expiry_time + self.lifetime > new_pin.expiry_time => {
-                self.takeover = Some((pin.lsn, TAKEOVER_WRITE_COUNT));
+                self.takeover = Some((pin, TAKEOVER_WRITE_COUNT));
             }
             _ => {}
         }
         Ok(())
     }
 
-    fn check_horizons(&self, lsn: Lsn) -> Result<(), LakeError> {
-        let manifests = read_manifests(&self.bucket, &self.shards)?;
-        let newest = manifests.iter().max_by_key(|manifest| manifest.gc.horizon);
-        match newest.filter(|manifest| lsn < manifest.gc.horizon) {
-            Some(manifest) => Err(LakeError::OutsideRetention {
-                shard: manifest.shard,
+    /// Checks each LSN of `pin` that `previous` has not protected.
+    fn check_horizons(&self, pin: Pin, previous: Option<Pin>) -> Result<(), LakeError> {
+        let is_lsn_new = previous.is_none_or(|previous| pin.lsn < previous.lsn);
+        let is_archive_lsn_new =
+            previous.is_none_or(|previous| pin.archive_lsn < previous.archive_lsn);
+        if !is_lsn_new && !is_archive_lsn_new {
+            return Ok(());
+        }
+        let bounds = read_roots(&self.bucket, &self.shards)?
+            .into_iter()
+            .flat_map(|root| {
+                [
+                    is_lsn_new.then_some((root.gc.horizon, pin.lsn, root.shard)),
+                    is_archive_lsn_new.then_some((
+                        root.gc.retention_horizon,
+                        pin.archive_lsn,
+                        root.shard,
+                    )),
+                ]
+            });
+        match bounds
+            .flatten()
+            .filter(|(horizon, lsn, _)| lsn < horizon)
+            .max()
+        {
+            Some((oldest_lsn, lsn, shard)) => Err(LakeError::OutsideRetention {
+                shard,
                 lsn,
-                oldest_lsn: manifest.gc.horizon,
+                oldest_lsn,
             }),
             None => Ok(()),
         }
@@ -214,15 +259,22 @@ pub fn read_pinned_lsn(bucket: &Bucket, node_name: &str) -> Result<Option<Lsn>, 
     Ok((record.map(|record| record.value.lsn)).filter(|&lsn| lsn != Lsn::MAX))
 }
 
-/// Returns the lowest LSN of a pin that has not expired, or `Lsn::MAX` if there is none.
-pub(crate) fn read_min_pinned_lsn(bucket: &Bucket, now: SystemTime) -> Result<Lsn, LakeError> {
+/// Returns the lowest `lsn` and `archive_lsn` of the pins that have not expired, or else `Lsn::MAX`.
+pub(crate) fn read_min_pinned_lsns(
+    bucket: &Bucket,
+    now: SystemTime,
+) -> Result<(Lsn, Lsn), LakeError> {
     let objects = bucket.list_objects(PIN_DIRECTORY)?;
     let records = map_concurrently(&objects, READ_THREAD_COUNT, |object| {
         bucket.read_record::<Pin>(&object.name)
     })?;
     let pins = records.into_iter().flatten().map(|record| record.value);
     let live_pins = pins.filter(|pin| now < pin.expiry_time);
-    Ok(live_pins.map(|pin| pin.lsn).min().unwrap_or(Lsn::MAX))
+    Ok(
+        live_pins.fold((Lsn::MAX, Lsn::MAX), |(lsn, archive_lsn), pin| {
+            (lsn.min(pin.lsn), archive_lsn.min(pin.archive_lsn))
+        }),
+    )
 }
 
 #[cfg(test)]
@@ -238,11 +290,11 @@ mod tests {
         exited.renew_pin(Lsn(100), now).unwrap();
         // The delayed write lands between the new process's read and its first swap.
         let (lsn, expiry_time) = (Lsn(300), now + PIN_LIFETIME);
-        (restarted.resolve_conflict(Pin { lsn, expiry_time })).unwrap();
+        (restarted.resolve_conflict(Pin::new(lsn, expiry_time))).unwrap();
         exited.renew_pin(Lsn(200), now).unwrap();
         for _ in 0..=TAKEOVER_WRITE_COUNT {
             restarted.renew_pin(lsn, now).unwrap();
         }
-        assert_eq!(read_min_pinned_lsn(&bucket, now).unwrap(), lsn);
+        assert_eq!(read_min_pinned_lsns(&bucket, now).unwrap(), (lsn, lsn));
     }
 }

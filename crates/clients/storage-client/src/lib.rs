@@ -5,12 +5,14 @@
 mod attempts;
 mod calls;
 mod client;
+mod history;
 mod link;
 mod page_buffers;
 mod progress;
 mod protocol;
 
 pub use client::{ClientError, StorageClient, Ticket};
+pub use history::{HISTORY_SHARD, HistoryPoint, HistoryRequest, HistoryResponse};
 pub use page_buffers::release_page_buffers;
 pub use progress::ProgressMonitor;
 pub use protocol::{

@@ -7,6 +7,8 @@ use lakeshared_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::{HistoryRequest, HistoryResponse};
+
 pub const STORAGE_SERVICE: Service = Service {
     name: "storage",
     min_version: 3,
@@ -25,21 +27,25 @@ pub struct ReadPosition {
     pub min_lsn: Lsn,
     /// The answer includes no change above this LSN.
     pub max_lsn: Lsn,
+    /// Heap pages get hints that decide each tuple's visibility at exactly `max_lsn`.
+    pub resolves_visibility: bool,
 }
 
 impl ReadPosition {
-    pub fn exactly_at(lsn: Lsn) -> ReadPosition {
+    pub fn between(min_lsn: Lsn, max_lsn: Lsn) -> ReadPosition {
         ReadPosition {
-            min_lsn: lsn,
-            max_lsn: lsn,
+            min_lsn,
+            max_lsn,
+            resolves_visibility: false,
         }
     }
 
+    pub fn exactly_at(lsn: Lsn) -> ReadPosition {
+        ReadPosition::between(lsn, lsn)
+    }
+
     pub fn at_or_after(min_lsn: Lsn) -> ReadPosition {
-        ReadPosition {
-            min_lsn,
-            max_lsn: Lsn::MAX,
-        }
+        ReadPosition::between(min_lsn, Lsn::MAX)
     }
 }
 
@@ -96,6 +102,7 @@ pub enum Request {
     Progress,
     /// Succeeds if the node can write to its data disk and to the object store.
     ProbeWrites,
+    History(HistoryRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +133,7 @@ pub enum Response {
     PrefetchAccepted,
     Progress(Vec<ShardProgress>),
     Writable,
+    History(HistoryResponse),
 }
 
 /// The part of [`ShardStatus`] that is cheap enough to poll many times a second.

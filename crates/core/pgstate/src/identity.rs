@@ -14,6 +14,14 @@ impl SystemState {
         Arc::make_mut(&mut self.header.control_file).set_system_identifier(identifier);
     }
 
+    /// Database 0 has the map of the shared catalogs.
+    pub fn get_relation_map(&self, database: Oid) -> Option<&[u8]> {
+        let mut maps = self.directories.relation_maps.iter();
+        maps.find_map(|(&(_, owner), map)| {
+            (owner == database && !map.is_empty()).then_some(&map[..])
+        })
+    }
+
     /// Returns the present file of the shared catalog whose `pg_class` OID is `catalog_oid`.
     pub fn find_shared_catalog(&self, catalog_oid: Oid) -> Option<RelationId> {
         // A `RelMapFile` has a magic number, a count, and that many (OID, file number) pairs.

@@ -5,6 +5,7 @@
 //! [`SystemState::write_start_files`] turns it into a writer's data directory.
 
 mod apply;
+mod branch_script;
 mod buffer_list;
 mod changes;
 mod chunks;
@@ -33,6 +34,7 @@ mod versioned;
 mod xid_gaps;
 
 pub use apply::is_status_truncation;
+pub use branch_script::{BRANCH_ERROR_PATH, BRANCH_SCRIPT_PATH};
 pub use buffer_list::{BufferGroup, BufferList};
 pub use changes::{RecordTime, StateChange};
 pub use chunks::Chunk;

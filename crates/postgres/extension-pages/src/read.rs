@@ -38,6 +38,8 @@ struct PageRequest {
     lsn: Lsn,
     /// The pages include no change above this LSN.
     max_lsn: Lsn,
+    /// The pages serve only snapshots at `max_lsn`.
+    resolves_visibility: bool,
     /// The concatenated pages, once they have arrived.
     data: Option<Bytes>,
 }
@@ -49,6 +51,7 @@ fn find_request(queue: &VecDeque<PageRequest>, page: PageId, written_lsn: Lsn) -
             && request.fork == page.fork
             && request.lsn >= written_lsn
             && request.max_lsn <= max_lsn
+            && (request.max_lsn == max_lsn || !request.resolves_visibility)
     })
 }
 
@@ -221,6 +224,7 @@ fn enqueue_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -
                 round_trip: storage::get_next_round_trip(),
                 lsn: position.min_lsn,
                 max_lsn: position.max_lsn,
+                resolves_visibility: position.resolves_visibility,
                 data: None,
             });
             ticket

@@ -70,10 +70,7 @@ impl PageSource for NewestPages {
     fn prepare_read_position(&self, written_lsn: Lsn) -> ReadPosition {
         shutdown::check_storage_wait(Duration::ZERO);
         let min_lsn = written_lsn.max(get_shared_state().get_start_lsn());
-        ReadPosition {
-            min_lsn,
-            max_lsn: wal::flush_through(min_lsn),
-        }
+        ReadPosition::between(min_lsn, wal::flush_through(min_lsn))
     }
 
     fn get_block_count(&self, fork: ForkId) -> Option<BlockNumber> {

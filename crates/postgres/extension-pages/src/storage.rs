@@ -154,6 +154,15 @@ pub fn is_position_expired(error: &ClientError) -> bool {
     )
 }
 
+/// Sends `request` and waits for its response.
+pub fn try_call_shard(shard: ShardId, request: Request) -> Result<Response, ClientError> {
+    let ticket = use_client(|client| client.send_request(shard, request));
+    if let Some(previous_ticket) = CALL_TICKET.replace(Some(ticket)) {
+        use_client(|client| client.cancel_request(previous_ticket));
+    }
+    wait_for_response(ticket, get_next_round_trip())
+}
+
 /// Requests data that last changed at or below `written_lsn`, waits, and converts the response
 /// with `extract`. A failure raises an error that names `subject`.
 pub fn call_shard<T>(
@@ -165,11 +174,7 @@ pub fn call_shard<T>(
 ) -> T {
     let result = loop {
         let request = build_request(get_page_source().prepare_read_position(written_lsn));
-        let ticket = use_client(|client| client.send_request(shard, request));
-        if let Some(previous_ticket) = CALL_TICKET.replace(Some(ticket)) {
-            use_client(|client| client.cancel_request(previous_ticket));
-        }
-        let result = wait_for_response(ticket, get_next_round_trip());
+        let result = try_call_shard(shard, request);
         if !result.as_ref().is_err_and(is_position_expired) {
             break result;
         }

@@ -1,4 +1,4 @@
-//! The commit timestamps of one range of the log.
+//! The commit timestamps since the reader's start.
 
 use std::io;
 use std::path::Path;
@@ -82,12 +82,6 @@ impl CommitTimes {
         self.first_index.store(first_index, Release);
         self.timestamps.discard_words(old_index..first_index);
         self.start_lsns.discard_words(old_index..first_index);
-    }
-
-    /// No other thread may use the entries.
-    pub(crate) fn remove_all_entries(&self) {
-        self.end_index
-            .store(self.first_index.load(Acquire), Release);
     }
 }
 

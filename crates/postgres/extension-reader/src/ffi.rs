@@ -124,8 +124,18 @@ unsafe extern "C" {
     pub(crate) fn PostmasterIsAliveInternal() -> bool;
 }
 
+unsafe extern "C-unwind" {
+    pub(crate) fn timestamptz_in(call: pg_sys::FunctionCallInfo) -> pg_sys::Datum;
+}
+
 #[pg_guard]
 unsafe extern "C-unwind" {
+    pub(crate) fn JsonEncodeDateTime(
+        buffer: *mut c_char,
+        value: pg_sys::Datum,
+        type_oid: pg_sys::Oid,
+        utc_offset: *const c_int,
+    ) -> *mut c_char;
     pub(crate) fn SetReplayPosition(
         lsn: XLogRecPtr,
         next_xid: pg_sys::FullTransactionId,

@@ -120,10 +120,13 @@ impl Follower {
         let next_xid = pg_sys::FullTransactionId {
             value: self.next_xid.0,
         };
-        let commit_time = self.shared.later_commits.get_newest_timestamp();
+        let commit_time = self.shared.commit_times.get_newest_timestamp();
         // SAFETY: this is the main thread of the startup process.
         unsafe { ffi::SetReplayPosition(lsn.0, next_xid, commit_time.unwrap_or(0)) };
         positions.next_xid.store(self.next_xid.0, SeqCst);
+        positions
+            .min_client_lsn
+            .set_lsn(self.state.get_min_client_lsn());
         positions.replay_lsn.set_lsn(lsn);
         positions.progress_notifier.notify_all();
     }
@@ -180,7 +183,7 @@ impl Follower {
         let lsn = record.end_lsn;
         match effect {
             Effect::Committed(end) => {
-                (self.shared.later_commits).add_commit(end.timestamp, record.start_lsn)?;
+                (self.shared.commit_times).add_commit(end.timestamp, record.start_lsn)?;
                 self.end_transaction(&end, lsn, pg_sys::TransactionIdCommitTree)?;
                 if record.info & transaction::HAS_INFO != 0 {
                     self.add_commit_invalidations(record);

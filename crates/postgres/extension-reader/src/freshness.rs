@@ -1,6 +1,5 @@
 //! The wait until replay covers every commit that was acknowledged before a statement arrived.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use lakeshared_config::{NodeConfig, Role};
@@ -71,7 +70,7 @@ fn wait_for_replay(start_time: Instant, writer_lsn: Lsn) -> Lsn {
     get_replay_lsn()
 }
 
-/// Waits until the reader has read the log around `lsn`, which is committed, or raises an error.
+/// Waits until the reader has replayed the log through `lsn`, which is committed, or raises an error.
 pub(crate) fn wait_for_lsn(lsn: Lsn) {
     let positions = get_shared().positions;
     let get_replay_lsn = || positions.replay_lsn.get_lsn();
@@ -84,18 +83,6 @@ pub(crate) fn wait_for_lsn(lsn: Lsn) {
                 get_replay_lsn()
             )
         },
-    );
-    if lsn < positions.start_lsn.get_lsn() {
-        wait_for_history();
-    }
-}
-
-/// Waits until the history from before the reader's start is available, or raises an error.
-pub(crate) fn wait_for_history() {
-    wait_for_progress(
-        Instant::now(),
-        || get_shared().positions.is_history_loaded.load(SeqCst),
-        || "it is still reading the log from before its start".to_owned(),
     );
 }
 

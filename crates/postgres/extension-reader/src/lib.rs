@@ -4,6 +4,8 @@
 //! when each page last changed and which catalog caches each commit invalidates. Each backend reads
 //! all relations from storage as of one LSN, its *view*, which moves only between statements.
 
+mod archive;
+mod as_of;
 mod bound_portals;
 mod class_rows;
 mod commit_times;
@@ -17,6 +19,7 @@ mod fork_sizes;
 mod freshness;
 mod held_cursors;
 mod history;
+mod history_view;
 mod index_prefetch;
 mod invalidations;
 mod lookup_errors;

@@ -1,6 +1,7 @@
 //! Versions of `pg_filenode.map`, which names the files of the core catalogs.
 //!
-//! The plain file is the version of the base backup. Each later one has its LSN as a suffix.
+//! The plain file is the version of the base backup. Each later one has its LSN as a suffix. A backend
+//! stores the version of an archived view in a file of its own.
 
 use std::ffi::{CStr, OsStr, c_char};
 use std::io;
@@ -12,7 +13,7 @@ use lakeshared_types::{Lsn, Oid};
 use pgrx::prelude::*;
 
 use crate::shared::Shared;
-use crate::view;
+use crate::{archive, view};
 
 fn format_suffix(lsn: Lsn) -> String {
     format!(".{:016X}", lsn.0)
@@ -44,16 +45,39 @@ fn find_version(path: &Path, max_lsn: Lsn) -> io::Result<Option<Lsn>> {
     Ok(version)
 }
 
+/// Stores the map at `path` as of `lsn`, and returns the new file's suffix.
+fn store_archived_version(path: &Path, lsn: Lsn) -> io::Result<String> {
+    // The directory `global` has the map of database 0.
+    let directory_name = path
+        .parent()
+        .and_then(Path::file_name)
+        .and_then(OsStr::to_str);
+    let database = directory_name
+        .and_then(|name| name.parse().ok())
+        .unwrap_or(0);
+    // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+    let suffix = format!(".process{}", unsafe { pg_sys::MyProcNumber });
+    let mut own_path = path.as_os_str().to_owned();
+    own_path.push(&suffix);
+    std::fs::write(own_path, archive::fetch_relation_map(database, lsn))?;
+    Ok(suffix)
+}
+
 #[pg_guard]
 pub(crate) unsafe extern "C-unwind" fn locate_relation_map(buffer: *mut c_char) {
     // SAFETY: the buffer holds a C string.
     let path = Path::new(OsStr::from_bytes(
         unsafe { CStr::from_ptr(buffer) }.to_bytes(),
     ));
-    let version = find_version(path, view::get_view_lsn())
-        .unwrap_or_else(|error| error!("could not list {}: {error}", path.display()));
-    if let Some(lsn) = version {
-        let suffix = format_suffix(lsn) + "\0";
+    let result = match view::get_view_lsn() {
+        lsn if view::is_archived(lsn) => store_archived_version(path, lsn).map(Some),
+        lsn => find_version(path, lsn).map(|version| version.map(format_suffix)),
+    };
+    let suffix = result.unwrap_or_else(|error| {
+        error!("could not select a version of {}: {error}", path.display())
+    });
+    if let Some(suffix) = suffix {
+        let suffix = suffix + "\0";
         // SAFETY: the path is relative to the data directory, and far shorter than `MAXPGPATH`.
         unsafe { libc::strcat(buffer, suffix.as_ptr().cast()) };
     }

@@ -63,15 +63,18 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
     };
     let (requests, protected_lsn) = (&positions.pin_requests, &positions.protected_lsn);
     let mut replay_samples = VecDeque::from([(Instant::now(), positions.start_lsn.get_lsn())]);
-    let mut detector = StallDetector::new(config.retention);
+    let window = config.get_manifest_window();
+    let mut detector = StallDetector::new(window);
+    // Below this LSN, only archives can be pinned.
+    let mut horizon = Lsn::INVALID;
     loop {
-        let deadline = Instant::now() + compute_renewal_interval(config.retention);
+        let deadline = Instant::now() + compute_renewal_interval(window);
         while let Some(timeout) = deadline.checked_duration_since(Instant::now())
             && !requests.wait_for_request(timeout)
         {}
         let request_count = requests.get_request_count();
         // Retention protects a recent LSN until the next renewal.
-        replay_samples.retain(|(time, _)| time.elapsed() < config.retention / 2);
+        replay_samples.retain(|(time, _)| time.elapsed() < window / 2);
         replay_samples.push_back((Instant::now(), positions.replay_lsn.get_lsn()));
         let oldest_lsn = detector.find_retained_lsn(shared);
         let recent_lsn = if oldest_lsn == Lsn::MAX {
@@ -81,8 +84,19 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
         };
         protected_lsn.set_lsn((protected_lsn.get_lsn()).max(oldest_lsn.min(recent_lsn)));
         let lsn = oldest_lsn.min(detector.find_retained_lsn(shared));
-        let pinned_lsn = match holder.renew_pin(lsn, SystemTime::now()) {
-            Ok(()) => lsn,
+        let archive_lsn = lsn.min(shared.find_oldest_archive_hold().unwrap_or(Lsn::MAX));
+        let result = loop {
+            match holder.renew_with_archives(lsn.max(horizon), archive_lsn, SystemTime::now()) {
+                Err(LakeError::OutsideRetention { oldest_lsn, .. })
+                    if window < config.retention && lsn.max(horizon) < oldest_lsn =>
+                {
+                    horizon = oldest_lsn
+                }
+                result => break result,
+            }
+        };
+        let pinned_lsn = match result {
+            Ok(()) => archive_lsn,
             Err(LakeError::OutsideRetention { oldest_lsn, .. }) => oldest_lsn,
             Err(error) => {
                 tracing::warn!(%error, %lsn, "cannot renew the pin");

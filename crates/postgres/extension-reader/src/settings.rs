@@ -4,10 +4,10 @@ use std::ffi::{CStr, CString, c_char, c_void};
 use std::time::Duration;
 
 use lakeshared_extension_pages::storage::ROUND_TRIP_COUNT;
-use lakeshared_types::Lsn;
 use pgrx::prelude::*;
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
 
+use crate::as_of::{AsOf, format_time};
 use crate::shared::find_shared;
 
 pub(crate) const AS_OF_NAME: &CStr = c"lakeshared.as_of";
@@ -21,7 +21,7 @@ pub(crate) fn define_settings() {
     unsafe {
         GucRegistry::define_string_guc_with_hooks(
             AS_OF_NAME,
-            c"Sets the LSN at which a reader runs queries.",
+            c"Sets the LSN, time or snapshot at which a reader runs queries.",
             c"An empty string means the newest commit.",
             &AS_OF,
             GucContext::Userset,
@@ -65,15 +65,25 @@ unsafe extern "C-unwind" fn check_as_of(
     source: pg_sys::GucSource::Type,
 ) -> bool {
     // SAFETY: the setting's values are C strings, because its default is not null.
-    let text = unsafe { CStr::from_ptr(*value) }.to_string_lossy();
+    let text = unsafe { CStr::from_ptr(*value) };
+    if text.is_empty() {
+        return true;
+    }
+    let as_of = AsOf::parse_value(text);
     // `PGC_S_TEST` validates a value that a function or role stores, for use on readers.
     let is_supported = find_shared().is_some() || source == pg_sys::GucSource::PGC_S_TEST;
-    let (code, detail) = if text.is_empty() {
-        return true;
-    } else if text.parse::<Lsn>().is_err() {
+    let (code, detail) = if as_of.is_none() {
         let code = PgSqlErrorCode::ERRCODE_INVALID_PARAMETER_VALUE;
-        (code, c"The value must be an LSN, such as '0/16B3748'.")
+        (code, c"The value must be an LSN, such as '0/16B3748', a timestamp or the name of a snapshot.")
     } else if is_supported {
+        if let Some(AsOf::Time(timestamp)) = as_of {
+            // SAFETY: a check hook may replace the value with another from `guc_strdup`.
+            unsafe {
+                let new_value =
+                    pg_sys::guc_strdup(PgLogLevel::ERROR as i32, format_time(timestamp).as_ptr());
+                pg_sys::guc_free(value.replace(new_value).cast());
+            }
+        }
         return true;
     } else {
         let code = PgSqlErrorCode::ERRCODE_FEATURE_NOT_SUPPORTED;
@@ -90,10 +100,8 @@ unsafe extern "C-unwind" fn check_as_of(
     false
 }
 
-pub(crate) fn get_as_of() -> Option<Lsn> {
-    let text = AS_OF.get().filter(|text| !text.is_empty())?;
-    let lsn = text.to_string_lossy().parse();
-    Some(lsn.expect("the check hook accepted the value"))
+pub(crate) fn get_as_of() -> Option<CString> {
+    AS_OF.get().filter(|text| !text.is_empty())
 }
 
 pub(crate) fn get_freshness_timeout() -> Duration {

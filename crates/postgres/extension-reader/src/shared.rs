@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use lakeshared_config::NodeContext;
@@ -80,17 +80,17 @@ pub(crate) struct Positions {
     pub(crate) next_xid: AtomicU64,
     /// The end of the last record that changed a page in the original file of a system catalog.
     pub(crate) catalog_write_lsn: AtomicLsn,
-    /// No new view may be below this LSN.
+    /// A new view below this LSN uses the archive.
     pub(crate) history_floor: AtomicLsn,
-    /// Set once the floor has been lowered to cover the retained log before `start_lsn`.
-    pub(crate) is_history_loaded: AtomicBool,
+    /// See `SystemState::get_min_client_lsn`.
+    pub(crate) min_client_lsn: AtomicLsn,
     pub(crate) freshness_requests: RequestCounter,
     /// The writer's visible LSN, which answers `freshness_requests`.
     pub(crate) writer_lsn: AtomicLsn,
     pub(crate) pin_requests: RequestCounter,
     /// Garbage collection keeps the history of each hold from this LSN on. It answers `pin_requests`.
     pub(crate) protected_lsn: AtomicLsn,
-    /// Follows each answer, and each change of `replay_lsn` and `is_history_loaded`.
+    /// Follows each answer, and each change of `replay_lsn`.
     pub(crate) progress_notifier: Notifier,
 }
 
@@ -103,13 +103,12 @@ pub(crate) struct Shared {
     pub(crate) fork_sizes: ForkSizes,
     pub(crate) end_lsns: EndLsnTable,
     pub(crate) invalidations: InvalidationLog,
-    /// The commits through `start_lsn`, and those after it.
-    pub(crate) earlier_commits: CommitTimes,
-    pub(crate) later_commits: CommitTimes,
+    pub(crate) commit_times: CommitTimes,
     /// The number of OIDs that the sessions have assigned to temporary objects.
     pub(crate) private_oid_count: &'static AtomicU32,
-    /// By process number: the LSN of the backend's view, and the lowest LSN that it reads at or 0.
-    backend_lsns: &'static [[AtomicU64; 2]],
+    /// By process number: the LSN of the backend's view, then the lowest LSN that it reads at with the
+    /// reader's own history, and with the archive, or 0.
+    backend_lsns: &'static [[AtomicU64; 3]],
     /// By process number: 1 if the backend's statement needs a writer, or else 0.
     pub(crate) freshness_flags: &'static [AtomicU64],
 }
@@ -136,22 +135,28 @@ impl Shared {
             fork_sizes: ForkSizes::create(FORK_SIZE_SLOT_COUNT)?,
             end_lsns: EndLsnTable::create(&node.data_directory)?,
             invalidations: InvalidationLog::create()?,
-            earlier_commits: CommitTimes::create(&node.data_directory)?,
-            later_commits: CommitTimes::create(&node.data_directory)?,
+            commit_times: CommitTimes::create(&node.data_directory)?,
             private_oid_count: share_value(AtomicU32::new(0))?,
-            backend_lsns: map_words(2 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
+            backend_lsns: map_words(3 * MAX_BACKEND_COUNT, None)?.as_chunks().0,
             freshness_flags: map_words(MAX_BACKEND_COUNT, None)?,
         };
         SHARED.get_or_init(|| shared);
         Ok(())
     }
 
-    pub(crate) fn get_view_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
+    pub(crate) fn get_view_slot(&self, process_number: pg_sys::ProcNumber) -> &'static AtomicU64 {
         &self.backend_lsns[process_number as usize][0]
     }
 
-    pub(crate) fn get_hold_slot(&self, process_number: pg_sys::ProcNumber) -> &AtomicU64 {
+    pub(crate) fn get_hold_slot(&self, process_number: pg_sys::ProcNumber) -> &'static AtomicU64 {
         &self.backend_lsns[process_number as usize][1]
+    }
+
+    pub(crate) fn get_archive_slot(
+        &self,
+        process_number: pg_sys::ProcNumber,
+    ) -> &'static AtomicU64 {
+        &self.backend_lsns[process_number as usize][2]
     }
 
     /// Returns the lowest LSN that a backend holds, or else the replay LSN.
@@ -165,9 +170,19 @@ impl Shared {
     }
 
     pub(crate) fn list_holds(&self) -> impl Iterator<Item = Lsn> {
-        (list_process_numbers().map(|number| Lsn(self.get_hold_slot(number).load(SeqCst))))
-            .filter(|&lsn| lsn != Lsn::INVALID)
+        list_slot_lsns(|number| self.get_hold_slot(number))
     }
+
+    pub(crate) fn find_oldest_archive_hold(&self) -> Option<Lsn> {
+        list_slot_lsns(|number| self.get_archive_slot(number)).min()
+    }
+}
+
+fn list_slot_lsns(
+    get_slot: impl Fn(pg_sys::ProcNumber) -> &'static AtomicU64,
+) -> impl Iterator<Item = Lsn> {
+    let lsns = list_process_numbers().map(move |number| Lsn(get_slot(number).load(SeqCst)));
+    lsns.filter(|&lsn| lsn != Lsn::INVALID)
 }
 
 fn list_process_numbers() -> std::ops::Range<pg_sys::ProcNumber> {

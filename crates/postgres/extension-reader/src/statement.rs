@@ -1,7 +1,7 @@
 //! The choice of a view for each statement.
 
-use std::cell::Cell;
-use std::ffi::{CStr, c_char, c_int};
+use std::cell::{Cell, RefCell};
+use std::ffi::{CStr, CString, c_char, c_int};
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use lakeshared_types::{Lsn, Xid};
 use pgrx::pg_sys::{NodeTag, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
+use crate::as_of::AsOf;
 use crate::bound_portals::check_bound_portal;
 use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
@@ -24,7 +25,7 @@ static PREVIOUS_EXECUTOR_HOOK: OnceLock<pg_sys::ExecutorStart_hook_type> = OnceL
 
 thread_local! {
     /// The value of `lakeshared.as_of` for which the view was chosen.
-    static VIEW_AS_OF: Cell<Option<Lsn>> = const { Cell::new(None) };
+    static VIEW_AS_OF: RefCell<Option<CString>> = const { RefCell::new(None) };
     /// Whether that setting, here or in the exporter of the snapshot, selected the view.
     static IS_VIEW_EARLIER: Cell<bool> = const { Cell::new(false) };
     /// False in login triggers and parallel workers, which ignore `lakeshared.as_of`.
@@ -296,11 +297,21 @@ fn continue_transaction() {
     set_needs_freshness(false);
 }
 
+fn resolve_as_of() -> Option<Lsn> {
+    let as_of = AsOf::parse_value(&settings::get_as_of()?);
+    Some(
+        as_of
+            .expect("the check hook accepted the value")
+            .resolve_lsn(),
+    )
+}
+
 fn begin_query() {
+    let as_of_lsn = resolve_as_of();
     let start_time = Instant::now();
     let fresh_lsn = freshness::wait_for_fresh_lsn();
     settings::record_freshness_wait(start_time.elapsed());
-    let Some(lsn) = settings::get_as_of() else {
+    let Some(lsn) = as_of_lsn else {
         return use_current_view(fresh_lsn);
     };
     if lsn > fresh_lsn {
@@ -312,15 +323,14 @@ fn begin_query() {
             )
         );
     }
-    freshness::wait_for_lsn(lsn);
-    VIEW_AS_OF.set(Some(lsn));
+    VIEW_AS_OF.set(settings::get_as_of());
     IS_VIEW_EARLIER.set(true);
     privileges::move_to_earlier_view(lsn, fresh_lsn);
 }
 
 /// A query must not silently run at another position than the setting shows.
 fn check_as_of_is_unchanged() {
-    if settings::get_as_of() != VIEW_AS_OF.get() {
+    if VIEW_AS_OF.with_borrow(|as_of| *as_of != settings::get_as_of()) {
         ereport!(
             ERROR,
             PgSqlErrorCode::ERRCODE_ACTIVE_SQL_TRANSACTION,
@@ -347,7 +357,7 @@ pub(crate) extern "C-unwind" fn get_snapshot_lsn() -> XLogRecPtr {
 
 /// Selects the view of a transaction that has just imported a snapshot at `lsn`.
 pub(crate) fn use_imported_view(lsn: Lsn, is_earlier: bool) {
-    VIEW_AS_OF.set(settings::get_as_of().filter(|&as_of| as_of == lsn));
+    VIEW_AS_OF.set(settings::get_as_of().filter(|_| resolve_as_of() == Some(lsn)));
     IS_VIEW_EARLIER.set(is_earlier);
     if !is_earlier {
         view::hold_earlier_history(lsn);

@@ -3,6 +3,8 @@
 //! A read at LSN L uses the page's *version*: the bound on its last change if that is at most L,
 //! or else L itself. **Invariant:** the page is the same at its version and at L. So the buffer
 //! with a version in its tag serves every snapshot that computes that version, and never changes.
+//!
+//! A page from the archive serves only L, so its version is L, in a separate range of tags.
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
@@ -39,7 +41,10 @@ pub(crate) fn get_read_lsn() -> Lsn {
 
 fn choose_version(written_lsn: Lsn) -> Lsn {
     let start_lsn = get_shared().positions.start_lsn.get_lsn();
-    written_lsn.max(start_lsn).min(get_read_lsn())
+    match get_read_lsn() {
+        lsn if view::is_archived(lsn) => lsn,
+        lsn => written_lsn.max(start_lsn).min(lsn),
+    }
 }
 
 /// The history at `lsn` must be held.
@@ -64,6 +69,7 @@ impl PageSource for SnapshotPages {
         ReadPosition {
             min_lsn: written_lsn,
             max_lsn: get_read_lsn(),
+            resolves_visibility: view::is_archived(get_read_lsn()),
         }
     }
 
@@ -104,7 +110,9 @@ impl PageSource for SnapshotPages {
         let page = to_fork_id(locator, tag.forkNum).with_block(tag.blockNum);
         let relation = page.fork.relation;
         let hash = FixedState::default().hash_one((relation.tablespace, relation.database));
-        let key = hash.wrapping_add(self.get_page_lsn(page).0);
+        let key = hash.wrapping_add(
+            self.get_page_lsn(page).0 | u64::from(view::is_archived(get_read_lsn())) << 63,
+        );
         (tag.spcOid, tag.dbOid) = (((key >> 32) as u32).into(), (key as u32).into());
     }
 }

@@ -14,7 +14,7 @@ use pgrx::prelude::*;
 use crate::invalidations::{Message, is_database_drop};
 use crate::open_relations::{self, OpenRelation};
 use crate::shared::get_shared;
-use crate::{ffi, freshness, storage_wait};
+use crate::{archive, ffi, freshness, storage_wait};
 
 thread_local! {
     static VIEW_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
@@ -24,6 +24,8 @@ thread_local! {
     static REWIND_COUNT: Cell<u64> = const { Cell::new(0) };
     /// The value of this backend's hold slot.
     static HELD_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+    /// The value of this backend's archive slot.
+    static ARCHIVE_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
     /// Set if an error interrupted a move, after which caches can hold entries of either LSN.
     static ARE_CACHES_STALE: Cell<bool> = const { Cell::new(false) };
 }
@@ -45,7 +47,12 @@ pub(crate) fn get_view_lsn() -> Lsn {
 }
 
 pub(crate) fn has_hold() -> bool {
-    HELD_LSN.get().is_some()
+    HELD_LSN.get().or(ARCHIVE_LSN.get()).is_some()
+}
+
+/// Returns whether the reader lacks the transaction status of `lsn`, whose history must be held.
+pub(crate) fn is_archived(lsn: Lsn) -> bool {
+    ARCHIVE_LSN.get().is_some() && HELD_LSN.get().is_none_or(|held_lsn| lsn < held_lsn)
 }
 
 /// Returns whether the session has a snapshot other than the catalog snapshot, which it discards.
@@ -57,21 +64,25 @@ pub(crate) fn has_snapshot() -> bool {
     }
 }
 
-/// Keeps the history from `lsn` on, or raises an error if it is gone.
+/// Keeps the history from `lsn` on, as far as it still exists.
 pub(crate) fn hold_history(lsn: Lsn) {
-    let previous_lsn = HELD_LSN.get();
+    let (previous_lsn, floor) = (HELD_LSN.get(), &get_shared().positions.history_floor);
     if previous_lsn.is_some_and(|held_lsn| held_lsn <= lsn) {
         return;
     }
-    set_hold(Some(lsn));
-    let floor = get_shared().positions.history_floor.get_lsn();
-    if lsn < floor {
+    if floor.get_lsn() <= lsn {
+        set_hold(Some(lsn));
+        if floor.get_lsn() <= lsn {
+            return;
+        }
         set_hold(previous_lsn);
-        report_expired_lsn(lsn, floor);
+    }
+    if ARCHIVE_LSN.get().is_none_or(|held_lsn| lsn < held_lsn) {
+        set_archive_hold(Some(lsn));
     }
 }
 
-fn report_expired_lsn(lsn: Lsn, oldest_lsn: Lsn) {
+pub(crate) fn report_expired_lsn(lsn: Lsn, oldest_lsn: Lsn) -> ! {
     ereport!(
         ERROR,
         PgSqlErrorCode::ERRCODE_SNAPSHOT_TOO_OLD,
@@ -83,15 +94,25 @@ fn report_expired_lsn(lsn: Lsn, oldest_lsn: Lsn) {
 /// so it also waits until the reader's pin protects `lsn`.
 pub(crate) fn hold_earlier_history(lsn: Lsn) {
     let (positions, previous_lsn) = (get_shared().positions, HELD_LSN.get());
+    if lsn < positions.min_client_lsn.get_lsn() {
+        report_expired_lsn(lsn, positions.min_client_lsn.get_lsn());
+    }
+    let horizon = archive::get_known_horizon();
+    if lsn < horizon.min(positions.protected_lsn.get_lsn()) && !archive::is_snapshot_lsn(lsn) {
+        report_expired_lsn(lsn, horizon);
+    }
+    let previous_archive_lsn = ARCHIVE_LSN.get();
     hold_history(lsn);
-    if lsn < positions.protected_lsn.get_lsn() {
+    let is_snapshot = is_archived(lsn) && archive::open_lsn(lsn);
+    if !is_snapshot && lsn < positions.protected_lsn.get_lsn() {
         let is_answered = positions.pin_requests.send_request();
         freshness::wait_for_progress(Instant::now(), is_answered, || {
             format!("it cannot pin LSN {lsn} in the object store")
         });
         let protected_lsn = positions.protected_lsn.get_lsn();
-        if lsn < protected_lsn {
+        if lsn < protected_lsn && !archive::is_snapshot_lsn(lsn) {
             set_hold(previous_lsn);
+            set_archive_hold(previous_archive_lsn);
             report_expired_lsn(lsn, protected_lsn);
         }
     }
@@ -102,21 +123,39 @@ fn set_hold(lsn: Option<Lsn>) {
     (get_own_slots().1).store(lsn.unwrap_or(Lsn::INVALID).0, SeqCst);
 }
 
+fn set_archive_hold(lsn: Option<Lsn>) {
+    if ARCHIVE_LSN.replace(lsn) != lsn {
+        // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+        let slot = get_shared().get_archive_slot(unsafe { pg_sys::MyProcNumber });
+        slot.store(lsn.unwrap_or(Lsn::INVALID).0, SeqCst);
+    }
+}
+
 pub(crate) fn release_hold() {
+    set_archive_hold(None);
     set_hold(None);
 }
 
 /// Sets the first view, before any cache has an entry.
 pub(crate) fn initialize_view(lsn: Lsn) {
+    if lsn < get_shared().positions.min_client_lsn.get_lsn() {
+        let code = PgSqlErrorCode::ERRCODE_CANNOT_CONNECT_NOW;
+        ereport!(
+            ERROR,
+            code,
+            "the branch has not finished its initial script"
+        );
+    }
     hold_history(lsn);
     set_view_lsn(lsn);
 }
 
 /// A parallel worker reads only while its leader holds the history.
 pub(crate) fn copy_leader_view(leader_number: pg_sys::ProcNumber) {
-    set_hold(Some(Lsn(get_shared()
-        .get_hold_slot(leader_number)
-        .load(SeqCst))));
+    let read_slot =
+        |slot: &AtomicU64| Some(Lsn(slot.load(SeqCst))).filter(|&lsn| lsn != Lsn::INVALID);
+    set_hold(read_slot(get_shared().get_hold_slot(leader_number)));
+    set_archive_hold(read_slot(get_shared().get_archive_slot(leader_number)));
     set_view_lsn(Lsn(get_shared().get_view_slot(leader_number).load(SeqCst)));
 }
 

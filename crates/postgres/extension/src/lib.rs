@@ -1,5 +1,6 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
+mod branch_setup;
 mod function_owner;
 mod health;
 mod json_log;
@@ -40,6 +41,7 @@ pub extern "C-unwind" fn _PG_init() {
         lakeshared_extension_pages::install_hooks(node);
         lakeshared_extension_slots::install_hooks(node);
         lakeshared_extension_reader::install_writer_hooks(node);
+        branch_setup::install_hooks(node);
     }
     lakeshared_extension_pushdown::install_hooks(node);
 }

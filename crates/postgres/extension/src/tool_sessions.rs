@@ -16,14 +16,20 @@ type PasswordHook = unsafe extern "C-unwind" fn(*const c_char, *const c_char) ->
 unsafe extern "C-unwind" {
     static mut role_password_hook: Option<PasswordHook>;
     static mut session_database_hook: Option<extern "C-unwind" fn() -> Oid>;
-    fn pg_be_scram_build_secret(password: *const c_char) -> *mut c_char;
+    pub(crate) fn pg_be_scram_build_secret(password: *const c_char) -> *mut c_char;
 }
 
 static PASSWORD: OnceLock<CString> = OnceLock::new();
 
 thread_local! {
+    static IS_TOOL_SESSION: Cell<bool> = const { Cell::new(false) };
     static DATABASE_OID: Cell<Oid> = const { Cell::new(Oid::INVALID) };
     static ACCEPTS_ANY_DATABASE: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Returns whether the session's login needs the cluster secret.
+pub(crate) fn is_tool_session() -> bool {
+    IS_TOOL_SESSION.get()
 }
 
 pub(crate) fn install_hooks(config: &ClusterConfig) {
@@ -52,6 +58,7 @@ unsafe extern "C-unwind" fn build_tool_secret(
         else {
             return null_mut();
         };
+        IS_TOOL_SESSION.set(true);
         DATABASE_OID.set(suffix.parse().map_or(Oid::INVALID, Oid::from_u32));
         ACCEPTS_ANY_DATABASE.set(suffix == ANY_DATABASE_SUFFIX);
         pg_guard_ffi_boundary(|| pg_be_scram_build_secret(password.as_ptr()))

@@ -178,6 +178,7 @@ impl StartState {
             system_state.abort_pending_creations(SystemTime::UNIX_EPOCH.elapsed()?.as_secs())?;
         system_state.skip_reserved_xids();
         let position = ReadPosition {
+            resolves_visibility: false,
             min_lsn: lsn,
             max_lsn: lsn,
         };

@@ -21,7 +21,7 @@ pub fn start_pin_renewal(
     bucket: Bucket,
     shards: Arc<ShardSet>,
 ) -> std::io::Result<()> {
-    let (name, retention) = (node.name.clone(), node.config.retention);
+    let (name, retention) = (node.name.clone(), node.config.get_manifest_window());
     let shard_ids = node.config.shard_map.list_shards().collect();
     let config = node.config.clone();
     let renew_forever = move || {

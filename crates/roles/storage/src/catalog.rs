@@ -3,57 +3,17 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use foldhash::HashMap;
-use lakeshared_lake::{ImageEntry, LogFileEntry, Manifest};
+use lakeshared_lake::{ImageEntry, LogFileEntry, LogSummary, Manifest};
 use lakeshared_types::{Lsn, RelationId, StripeId, Xid};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 2;
 
-/// What one log file holds for one stripe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Activity {
-    /// The LSN of the last change or truncation.
-    pub(crate) last_lsn: Lsn,
-    /// The uncompressed size of the changes.
-    pub(crate) byte_count: u64,
-}
-
-/// Sorted by stripe. A large shard has tens of thousands of entries in all, which each publication
-/// decodes, copies and compares, so this is a vector and not a tree.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct LogSummary(Vec<(StripeId, Activity)>);
-
-impl LogSummary {
-    pub(crate) fn new(activities: BTreeMap<StripeId, Activity>) -> LogSummary {
-        LogSummary(activities.into_iter().collect())
-    }
-
-    pub(crate) fn list_activities(&self) -> impl Iterator<Item = (StripeId, Activity)> {
-        self.0.iter().copied()
-    }
-
-    /// Returns the activities from `first_stripe` on.
-    pub(crate) fn list_from(&self, first_stripe: StripeId) -> &[(StripeId, Activity)] {
-        &self.0[self.0.partition_point(|(stripe, _)| *stripe < first_stripe)..]
-    }
-
-    pub(crate) fn find_activity(&self, stripe: StripeId) -> Option<Activity> {
-        let &(first_stripe, activity) = self.list_from(stripe).first()?;
-        (first_stripe == stripe).then_some(activity)
-    }
-
-    fn is_sorted(&self) -> bool {
-        self.0.is_sorted_by(|left, right| left.0 < right.0)
-    }
-}
-
 /// Stored in [`Manifest::storage_state`], which the manifest's checksum covers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StorageState {
-    /// One for each log file, so that reads and policies open only the files that they need.
-    log_summaries: Vec<LogSummary>,
     /// The transactions in progress at the covered LSN whose outcomes the shard must log.
     pub(crate) open_xids: Vec<Xid>,
     /// The highest timestamp of a commit, abort or prepare record that the shard saw up to the covered
@@ -94,17 +54,6 @@ impl Catalog {
             let lsns = (manifest.tables.keys()).map(|&relation| (relation, manifest.covered_lsn));
             storage_state.alteration_lsns = lsns.collect();
         }
-        ensure!(
-            storage_state.log_summaries.len() == manifest.log_files.len(),
-            "the manifest of shard {shard} lacks a summary for each log file"
-        );
-        ensure!(
-            storage_state
-                .log_summaries
-                .iter()
-                .all(LogSummary::is_sorted),
-            "the manifest of shard {shard} has a log file summary that is not sorted"
-        );
         Ok(Catalog {
             manifest: manifest.clone(),
             storage_state,
@@ -122,8 +71,7 @@ impl Catalog {
     pub(crate) fn list_log_files(
         &self,
     ) -> impl DoubleEndedIterator<Item = (&LogFileEntry, &LogSummary)> {
-        let summaries = &self.storage_state.log_summaries;
-        self.manifest.log_files.iter().zip(summaries)
+        (self.manifest.log_files.iter()).map(|entry| (entry, &entry.summary))
     }
 
     /// Adds a log file in LSN order, and removes those that it overlaps.
@@ -131,13 +79,11 @@ impl Catalog {
         let files = &mut self.manifest.log_files;
         let start = files.partition_point(|other| other.end_lsn <= entry.start_lsn);
         let end = files.partition_point(|other| other.start_lsn < entry.end_lsn);
-        files.splice(start..end, [entry]);
-        (self.storage_state.log_summaries).splice(start..end, [summary]);
+        files.splice(start..end, [LogFileEntry { summary, ..entry }]);
     }
 
     pub(crate) fn remove_log_file(&mut self, index: usize) {
         self.manifest.log_files.remove(index);
-        self.storage_state.log_summaries.remove(index);
     }
 
     /// Returns the newest image at or below `lsn`. A dropped relation's image is valid, too,

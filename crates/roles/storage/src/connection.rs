@@ -39,7 +39,7 @@ impl ReadTask for PooledRead {
     fn record_miss(&self) {
         let (context, read) = (&self.shard.context, &self.read);
         context.remote_read_count.fetch_add(1, Ordering::Relaxed);
-        if read.blocks.len() >= MIN_BULK_PAGE_COUNT as usize {
+        if read.blocks.len() >= MIN_BULK_PAGE_COUNT as usize && !read.is_archived() {
             context.request_prefetch(read.stripe, read.lsn);
         }
     }
@@ -119,7 +119,7 @@ impl Client<'_> {
             is_low_priority,
             ..
         } = frame;
-        if !may_download {
+        if !may_download && !read.is_archived() {
             let factor = if is_low_priority {
                 LOW_PRIORITY_HEAT_FACTOR
             } else {

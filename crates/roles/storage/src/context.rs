@@ -2,17 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, StorageSettings};
-use lakeshared_lake::{CoverageWatcher, ReadMode};
+use lakeshared_lake::{CoverageWatcher, LayoutLimits, ReadMode, Retention};
 use lakeshared_types::{Lsn, ShardId, ShardMap, StripeId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::base_backup::BaseBackups;
 use crate::cache::Caches;
+use crate::history::HistoryCache;
 use crate::shared_state::SharedState;
 use crate::spill::SpillDirectory;
 
@@ -34,7 +34,9 @@ pub(crate) struct Context {
     pub(crate) shared_state: SharedState,
     pub(crate) base_backups: BaseBackups,
     pub(crate) settings: StorageSettings,
-    pub(crate) retention: Duration,
+    pub(crate) retention: Retention,
+    pub(crate) layout_limits: LayoutLimits,
+    pub(crate) history: HistoryCache,
     pub(crate) caches: Caches,
     pub(crate) spill_directory: SpillDirectory,
     /// The stripes that clients are about to scan, each with the LSN of the scan.
@@ -62,7 +64,9 @@ impl Context {
             shared_state: SharedState::default(),
             base_backups: BaseBackups::default(),
             settings: config.storage.clone(),
-            retention: config.retention,
+            retention: Retention::from_config(config),
+            layout_limits: LayoutLimits::default(),
+            history: HistoryCache::new(bucket.clone()),
             spill_directory: SpillDirectory::open(bucket.clone(), directory, &config.storage)?,
             caches: Caches::open(bucket, directory, &config.storage)?,
             prefetch_queue: crossbeam_channel::bounded(PREFETCH_QUEUE_LENGTH),

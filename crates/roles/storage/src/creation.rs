@@ -37,7 +37,7 @@ pub(crate) fn decode_timestamp(timestamp: i64) -> SystemTime {
 }
 
 /// As in `initdb`, the high half is the Unix time.
-fn generate_system_identifier() -> anyhow::Result<u64> {
+pub(crate) fn generate_system_identifier() -> anyhow::Result<u64> {
     Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() << 32 | u64::from(rand::random::<u32>()))
 }
 

@@ -95,6 +95,7 @@ impl ImageWriter<'_> {
                     .into_iter()
                     .map(|(stripe, block_count, (extent, index))| {
                         let image = ImageEntry {
+                            summary: Bytes::new(),
                             lsn,
                             block_count,
                             file: file.clone(),
@@ -140,6 +141,7 @@ impl ImageWriter<'_> {
         }
         let kind = FileKind::ParquetImage { stripe, lsn };
         Ok(ImageEntry {
+            summary: Bytes::new(),
             lsn,
             block_count: pages.len() as u32,
             page_index: Some(Extent {

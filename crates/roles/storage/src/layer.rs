@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use lakeshared_lake::{EncodedLogFile, LogFileWriter, Outcome, Truncation};
+use lakeshared_lake::{Activity, EncodedLogFile, LogFileWriter, Outcome, Truncation};
 use lakeshared_types::{BlockNumber, Lsn, StripeId};
 
-use crate::catalog::Activity;
 use crate::size_history::SizeChange;
 
 /// Payloads are appended to buffers of this size, so that growth never copies them.

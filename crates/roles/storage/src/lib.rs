@@ -2,6 +2,7 @@
 //! shard's log files and images to the object store.
 
 mod base_backup;
+mod branch;
 mod cache;
 mod catalog;
 mod connection;
@@ -11,6 +12,7 @@ mod freeze_timer;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod head;
+mod history;
 mod images;
 mod import;
 mod ingest;
@@ -37,8 +39,9 @@ mod verify;
 mod version;
 
 pub use creation::{InitialShards, ProgressCallback};
+pub use history::{HistorySource, RestoreTarget};
 pub use import::upload_data_directory;
 pub use node::run_node;
-pub use restore::{RestoreReport, RestoreTarget, find_published_position, restore_cluster};
+pub use restore::{RestoreReport, find_published_position, restore_cluster};
 pub use subscriptions::DetachedSubscription;
 pub use verify::{ObjectReport, verify_objects};

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use lakeshared_lake::{ReadMode, Truncation};
 use lakeshared_storage_client::StorageError;
-use lakeshared_types::{BlockNumber, ForkId, Lsn, Page, StripeId};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page, StripeId};
 
 use crate::cache::{PageVersion, ReadCost};
 use crate::context::Context;
 use crate::head::FrozenLayer;
+use crate::history::{load_earlier_version, load_state_at, resolve_visibility};
 use crate::layer::Layer;
 use crate::rebuild::PageBuilder;
 use crate::shard::{Shard, ShardView};
@@ -27,6 +28,8 @@ pub(crate) struct PageRead {
     pub(crate) fork_size: Option<Option<BlockNumber>>,
     pub(crate) stripe: StripeId,
     pub(crate) blocks: Range<BlockNumber>,
+    /// See [`lakeshared_storage_client::ReadPosition::resolves_visibility`].
+    pub(crate) resolves_visibility: bool,
     version: Arc<Version>,
     frozen_layers: Arc<Vec<Arc<FrozenLayer>>>,
     cached_pages: Vec<Option<Arc<PageVersion>>>,
@@ -53,6 +56,30 @@ impl PageRead {
         context: &Context,
         mode: ReadMode,
     ) -> anyhow::Result<Vec<Page>> {
+        let mut pages = if self.is_archived() {
+            let version =
+                load_earlier_version(context, self.version.get_manifest(), self.lsn, mode)?;
+            let mut builder = PageBuilder::new(self.stripe, self.blocks.clone(), self.lsn);
+            builder.apply_version(context, &version, &[], mode)?;
+            builder.pages
+        } else {
+            self.build_recent_pages(context, mode)?
+        };
+        if self.resolves_visibility && self.stripe.fork.fork == Fork::Main {
+            let state = load_state_at(context, self.lsn, mode)?;
+            pages
+                .iter_mut()
+                .try_for_each(|page| resolve_visibility(&state, page))?;
+        }
+        Ok(pages)
+    }
+
+    /// Returns whether the read needs an archive or a snapshot instead of the current manifest.
+    pub(crate) fn is_archived(&self) -> bool {
+        self.lsn < self.version.get_manifest().gc.history_floor
+    }
+
+    fn build_recent_pages(&self, context: &Context, mode: ReadMode) -> anyhow::Result<Vec<Page>> {
         let lsn = self.lsn;
         let mut builder = PageBuilder::new(self.stripe, self.blocks.clone(), lsn);
         let cost =
@@ -84,13 +111,11 @@ impl PageRead {
 }
 
 impl ShardView {
-    /// Returns the lower of `applied_lsn` and `max_lsn`, if it is retained.
+    /// Returns the lower of `applied_lsn` and `max_lsn`.
     fn choose_read_lsn(&self, applied_lsn: Lsn, max_lsn: Lsn) -> Result<Lsn, StorageError> {
         let lsn = max_lsn.min(applied_lsn);
         let horizon = self.version.get_manifest().gc.history_floor;
-        if max_lsn < horizon {
-            return Err(StorageError::BelowHorizon { lsn, horizon });
-        } else if lsn < horizon {
+        if lsn < horizon.min(max_lsn) {
             let message = format!("the applied LSN {lsn} is below the retained history");
             return Err(StorageError::NotReady(message));
         }
@@ -124,6 +149,7 @@ impl Shard {
             fork_size: (lsn == applied_lsn).then_some(fork_size),
             stripe,
             blocks,
+            resolves_visibility: false,
             version: view.version.clone(),
             frozen_layers: view.frozen_layers.clone(),
             cached_pages,
@@ -139,6 +165,16 @@ impl Shard {
         Ok(read)
     }
 
+    /// The history shard must have published `lsn`.
+    pub(crate) fn read_archived_fork_size(
+        &self,
+        fork: ForkId,
+        lsn: Lsn,
+    ) -> anyhow::Result<Option<BlockNumber>> {
+        let state = load_state_at(&self.context, lsn, self.context.get_download_mode())?;
+        Ok(state.get_fork(fork).map(|fork| fork.block_count))
+    }
+
     /// Returns the size at the highest applied LSN that is at most `max_lsn`. Block 0 of `fork`
     /// must be in this shard.
     pub(crate) fn read_fork_size(
@@ -149,6 +185,10 @@ impl Shard {
         let (applied_lsn, applied_size) = self.get_fork_size(fork);
         let view = self.view.read();
         let lsn = view.choose_read_lsn(applied_lsn, max_lsn)?;
+        if lsn < view.version.get_manifest().gc.history_floor {
+            drop(view);
+            return self.read_archived_fork_size(fork, lsn);
+        }
         let earlier_size = view.size_history.find_size(fork, lsn);
         let size = earlier_size.unwrap_or(applied_size);
         if lsn >= self.load_lsn {

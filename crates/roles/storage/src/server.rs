@@ -15,6 +15,7 @@ use lakeshared_storage_client::{
 };
 use lakeshared_types::{Lsn, Oid, PAGE_SIZE, PageId};
 
+use crate::history::answer_history_request;
 use crate::maintenance::is_imaged_through;
 use crate::read::PageRead;
 use crate::shard::Shard;
@@ -44,7 +45,11 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
         Request::ForkSize { fork, position } => {
             check_shard(shard, fork.with_block(0))?;
             let max_lsn = wait_for_position(shard, position)?;
-            shard.read_fork_size(fork, max_lsn).map(Response::ForkSize)
+            let result = match position.resolves_visibility {
+                true => shard.read_archived_fork_size(fork, max_lsn),
+                false => shard.read_fork_size(fork, max_lsn),
+            };
+            result.map(Response::ForkSize)
         }
         Request::Usage {
             tablespace,
@@ -73,12 +78,21 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
         Request::Progress => Ok(Response::Progress(vec![get_progress(shard)])),
         Request::Status => Ok(Response::Status(get_status(shard))),
         Request::ProbeWrites => return probe_writes(shard),
+        Request::History(request) => {
+            request_flush(shard, request.get_lsn(), false)?;
+            answer_history_request(shard, request).map(Response::History)
+        }
         Request::Flush {
             lsn,
             image_all_stripes,
         } => return request_flush(shard, lsn, image_all_stripes),
     };
-    result.map_err(|error| classify_error(shard, error))
+    let lsn = match *request {
+        Request::ForkSize { position, .. } => position.max_lsn,
+        Request::History(request) => request.get_lsn(),
+        _ => Lsn::MAX,
+    };
+    result.map_err(|error| classify_error(shard, lsn, error))
 }
 
 fn probe_writes(shard: &Shard) -> Result<Response, StorageError> {
@@ -101,11 +115,28 @@ fn probe_writes(shard: &Shard) -> Result<Response, StorageError> {
     Ok(Response::Writable)
 }
 
-fn classify_error(shard: &Shard, error: anyhow::Error) -> StorageError {
+/// `lsn` is the position of the read that failed.
+fn classify_error(shard: &Shard, lsn: Lsn, error: anyhow::Error) -> StorageError {
     let is_transient = match error.downcast_ref() {
+        Some(&LakeError::OutsideRetention {
+            lsn,
+            oldest_lsn: horizon,
+            ..
+        }) => return StorageError::BelowHorizon { lsn, horizon },
         Some(LakeError::NotCached) => return StorageError::NotCached,
         Some(LakeError::Bucket(BucketError::Unavailable { .. })) => true,
-        Some(LakeError::Bucket(BucketError::NotFound { name })) => wait_until_dropped(shard, name),
+        Some(LakeError::Bucket(BucketError::NotFound { name })) => {
+            let is_dropped = wait_until_dropped(shard, name);
+            let version = shard.get_version();
+            let (floor, horizon) = (
+                version.get_manifest().gc.history_floor,
+                version.get_manifest().gc.retention_horizon,
+            );
+            if is_dropped && lsn < horizon {
+                return StorageError::BelowHorizon { lsn, horizon };
+            }
+            is_dropped && floor <= lsn
+        }
         _ => false,
     };
     let message = format!("{error:#}");
@@ -175,7 +206,8 @@ pub(crate) fn begin_page_read(
     }
     let max_lsn = wait_for_position(shard, position)?;
     let blocks = first_page.block..first_page.block + page_count;
-    let read = shard.begin_read(stripe, blocks.clone(), max_lsn)?;
+    let mut read = shard.begin_read(stripe, blocks.clone(), max_lsn)?;
+    read.resolves_visibility = position.resolves_visibility;
     let lsn = read.lsn;
     let error = match read.fork_size {
         Some(None) => StorageError::MissingFork { fork, lsn },
@@ -205,7 +237,7 @@ pub(crate) fn finish_page_read(
 ) -> Result<Response, StorageError> {
     let pages = read
         .build_pages(&shard.context, mode)
-        .map_err(|error| classify_error(shard, error))?;
+        .map_err(|error| classify_error(shard, read.lsn, error))?;
     Ok(Response::Pages {
         lsn: read.lsn,
         data: Bytes::from(pages.into_flattened()),

@@ -21,6 +21,10 @@ pub(crate) struct SharedState {
 }
 
 impl SharedState {
+    pub(crate) fn get_newest_state(&self) -> Option<Arc<SystemState>> {
+        self.newest_state.lock().clone()
+    }
+
     /// Makes `state` and later states refer to the same copy of each segment that they both have.
     pub(crate) fn share_segments(&self, state: &mut SystemState) {
         let mut newest_state = self.newest_state.lock();

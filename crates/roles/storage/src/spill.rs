@@ -94,6 +94,8 @@ impl SpillDirectory {
             "the disk has failed or is full, or the spilled layers are at storage.spill_mib"
         );
         let entry = LogFileEntry {
+            summary: Default::default(),
+            file_end_lsn: None,
             start_lsn: log_file.start_lsn,
             end_lsn: log_file.end_lsn,
             index: log_file.index,

@@ -90,13 +90,8 @@ pub(crate) fn download_missing_state(
     manifest: &Manifest,
     known_state: Option<&SystemState>,
 ) -> anyhow::Result<SystemState> {
-    let known_chunks = known_state.into_iter().flat_map(SystemState::list_chunks);
-    let known_segments = known_chunks.filter(Chunk::is_segment);
-    let known_keys: HashSet<_> = known_segments
-        .map(|chunk| build_chunk_key(&chunk))
-        .collect();
     let chunks = manifest.state_chunks.iter();
-    let chunks = chunks.filter(|(key, _)| is_current_chunk(key) && !known_keys.contains(*key));
+    let chunks = chunks.filter(|(key, _)| is_current_chunk(key));
     let chunks = chunks.map(|(key, file)| (key.as_str(), file));
     assemble_state(context, chunks, known_state, manifest.covered_lsn)
 }
@@ -105,10 +100,11 @@ pub(crate) fn download_checkpoint(
     context: &Context,
     manifest: &Manifest,
     checkpoint: Checkpoint,
+    known_state: Option<&SystemState>,
 ) -> anyhow::Result<SystemState> {
     let (chunks, prefix) = (manifest.state_chunks.iter(), checkpoint.get_key_prefix());
     let chunks = chunks.filter_map(|(key, file)| Some((key.strip_prefix(&prefix)?, file)));
-    assemble_state(context, chunks, None, checkpoint.lsn)
+    assemble_state(context, chunks, known_state, checkpoint.lsn)
 }
 
 /// The keys of `chunks` have the form `NAME@VERSION`.
@@ -118,7 +114,13 @@ fn assemble_state<'a>(
     known_state: Option<&SystemState>,
     expected_lsn: Lsn,
 ) -> anyhow::Result<SystemState> {
+    let known_chunks = known_state.into_iter().flat_map(SystemState::list_chunks);
+    let known_segments = known_chunks.filter(Chunk::is_segment);
+    let known_keys: HashSet<_> = known_segments
+        .map(|chunk| build_chunk_key(&chunk))
+        .collect();
     let files: Vec<(&str, &FileRef)> = chunks
+        .filter(|(key, _)| !known_keys.contains(*key))
         .filter_map(|(key, file)| Some((key.rsplit_once('@')?.0, file)))
         .collect();
     let contents = map_concurrently(&files, context.io_concurrency, |(_, file)| {

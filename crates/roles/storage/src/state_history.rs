@@ -9,15 +9,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use lakeshared_lake::{FileRef, Manifest};
 use lakeshared_pgformat::wal::Record;
 use lakeshared_pgstate::{Effect, StateChange, SystemState};
+pub(crate) use lakeshared_storage_client::HISTORY_SHARD;
 use lakeshared_types::{Lsn, ShardId};
 
 use crate::catalog::Catalog;
 
-pub(crate) const HISTORY_SHARD: ShardId = ShardId(0);
 const CHECKPOINT_PREFIX: &str = "checkpoints/";
 const CHANGES_PREFIX: &str = "changes/";
-/// A restore replays at most about this many stored bytes of changes.
-const MAX_CHECKPOINT_DISTANCE_BYTES: u64 = 256 << 20;
+/// A read of an earlier state replays at most about this many stored bytes and files of changes.
+const MAX_CHECKPOINT_DISTANCE_BYTES: u64 = 16 << 20;
+const MAX_CHECKPOINT_DISTANCE_FILES: usize = 16;
 
 /// Encodes the changes of consecutive records.
 pub(crate) struct ChangeArchiver {
@@ -98,6 +99,14 @@ impl Checkpoint {
     }
 }
 
+/// Returns the key that a checkpoint's chunk had as a current chunk.
+pub(crate) fn strip_checkpoint_prefix(key: &str) -> &str {
+    let parts = key
+        .strip_prefix(CHECKPOINT_PREFIX)
+        .and_then(|path| path.split_once('/'));
+    parts.map_or(key, |(_, chunk_key)| chunk_key)
+}
+
 pub(crate) fn build_changes_key(end_lsn: Lsn) -> String {
     format!("{CHANGES_PREFIX}{:016X}", end_lsn.0)
 }
@@ -117,20 +126,63 @@ pub(crate) fn list_checkpoints(manifest: &Manifest) -> BTreeSet<Checkpoint> {
     keys.filter_map(|key| Checkpoint::parse_key(key)).collect()
 }
 
-/// Returns the files with changes above `lsn`, in order.
-pub(crate) fn list_change_files(manifest: &Manifest, lsn: Lsn) -> impl Iterator<Item = &FileRef> {
-    let is_later = move |key: &str| parse_changes_key(key).is_some_and(|end_lsn| lsn < end_lsn);
+/// Returns whether the current chunks of `manifest` are the state at `lsn`. A snapshot can have none.
+pub(crate) fn has_state_at(manifest: &Manifest, lsn: Lsn) -> bool {
+    manifest.covered_lsn == lsn
+        && manifest
+            .state_chunks
+            .keys()
+            .any(|key| is_current_chunk(key))
+}
+
+/// Returns the keys and files with changes above `start_lsn` and at or below `end_lsn`, in order.
+pub(crate) fn list_change_files(
+    manifest: &Manifest,
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+) -> impl Iterator<Item = (&String, &FileRef)> {
+    let mut previous_lsn = start_lsn;
+    manifest.state_chunks.iter().filter(move |(key, _)| {
+        let file_lsn = parse_changes_key(key).filter(|&lsn| start_lsn < lsn);
+        file_lsn.is_some_and(|lsn| std::mem::replace(&mut previous_lsn, lsn) < end_lsn)
+    })
+}
+
+/// Returns the chunks from which the state at `lsn` is rebuilt.
+pub(crate) fn list_chunks_for_lsn(manifest: &Manifest, lsn: Lsn) -> BTreeMap<String, FileRef> {
     let chunks = manifest.state_chunks.iter();
-    chunks.filter_map(move |(key, file)| is_later(key).then_some(file))
+    let checkpoint = list_checkpoints(manifest)
+        .into_iter()
+        .rfind(|item| item.lsn <= lsn);
+    let chunks: Vec<_> = match checkpoint {
+        _ if manifest.shard == HISTORY_SHARD && has_state_at(manifest, lsn) => {
+            chunks.filter(|(key, _)| is_current_chunk(key)).collect()
+        }
+        Some(checkpoint) => {
+            let prefix = checkpoint.get_key_prefix();
+            let changes = list_change_files(manifest, checkpoint.lsn, lsn);
+            chunks
+                .filter(|(key, _)| key.starts_with(&prefix))
+                .chain(changes)
+                .collect()
+        }
+        None => Vec::new(),
+    };
+    chunks
+        .into_iter()
+        .map(|(key, file)| (key.clone(), file.clone()))
+        .collect()
 }
 
 /// Returns the chunks that keep the state at the covered LSN as a checkpoint, if one is due.
 pub(crate) fn build_due_checkpoint(catalog: &Catalog) -> BTreeMap<String, FileRef> {
     let manifest = &catalog.manifest;
     let is_due = list_checkpoints(manifest).last().is_none_or(|newest| {
-        let files = list_change_files(manifest, newest.lsn);
+        let files = list_change_files(manifest, newest.lsn, Lsn::MAX);
+        let sizes: Vec<u64> = files.map(|(_, file)| file.byte_count).collect();
         newest.lsn <= manifest.gc.history_floor
-            || files.map(|file| file.byte_count).sum::<u64>() >= MAX_CHECKPOINT_DISTANCE_BYTES
+            || sizes.len() >= MAX_CHECKPOINT_DISTANCE_FILES
+            || sizes.iter().sum::<u64>() >= MAX_CHECKPOINT_DISTANCE_BYTES
     });
     if manifest.shard != HISTORY_SHARD || !is_due {
         return BTreeMap::new();

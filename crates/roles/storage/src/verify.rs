@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use anyhow::{Context as _, bail, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
-    FileRef, HistoryPin, HoldCache, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry,
-    Manifest, decode_page_image, map_concurrently, read_manifest,
+    ArchiveReader, FileRef, HistoryPin, HoldCache, ImageEntry, ImageKind, LakeError, LogFile,
+    LogFileEntry, Manifest, decode_page_image, map_concurrently, read_manifest,
 };
 use lakeshared_parquet_image::ImageReader;
 use lakeshared_pgformat::BlockChange;
@@ -77,6 +78,9 @@ pub fn verify_objects(
     }
     for shard in config.shard_map.list_shards() {
         report.record_result(check_held_files(bucket, shard))?;
+    }
+    for manifest in &manifests {
+        report.record_result(check_archived_files(bucket, manifest))?;
     }
     pin.check_continuity()?;
     Ok(report)
@@ -213,11 +217,37 @@ fn check_image(
     Ok(())
 }
 
+/// Checks that each archive within retention decodes, and that its files exist.
+fn check_archived_files(bucket: &Bucket, manifest: &Manifest) -> anyhow::Result<()> {
+    let reader = ArchiveReader::new(bucket.clone());
+    let mut archives = reader
+        .iterate_archives(&manifest.gc, 0)
+        .collect::<Result<Vec<_>, _>>()?;
+    archives.retain(|archive| manifest.gc.retention_horizon < archive.entry.end_lsn);
+    if archives.is_empty() {
+        return Ok(());
+    }
+    let objects = bucket.list_objects(&lakeshared_lake::get_shard_directory(manifest.shard))?;
+    let stored_names: BTreeSet<String> = objects.into_iter().map(|object| object.name).collect();
+    map_concurrently(&archives, IO_CONCURRENCY, |archive| {
+        let (mut missing_names, lsn) = (reader.list_needed_names(archive)?, archive.entry.end_lsn);
+        missing_names.retain(|name| !name.starts_with('/') && !stored_names.contains(name));
+        ensure!(
+            missing_names.is_empty(),
+            "objects of the history before LSN {lsn} are missing: {missing_names:?}"
+        );
+        Ok(())
+    })?;
+    Ok(())
+}
+
 /// The caller's pin keeps the files of a hold that is released meanwhile.
 fn check_held_files(bucket: &Bucket, shard: ShardId) -> anyhow::Result<()> {
     let mut holds = HoldCache::default();
     holds.refresh_holds(bucket, shard)?;
-    let mut missing_names: BTreeSet<&String> = holds.list_file_names();
+    let mut missing_names: BTreeSet<&String> = holds.list_file_names(SystemTime::now());
+    // The listing lacks the files of a branch's parent.
+    missing_names.retain(|name| !name.starts_with('/'));
     if !missing_names.is_empty() {
         for object in bucket.list_objects(&lakeshared_lake::get_shard_directory(shard))? {
             missing_names.remove(&object.name);

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use anyhow::{Context, Result, ensure};
 use lakeshared_bucket::{Bucket, Record};
-use lakeshared_lake::Manifest;
+use lakeshared_lake::{Manifest, ManifestRoot};
 use lakeshared_pgformat::wal::{self, WalDecoder};
 use lakeshared_types::Lsn;
 
@@ -68,8 +68,15 @@ pub fn reencode_record<T: Record>(content: &[u8]) -> Result<Vec<u8>> {
 
 pub fn list_manifests() -> Result<Vec<Manifest>> {
     list_files("shards/", "/manifest")
-        .map(decode_record)
+        .map(decode_manifest)
         .collect()
+}
+
+pub fn decode_manifest(content: &[u8]) -> Result<Manifest> {
+    let root: ManifestRoot = decode_record(content)?;
+    Ok(Manifest::clone(
+        &*root.load_manifest(&Bucket::create_in_memory()?)?,
+    ))
 }
 
 /// Returns the first log node's WAL and its start LSN.

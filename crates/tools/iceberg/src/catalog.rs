@@ -22,7 +22,8 @@ pub struct Warehouse {
     pub(crate) bucket: Bucket,
     shard_map: ShardMap,
     /// It ends with a slash.
-    root_url: String,
+    bucket_url: String,
+    prefix: String,
 }
 
 impl Warehouse {
@@ -38,7 +39,8 @@ impl Warehouse {
         Ok(Warehouse {
             bucket,
             shard_map: config.shard_map,
-            root_url: format!("s3://{}/{prefix}", store.bucket),
+            bucket_url: format!("s3://{}", store.bucket),
+            prefix,
         })
     }
 
@@ -61,7 +63,10 @@ impl Warehouse {
     }
 
     pub(crate) fn get_url(&self, object_name: &str) -> String {
-        format!("{}{object_name}", self.root_url)
+        match object_name.starts_with('/') {
+            true => format!("{}{object_name}", self.bucket_url),
+            false => format!("{}/{}{object_name}", self.bucket_url, self.prefix),
+        }
     }
 
     /// Removes all but the `kept_count` newest snapshots, except those from after `max_time`, and

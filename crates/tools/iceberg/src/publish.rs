@@ -84,7 +84,7 @@ impl<'a> Publication<'a> {
         let source = ImageSource {
             warehouse,
             shard_map: config.shard_map,
-            manifests: pin.read_manifests()?,
+            manifests: pin.read_manifests_at(lsn)?,
             cache: FileCache::open(warehouse.bucket.clone(), work_directory, LOG_CACHE_BYTES)?,
             pin,
             lsn,

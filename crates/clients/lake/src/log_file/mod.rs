@@ -18,6 +18,7 @@ use lakeshared_types::{BlockNumber, Lsn, StripeId, Xid};
 use serde::{Deserialize, Serialize};
 
 pub use merge::{MergeFloors, merge_log_files};
+pub(crate) use reader::MAX_COMPRESSION_RATIO;
 pub use reader::{LogChunk, LogFile, StoredChange};
 pub use writer::{EncodedLogFile, LogFileWriter};
 

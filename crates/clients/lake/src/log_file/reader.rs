@@ -14,7 +14,7 @@ use super::{
 use crate::{CachePriority, Extent, FileCache, FileRef, LakeError, LogFileEntry, ReadMode};
 
 /// LZ4 cannot expand its input by more than this factor.
-const MAX_COMPRESSION_RATIO: u64 = 255;
+pub(crate) const MAX_COMPRESSION_RATIO: u64 = 255;
 /// A stream reads this many chunks at a time, so a file that is not cached takes few requests.
 const CHUNKS_PER_READ: usize = 128;
 
@@ -73,7 +73,7 @@ impl<'a> LogChunk<'a> {
         after_lsn: Lsn,
         max_lsn: Lsn,
     ) -> Result<Vec<StoredChange>, LakeError> {
-        let file = self.file;
+        let (file, max_lsn) = (self.file, max_lsn.min(self.file.entry.end_lsn));
         let mut content = file.decompress_chunk(self.chunk, content)?;
         let mut changes = Vec::new();
         while !content.is_empty() {
@@ -141,12 +141,19 @@ impl LogFile {
         let content = content.strip_prefix(MAGIC).ok_or_else(|| {
             LakeError::report_corruption(name, "it is not a log file of format version 1")
         })?;
+        let mut index: FileIndex = postcard::from_bytes(content)
+            .map_err(|error| LakeError::report_corruption(name, error))?;
+        if entry.file_end_lsn.is_some() {
+            for summary in index.stripes.values_mut().map(|stripe| &mut stripe.summary) {
+                summary.last_lsn = summary.last_lsn.min(entry.end_lsn);
+                summary.truncations.retain(|item| item.lsn <= entry.end_lsn);
+            }
+        }
         Ok(LogFile {
             cache: cache.clone(),
             entry: entry.clone(),
             was_cached: AtomicBool::new(false),
-            index: postcard::from_bytes(content)
-                .map_err(|error| LakeError::report_corruption(name, error))?,
+            index,
         })
     }
 
@@ -295,7 +302,7 @@ impl LogFile {
         while !content.is_empty() {
             let (lsn_distance, outcome): OutcomeRecord = self.take_record(&mut content)?;
             let lsn = self.resolve_lsn(lsn_distance)?;
-            if lsn_range.contains(&lsn) {
+            if lsn_range.contains(&lsn) && lsn <= self.entry.end_lsn {
                 outcomes.push((lsn, outcome));
             }
         }
@@ -323,6 +330,7 @@ impl LogFile {
         let LogFileEntry {
             start_lsn, end_lsn, ..
         } = self.entry;
+        let end_lsn = self.entry.file_end_lsn.unwrap_or(end_lsn);
         if !(1..=end_lsn.bytes_since(start_lsn)).contains(&distance) {
             return Err(self.report_corruption("an LSN is outside the file's range"));
         }

@@ -2,12 +2,15 @@
 
 use std::time::{Duration, SystemTime};
 
-use lakeshared_lake::{HistoryPin, LakeError, PinHolder, ShardOwner, release_holds};
+use lakeshared_lake::{HistoryPin, LakeError, PinHolder, Retention, ShardOwner, release_holds};
 use lakeshared_types::{Lsn, ShardMap};
 
 use crate::fixture::*;
 
-const RETENTION: Duration = Duration::from_secs(10);
+const RETENTION: Retention = Retention {
+    window: Duration::from_secs(10),
+    history: Duration::from_secs(10),
+};
 const PIN_LIFETIME: Duration = Duration::from_secs(100);
 
 fn get_time(seconds: u64) -> SystemTime {

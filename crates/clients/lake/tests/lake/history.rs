@@ -84,6 +84,7 @@ fn build_manifest(fixture: &Fixture, replaces_page: bool) -> Manifest {
 
 fn add_image(manifest: &mut Manifest, lsn: u64, pending_xid: u32) {
     let image = ImageEntry {
+        summary: Default::default(),
         page_index: None,
         lsn: Lsn(lsn),
         block_count: 1,

@@ -152,7 +152,7 @@ impl Filler {
                 .resize(reservation.list_pages().len(), [0; PAGE_SIZE]);
             let (mut pages, position) = (
                 Vec::from_iter(&mut self.pages),
-                ReadPosition { min_lsn, max_lsn },
+                ReadPosition::between(min_lsn, max_lsn),
             );
             (self
                 .client

@@ -149,7 +149,7 @@ impl Shard {
         let mut state = self.state.lock();
         state.install_files(&watcher.files);
         let files = state.files.clone();
-        let mut interval = get_idle_poll_interval(self.resources.config.retention);
+        let mut interval = get_idle_poll_interval(self.resources.config.get_manifest_window());
         if (state.catalog.list_tables()).any(|(_, table)| table.is_awaiting_image(&files.directory))
         {
             interval = MIN_POLL_INTERVAL;

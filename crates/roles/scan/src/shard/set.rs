@@ -50,7 +50,7 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
         PeriodicTask {
             name: "stall",
             thread_count: 1,
-            interval: get_stall_check_interval(config.retention),
+            interval: get_stall_check_interval(config.get_manifest_window()),
             run: |shard| {
                 shard.check_ingest_progress();
                 false

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lakeshared_lake::{EncodedLogFile, FileUploader, TableEntry, map_concurrently};
+use lakeshared_lake::{EncodedLogFile, FileUploader, LogSummary, TableEntry, map_concurrently};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 
-use crate::catalog::{Catalog, LogSummary};
+use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::head::FrozenLayer;
 use crate::layer::Layer;

@@ -55,7 +55,7 @@ pub(super) fn compute_outcome_floor(catalog: &Catalog) -> Lsn {
 }
 
 /// It must not run during a merge, whose output can hold changes that this would forget.
-pub(super) fn remove_expired_history(catalog: &mut Catalog) {
+pub(crate) fn remove_expired_history(catalog: &mut Catalog) {
     catalog.manifest.remove_superseded_images();
     remove_expired_size_changes(&mut catalog.manifest);
     remove_expired_states(&mut catalog.manifest);

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lakeshared_lake::{FileUploader, ImageEntry, LogFileEntry, MergeFloors, merge_log_files};
+use lakeshared_lake::{
+    Activity, FileUploader, ImageEntry, LogFileEntry, LogSummary, MergeFloors, merge_log_files,
+};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::StripeId;
 
 use super::history::compute_outcome_floor;
-use crate::catalog::{Activity, LogSummary};
 use crate::context::Context;
 use crate::images::{ImageWriter, get_live_blocks};
 use crate::rebuild::PageBuilder;

@@ -25,6 +25,7 @@ use crate::threads::Job;
 use crate::version::Version;
 pub(crate) use failures::JobFailures;
 pub(crate) use flush::build_tables;
+pub(crate) use history::remove_expired_history;
 use owner::Owner;
 pub(crate) use policy::is_imaged_through;
 pub(crate) use scheduler::{MaintenanceTask, PeerManifests, run_maintenance, watch_peers};
@@ -265,7 +266,9 @@ impl Maintainer {
         let has_garbage = gc.history_floor < covered_lsn || gc.get_dropped_file_count() > 0;
         let idle_duration = now.duration_since(change_time).unwrap_or_default();
         let is_work_overdue = flush_wait >= Some(delay)
-            || (has_garbage && idle_duration >= context.retention + delay);
+            || (has_garbage && idle_duration >= context.retention.window + delay)
+            || (gc.get_archive_count() > 0
+                && idle_duration >= context.retention.history.saturating_add(delay));
         (has_frozen_layers && flush_wait >= get_stall_delay(&self.flush_stall))
             || image_wait >= get_stall_delay(&self.image_stall)
             || job_wait >= get_stall_delay(&self.job_stall)

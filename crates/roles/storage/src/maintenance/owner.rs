@@ -22,10 +22,12 @@ use crate::shared_state::load_state;
 
 /// One publication adds at most this many log files.
 const MAX_FLUSHED_LAYER_COUNT: usize = 4;
-const GC_STEPS_PER_RETENTION: u32 = 8;
+const GC_STEPS_PER_WINDOW: u32 = 8;
 const MIN_GC_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_GC_INTERVAL: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+/// A sweep lists all of the history's files, so with archives its interval doubles up to this.
+const MAX_SWEEP_INTERVAL: Duration = Duration::from_mins(32);
 const JOB_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 type JobResult = (Task, anyhow::Result<JobOutput>);
@@ -63,8 +65,9 @@ pub(super) struct Owner {
 }
 
 impl Owner {
-    pub(super) fn new(shard: &Shard, ownership: ShardOwner) -> anyhow::Result<Owner> {
-        let gc_interval = shard.context.retention / GC_STEPS_PER_RETENTION;
+    pub(super) fn new(shard: &Shard, mut ownership: ShardOwner) -> anyhow::Result<Owner> {
+        ownership.limits = shard.context.layout_limits;
+        let gc_interval = shard.context.retention.window / GC_STEPS_PER_WINDOW;
         Ok(Owner {
             state: load_state(&shard.context, ownership.get_manifest())?,
             ownership,
@@ -206,17 +209,33 @@ impl Owner {
         let (retention, now) = (shard.context.retention, environment.get_time());
         self.refresh_min_covered_lsn(shard, now)?;
         (self.ownership).publish_horizon(retention, now, self.min_covered_lsn)?;
+        if self.get_manifest().gc.is_archive_due(retention) {
+            // The installed version has the published covered LSN.
+            let last_commit_time = shard.get_version().catalog.storage_state.last_commit_time;
+            (self.ownership.archive_manifest(now, last_commit_time))
+                .inspect_err(|_| _ = self.job_failure_time.get_or_insert(now))?;
+        }
         if self.collection.is_some() {
             return Ok(());
         }
         let (sender, receiver) = crossbeam_channel::bounded(1);
         let (collector, shard) = (self.ownership.create_collector(), shard.id);
         let is_sweep_due = self.sweep_timer.check_due(now);
+        if is_sweep_due && self.get_manifest().gc.get_archive_count() > 0 {
+            self.sweep_timer.interval = MAX_SWEEP_INTERVAL.min(2 * self.sweep_timer.interval);
+        }
+        let can_have_own_orphans = self.job_failure_time.is_some();
         self.collection = Some(receiver);
         environment.submit_collection(Box::new(move || {
-            let result = collector.delete_expired_files(retention, now);
+            let mut result = collector.delete_expired_files(retention, now);
             if is_sweep_due {
-                report_gc_failure(shard, collector.sweep_orphans().map(drop));
+                let sweep_result = collector.sweep_orphans().map(drop);
+                if let (Ok(collection), Ok(()), false) =
+                    (&mut result, &sweep_result, can_have_own_orphans)
+                {
+                    collector.record_sweep(retention, collection);
+                }
+                report_gc_failure(shard, sweep_result);
             }
             // If the generation has ended, the next owner repeats the deletions.
             let _ = sender.send(result);
@@ -224,7 +243,7 @@ impl Owner {
         Ok(())
     }
 
-    /// Reads the other manifests only when the horizon has to, about once in each retention period.
+    /// Reads the other manifests only when the horizon has to, about once in each window.
     /// It does not wait for another shard's poll, which the next step benefits from.
     fn refresh_min_covered_lsn(&mut self, shard: &Shard, now: SystemTime) -> Result<(), LakeError> {
         let (context, gc) = (&shard.context, &self.ownership.get_manifest().gc);
@@ -232,7 +251,9 @@ impl Owner {
             return Ok(());
         };
         self.min_covered_lsn = coverage.get_known_lsn();
-        if self.min_covered_lsn.max(gc.horizon) < gc.compute_due_horizon(context.retention, now) {
+        if self.min_covered_lsn.max(gc.horizon)
+            < gc.compute_due_horizon(context.retention.window, now)
+        {
             self.min_covered_lsn = coverage.poll_min_covered_lsn()?;
         }
         Ok(())

@@ -5,6 +5,7 @@ mod base_backups;
 mod checks;
 mod followers;
 mod groups;
+mod history;
 mod node;
 mod restore;
 mod store;
@@ -48,6 +49,8 @@ struct Scenario {
     fault_probability: f64,
     scripted_fault: Option<(usize, Fault)>,
     bug: Option<SeededBug>,
+    /// Whether retention exceeds the manifest window, and history commands run.
+    has_archives: bool,
 }
 
 struct Reader {
@@ -70,6 +73,9 @@ struct Simulation {
     /// The reader's valid pin, and the manifest that it reads.
     pin: Mutex<Option<(Lsn, Arc<Manifest>)>>,
     last_manifest: Mutex<Arc<Manifest>>,
+    history_log: Mutex<history::HistoryLog>,
+    /// A running history command keeps it locked.
+    backup_bucket: Mutex<Bucket>,
     violation: Mutex<Option<anyhow::Error>>,
 }
 
@@ -85,6 +91,7 @@ fn build_config() -> ClusterConfig {
     };
     let mut config = ClusterConfig::new(Secret(String::new()), unused_store);
     config.retention = Duration::from_secs(2);
+    config.storage.manifest_window = config.retention;
     config.shard_map.shard_count = 2;
     config.shard_map.blocks_per_stripe = 16;
     config.storage.reimage_percent = 1;
@@ -113,7 +120,10 @@ impl Simulation {
                     .run_actions(PAUSE_ACTION_COUNT)
             };
             let store = Arc::new(SharedStore::new(plan, scenario.bug, run_during_pause));
-            let (config, directory) = (build_config(), tempfile::tempdir().unwrap());
+            let (mut config, directory) = (build_config(), tempfile::tempdir().unwrap());
+            if scenario.has_archives {
+                config.retention = history::LONG_RETENTION;
+            }
             let bucket = Bucket::new(store.objects.clone()).unwrap();
             write_data_directory(directory.path());
             let shards =
@@ -133,6 +143,8 @@ impl Simulation {
                 nodes: Default::default(),
                 reader: Mutex::default(),
                 pin: Mutex::default(),
+                history_log: Mutex::default(),
+                backup_bucket: Bucket::create_in_memory().unwrap().into(),
                 violation: Mutex::default(),
                 config,
                 store,
@@ -146,10 +158,11 @@ impl Simulation {
         self.random.lock().random_range(0..count)
     }
 
-    /// Returns a record boundary in `min_lsn..=max_lsn`, which are boundaries themselves.
+    /// Returns a record boundary in `min_lsn..=max_lsn`. `max_lsn` is one itself.
     fn choose_lsn(&self, min_lsn: Lsn, max_lsn: Lsn) -> Lsn {
         let boundaries = &self.workload.lock().boundaries;
-        let [first, last] = [min_lsn, max_lsn].map(|lsn| boundaries.binary_search(&lsn).unwrap());
+        let [first, last] =
+            [min_lsn, max_lsn].map(|lsn| boundaries.partition_point(|&other| other < lsn));
         boundaries[first + self.choose_index(last - first + 1)]
     }
 
@@ -174,6 +187,9 @@ impl Simulation {
             0..15 => (0..12).for_each(|_| self.workload.lock().append_random_operation()),
             15..18 => _ = self.store.deliver_delayed_write(self.choose_index(100)),
             18..20 => self.move_pin(),
+            20..22 if self.config.retention == history::LONG_RETENTION => {
+                return self.run_history_command();
+            }
             _ => return self.run_node_action(self.choose_index(self.nodes.len())),
         }
         Ok(())
@@ -207,6 +223,8 @@ impl Simulation {
             }
             37..72 => {
                 let time = *self.time.lock();
+                let node_name = node.shard.context.node_name.clone();
+                self.history_log.lock().step_times.insert(node_name, time);
                 allow_store_errors(node.run_maintenance(time, self.choose_index(4) != 0))?;
             }
             72..85 if !node.jobs.is_empty() => {
@@ -224,12 +242,20 @@ impl Simulation {
         let stripes = list_stripes(self.config.shard_map);
         let stripe = stripes[self.choose_index(stripes.len())];
         let applied_lsn = node.shard.get_applied_lsn();
-        let history_floor = node.shard.get_version().get_manifest().gc.history_floor;
+        let history_floor = get_oldest_lsn(node.shard.get_version().get_manifest());
         let lsn = self.choose_lsn(history_floor.min(applied_lsn), applied_lsn);
         // The read can pause, so it must not hold the workload's lock.
         let workload = self.workload.lock().clone();
         match check_pages(&node.shard, &workload, stripe, lsn) {
-            Err(error) if lsn < history_floor && error.is::<StorageError>() => Ok(()),
+            Err(error)
+                if lsn < history_floor
+                    && matches!(
+                        error.downcast_ref(),
+                        Some(LakeError::OutsideRetention { .. })
+                    ) =>
+            {
+                Ok(())
+            }
             result => allow_store_errors(result).map(drop),
         }
     }
@@ -271,6 +297,7 @@ impl Simulation {
         let previous = std::mem::replace(&mut *self.last_manifest.lock(), manifest.clone());
         let names = list_object_names(&self.bucket)?;
         check_files_exist(&names, &manifest, "current")?;
+        self.check_history(&manifest, &names)?;
         ensure!(
             previous.covered_lsn <= manifest.covered_lsn,
             "the covered LSN of the manifest moved back from {} to {}",
@@ -296,7 +323,7 @@ impl Simulation {
     fn check_fresh_node(&self) -> anyhow::Result<()> {
         let node = self.start_node(1)?;
         let manifest = self.last_manifest.lock().clone();
-        let (history_floor, covered_lsn) = (manifest.gc.history_floor, manifest.covered_lsn);
+        let (history_floor, covered_lsn) = (get_oldest_lsn(&manifest), manifest.covered_lsn);
         for lsn in [
             history_floor,
             self.choose_lsn(history_floor, covered_lsn),
@@ -320,6 +347,7 @@ impl Simulation {
         self.check_manifest()?;
         self.check_fresh_node()?;
 
+        self.check_and_delete_snapshots()?;
         *self.pin.lock() = None;
         self.bucket.delete_object("pins/reader")?;
         let mut node = self.start_node(1)?;
@@ -352,12 +380,16 @@ impl Simulation {
             "log files remain although images cover them"
         );
         let mut names = list_object_names(&self.bucket)?;
-        for file in manifest.list_files() {
+        for file in manifest.list_files().chain(manifest.gc.list_segments()) {
             names.remove(&file.name);
         }
         ensure!(names.is_empty(), "objects {names:?} were not deleted");
         Ok(())
     }
+}
+
+fn get_oldest_lsn(manifest: &Manifest) -> Lsn {
+    manifest.gc.history_floor.min(manifest.gc.retention_horizon)
 }
 
 /// Turns the failures that faults and stale manifests cause into `None`.

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::{CoverageWatcher, ManifestWatcher};
+use lakeshared_lake::{CoverageWatcher, LayoutLimits, ManifestWatcher};
 use lakeshared_log_client::ShardBatch;
 use lakeshared_types::Lsn;
 use tempfile::TempDir;
@@ -77,7 +77,7 @@ impl SimulatedNode {
     ) -> anyhow::Result<SimulatedNode> {
         let directory = tempfile::tempdir()?;
         let watcher = ManifestWatcher::open(&bucket, SHARD)?;
-        let context = Context {
+        let mut context = Context {
             io_concurrency: 1,
             coverage: CoverageWatcher::new(bucket.clone(), [SHARD]).into(),
             ..Context::new(
@@ -87,6 +87,12 @@ impl SimulatedNode {
                 directory.path(),
             )?
         };
+        if context.retention.needs_archives() {
+            context.layout_limits = LayoutLimits {
+                max_inline_bytes: 1000,
+                page_entry_count: 2,
+            };
+        }
         let shard = Arc::new(Shard::load(&Arc::new(context), watcher.get_manifest())?);
         Ok(SimulatedNode {
             maintainer: Maintainer::new(shard.clone(), watcher, index == 0),

@@ -5,7 +5,7 @@ use lakeshared_pgformat::wal::WalDecoder;
 use lakeshared_pgstate::{SystemState, read_data_directory};
 
 use super::*;
-use crate::restore::{RestoreTarget, find_position};
+use crate::history::{RestoreTarget, find_position};
 use crate::verify_objects;
 
 const FILE_SUFFIXES: [&str; 4] = [".parquet", ".pages", ".log", ".state"];
@@ -14,7 +14,7 @@ impl Simulation {
     /// Compares the state that a restore to `lsn` rebuilds with a replay of the whole WAL.
     pub(super) fn check_restore(&self, node: &SimulatedNode, lsn: Lsn) -> anyhow::Result<()> {
         let manifest = self.last_manifest.lock().clone();
-        if lsn < manifest.gc.horizon {
+        if lsn < manifest.gc.retention_horizon {
             return Ok(());
         }
         let target = RestoreTarget::Lsn(lsn);
@@ -32,7 +32,7 @@ impl Simulation {
             "the restored state at {restored_lsn} is wrong"
         );
         ensure!(
-            (manifest.gc.horizon..=manifest.covered_lsn).contains(&restored_lsn),
+            (manifest.gc.retention_horizon..=manifest.covered_lsn).contains(&restored_lsn),
             "the manifest has no pages at the restored LSN {restored_lsn}"
         );
         let list_ended_xids = |state: &SystemState| -> Vec<_> {

@@ -26,6 +26,11 @@ fn build_random_scenario(seed: u64) -> Scenario {
     }
 }
 
+fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
+    let seed_count = std::env::var("LAKESHARED_SIMULATION_SEEDS");
+    0..seed_count.map_or(default_count, |count| count.parse().unwrap())
+}
+
 fn run_scenarios(scenarios: &[Scenario]) -> anyhow::Result<()> {
     map_concurrently(scenarios, THREAD_COUNT, |&scenario| {
         run_scenario(scenario).map(drop)
@@ -35,14 +40,16 @@ fn run_scenarios(scenarios: &[Scenario]) -> anyhow::Result<()> {
 
 #[test]
 fn random_faults_lose_nothing() {
-    let seed_count = std::env::var("LAKESHARED_SIMULATION_SEEDS");
-    let seed_count = seed_count.map_or(24, |count| count.parse().unwrap());
-    run_scenarios(
-        &(0..seed_count)
-            .map(build_random_scenario)
-            .collect::<Vec<_>>(),
-    )
-    .unwrap();
+    run_scenarios(&Vec::from_iter(list_seeds(24).map(build_random_scenario))).unwrap();
+}
+
+#[test]
+fn random_faults_lose_no_archive_snapshot_or_backup() {
+    let build_scenario = |seed| Scenario {
+        has_archives: true,
+        ..build_random_scenario(seed)
+    };
+    run_scenarios(&Vec::from_iter(list_seeds(8).map(build_scenario))).unwrap();
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::claim::Claim;
 use super::record::{ClusterRecord, use_bucket};
 use super::watch::retry_while_unavailable;
 
-const RECORD_NAME: &str = "access/rules";
+pub(super) const RECORD_NAME: &str = "access/rules";
 
 /// Gives the new cluster of `config` the access rules of `origin`.
 pub fn copy_access_rules(

@@ -81,7 +81,7 @@ fn explain_failure(result: Result<(), BucketError>) -> anyhow::Result<()> {
     }
 }
 
-fn check_empty(bucket: &Bucket) -> anyhow::Result<()> {
+pub fn check_empty(bucket: &Bucket) -> anyhow::Result<()> {
     for object in bucket.list_objects("")? {
         // The key `PREFIX/`, which consoles write as a directory marker, has an empty name.
         ensure!(

@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::{get_manifest_name, map_concurrently};
+use lakeshared_lake::{ManifestRoot, get_manifest_name, map_concurrently};
 use lakeshared_log_client::LogRecord;
-use lakeshared_storage::{InitialShards, RestoreTarget, upload_data_directory};
+use lakeshared_storage::{InitialShards, upload_data_directory};
 
 use super::access_rules::copy_access_rules;
 use super::claim::Claim;
 use super::record::use_bucket;
-use crate::data::restore::{check_destination, restore_shards};
+use crate::data::branch::BranchOptions;
+use crate::data::restore::{TargetOptions, check_destination, restore_shards};
 use crate::progress::Progress;
 
 const MANIFEST_CONCURRENCY: usize = 16;
@@ -27,7 +28,9 @@ pub enum Origin {
     /// Another cluster's objects.
     Restore {
         source: Box<ClusterConfig>,
-        target: RestoreTarget,
+        target: TargetOptions,
+        /// Set if the new cluster shares the files instead of copying them.
+        branch: Option<BranchOptions>,
     },
 }
 
@@ -37,19 +40,31 @@ pub fn create_cluster(
     origin: &Origin,
     work_directory: &Path,
 ) -> anyhow::Result<()> {
-    if let Origin::Restore { source, .. } = origin {
-        check_destination(config, source)?;
-    }
+    let branch = match origin {
+        Origin::Restore {
+            source,
+            target,
+            branch: Some(branch),
+        } => Some(branch.prepare_branch(config, source, target, work_directory)?),
+        Origin::Restore { source, .. } => check_destination(config, source).map(|()| None)?,
+        _ => None,
+    };
     let claim = use_bucket(config, |bucket| Claim::acquire(bucket, config))?;
     copy_access_rules(config, origin, &claim)?;
     let bucket = Bucket::connect(&config.object_store)?;
-    let (shards, data_directory) = upload_shards(&bucket, config, origin, work_directory)?;
+    let (shards, data_directory) = match branch {
+        Some(branch) => (branch.upload_shards(&bucket)?, None),
+        None => upload_shards(&bucket, config, origin, work_directory)?,
+    };
     let log = LogRecord::build_initial(config, shards.start_lsn);
     if let Some(directory) = data_directory {
         lakeshared_compute::upload_saved_files(&bucket, &directory, log.log_id, log.start_lsn)?;
     }
     map_concurrently(&shards.manifests, MANIFEST_CONCURRENCY, |manifest| {
-        claim.write_record(&get_manifest_name(manifest.shard), manifest)
+        claim.write_record(
+            &get_manifest_name(manifest.shard),
+            &ManifestRoot::from_manifest(manifest),
+        )
     })?;
     claim.write_record(LogRecord::OBJECT_NAME, &log)?;
     for subscription in shards.subscriptions {
@@ -77,9 +92,9 @@ fn upload_shards(
                 &report_progress,
             )?
         }
-        Origin::Restore { source, target } => {
+        Origin::Restore { source, target, .. } => {
             return Ok((
-                restore_shards(config, source, *target, work_directory)?,
+                restore_shards(config, source, target, work_directory)?,
                 None,
             ));
         }

@@ -10,6 +10,7 @@ mod record;
 mod watch;
 
 pub use access_rules::{load_access_rules, read_access_rules};
+pub use claim::check_empty;
 pub use create::{Origin, create_cluster};
 pub use rebalance::{
     ChangeTimeouts, add_nodes, adopt_configured_nodes, rebalance_shards, remove_nodes,
@@ -17,3 +18,10 @@ pub use rebalance::{
 };
 pub use record::{load_placement, load_placement_within};
 pub use watch::join_cluster;
+
+/// The records that a restore reads, besides manifests and snapshots.
+pub const RESTORED_RECORD_NAMES: [&str; 3] = [
+    access_rules::RECORD_NAME,
+    lakeshared_log_client::LogRecord::OBJECT_NAME,
+    record::RECORD_NAME,
+];

@@ -1,9 +1,12 @@
 //! Commands that move data into or out of a cluster, or check it.
 
+mod backup;
+pub mod branch;
 mod iceberg;
 mod migrate;
 pub mod restore;
 mod restore_source;
+pub mod snapshot;
 mod verify;
 
 use std::path::PathBuf;
@@ -66,6 +69,14 @@ pub enum DataCommand {
     /// Move a database from a running PostgreSQL server into the cluster.
     #[command(subcommand)]
     Migrate(migrate::MigrateCommand),
+    /// Manage named positions that outlast retention.
+    #[command(subcommand)]
+    Snapshot(snapshot::SnapshotCommand),
+    /// Manage writable copy-on-write clusters.
+    #[command(subcommand)]
+    Branch(branch::BranchCommand),
+    /// Copy the newest position incrementally to another object store.
+    Backup(backup::BackupArguments),
     /// Publish tables as Apache Iceberg snapshots in the cluster's bucket.
     #[command(subcommand)]
     Iceberg(iceberg::IcebergCommand),
@@ -77,6 +88,9 @@ pub fn run_command(command: DataCommand) -> anyhow::Result<()> {
     let (config, origin, work_directory) = match command {
         DataCommand::Iceberg(command) => return iceberg::run_command(command),
         DataCommand::Migrate(command) => return migrate::run_command(command),
+        DataCommand::Snapshot(command) => return snapshot::run_command(command),
+        DataCommand::Branch(command) => return branch::run_command(command),
+        DataCommand::Backup(arguments) => return backup::run_command(&arguments),
         DataCommand::Verify(arguments) => return verify::verify_cluster(&arguments),
         DataCommand::Import {
             source,
@@ -96,7 +110,7 @@ pub fn run_command(command: DataCommand) -> anyhow::Result<()> {
             config,
             target,
             work_directory,
-        } => (config, target.build_origin(&from)?, work_directory),
+        } => (config, target.build_origin(&from, None)?, work_directory),
     };
     create_cluster(&config.load()?, &origin, work_directory.create()?.path())?;
     println!("The cluster is created. Start its nodes.");

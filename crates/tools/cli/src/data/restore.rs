@@ -7,30 +7,87 @@ use anyhow::{Context, ensure};
 use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_storage::{InitialShards, RestoreTarget, restore_cluster};
+use lakeshared_lake::{LakeError, read_snapshots};
+use lakeshared_storage::{HistorySource, InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_types::Lsn;
 
+use super::backup::is_backup_bucket;
+use super::branch::BranchOptions;
 use super::restore_source::publish_target;
+use super::snapshot::parse_name;
 use crate::cluster::{Origin, load_placement};
 use crate::progress::Progress;
 
-#[derive(clap::Args)]
+#[derive(Clone, Default, clap::Args)]
+#[group(multiple = false)]
 pub struct TargetOptions {
-    /// Restores the commits at or below this LSN. [default: the newest]
-    #[arg(long, value_name = "LSN", requires = "from")]
+    /// Selects the commits at or below this LSN. [default: the newest]
+    #[arg(long, value_name = "LSN")]
     to_lsn: Option<Lsn>,
-    /// Restores the commits up to this time, such as '2027-01-06 14:30:00+01'.
-    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "from", conflicts_with = "to_lsn")]
+    /// Selects the commits up to this time, such as '2027-01-06 14:30:00+01'.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     to_time: Option<SystemTime>,
+    /// Selects the position of this snapshot.
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    to_snapshot: Option<String>,
 }
 
 impl TargetOptions {
-    pub fn build_origin(&self, source_path: &Path) -> anyhow::Result<Origin> {
+    pub fn is_specified(&self) -> bool {
+        self.to_lsn.is_some() || self.to_time.is_some() || self.to_snapshot.is_some()
+    }
+
+    pub fn build_origin(
+        &self,
+        source_path: &Path,
+        branch: Option<BranchOptions>,
+    ) -> anyhow::Result<Origin> {
+        let source = Box::new(ClusterConfig::load(source_path)?);
+        Ok(Origin::Restore {
+            source,
+            target: self.clone(),
+            branch,
+        })
+    }
+
+    /// Returns a target that the bucket of `source` has.
+    fn resolve_target(
+        &self,
+        source: &ClusterConfig,
+        work_directory: &Path,
+    ) -> anyhow::Result<RestoreTarget> {
+        let bucket = Bucket::connect(&source.object_store)?;
+        let mut snapshots = read_snapshots(&bucket)?;
+        snapshots.retain(|_, snapshot| snapshot.is_readable(SystemTime::now()));
+        if let Some(name) = &self.to_snapshot {
+            let snapshot = snapshots
+                .get(name)
+                .ok_or_else(|| LakeError::UnknownSnapshot(name.clone()))?;
+            return Ok(RestoreTarget::Lsn(snapshot.lsn));
+        } else if is_backup_bucket(&bucket)? {
+            let lsns = (snapshots.values().map(|snapshot| snapshot.lsn)).filter(|&lsn| {
+                self.to_time.is_none() && self.to_lsn.is_none_or(|other| other == lsn)
+            });
+            return lsns.max().map(RestoreTarget::Lsn).context(
+                "the bucket has no complete backup at that position; `lakeshared snapshot list` prints the backups",
+            );
+        }
         let target = (self.to_lsn.map(RestoreTarget::Lsn))
             .or(self.to_time.map(RestoreTarget::Time))
             .unwrap_or(RestoreTarget::Newest);
-        let source = Box::new(ClusterConfig::load(source_path)?);
-        Ok(Origin::Restore { source, target })
+        publish_target(source, target, work_directory).map(|()| target)
+    }
+
+    pub fn open_source(
+        &self,
+        source: &ClusterConfig,
+        work_directory: &Path,
+    ) -> anyhow::Result<HistorySource> {
+        HistorySource::open(
+            source,
+            self.resolve_target(source, work_directory)?,
+            work_directory,
+        )
     }
 }
 
@@ -68,10 +125,10 @@ pub fn check_destination(config: &ClusterConfig, source: &ClusterConfig) -> anyh
 pub fn restore_shards(
     config: &ClusterConfig,
     source: &ClusterConfig,
-    target: RestoreTarget,
+    target: &TargetOptions,
     work_directory: &Path,
 ) -> anyhow::Result<InitialShards> {
-    publish_target(source, target, work_directory)?;
+    let target = target.resolve_target(source, work_directory)?;
     let (bucket, progress) = (
         Bucket::connect(&config.object_store)?,
         Progress::new("Restoring"),
@@ -84,11 +141,14 @@ pub fn restore_shards(
         work_directory,
         &|completed_bytes, total_bytes| progress.report_bytes(completed_bytes, total_bytes),
     )?;
+    let newest_lsn = report
+        .newest_lsn
+        .map(|lsn| format!(" The source had published up to LSN {lsn}."));
     println!(
-        "Restored to LSN {}, with the commits up to {}. The source had published up to LSN {}.",
+        "Restored to LSN {}, with the commits up to {}.{}",
         report.shards.start_lsn,
         format_rfc3339_micros(report.last_commit_time),
-        report.newest_lsn
+        newest_lsn.unwrap_or_default()
     );
     Ok(report.shards)
 }

@@ -9,7 +9,9 @@ use lakeshared_config::{ClusterConfig, LogFormat, NodeConfig, Role, split_addres
 
 use crate::cluster::Origin;
 use crate::config_file::{generate_config, generate_secret, override_key, parse_assignment};
+use crate::data::branch::{BranchOptions, locate_branch};
 use crate::data::restore::{TargetOptions, inherit_settings};
+use crate::data::snapshot::parse_name;
 
 const DEFAULT_BASE_PORT: u16 = 15432;
 
@@ -41,7 +43,7 @@ pub struct UpOptions {
     /// The fraction of uploads that fail or are slow. [default: 0.01]
     #[arg(long, value_name = "FRACTION")]
     store_failure_rate: Option<f64>,
-    /// How long replaced objects and old WAL are kept, such as 30s. [default: 5m]
+    /// How much history the object store keeps, such as 30s. [default: 7d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
     /// Creates the cluster from a copy of this stopped PostgreSQL 17 data directory.
@@ -58,6 +60,15 @@ pub struct UpOptions {
         conflicts_with = "import"
     )]
     restore: Option<PathBuf>,
+    /// Creates the cluster as a branch of the one with this configuration file, in that one's object store.
+    #[arg(long, value_name = "PARENT_CONFIG", conflicts_with_all = ["import", "from"])]
+    branch: Option<PathBuf>,
+    /// [default: local-CLUSTER_ID]
+    #[arg(long, value_name = "NAME", requires = "branch", value_parser = parse_name)]
+    branch_name: Option<String>,
+    /// A psql script that the branch runs before it admits clients.
+    #[arg(long, value_name = "FILE", requires = "branch")]
+    init_sql: Option<PathBuf>,
     #[command(flatten)]
     restore_target: TargetOptions,
     /// A PostgreSQL setting. Repeatable.
@@ -75,9 +86,26 @@ fn parse_range(text: &str) -> Result<(u64, u64), String> {
 }
 
 impl UpOptions {
-    pub fn build_origin(&self) -> anyhow::Result<Origin> {
+    fn get_branch_name(&self, config: &ClusterConfig) -> String {
+        (self.branch_name.clone()).unwrap_or_else(|| format!("local-{}", config.cluster_id))
+    }
+
+    pub fn has_origin(&self) -> bool {
+        self.import.is_some() || self.restore.is_some() || self.branch.is_some()
+    }
+
+    pub fn build_origin(&self, config: &ClusterConfig) -> anyhow::Result<Origin> {
+        if let Some(parent_path) = &self.branch {
+            let options =
+                BranchOptions::new(&self.get_branch_name(config), self.init_sql.as_deref())?;
+            return self.restore_target.build_origin(parent_path, Some(options));
+        }
+        ensure!(
+            self.restore.is_some() || !self.restore_target.is_specified(),
+            "--to-lsn, --to-time and --to-snapshot need --restore or --branch"
+        );
         match &self.restore {
-            Some(source_path) => self.restore_target.build_origin(source_path),
+            Some(source_path) => self.restore_target.build_origin(source_path, None),
             None => Ok(self
                 .import
                 .clone()
@@ -96,8 +124,16 @@ impl UpOptions {
             config.log_format = LogFormat::Text;
             config
         });
-        if let Origin::Restore { source, .. } = self.build_origin()? {
-            inherit_settings(&mut config, &source);
+        if let Some(source_path) = &self.restore {
+            inherit_settings(&mut config, &ClusterConfig::load(source_path)?);
+        } else if let Some(parent_path) = &self.branch {
+            let (parent, password) = (
+                ClusterConfig::load(parent_path)?,
+                config.writer.superuser_password.clone(),
+            );
+            inherit_settings(&mut config, &parent);
+            config.writer.superuser_password = password;
+            config.object_store = locate_branch(&parent, &self.get_branch_name(&config));
         }
         self.assign_nodes(&mut config)?;
         let store = &mut config.test_store;
@@ -143,7 +179,7 @@ impl UpOptions {
         let mut nodes = Vec::new();
         for (role, requested_count, default_count) in [
             (Role::Writer, self.standby_writers.map(|count| count + 1), 1),
-            (Role::Store, None, 1),
+            (Role::Store, None, usize::from(self.branch.is_none())),
             (Role::Log, self.log_nodes, 3),
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),

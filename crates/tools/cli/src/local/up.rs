@@ -1,11 +1,13 @@
 //! The `local up` command.
 
+use std::cell::OnceCell;
 use std::net::TcpStream;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use lakeshared_compute::check_settings;
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, SHARDED_ROLES};
+use lakeshared_pgstate::{BRANCH_ERROR_PATH, BRANCH_SCRIPT_PATH};
 use lakeshared_sql_client::{SqlError, connect_to_node, connect_to_writer};
 
 use super::directory::ClusterDirectory;
@@ -27,12 +29,12 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
         .is_created()?
         .then(|| directory.load_config())
         .transpose()?;
-    let origin = options.build_origin()?;
     ensure!(
-        previous.is_none() || matches!(origin, Origin::Empty),
-        "--import and --restore need a new --data-dir; omit them to start the cluster that this one holds"
+        previous.is_none() || !options.has_origin(),
+        "--branch, --import and --restore need a new --data-dir; omit them to start the cluster that this one holds"
     );
     let config = options.build_config(previous.as_ref())?;
+    let origin = options.build_origin(&config)?;
     if previous.as_ref().map(|previous| &previous.writer.postgres) != Some(&config.writer.postgres)
     {
         check_settings(&config.writer.postgres, &directory.get_work_directory())?;
@@ -208,9 +210,28 @@ impl Launcher<'_> {
 
     fn wait_for_writer(&mut self) -> anyhow::Result<()> {
         let config = self.config;
+        let script_error = OnceCell::new();
         self.wait_for_success("the writer", || {
-            Ok(connect_to_writer(config)?.batch_execute("SELECT 1")?)
-        })
+            let query = "SELECT (pg_stat_file($1, true)).size, pg_read_binary_file($2, true)";
+            let row = connect_to_writer(config)?
+                .query_one(query, &[&BRANCH_SCRIPT_PATH, &BRANCH_ERROR_PATH])?;
+            match row
+                .get::<_, Option<&[u8]>>(1)
+                .filter(|message| !message.is_empty())
+            {
+                Some(message) => {
+                    _ = script_error.set(String::from_utf8_lossy(message).into_owned())
+                }
+                None => ensure!(
+                    row.get::<_, Option<i64>>(0) <= Some(0),
+                    "the branch's initial script is running"
+                ),
+            }
+            Ok(())
+        })?;
+        script_error
+            .into_inner()
+            .map_or(Ok(()), |message| bail!(message))
     }
 
     /// A reader accepts a connection only once it has caught up with the writer.

@@ -9,7 +9,8 @@ use lakeshared_config::{ClusterConfig, Placement};
 use lakeshared_iceberg::TableRecord;
 use lakeshared_lake::fuzzing::{Hold, Pin, assemble_file, read_whole_file};
 use lakeshared_lake::{
-    FileCache, FileUploader, ImageKind, LogFile, Manifest, decode_page_image, locate_page_frames,
+    FileCache, FileUploader, ImageKind, LogFile, ManifestRoot, SnapshotCatalog, decode_page_image,
+    locate_page_frames,
 };
 use lakeshared_log::fuzzing::{read_history, read_segment};
 use lakeshared_log_client::LogRecord;
@@ -22,7 +23,9 @@ use lakeshared_types::{Generation, Lsn, PAGE_SIZE, ShardId, ShardMap, Xid};
 use serde::{Deserialize, Serialize};
 
 use super::Seeds;
-use crate::fixture::{decode_record, get_file, list_files, list_manifests, reencode_record};
+use crate::fixture::{
+    decode_manifest, decode_record, get_file, list_files, list_manifests, reencode_record,
+};
 use crate::input::{append_checksum, join_input, split_input, strip_checksum};
 use crate::parquet_files::{finish_file, read_all_columns, split_footer_length};
 
@@ -196,12 +199,13 @@ pub fn parse_record(input: &[u8]) -> Result<()> {
     let (type_index, content): (u8, _) = split_input(input)?;
     let content = &append_checksum(content);
     match type_index {
-        0 => check_storage_state(&decode_record::<Manifest>(content)?),
+        0 => check_storage_state(&decode_manifest(content)?),
         1 => decode_record::<Pin>(content).map(drop),
         2 => decode_record::<Hold>(content).map(drop),
         3 => decode_record::<LogRecord>(content).map(drop),
         4 => decode_record::<TableRecord>(content).map(drop),
         5 => decode_record::<ClusterRecord>(content).map(drop),
+        6 => decode_record::<SnapshotCatalog>(content).map(drop),
         _ => bail!("no record type has index {type_index}"),
     }
 }
@@ -209,7 +213,7 @@ pub fn parse_record(input: &[u8]) -> Result<()> {
 pub fn build_record_seeds() -> Seeds {
     type Reencode = fn(&[u8]) -> Result<Vec<u8>>;
     let types: [(&str, &str, Reencode); 6] = [
-        ("shards/", "/manifest", reencode_record::<Manifest>),
+        ("shards/", "/manifest", reencode_record::<ManifestRoot>),
         ("pins/", "", reencode_record::<Pin>),
         ("holds/", "", reencode_record::<Hold>),
         ("log/registry", "", reencode_record::<LogRecord>),

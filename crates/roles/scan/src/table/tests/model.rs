@@ -143,6 +143,7 @@ impl Model {
         let xids = rows.flat_map(|row| [row.pending_inserter, row.pending_deleter]);
         let pending_xids = xids.filter(|&xid| xid != Xid::INVALID).collect();
         let image = ImageEntry {
+            summary: Default::default(),
             lsn,
             block_count: BLOCKS_PER_STRIPE,
             file: FileRef {

@@ -1,10 +1,7 @@
 //! Creation of a cluster's first manifests from another cluster's objects.
 
-mod position;
-
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
@@ -19,19 +16,18 @@ use crate::context::Context;
 use crate::creation::{
     ClusterBuilder, InitialShards, ProgressCallback, StripeContent, StripeSource, decode_timestamp,
 };
+use crate::history::{HistorySource, RestoreTarget, find_last_commit_time};
 use crate::rebuild::PageBuilder;
 use crate::state_history::HISTORY_SHARD;
 use crate::version::Version;
-pub use position::RestoreTarget;
-pub(crate) use position::find_position;
 
 pub struct RestoreReport {
     /// They have exactly the commits at or below their start LSN.
     pub shards: InitialShards,
     /// No restored commit is later than this.
     pub last_commit_time: SystemTime,
-    /// The LSN up to which every shard of the source had published.
-    pub newest_lsn: Lsn,
+    /// The LSN up to which every shard of the source had published, unless a snapshot was restored.
+    pub newest_lsn: Option<Lsn>,
 }
 
 /// Returns the LSN that all shards of `source` have published, and whether `target` is known to be
@@ -52,11 +48,7 @@ pub fn find_published_position(
         RestoreTarget::Time(time) => {
             let context = Context::new(source, "restore", bucket, work_directory)?;
             let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
-            time < decode_timestamp(position::find_last_commit_time(
-                &context,
-                manifest,
-                published_lsn,
-            )?)
+            time < decode_timestamp(find_last_commit_time(&context, manifest, published_lsn)?)
         }
     };
     Ok((published_lsn, is_target_published))
@@ -77,11 +69,8 @@ pub fn restore_cluster(
         shard_map.blocks_per_stripe == stripe_size,
         "the new cluster's shard_map.blocks_per_stripe must be the source's, {stripe_size}"
     );
-    let source_bucket = Bucket::connect(&source.object_store)?;
-    let pin = HistoryPin::acquire(&source_bucket, source.shard_map, "restore")?;
-    let manifests = pin.read_manifests()?;
-    let context = Context::new(source, "restore", source_bucket, work_directory)?;
-    let mut position = find_position(&context, &manifests, target)?;
+    let mut source = HistorySource::open(source, target, work_directory)?;
+    let position = &mut source.position;
     position.state.remove_slots();
     position.state.add_xid_gap()?;
     let builder = ClusterBuilder {
@@ -89,19 +78,18 @@ pub fn restore_cluster(
         shard_map,
         state: &position.state,
         last_commit_time: position.last_commit_time,
-        source: &SourceCluster::open(&context, &manifests, &position.state)?,
+        source: &SourceCluster::open(&source.context, &source.manifests, &position.state)?,
         report_progress,
     };
     let shards = builder.upload_shards()?;
-    let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     Ok(RestoreReport {
         shards,
         last_commit_time: decode_timestamp(position.last_commit_time),
-        newest_lsn: covered_lsns.min().unwrap_or_default(),
+        newest_lsn: source.newest_lsn,
     })
 }
 
-struct SourceCluster<'a> {
+pub(crate) struct SourceCluster<'a> {
     context: &'a Context,
     /// In shard order.
     versions: Vec<Version>,
@@ -109,9 +97,9 @@ struct SourceCluster<'a> {
 }
 
 impl<'a> SourceCluster<'a> {
-    fn open(
+    pub(crate) fn open(
         context: &'a Context,
-        manifests: &[Arc<Manifest>],
+        manifests: &[Manifest],
         state: &'a SystemState,
     ) -> anyhow::Result<SourceCluster<'a>> {
         let versions = manifests

@@ -1,4 +1,4 @@
-//! The choice of a restore's LSN, and the system state at it.
+//! The LSN of a time, and the system state at an LSN.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -7,17 +7,21 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context as _, ensure};
-use lakeshared_lake::Manifest;
+use lakeshared_lake::{IndexEntry, LakeError, Manifest, map_concurrently};
 use lakeshared_pgstate::{StateChange, SystemState};
 use lakeshared_types::Lsn;
 
 use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::creation::encode_timestamp;
-use crate::state_files::{download_checkpoint, download_chunk, download_state};
-use crate::state_history::{
-    Checkpoint, HISTORY_SHARD, decode_changes, list_change_files, list_checkpoints,
+use crate::state_files::{
+    download_checkpoint, download_chunk, download_missing_state, download_state,
 };
+use crate::state_history::{
+    Checkpoint, HISTORY_SHARD, decode_changes, has_state_at, list_change_files, list_checkpoints,
+};
+
+const MAX_PREFETCHED_FILE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreTarget {
@@ -53,7 +57,9 @@ pub(crate) fn find_position(
 ) -> anyhow::Result<Position> {
     let slowest = manifests.iter().min_by_key(|manifest| manifest.covered_lsn);
     let slowest = slowest.context("the source has no shard")?;
-    let horizons = manifests.iter().map(|manifest| manifest.gc.horizon);
+    let horizons = manifests
+        .iter()
+        .map(|manifest| manifest.gc.retention_horizon);
     let (oldest_lsn, newest_lsn) = (horizons.max().unwrap_or_default(), slowest.covered_lsn);
     let retention_error = || {
         format!(
@@ -61,12 +67,12 @@ pub(crate) fn find_position(
         )
     };
     ensure!(oldest_lsn <= newest_lsn, retention_error());
-    let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+    let current = &manifests[usize::from(HISTORY_SHARD.0)];
     let target_lsn = match target {
         RestoreTarget::Newest => newest_lsn,
         RestoreTarget::Lsn(lsn) => lsn,
         RestoreTarget::Time(time) => {
-            let lsn = find_lsn_at_time(context, manifest, encode_timestamp(time), oldest_lsn)?;
+            let lsn = find_lsn_at_time(context, current, encode_timestamp(time), oldest_lsn)?;
             lsn.with_context(retention_error)?.min(newest_lsn)
         }
     };
@@ -75,11 +81,14 @@ pub(crate) fn find_position(
         target_lsn <= newest_lsn,
         "{target} is not in the object store: every shard has published up to {newest_lsn}"
     );
+    let read_manifest = |lsn| context.history.archives.read_manifest_at(current, lsn);
     if target_lsn < newest_lsn {
-        let checkpoint = (list_checkpoints(manifest).into_iter())
-            .rfind(|item| item.lsn <= target_lsn)
-            .with_context(retention_error)?;
-        let position = replay_changes(context, manifest, checkpoint, target_lsn, oldest_lsn)?;
+        let position = load_position(
+            context,
+            &*read_manifest(target_lsn)?,
+            target_lsn,
+            oldest_lsn,
+        )?;
         // Otherwise the last change passed both the target and `newest_lsn`, without a commit.
         if position.state.get_lsn() <= newest_lsn {
             return Ok(position);
@@ -87,7 +96,7 @@ pub(crate) fn find_position(
     }
     Ok(Position {
         state: download_state(context, slowest)?,
-        last_commit_time: find_last_commit_time(context, manifest, newest_lsn)?,
+        last_commit_time: find_last_commit_time(context, &*read_manifest(newest_lsn)?, newest_lsn)?,
     })
 }
 
@@ -102,7 +111,7 @@ fn list_commit_times(manifest: &Manifest) -> anyhow::Result<BTreeSet<Checkpoint>
 }
 
 /// `manifest` is that of [`HISTORY_SHARD`], because no other shard sees every commit.
-pub(super) fn find_last_commit_time(
+pub(crate) fn find_last_commit_time(
     context: &Context,
     manifest: &Manifest,
     lsn: Lsn,
@@ -110,7 +119,7 @@ pub(super) fn find_last_commit_time(
     let checkpoint = (list_commit_times(manifest)?.into_iter()).rfind(|item| item.lsn <= lsn);
     let checkpoint = checkpoint.with_context(|| format!("LSN {lsn} is outside retention"))?;
     let mut timestamp = checkpoint.last_commit_time;
-    visit_changes(context, manifest, checkpoint.lsn, |change| {
+    visit_changes(context, manifest, checkpoint.lsn, lsn, |change| {
         if lsn < change.end_lsn {
             return Ok(ControlFlow::Break(()));
         }
@@ -122,9 +131,82 @@ pub(super) fn find_last_commit_time(
     Ok(timestamp)
 }
 
+/// Returns the first archive for which `is_match` holds, or else `current`.
+fn find_manifest(
+    context: &Context,
+    current: &Arc<Manifest>,
+    is_match: impl Fn(&IndexEntry) -> bool,
+) -> Result<Arc<Manifest>, LakeError> {
+    let archives = &context.history.archives;
+    match archives.find_archive(&current.gc, is_match)? {
+        Some(archive) => archives.read_archive(current.shard, &archive),
+        None => Ok(current.clone()),
+    }
+}
+
+/// Returns the start of the first published commit record that is later than `timestamp`.
+pub(super) fn find_commit_after(
+    context: &Context,
+    current: &Arc<Manifest>,
+    timestamp: i64,
+) -> anyhow::Result<Option<Lsn>> {
+    let (mut searched_lsn, mut commit_lsn) = (Lsn::INVALID, None);
+    while commit_lsn.is_none() && searched_lsn < current.covered_lsn {
+        let manifest = find_manifest(context, current, |entry| {
+            timestamp < entry.last_commit_time && searched_lsn < entry.end_lsn
+        })?;
+        let mut checkpoints = list_commit_times(&manifest)?.into_iter();
+        let Some(checkpoint) = checkpoints.rfind(|item| item.last_commit_time <= timestamp) else {
+            commit_lsn = Some(searched_lsn);
+            break;
+        };
+        searched_lsn = manifest.covered_lsn;
+        visit_changes(context, &manifest, checkpoint.lsn, searched_lsn, |change| {
+            if (change.find_record_time()?)
+                .is_some_and(|time| time.is_commit && timestamp < time.timestamp)
+            {
+                commit_lsn = Some(change.get_start_lsn());
+                return Ok(ControlFlow::Break(()));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+    }
+    let (shard, oldest_lsn) = (current.shard, current.gc.retention_horizon);
+    match commit_lsn {
+        Some(lsn) if lsn < oldest_lsn => Err(LakeError::OutsideRetention {
+            shard,
+            lsn,
+            oldest_lsn,
+        }
+        .into()),
+        _ => Ok(commit_lsn),
+    }
+}
+
 /// Returns the LSN of [`RestoreTarget::Time`], but at least `oldest_lsn`. Returns `None` if a record at
 /// or below `oldest_lsn` is later than `timestamp`.
 fn find_lsn_at_time(
+    context: &Context,
+    current: &Arc<Manifest>,
+    timestamp: i64,
+    oldest_lsn: Lsn,
+) -> anyhow::Result<Option<Lsn>> {
+    let manifest = find_manifest(context, current, |entry| timestamp < entry.last_commit_time)?;
+    let lsn = search_manifest(context, &manifest, timestamp, oldest_lsn)?;
+    match list_commit_times(&manifest)?.first() {
+        // The record precedes the manifest's history, and has the time of its first checkpoint.
+        Some(first) if lsn.is_none() && oldest_lsn < first.lsn => {
+            let manifest = find_manifest(context, current, |entry| {
+                first.last_commit_time <= entry.last_commit_time
+            })?;
+            search_manifest(context, &manifest, timestamp, oldest_lsn)
+        }
+        _ => Ok(lsn),
+    }
+}
+
+/// Like [`find_lsn_at_time`], but also returns `None` if the record precedes the history of `manifest`.
+fn search_manifest(
     context: &Context,
     manifest: &Manifest,
     timestamp: i64,
@@ -136,7 +218,7 @@ fn find_lsn_at_time(
     let mut end_lsn = manifest.covered_lsn;
     for checkpoint in checkpoints.into_iter().rev() {
         let (mut found_lsn, mut is_expired) = (None, false);
-        visit_changes(context, manifest, checkpoint.lsn, |change| {
+        visit_changes(context, manifest, checkpoint.lsn, end_lsn, |change| {
             if end_lsn < change.end_lsn {
                 return Ok(ControlFlow::Break(()));
             }
@@ -164,22 +246,32 @@ fn find_lsn_at_time(
     Ok(None)
 }
 
-/// Passes each archived change above `start_lsn` to `visit_change` once, in order.
+/// Passes each archived change above `start_lsn`, at least through `end_lsn`, to `visit_change`
+/// once, in order.
 fn visit_changes(
     context: &Context,
     manifest: &Manifest,
     start_lsn: Lsn,
+    end_lsn: Lsn,
     mut visit_change: impl FnMut(&StateChange<'_>) -> anyhow::Result<ControlFlow<()>>,
 ) -> anyhow::Result<()> {
     let mut visited_lsn = start_lsn;
-    for file in list_change_files(manifest, start_lsn) {
-        let data = download_chunk(&context.caches.bucket, file)?;
-        for change in decode_changes(&data) {
-            let change = change.with_context(|| format!("{} is corrupt", file.name))?;
-            if visited_lsn < change.end_lsn {
-                visited_lsn = change.end_lsn;
-                if visit_change(&change)?.is_break() {
-                    return Ok(());
+    let files: Vec<_> = list_change_files(manifest, start_lsn, end_lsn)
+        .map(|(_, file)| file)
+        .collect();
+    // Each download of a large file can be the last one.
+    for files in files.split_inclusive(|file| file.byte_count > MAX_PREFETCHED_FILE_BYTES) {
+        let contents = map_concurrently(files, context.io_concurrency, |file| {
+            download_chunk(&context.caches.bucket, file)
+        })?;
+        for (file, data) in files.iter().zip(contents) {
+            for change in decode_changes(&data) {
+                let change = change.with_context(|| format!("{} is corrupt", file.name))?;
+                if visited_lsn < change.end_lsn {
+                    visited_lsn = change.end_lsn;
+                    if visit_change(&change)?.is_break() {
+                        return Ok(());
+                    }
                 }
             }
         }
@@ -187,18 +279,28 @@ fn visit_changes(
     Ok(())
 }
 
-fn replay_changes(
+/// Returns the position of the last change at or below `target_lsn`, but at least at `oldest_lsn`.
+pub(super) fn load_position(
     context: &Context,
     manifest: &Manifest,
-    checkpoint: Checkpoint,
     target_lsn: Lsn,
     oldest_lsn: Lsn,
 ) -> anyhow::Result<Position> {
+    let known_state = context.shared_state.get_newest_state();
+    if has_state_at(manifest, target_lsn) {
+        return Ok(Position {
+            state: download_missing_state(context, manifest, known_state.as_deref())?,
+            last_commit_time: Catalog::decode(manifest)?.storage_state.last_commit_time,
+        });
+    }
+    let checkpoint = (list_checkpoints(manifest).into_iter()).rfind(|item| item.lsn <= target_lsn);
+    let checkpoint =
+        checkpoint.with_context(|| format!("LSN {target_lsn} is outside retention"))?;
     let mut position = Position {
-        state: download_checkpoint(context, manifest, checkpoint)?,
+        state: download_checkpoint(context, manifest, checkpoint, known_state.as_deref())?,
         last_commit_time: checkpoint.last_commit_time,
     };
-    visit_changes(context, manifest, checkpoint.lsn, |change| {
+    visit_changes(context, manifest, checkpoint.lsn, target_lsn, |change| {
         // `oldest_lsn` is a record boundary, so a change across it stands for several records, and
         // none of them ends a transaction.
         if target_lsn < change.end_lsn && oldest_lsn <= position.state.get_lsn() {

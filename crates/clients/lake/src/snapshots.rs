@@ -1,0 +1,192 @@
+//! Named snapshots: one record lists them, and a hold on each shard has the files and the manifest.
+//!
+//! An entry exists before its holds and outlasts them, so an interrupted command leaks nothing. It is
+//! complete only while all of its holds exist.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use lakeshared_bucket::{Bucket, BucketError, Record};
+use lakeshared_types::{Lsn, ShardId, ShardMap};
+use serde::{Deserialize, Serialize};
+
+use crate::holds::{Hold, get_hold_name};
+use crate::threads::{READ_THREAD_COUNT, map_concurrently};
+use crate::{LakeError, Manifest, ManifestRoot, release_holds};
+
+const RECORD_NAME: &str = "snapshots";
+const MAX_NAME_BYTES: usize = 63;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub lsn: Lsn,
+    /// No commit of the snapshot is later than this.
+    pub last_commit_time: SystemTime,
+    pub expiry_time: Option<SystemTime>,
+    pub is_complete: bool,
+    pub(crate) hold_id: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SnapshotCatalog {
+    snapshots: BTreeMap<String, Snapshot>,
+}
+
+impl Record for SnapshotCatalog {}
+
+impl Snapshot {
+    pub fn new(
+        lsn: Lsn,
+        last_commit_time: SystemTime,
+        expiry_time: Option<SystemTime>,
+    ) -> Snapshot {
+        let hold_id = format!("snapshot-{:016x}", rand::random::<u64>());
+        Snapshot {
+            lsn,
+            last_commit_time,
+            expiry_time,
+            is_complete: false,
+            hold_id,
+        }
+    }
+
+    pub fn has_expired(&self, now: SystemTime) -> bool {
+        self.expiry_time.is_some_and(|time| time <= now)
+    }
+
+    pub fn is_readable(&self, now: SystemTime) -> bool {
+        self.is_complete && !self.has_expired(now)
+    }
+
+    /// Returns `None` if the snapshot has been deleted.
+    pub fn read_manifest(
+        &self,
+        bucket: &Bucket,
+        shard: ShardId,
+    ) -> Result<Option<Arc<Manifest>>, LakeError> {
+        let record = bucket.read_record::<Hold>(&get_hold_name(shard, &self.hold_id))?;
+        let root = record.and_then(|record| record.value.manifest);
+        root.map(|root| root.load_manifest(bucket)).transpose()
+    }
+
+    /// Keeps the files of `manifests` under `name`. `check_files` runs once the holds exist, and must
+    /// fail unless a pin or another snapshot has protected those files until then.
+    pub fn create(
+        &self,
+        bucket: &Bucket,
+        name: &str,
+        manifests: &[Manifest],
+        check_files: impl FnOnce() -> Result<(), LakeError>,
+    ) -> Result<(), LakeError> {
+        update_catalog(bucket, |snapshots| {
+            match snapshots.insert(name.to_owned(), self.clone()) {
+                Some(_) => Err(LakeError::DuplicateSnapshot(name.to_owned())),
+                None => Ok(()),
+            }
+        })?;
+        map_concurrently(manifests, READ_THREAD_COUNT, |manifest| {
+            let hold = Hold {
+                file_names: manifest
+                    .list_files()
+                    .map(|file| file.name.clone())
+                    .collect(),
+                manifest: Some(ManifestRoot::from_manifest(manifest)),
+                expiry_time: self.expiry_time,
+            };
+            bucket.create_record(&get_hold_name(manifest.shard, &self.hold_id), &hold)
+        })?;
+        check_files()?;
+        update_catalog(bucket, |snapshots| {
+            let entry = snapshots.get_mut(name).filter(|entry| *entry == self);
+            entry
+                .ok_or_else(|| LakeError::UnknownSnapshot(name.to_owned()))?
+                .is_complete = true;
+            Ok(())
+        })
+    }
+
+    /// Releases the files. It leaves a later snapshot of the same `name` alone, and fails if the
+    /// creation of this one has finished since it was read.
+    pub fn delete(
+        &self,
+        bucket: &Bucket,
+        shard_map: ShardMap,
+        name: &str,
+    ) -> Result<(), LakeError> {
+        update_catalog(bucket, |snapshots| {
+            // This also makes a creation that is still running fail.
+            if let Some(entry) = snapshots
+                .get_mut(name)
+                .filter(|entry| entry.hold_id == self.hold_id)
+            {
+                if entry.is_complete && !self.is_complete {
+                    return Err(LakeError::DuplicateSnapshot(name.to_owned()));
+                }
+                entry.expiry_time = Some(SystemTime::UNIX_EPOCH);
+            }
+            Ok(())
+        })?;
+        release_holds(bucket, shard_map, &self.hold_id)?;
+        update_catalog(bucket, |snapshots| {
+            snapshots.retain(|_, entry| entry.hold_id != self.hold_id);
+            Ok(())
+        })
+    }
+}
+
+/// A user's name starts with a letter, and so is neither an LSN nor a date. Others contain `/`.
+pub fn is_valid_snapshot_name(name: &str) -> bool {
+    name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|letter: char| letter.is_ascii_alphabetic())
+        && name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+}
+
+/// Includes the snapshots that are incomplete or have expired.
+pub fn read_snapshots(bucket: &Bucket) -> Result<BTreeMap<String, Snapshot>, LakeError> {
+    let record = bucket.read_record::<SnapshotCatalog>(RECORD_NAME)?;
+    Ok(record
+        .map(|record| record.value.snapshots)
+        .unwrap_or_default())
+}
+
+/// Returns a readable snapshot at exactly `lsn`, and its name.
+pub fn find_snapshot_at(
+    bucket: &Bucket,
+    lsn: Lsn,
+) -> Result<Option<(String, Snapshot)>, LakeError> {
+    let mut snapshots = read_snapshots(bucket)?.into_iter();
+    Ok(snapshots
+        .find(|(_, snapshot)| snapshot.lsn == lsn && snapshot.is_readable(SystemTime::now())))
+}
+
+pub(crate) fn read_snapshot_manifest(
+    bucket: &Bucket,
+    shard: ShardId,
+    lsn: Lsn,
+) -> Result<Option<Arc<Manifest>>, LakeError> {
+    find_snapshot_at(bucket, lsn)?.map_or(Ok(None), |(_, snapshot)| {
+        snapshot.read_manifest(bucket, shard)
+    })
+}
+
+fn update_catalog(
+    bucket: &Bucket,
+    change: impl Fn(&mut BTreeMap<String, Snapshot>) -> Result<(), LakeError>,
+) -> Result<(), LakeError> {
+    loop {
+        let record = bucket.read_record::<SnapshotCatalog>(RECORD_NAME)?;
+        let (catalog, version) = record.map(|record| (record.value, record.version)).unzip();
+        let mut catalog = catalog.unwrap_or_default();
+        change(&mut catalog.snapshots)?;
+        let result = match version {
+            Some(version) => bucket.swap_record(RECORD_NAME, &version, &catalog),
+            None => bucket.create_record(RECORD_NAME, &catalog),
+        };
+        if !matches!(result, Err(BucketError::Conflict { .. })) {
+            return Ok(result.map(drop)?);
+        }
+    }
+}

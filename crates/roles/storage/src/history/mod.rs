@@ -1,0 +1,127 @@
+//! Reads of the history that only the object store has: archived manifests and named snapshots.
+
+mod clip;
+mod position;
+mod requests;
+mod source;
+mod visibility;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use lakeshared_bucket::Bucket;
+use lakeshared_lake::{ArchiveReader, LakeError, Manifest, ManifestWatcher, ReadMode};
+use lakeshared_pgstate::SystemState;
+use lakeshared_storage_client::StorageError;
+use lakeshared_types::Lsn;
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+
+use crate::context::Context;
+use crate::state_history::HISTORY_SHARD;
+use crate::version::Version;
+pub use position::RestoreTarget;
+pub(crate) use position::find_last_commit_time;
+#[cfg(test)]
+pub(crate) use position::find_position;
+pub(crate) use requests::answer_history_request;
+pub use source::HistorySource;
+pub(crate) use visibility::resolve_visibility;
+
+const CACHED_VERSION_COUNT: usize = 32;
+/// States share the transaction status that they have in common.
+const CACHED_STATE_COUNT: usize = 32;
+
+pub(crate) struct HistoryCache {
+    pub(crate) archives: ArchiveReader,
+    /// The most recently used is last.
+    versions: Mutex<VecDeque<Arc<Version>>>,
+    states: Cache<Lsn, Arc<SystemState>>,
+    /// Follows [`HISTORY_SHARD`] from its first use.
+    watcher: Mutex<Option<ManifestWatcher>>,
+}
+
+impl HistoryCache {
+    pub(crate) fn new(bucket: Bucket) -> HistoryCache {
+        HistoryCache {
+            archives: ArchiveReader::new(bucket),
+            versions: Mutex::default(),
+            states: Cache::new(CACHED_STATE_COUNT),
+            watcher: Mutex::default(),
+        }
+    }
+}
+
+/// Returns the version for an `lsn` below the history floor of `current`.
+pub(crate) fn load_earlier_version(
+    context: &Context,
+    current: &Manifest,
+    lsn: Lsn,
+    mode: ReadMode,
+) -> anyhow::Result<Arc<Version>> {
+    let cache = &context.history;
+    let use_version = |new_version: Option<Arc<Version>>| {
+        let mut versions = cache.versions.lock();
+        let index = (versions.iter().map(|version| version.get_manifest())).position(|manifest| {
+            manifest.shard == current.shard
+                && (manifest.gc.history_floor..=manifest.covered_lsn).contains(&lsn)
+        });
+        let version = index
+            .and_then(|index| versions.remove(index))
+            .or(new_version)?;
+        if versions.len() >= CACHED_VERSION_COUNT {
+            versions.pop_front();
+        }
+        versions.push_back(version.clone());
+        Some(version)
+    };
+    if let Some(version) = use_version(None) {
+        return Ok(version);
+    } else if matches!(mode, ReadMode::CacheOnly) {
+        return Err(LakeError::NotCached.into());
+    }
+    let manifest = cache.archives.read_earlier_manifest(current, lsn)?;
+    let version = Arc::new(Version::new(&manifest, None)?);
+    Ok(use_version(Some(version.clone())).unwrap_or(version))
+}
+
+/// Returns a state with the transaction status, fork sizes and relation maps of `lsn`.
+pub(crate) fn load_state_at(
+    context: &Context,
+    lsn: Lsn,
+    mode: ReadMode,
+) -> anyhow::Result<Arc<SystemState>> {
+    let cache = &context.history;
+    if matches!(mode, ReadMode::CacheOnly) {
+        return Ok(cache.states.get(&lsn).ok_or(LakeError::NotCached)?);
+    }
+    cache.states.get_or_insert_with(&lsn, || {
+        let current = poll_history_shard(context)?;
+        if current.covered_lsn < lsn {
+            let message = format!("shard {HISTORY_SHARD} has not published LSN {lsn}");
+            return Err(StorageError::NotReady(message).into());
+        }
+        let manifest = cache.archives.read_manifest_at(&current, lsn)?;
+        let mut state = position::load_position(context, &manifest, lsn, Lsn::INVALID)?.state;
+        cache
+            .states
+            .iter()
+            .for_each(|(_, other)| state.share_segments(&other));
+        Ok(Arc::new(state))
+    })
+}
+
+fn poll_history_shard(context: &Context) -> Result<Arc<Manifest>, LakeError> {
+    let known_watcher = context.history.watcher.lock().clone();
+    let watcher = match known_watcher {
+        Some(mut watcher) => watcher.poll_manifest().map(|_| watcher)?,
+        None => ManifestWatcher::open(&context.caches.bucket, HISTORY_SHARD)?,
+    };
+    Ok(context
+        .history
+        .watcher
+        .lock()
+        .insert(watcher)
+        .get_manifest()
+        .clone())
+}

@@ -1,0 +1,235 @@
+//! Archives, and a client that creates and deletes snapshots, branches and backups.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use lakeshared_lake::{ArchiveReader, HistoryPin, delete_old_backups, read_snapshots};
+use lakeshared_types::ShardMap;
+
+use super::*;
+use crate::context::Context;
+use crate::history::{HistorySource, RestoreTarget};
+use crate::rebuild::PageBuilder;
+use crate::shard::Shard;
+use crate::version::Version;
+
+pub(super) const LONG_RETENTION: Duration = Duration::from_secs(15);
+const SNAPSHOT_NAMES: [&str; 2] = ["first", "second"];
+
+/// What the checks have seen so far.
+#[derive(Default)]
+pub(super) struct HistoryLog {
+    /// When each node began its last maintenance step, during which its clock stands still.
+    pub(super) step_times: BTreeMap<String, SystemTime>,
+    /// The time of the step that published each covered LSN.
+    publications: BTreeMap<Lsn, SystemTime>,
+    checked_names: BTreeSet<String>,
+    archived_names: BTreeMap<u64, HashSet<String>>,
+}
+
+impl Simulation {
+    /// Commands see only the simulated shard.
+    fn get_command_shards(&self) -> ShardMap {
+        ShardMap {
+            shard_count: 1,
+            ..self.config.shard_map
+        }
+    }
+
+    /// `names` are the objects that exist.
+    pub(super) fn check_history(
+        &self,
+        manifest: &Manifest,
+        names: &BTreeSet<String>,
+    ) -> anyhow::Result<()> {
+        let (gc, log, now) = (
+            &manifest.gc,
+            &mut *self.history_log.lock(),
+            *self.time.lock(),
+        );
+        let step_time = *log.step_times.get(&manifest.owner).unwrap_or(&now);
+        log.publications
+            .entry(manifest.covered_lsn)
+            .or_insert(step_time);
+        let mut publications = log.publications.iter().skip(1);
+        if let Some((lsn, _)) = publications.find(|&(_, &time)| now < time + self.config.retention)
+        {
+            ensure!(
+                gc.retention_horizon < *lsn,
+                "the history before {lsn} expired early"
+            );
+        }
+        if log.checked_names == *names {
+            return Ok(());
+        }
+        log.checked_names.clone_from(names);
+        let (archives, mut readable_lsn) = (
+            ArchiveReader::new(self.bucket.clone()),
+            gc.retention_horizon,
+        );
+        for archive in archives.iterate_archives(gc, 0) {
+            let archive = archive?;
+            let number = archive.entry.number;
+            ensure!(
+                archive.entry.start_lsn <= readable_lsn,
+                "the history has a gap at {readable_lsn}"
+            );
+            readable_lsn = readable_lsn.max(archive.entry.end_lsn);
+            let needed_names = log.archived_names.entry(number).or_default();
+            if needed_names.is_empty() {
+                *needed_names = archives.list_needed_names(&archive)?;
+            }
+            let missing_name = needed_names.iter().find(|name| !names.contains(*name));
+            ensure!(
+                missing_name.is_none(),
+                "{missing_name:?} of archive {number} is missing"
+            );
+        }
+        ensure!(
+            gc.history_floor <= readable_lsn,
+            "the history has a gap at {readable_lsn}"
+        );
+        for snapshot in read_snapshots(&self.bucket)?
+            .values()
+            .filter(|item| item.is_readable(now))
+        {
+            let manifest = snapshot.read_manifest(&self.bucket, SHARD)?;
+            check_files_exist(
+                names,
+                &*manifest.context("a snapshot has no hold")?,
+                "snapshot's",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn open_source(&self, bucket: &Bucket, lsn: Lsn) -> anyhow::Result<(HistorySource, TempDir)> {
+        let directory = tempfile::tempdir()?;
+        let context = Context {
+            io_concurrency: 1,
+            ..Context::new(&self.config, "command", bucket.clone(), directory.path())?
+        };
+        let pin = HistoryPin::acquire(bucket, self.get_command_shards(), "command")?;
+        Ok((
+            HistorySource::open_with_pin(context, pin, RestoreTarget::Lsn(lsn))?,
+            directory,
+        ))
+    }
+
+    /// The command can crash or pause at each write, while the nodes collect garbage.
+    pub(super) fn run_history_command(&self) -> anyhow::Result<()> {
+        let Some(backup_bucket) = self.backup_bucket.try_lock() else {
+            return Ok(());
+        };
+        let (bucket, name) = (
+            self.store.connect_client().0,
+            SNAPSHOT_NAMES[self.choose_index(2)],
+        );
+        let (snapshots, manifest) = (
+            read_snapshots(&self.bucket)?,
+            self.last_manifest.lock().clone(),
+        );
+        let other_lsn = snapshots
+            .values()
+            .find(|item| item.is_readable(SystemTime::now()))
+            .map(|item| item.lsn);
+        let lsn = (other_lsn.filter(|_| self.choose_index(4) == 0)).unwrap_or_else(|| {
+            self.choose_lsn(manifest.gc.retention_horizon, manifest.covered_lsn)
+        });
+        let run_command = || match snapshots.get(name) {
+            Some(snapshot) => Ok(snapshot.delete(&bucket, self.get_command_shards(), name)?),
+            None => anyhow::Ok(
+                self.open_source(&bucket, lsn)?
+                    .0
+                    .create_snapshot(name, None)?,
+            ),
+        };
+        match run_command() {
+            Err(error) if error.to_string().contains("outside retention") => {}
+            result => _ = allow_store_errors(result)?,
+        }
+        self.delete_command_pins()?;
+        self.check_snapshots()?;
+        let lsn = read_manifest(&self.bucket, SHARD)?.covered_lsn;
+        self.open_source(&self.bucket, lsn)?
+            .0
+            .copy_backup(&backup_bucket)?;
+        delete_old_backups(
+            &backup_bucket,
+            self.get_command_shards(),
+            Duration::ZERO,
+            SystemTime::now(),
+        )?;
+        let backups = read_snapshots(&backup_bucket)?;
+        ensure!(backups.len() <= 2, "old backups remain: {backups:?}");
+        (backups.values()).try_for_each(|backup| {
+            self.check_source(&self.open_source(&backup_bucket, backup.lsn)?.0)
+        })
+    }
+
+    /// The pin of a crashed command expires by the real clock.
+    fn delete_command_pins(&self) -> anyhow::Result<()> {
+        let names = self
+            .bucket
+            .list_objects("pins")?
+            .into_iter()
+            .map(|object| object.name);
+        Ok(self.bucket.delete_objects(&Vec::from_iter(
+            names.filter(|name| name.contains("command")),
+        ))?)
+    }
+
+    /// Reads with no upper bound, as a branch does once its log has advanced.
+    fn check_source(&self, source: &HistorySource) -> anyhow::Result<()> {
+        let (context, lsn) = (&source.context, source.get_lsn());
+        let version = Version::new(&source.manifests[0], None)?;
+        for stripe in list_stripes(context.shard_map) {
+            let blocks = context.shard_map.get_block_range(stripe);
+            let mut builder = PageBuilder::new(stripe, blocks.clone(), Lsn::MAX);
+            builder.apply_version(context, &version, &[], context.get_download_mode())?;
+            for (page, actual) in blocks
+                .map(|block| stripe.fork.with_block(block))
+                .zip(&builder.pages)
+            {
+                ensure!(
+                    actual == self.workload.lock().get_page(page, lsn),
+                    "{page} is wrong in the copy of {lsn}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads each snapshot directly, through a storage node and through a branch.
+    fn check_snapshots(&self) -> anyhow::Result<()> {
+        for snapshot in read_snapshots(&self.bucket)?
+            .values()
+            .filter(|item| item.is_readable(SystemTime::now()))
+        {
+            let (source, _directory) = self.open_source(&self.bucket, snapshot.lsn)?;
+            self.check_source(&source)?;
+            let branch = Arc::new(
+                source
+                    .build_branch(&self.bucket, "", b"")?
+                    .manifests
+                    .remove(0),
+            );
+            self.check_tables(&branch)?;
+            let context = Arc::new(source.context);
+            for manifest in [read_manifest(&self.bucket, SHARD)?, branch] {
+                let shard = Shard::load(&context, &manifest)?;
+                for stripe in list_stripes(context.shard_map) {
+                    check_pages(&shard, &self.workload.lock(), stripe, snapshot.lsn)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_and_delete_snapshots(&self) -> anyhow::Result<()> {
+        self.check_snapshots()?;
+        for (name, snapshot) in read_snapshots(&self.bucket)? {
+            snapshot.delete(&self.bucket, self.get_command_shards(), &name)?;
+        }
+        self.delete_command_pins()
+    }
+}

@@ -1,0 +1,224 @@
+//! The `branch` commands. A branch is a cluster below its parent's prefix, whose first manifests name
+//! the files of a snapshot of the parent.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, ObjectStoreConfig};
+use lakeshared_lake::{Snapshot, read_snapshots};
+use lakeshared_storage::{HistorySource, InitialShards};
+
+use super::WorkDirectory;
+use super::restore::TargetOptions;
+use super::snapshot::{connect_to_bucket, parse_name, print_snapshot};
+use crate::admin::ConfigFile;
+use crate::cluster::{Origin, create_cluster};
+
+/// Precedes the name in the branch's key prefix, and in the name of its snapshot.
+const NAME_PREFIX: &str = "branches/";
+const MAX_SCRIPT_BYTES: usize = 1 << 19;
+
+#[derive(clap::Subcommand)]
+pub enum BranchCommand {
+    /// Create a writable cluster that shares this one's files, at the newest or an earlier position.
+    Create {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// The branch's configuration file, with the parent's bucket and the prefix PARENT_PREFIX/branches/NAME.
+        #[arg(long, value_name = "FILE")]
+        branch_config: PathBuf,
+        /// A psql script that the branch runs before it admits clients.
+        #[arg(long, value_name = "FILE")]
+        init_sql: Option<PathBuf>,
+        #[command(flatten)]
+        target: TargetOptions,
+        #[command(flatten)]
+        config: ConfigFile,
+        #[command(flatten)]
+        work_directory: WorkDirectory,
+    },
+    /// Print each branch's name, and the LSN and last commit time at which it started.
+    List {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Delete all objects of a branch. Stop its nodes first.
+    Delete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+}
+
+pub struct BranchOptions {
+    name: String,
+    initial_script: Vec<u8>,
+}
+
+/// A branch whose position is valid and pinned. Nothing else has been written yet.
+pub struct PreparedBranch<'a> {
+    options: &'a BranchOptions,
+    parent: &'a ClusterConfig,
+    source: HistorySource,
+    /// That of an earlier attempt. It is read before the claim, so it is never a later attempt's.
+    previous_snapshot: Option<Snapshot>,
+}
+
+/// Returns the location of the objects of the branch `name`.
+pub fn locate_branch(parent: &ClusterConfig, name: &str) -> ObjectStoreConfig {
+    let path = format!(
+        "{}/{NAME_PREFIX}{name}",
+        parent.object_store.prefix.trim_end_matches('/')
+    );
+    ObjectStoreConfig {
+        prefix: path.trim_start_matches('/').to_owned(),
+        ..parent.object_store.clone()
+    }
+}
+
+impl BranchOptions {
+    pub fn new(name: &str, script_path: Option<&Path>) -> anyhow::Result<BranchOptions> {
+        let read_script = |path: &Path| {
+            std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+        };
+        let script = script_path
+            .map(read_script)
+            .transpose()?
+            .unwrap_or_default();
+        ensure!(
+            script.len() <= MAX_SCRIPT_BYTES,
+            "--init-sql exceeds {MAX_SCRIPT_BYTES} bytes"
+        );
+        let initial_script = script
+            .strip_prefix("\u{feff}".as_bytes())
+            .unwrap_or(&script)
+            .to_vec();
+        Ok(BranchOptions {
+            name: name.to_owned(),
+            initial_script,
+        })
+    }
+
+    pub fn prepare_branch<'a>(
+        &'a self,
+        config: &ClusterConfig,
+        parent: &'a ClusterConfig,
+        target: &TargetOptions,
+        work_directory: &Path,
+    ) -> anyhow::Result<PreparedBranch<'a>> {
+        let (store, expected) = (&config.object_store, locate_branch(parent, &self.name));
+        ensure!(
+            (
+                &store.endpoint,
+                &store.bucket,
+                store.prefix.trim_end_matches('/')
+            ) == (&expected.endpoint, &expected.bucket, &*expected.prefix),
+            "the branch's object_store must be {}",
+            expected.format_location()
+        );
+        ensure!(
+            config.shard_map == parent.shard_map,
+            "the branch's shard_map must be the parent's: shard_count = {} and blocks_per_stripe = {}",
+            parent.shard_map.shard_count,
+            parent.shard_map.blocks_per_stripe
+        );
+        ensure!(
+            config.cluster_id != parent.cluster_id
+                && config.cluster_secret != parent.cluster_secret,
+            "the branch has the parent's cluster_id or cluster_secret; write its configuration with `lakeshared init`"
+        );
+        ensure!(
+            config.writer.superuser_password.is_some(),
+            "the branch's writer.superuser_password is not set"
+        );
+        let mut snapshots =
+            read_snapshots(&connect_to_bucket(parent).context("cannot read the parent")?)?;
+        Ok(PreparedBranch {
+            options: self,
+            parent,
+            source: target.open_source(parent, work_directory)?,
+            previous_snapshot: snapshots.remove(&format!("{NAME_PREFIX}{}", self.name)),
+        })
+    }
+}
+
+impl PreparedBranch<'_> {
+    /// The caller must have the claim on the branch's `bucket`.
+    pub fn upload_shards(&self, bucket: &Bucket) -> anyhow::Result<InitialShards> {
+        let (name, store) = (
+            format!("{NAME_PREFIX}{}", self.options.name),
+            &self.parent.object_store,
+        );
+        if let Some(snapshot) = &self.previous_snapshot {
+            snapshot.delete(&Bucket::connect(store)?, self.parent.shard_map, &name)?;
+        }
+        self.source.create_snapshot(&name, None)?;
+        let shards =
+            self.source
+                .build_branch(bucket, &store.prefix, &self.options.initial_script)?;
+        println!(
+            "Branch {} starts at LSN {}.",
+            self.options.name, shards.start_lsn
+        );
+        Ok(shards)
+    }
+}
+
+pub(super) fn run_command(command: BranchCommand) -> anyhow::Result<()> {
+    match command {
+        BranchCommand::Create {
+            name,
+            branch_config,
+            init_sql,
+            target,
+            config,
+            work_directory,
+        } => {
+            let origin = Origin::Restore {
+                source: Box::new(config.load()?),
+                target,
+                branch: Some(BranchOptions::new(&name, init_sql.as_deref())?),
+            };
+            create_cluster(
+                &ClusterConfig::load(&branch_config)?,
+                &origin,
+                work_directory.create()?.path(),
+            )?;
+            println!("The branch is created. Start its nodes.");
+        }
+        BranchCommand::List { config } => {
+            for (name, snapshot) in read_snapshots(&connect_to_bucket(&config.load()?)?)? {
+                if let Some(name) = name.strip_prefix(NAME_PREFIX) {
+                    print_snapshot(name, &snapshot);
+                }
+            }
+        }
+        BranchCommand::Delete { name, config } => delete_branch(&config.load()?, &name)?,
+    }
+    Ok(())
+}
+
+/// The snapshot goes last, so an interrupted deletion stays in the list.
+fn delete_branch(parent: &ClusterConfig, name: &str) -> anyhow::Result<()> {
+    let (parent_bucket, snapshot_name) =
+        (connect_to_bucket(parent)?, format!("{NAME_PREFIX}{name}"));
+    let snapshot = read_snapshots(&parent_bucket)?.remove(&snapshot_name);
+    let snapshot = snapshot.with_context(|| format!("branch {name:?} does not exist"))?;
+    let bucket = Bucket::connect(&locate_branch(parent, name))?;
+    ensure!(
+        !read_snapshots(&bucket)?
+            .keys()
+            .any(|name| name.starts_with(NAME_PREFIX)),
+        "branch {name:?} has branches; delete those first"
+    );
+    let objects = bucket.list_objects("")?;
+    bucket.delete_objects(&Vec::from_iter(
+        objects
+            .iter()
+            .map(|object| &object.name)
+            .filter(|name| !name.is_empty()),
+    ))?;
+    Ok(snapshot.delete(&parent_bucket, parent.shard_map, &snapshot_name)?)
+}
