@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults.history import load_history
-from faults.nemesis import ALL_SCENARIO_COUNTS
+from faults.nemesis import ALL_SCENARIO_COUNTS, REPAIR_SCENARIO
 from faults.report import Report
 from faults.run import RunOptions, record_history
 
@@ -23,6 +23,13 @@ def parse_arguments() -> argparse.Namespace:
         nargs="+",
         choices=list(ALL_SCENARIO_COUNTS),
         default=list(ALL_SCENARIO_COUNTS),
+    )
+    parser.add_argument(
+        "--repair",
+        dest="scenarios",
+        action="store_const",
+        const=[REPAIR_SCENARIO],
+        help="loses machines until the cluster has repaired itself, instead of --scenarios",
     )
     return parser.parse_args()
 

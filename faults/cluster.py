@@ -27,6 +27,7 @@ CLUSTER_OPTIONS = [
     "--retention=3s",
     "--config=test_store.gateway_failure_rate=0.03",
     "--config=shard_map.blocks_per_stripe=64",
+    "--config=repair.delay=15s",
     "--config=log.segment_bytes=1048576",
     "--config=log.tail_bytes=1048576",
     "--config=storage.flush_interval=1s",
@@ -120,7 +121,12 @@ class Node:
 
 class IsolatedCluster:
     def __init__(
-        self, directory: Path, shared_buffers: str, log_node_count: int, placement: str
+        self,
+        directory: Path,
+        shared_buffers: str,
+        log_node_count: int,
+        placement: str,
+        repairs_itself: bool,
     ) -> None:
         self.local = Cluster(directory)
         self.local.start(
@@ -128,6 +134,7 @@ class IsolatedCluster:
             f"--set=shared_buffers={shared_buffers}",
             f"--log-nodes={log_node_count}",
             f"--config=scan.placement={placement}",
+            f"--config=repair.enabled={str(repairs_itself).lower()}",
         )
         self.local.stop()
         config_text = self.local.config_path.read_text()

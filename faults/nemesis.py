@@ -16,7 +16,7 @@ from faults.history import Activity, LogMembers, Recovery
 from faults.injector import DISK_LOSS_KINDS, KINDS_BY_ROLE, Injector, print_event
 from faults.membership import MembershipChange
 from faults.rules import RECOVERING_KINDS, RECOVERY_TIMEOUT, REFUSAL_TIMEOUT
-from harness.cluster import wait_until
+from harness.cluster import wait_for_node_reports, wait_until
 
 # How often each scenario occurs in one cycle. Each name is a method of `Nemesis`.
 SCENARIO_COUNTS = {
@@ -35,6 +35,8 @@ SCENARIO_COUNTS = {
 # These keep their faults in force until clients succeed, or until all have been refused.
 AVAILABILITY_SCENARIOS = ["lose_redundant_nodes", "split_log_nodes", "prolong_log_outage"]
 LINK_SCENARIO = "cut_links_to_role"
+# It runs alone. The other scenarios choose the members themselves, so repair is off for them.
+REPAIR_SCENARIO = "lose_machines"
 ALL_SCENARIO_COUNTS = SCENARIO_COUNTS | dict.fromkeys([*AVAILABILITY_SCENARIOS, LINK_SCENARIO], 1)
 # A node of the first role loses its links to all nodes of the second. Another node can do its work.
 CUT_ROLES = [
@@ -76,7 +78,7 @@ class Nemesis:
     def run_scenarios(self, names: list[str], scenario_count: int) -> None:
         """Raises TimeoutError if the cluster does not recover."""
         self.wait_for_recovery()
-        cycle = [name for name in names for _ in range(ALL_SCENARIO_COUNTS[name])]
+        cycle = [name for name in names for _ in range(ALL_SCENARIO_COUNTS.get(name, 1))]
         for name in itertools.islice(shuffle_repeatedly(cycle, self.random), scenario_count):
             print_event(f"scenario {name}")
             self.injector.scenario = name
@@ -364,6 +366,48 @@ class Nemesis:
         self.log_members = new_members
         self.cluster.spare_nodes.remove(added_node)
         self.injector.recorder.append(Activity(LOG_REPLACEMENT))
+
+    def lose_machines(self) -> None:
+        """Loses a node of each role until it is replaced, and then two that were needed before."""
+        if added_nodes := self.cluster.take_spare_nodes(*SHARDED_ROLES):
+            self.cluster.local.run_admin_command("add-nodes", *(node.name for node in added_nodes))
+        follower_names = {node.name for node in self.cluster.list_nodes(*SHARDED_ROLES)}
+
+        def list_member_names() -> set[str]:
+            reports = wait_for_node_reports(self.cluster.local.config_path)
+            return {name for name, item in reports.items() if item["health"] != "standby"}
+
+        def is_redundant() -> bool:
+            with contextlib.suppress(RuntimeError):
+                return bool(self.cluster.local.run_admin_command("status", "--check"))
+            return False
+
+        self.wait_until(lambda: follower_names <= list_member_names(), "all nodes follow shards")
+        self.wait_for_redundancy()
+        removed_node, *kept_nodes = self.shuffle_nodes("log")
+        [added_node] = self.cluster.take_spare_nodes("log")
+        self.cluster.spare_nodes.append(removed_node)
+        new_members = LogMembers(
+            [node.name for node in [*kept_nodes, added_node]], time.monotonic()
+        )
+        self.injector.recorder.append(new_members)
+        storage_nodes = self.shuffle_nodes("storage")
+        with ExitStack() as stack:
+            for node in (removed_node, storage_nodes[0], self.shuffle_nodes("scan")[0]):
+                kind = self.random.choice(["empty_disk", "partition", "pause"])
+                stack.enter_context(self.inject_fault(kind, node))
+            with self.inject_fault("empty_disk", self.get_writers()[0]):
+                self.wait_for_recovery(is_during_faults=True)
+            self.wait_until(is_redundant, "the cluster has repaired itself")
+            self.log_members.ended_at = time.monotonic()
+            self.injector.recorder.append(self.log_members)
+            self.log_members = new_members
+            self.injector.recorder.append(Activity(LOG_REPLACEMENT))
+            with self.inject_fault("kill", kept_nodes[0], storage_nodes[1]):
+                self.wait_for_recovery(is_during_faults=True)
+            self.wait_until(is_redundant, "the killed nodes have returned")
+            # After 10 s, the reconciler no longer counts their absence toward a replacement.
+            self.sleep_between(15, 16)
 
     def change_placement(self, subcommand: str, nodes: list[Node]) -> None:
         """Injects faults while the command runs, and repeats it if it fails or is killed."""

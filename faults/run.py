@@ -15,7 +15,7 @@ from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
 from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
 from faults.manifests import record_publications
-from faults.nemesis import SCENARIO_COUNTS, Nemesis
+from faults.nemesis import REPAIR_SCENARIO, SCENARIO_COUNTS, Nemesis
 from faults.rules import check_history
 from faults.workload import has_large_buffers, run_workload
 from harness.cluster import REPOSITORY_ROOT
@@ -88,7 +88,11 @@ def main(options: RunOptions, output_directory: Path) -> None:
     # With tables this small, only `fan_out` exchanges rows between scan nodes.
     placement = "fan_out" if options.seed // 2 % 2 else "adaptive"
     cluster = IsolatedCluster(
-        output_directory / "cluster", shared_buffers, log_node_count, placement
+        output_directory / "cluster",
+        shared_buffers,
+        log_node_count,
+        placement,
+        options.scenarios == [REPAIR_SCENARIO],
     )
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
     for node in cluster.nodes.values():

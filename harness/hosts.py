@@ -1,6 +1,7 @@
 """A cluster that is deployed as on separate hosts, each of which is an address in 127.0.0.0/8."""
 
 import json
+import os
 import subprocess
 import tempfile
 import tomllib
@@ -29,6 +30,7 @@ INIT_OPTIONS = [
     "--set=shared_buffers=16MB",
     "--set=lakeshared.disk_cache_size=0",
 ]
+ZONES = "abc"
 
 
 class Deployment:
@@ -50,9 +52,9 @@ class Deployment:
     def write_config(self, *options: object, **node_counts: int) -> None:
         counts = {"writer": 1, "log": 1, "storage": 1, "scan": 1} | node_counts
         hosts = [
-            f"--{role}={self.allocate_address()}"
+            f"--{role}={self.allocate_address()}@{ZONES[index % len(ZONES)]}"
             for role, count in counts.items()
-            for _ in range(count)
+            for index in range(count)
         ]
         self.run_command("init", *INIT_OPTIONS, *hosts, *options)
 
@@ -74,6 +76,34 @@ class Deployment:
         command.append(f"--data-dir={self.directory / name}")
         with (self.directory / f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+
+    def run_join_command(self, name: str, role: str, *options: str) -> subprocess.Popen[bytes]:
+        """Starts a node on a new host, which has no configuration file."""
+        config = self.read_config()
+        store, secret_path = config["object_store"], self.directory / f"{name}.secret"
+        secret_path.write_text(config["cluster_secret"] + "\n")
+        command = [get_program("lakeshared"), "join", f"--name={name}", f"--role={role}"]
+        command += [f"--{key}={store[key]}" for key in ("endpoint", "region", "bucket", "prefix")]
+        command += [f"--secret-file={secret_path}", f"--address={self.allocate_address()}"]
+        command += [f"--data-dir={self.directory / name}", *options]
+        environment = os.environ | {
+            "AWS_ACCESS_KEY_ID": store["access_key_id"],
+            "AWS_SECRET_ACCESS_KEY": store["secret_access_key"],
+        }
+        environment.pop("AWS_SESSION_TOKEN", None)
+        with (self.directory / f"{name}.log").open("ab") as log_file:
+            process = subprocess.Popen(command, env=environment, stdout=log_file, stderr=log_file)
+        self.processes[name] = process
+        return process
+
+    def kill_nodes(self, *names: str) -> None:
+        pids = [pid for name in names for pid in list_process_tree(self.processes[name].pid)]
+        have_exited = watch_processes(pids)
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+        wait_until(have_exited, f"the processes of {names} have exited")
 
     def stop_node(self, name: str) -> None:
         process = self.processes.pop(name)

@@ -22,6 +22,8 @@ from harness.suites import check_databases
 from harness.transfers import create_accounts, read_transfer_count, run_load
 from harness.writer import pause_processes
 
+# It keeps a shard without followers behind the others.
+NO_REPAIR = "--config=repair.enabled=false"
 FAST_STORE = "--store-latency-ms=0..2"
 # After this statement, the writer rejects the restore's query for its LSN.
 BREAK_LSN_QUERY = "ALTER FUNCTION current_setting(text) RENAME TO renamed"
@@ -206,7 +208,7 @@ def test_source_is_refused_as_the_destination(source):
 
 def test_restore_after_every_node_is_lost(start_cluster):
     options = ["--retention=1s", "--config=storage.flush_interval=500ms", "--storage-nodes=4"]
-    source = start_cluster(FAST_STORE, *options)
+    source = start_cluster(FAST_STORE, NO_REPAIR, *options)
     first_lsn = source.run_admin_command("flush").strip()
 
     def list_shards():
@@ -262,7 +264,7 @@ def test_restore_after_every_node_is_lost(start_cluster):
 
 def test_restore_to_a_time_sees_commits_that_the_slowest_shard_has_no_part_in(start_cluster):
     options = ["--storage-nodes=4", "--config=storage.flush_interval=500ms", "--set=autovacuum=off"]
-    source = start_cluster(FAST_STORE, *options)
+    source = start_cluster(FAST_STORE, NO_REPAIR, *options)
     commit_sql = "SELECT pg_current_xact_id()::text, pg_logical_emit_message(true, '', '')"
     [(target_time,)] = source.query("SELECT clock_timestamp()::text")
     [(later_xid, _)] = source.query(commit_sql)

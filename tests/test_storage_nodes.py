@@ -265,17 +265,18 @@ def test_idle_cluster_deletes_a_replaced_file(start_cluster):
     wait_until(lambda: not list_paths(directory, "shards/*/log/*"), "the log files are deleted")
 
 
-@pytest.mark.xfail(reason="only a shard's two followers can publish it", strict=False)
 def test_history_expires_while_both_followers_of_a_shard_are_down(start_cluster):
     cluster = start_cluster("--storage-nodes=3", *CHURN_OPTIONS, "--set=shared_buffers=32MB")
     sql = "SELECT pg_logical_emit_message(true, '', '')::text"
+    wait_until(
+        lambda: "every follower is present" in cluster.read_log("storage3"),
+        "storage3 has the heartbeats of the others",
+    )
     with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '5s'")
         connection.execute(sql)
         cluster.kill_nodes(*STORAGE_NODES)
         lsn = parse_lsn(connection.execute(sql).fetchone()[0])
     wait_until(
         lambda: any(shard["gc_horizon"] >= lsn for shard in get_shards(cluster, "storage3")),
         "the history floor advances",
-        15,
     )

@@ -33,13 +33,18 @@ pub(crate) fn assign_groups(shard_count: usize, names: &[&str], group_size: usiz
 
 /// Returns up to `copy_count` followers among `names` for each shard. The numbers of shards that
 /// two nodes follow differ by at most one, and so do the numbers for which they are preferred.
+///
+/// `zones` has an element for each name. If they differ, no shard has several followers that are all
+/// in one zone, even where that makes the load uneven.
 pub(crate) fn rebalance_followers(
     previous: &[Vec<String>],
     names: &[&str],
+    zones: &[Option<&str>],
     copy_count: usize,
 ) -> Followers {
     let find_index = |name: &String| names.iter().position(|known| known == name);
-    let kept: Vec<Vec<usize>> = (previous.iter())
+    let zones = Zones::new(zones);
+    let mut kept: Vec<Vec<usize>> = (previous.iter())
         .map(|followers| {
             followers
                 .iter()
@@ -48,7 +53,13 @@ pub(crate) fn rebalance_followers(
                 .collect()
         })
         .collect();
+    for followers in &mut kept {
+        if followers.len() == copy_count && !zones.allow_followers(followers.iter().copied()) {
+            followers.pop();
+        }
+    }
     let mut table = Table {
+        zones,
         shards: kept.clone(),
         loads: vec![0; names.len()],
     };
@@ -64,19 +75,44 @@ pub(crate) fn rebalance_followers(
         .collect()
 }
 
-struct Table {
+/// The zone of each node. It is empty if all nodes have the same one.
+struct Zones<'a>(&'a [Option<&'a str>]);
+
+impl<'a> Zones<'a> {
+    fn new(zones: &'a [Option<&'a str>]) -> Zones<'a> {
+        Zones(if zones.iter().all(|zone| *zone == zones[0]) {
+            &[]
+        } else {
+            zones
+        })
+    }
+
+    /// Returns false if there are several `followers`, all in one zone.
+    fn allow_followers(&self, followers: impl Iterator<Item = usize>) -> bool {
+        let mut zones = followers.map(|node| *self.0.get(node)?).peekable();
+        let first_zone = zones.next().flatten();
+        first_zone.is_none() || zones.peek().is_none() || zones.any(|zone| zone != first_zone)
+    }
+}
+
+struct Table<'a> {
+    zones: Zones<'a>,
     /// The indexes of each shard's followers.
     shards: Vec<Vec<usize>>,
     /// The number of shards that each node follows.
     loads: Vec<usize>,
 }
 
-impl Table {
+impl Table<'_> {
     fn fill_missing_followers(&mut self, copy_count: usize) {
         for followers in &mut self.shards {
             while followers.len() < copy_count
                 && let Some(node) = (0..self.loads.len())
                     .filter(|node| !followers.contains(node))
+                    .filter(|&node| {
+                        self.zones
+                            .allow_followers(followers.iter().copied().chain([node]))
+                    })
                     .min_by_key(|&node| self.loads[node])
             {
                 followers.push(node);
@@ -85,23 +121,32 @@ impl Table {
         }
     }
 
-    /// Moves a shard from the busiest node to the idlest. Returns false if the load is even.
+    /// Moves a shard from the busiest node to the idlest, as far as the zones allow. Returns false if
+    /// no move makes the load more even.
     fn move_one_shard(&mut self, kept: &[Vec<usize>]) -> bool {
-        let nodes = 0..self.loads.len();
-        let source = nodes.clone().max_by_key(|&node| self.loads[node]);
-        let target = nodes.min_by_key(|&node| self.loads[node]);
-        let Some((source, target)) = source.zip(target) else {
-            return false;
-        };
-        if self.loads[source] <= self.loads[target] + 1 {
-            return false;
-        }
+        let mut nodes: Vec<usize> = (0..self.loads.len()).collect();
+        nodes.sort_by_key(|&node| self.loads[node]);
+        nodes.iter().rev().any(|&source| {
+            (nodes.iter()).any(|&target| {
+                self.loads[source] > self.loads[target] + 1 && self.move_shard(source, target, kept)
+            })
+        })
+    }
+
+    fn move_shard(&mut self, source: usize, target: usize, kept: &[Vec<usize>]) -> bool {
+        let replace_source = |&node: &usize| if node == source { target } else { node };
         // A follower that has not loaded the shard moves at no cost. Otherwise the shard keeps
         // one of its followers if possible.
-        let (followers, _) = (self.shards.iter_mut().zip(kept))
+        let shard = (self.shards.iter_mut().zip(kept))
             .filter(|(followers, _)| followers.contains(&source) && !followers.contains(&target))
-            .min_by_key(|(followers, kept)| (kept.contains(&source), followers != kept))
-            .expect("the source follows more shards than the target");
+            .filter(|(followers, _)| {
+                self.zones
+                    .allow_followers(followers.iter().map(replace_source))
+            })
+            .min_by_key(|(followers, kept)| (kept.contains(&source), followers != kept));
+        let Some((followers, _)) = shard else {
+            return false;
+        };
         for node in followers.iter_mut().filter(|node| **node == source) {
             *node = target;
         }
@@ -179,10 +224,10 @@ mod tests {
                     Some(_) => continue,
                     None => names.push(name),
                 }
-                let next = rebalance_followers(&table, &names, FOLLOWERS_PER_SHARD);
+                let next = rebalance_followers(&table, &names, &[], FOLLOWERS_PER_SHARD);
                 check_balance(&next, &names);
                 assert_eq!(
-                    rebalance_followers(&next, &names, FOLLOWERS_PER_SHARD),
+                    rebalance_followers(&next, &names, &[], FOLLOWERS_PER_SHARD),
                     next
                 );
                 let moved_count: usize = (next.iter().zip(&table))
@@ -203,6 +248,48 @@ mod tests {
     }
 
     #[test]
+    fn followers_span_two_zones_and_nodes_of_one_zone_have_even_loads() {
+        let mut random = StdRng::seed_from_u64(1);
+        let all_names: Vec<String> = (0..12).map(|index| format!("node{index}")).collect();
+        for copy_count in [2, 5] {
+            let mut table = assign_round_robin(16, &["node0", "node3"], copy_count);
+            for _ in 0..500 {
+                let (names, zones): (Vec<&str>, Vec<_>) = (all_names.iter().map(String::as_str))
+                    .zip(["a", "b", "c"].map(Some).into_iter().cycle())
+                    .filter(|(name, _)| *name == "node0" || random.random_bool(0.4))
+                    .unzip();
+                let rebalance =
+                    |table: &Followers| rebalance_followers(table, &names, &zones, copy_count);
+                table = rebalance(&table);
+                assert_eq!(rebalance(&table), table);
+                let get_zone =
+                    |name: &str| zones[names.iter().position(|other| *other == name).unwrap()];
+                let has_several_zones = zones.iter().any(|zone| *zone != zones[0]);
+                for row in &table {
+                    assert_eq!(row.len(), names.len().min(copy_count));
+                    assert_eq!(
+                        row.iter().any(|name| get_zone(name) != get_zone(&row[0])),
+                        has_several_zones
+                    );
+                }
+                let get_load = |name: &str| {
+                    table
+                        .iter()
+                        .flatten()
+                        .filter(|other| *other == name)
+                        .count()
+                };
+                for name in &names {
+                    let mut peers = names
+                        .iter()
+                        .filter(|other| get_zone(other) == get_zone(name));
+                    assert!(peers.all(|peer| get_load(peer) <= get_load(name) + 1));
+                }
+            }
+        }
+    }
+
+    #[test]
     fn every_layout_converts_to_an_even_one_with_two_copies() {
         let all_names = ["a", "b", "c", "d", "e", "f", "g"];
         for (names, size) in
@@ -214,11 +301,11 @@ mod tests {
                     (groups.iter()).filter_map(|row| row.iter().position(|other| other == name));
                 assert_eq!(std::collections::BTreeSet::from_iter(indexes).len(), 1);
             }
-            let copies = rebalance_followers(&groups, names, size);
+            let copies = rebalance_followers(&groups, names, &[], size);
             assert!(copies.iter().all(|row| row.len() == size.min(names.len())));
             for table in [groups, copies] {
                 check_balance(
-                    &rebalance_followers(&table, names, FOLLOWERS_PER_SHARD),
+                    &rebalance_followers(&table, names, &[], FOLLOWERS_PER_SHARD),
                     names,
                 );
             }

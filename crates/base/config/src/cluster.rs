@@ -8,10 +8,10 @@ use lakeshared_types::ShardMap;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::LogIdCell;
-use crate::placement_cell::PlacementCell;
+use crate::topology::TopologyCell;
 use crate::{
-    LogSettings, ObjectStoreConfig, ScanSettings, StorageSettings, TestStoreSettings,
-    WriterSettings,
+    LogSettings, ObjectStoreConfig, RepairSettings, ScanSettings, StorageSettings,
+    TestStoreSettings, WriterSettings,
 };
 
 pub(crate) const CONFIG_FORMAT_VERSION: u32 = 1;
@@ -64,6 +64,18 @@ pub enum Role {
 }
 
 impl Role {
+    /// The next port serves metrics.
+    pub fn get_default_port(self) -> u16 {
+        match self {
+            Role::Store => 7400,
+            Role::Log => 7410,
+            Role::Storage => 7420,
+            Role::Scan => 7430,
+            Role::Writer => 5432,
+            Role::Reader => 5434,
+        }
+    }
+
     /// Returns the conventional name of this role's node at `index`.
     pub fn build_node_name(self, index: usize) -> String {
         match self {
@@ -98,6 +110,8 @@ pub struct NodeConfig {
     pub address: String,
     /// The `host:port` of the node's HTTP metrics and health check. Without it, none are served.
     pub metrics_address: Option<String>,
+    /// Nodes with the same zone can fail together.
+    pub zone: Option<String>,
 }
 
 /// Returns the host, without the brackets of an IPv6 address, and the port of `host:port`.
@@ -137,10 +151,13 @@ pub struct ClusterConfig {
     pub scan: ScanSettings,
     #[serde(default)]
     pub writer: WriterSettings,
-    /// The storage and scan nodes among them form the first placement, and can be added later.
+    #[serde(default)]
+    pub repair: RepairSettings,
+    /// The nodes with which the cluster is created. Later, a file needs only its own host's.
+    #[serde(default)]
     pub nodes: Vec<NodeConfig>,
     #[serde(skip)]
-    pub(crate) placement: PlacementCell,
+    pub(crate) topology: TopologyCell,
     #[serde(skip)]
     pub(crate) log_id: LogIdCell,
 }
@@ -164,8 +181,9 @@ impl ClusterConfig {
             storage: StorageSettings::default(),
             scan: ScanSettings::default(),
             writer: WriterSettings::default(),
+            repair: RepairSettings::default(),
             nodes: Vec::new(),
-            placement: PlacementCell::default(),
+            topology: TopologyCell::default(),
             log_id: LogIdCell::default(),
         }
     }
@@ -208,7 +226,7 @@ impl ClusterConfig {
         node.ok_or_else(|| ConfigError::UnknownNode(name.to_owned()))
     }
 
-    /// For storage and scan nodes, [`ClusterConfig::get_placement`] has the members.
+    /// Returns only the nodes of the file; see [`ClusterConfig::list_known_nodes`].
     pub fn list_nodes(&self, role: Role) -> Vec<&NodeConfig> {
         self.nodes.iter().filter(|node| node.role == role).collect()
     }

@@ -11,6 +11,8 @@ pub struct LogSettings {
     /// must use the same value.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
+    /// How many of the file's log nodes are members of a new cluster. The others are spares.
+    pub member_count: Option<usize>,
     /// The size of a log node's files, which are also the unit of trimming.
     pub segment_bytes: u64,
     /// How much of the end of the log is kept in memory, by each log node for its subscribers and
@@ -34,6 +36,7 @@ impl Default for LogSettings {
     fn default() -> LogSettings {
         LogSettings {
             lease: Duration::from_secs(2),
+            member_count: None,
             segment_bytes: 16 << 20,
             tail_bytes: 160 << 20,
             max_bytes: None,

@@ -26,8 +26,8 @@ impl NodeContext {
     pub const BASE_BACKUP_NAME: &str = "lakeshared.state";
     /// The file in which it passes the terms of that state's WAL.
     pub const BASE_BACKUP_TERMS_NAME: &str = "lakeshared.terms";
-    /// The file in which a launcher keeps the placement current for PostgreSQL.
-    pub const PLACEMENT_NAME: &str = "lakeshared.placement";
+    /// The file in which a launcher keeps the topology current for PostgreSQL.
+    pub const TOPOLOGY_NAME: &str = "lakeshared.topology";
 
     pub fn new(
         config: ClusterConfig,
@@ -67,8 +67,8 @@ impl NodeContext {
         let log_id = get_variable(LOG_ID_VARIABLE)?.to_string_lossy().parse();
         let log_id = log_id.map_err(|_| ConfigError::MissingVariable(LOG_ID_VARIABLE))?;
         context.config.bind_log_id(log_id)?;
-        let placement_path = context.data_directory.join(NodeContext::PLACEMENT_NAME);
-        context.config.follow_placement_file(&placement_path);
+        let topology_path = context.data_directory.join(NodeContext::TOPOLOGY_NAME);
+        context.config.follow_topology_file(&topology_path);
         Ok(context)
     }
 

@@ -15,7 +15,7 @@ use crate::{ClusterConfig, NodeConfig, Role, ScanPlacement};
 pub const SHARDED_ROLES: [Role; 2] = [Role::Storage, Role::Scan];
 
 /// The number of storage nodes that follow each shard, and of scan nodes under `fan_out`.
-pub(crate) const FOLLOWERS_PER_SHARD: usize = 2;
+pub const FOLLOWERS_PER_SHARD: usize = 2;
 
 /// The names of each shard's followers, the preferred one first.
 pub(crate) type Followers = Vec<Vec<String>>;
@@ -36,7 +36,9 @@ impl Assignment {
             .filter(|node| SHARDED_ROLES.contains(&node.role));
         let [storage, scan] = SHARDED_ROLES.map(|role| {
             let members = nodes.clone().filter(|node| node.role == role);
-            let names: Vec<&str> = members.map(|node| node.name.as_str()).collect();
+            let (names, zones): (Vec<&str>, Vec<_>) = members
+                .map(|node| (node.name.as_str(), node.zone.as_deref()))
+                .unzip();
             let copy_count = match (role, settings.placement) {
                 (Role::Storage, _) | (_, ScanPlacement::FanOut) => FOLLOWERS_PER_SHARD,
                 (_, ScanPlacement::Groups) => {
@@ -46,7 +48,7 @@ impl Assignment {
             };
             let initial = assign_round_robin(shard_count, &names, copy_count);
             let previous = previous.map_or(&*initial, |previous| previous.get_followers(role));
-            rebalance_followers(previous, &names, copy_count)
+            rebalance_followers(previous, &names, &zones, copy_count)
         });
         Assignment {
             nodes: nodes.cloned().collect(),
@@ -103,6 +105,10 @@ impl Placement {
 
     pub fn get_change_phase(&self) -> Option<ChangePhase> {
         self.change.as_ref().map(|(phase, _)| *phase)
+    }
+
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.serving.storage.len() as u16).map(ShardId)
     }
 
     /// Returns the nodes of `role` to which clients send requests.
@@ -187,14 +193,17 @@ impl Placement {
         self.generation += 1;
     }
 
-    /// Replaces the addresses of the nodes that `config` lists, so that a node can move.
-    pub(crate) fn override_addresses(&mut self, config: &ClusterConfig) {
+    /// Replaces the addresses by those of the first of `nodes` with the same name, so that a node can move.
+    pub(crate) fn override_addresses<'a>(
+        &mut self,
+        nodes: impl Iterator<Item = &'a NodeConfig> + Clone,
+    ) {
         let changing_nodes = self
             .change
             .iter_mut()
             .flat_map(|(_, other)| &mut other.nodes);
         for node in self.serving.nodes.iter_mut().chain(changing_nodes) {
-            if let Ok(configured) = config.get_node(&node.name) {
+            if let Some(configured) = nodes.clone().find(|other| other.name == node.name) {
                 node.address.clone_from(&configured.address);
                 node.metrics_address.clone_from(&configured.metrics_address);
             }

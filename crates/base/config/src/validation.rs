@@ -32,6 +32,8 @@ impl ClusterConfig {
         let (log, storage, writer) = (&self.log, &self.storage, &self.writer);
         for (key, is_zero) in [
             ("log.lease", log.lease.is_zero()),
+            ("log.member_count", log.member_count == Some(0)),
+            ("repair.delay", self.repair.delay.is_zero()),
             ("log.segment_bytes", log.segment_bytes == 0),
             ("storage.flush_size_mib", storage.flush_size_mib == 0),
             ("storage.request_timeout", storage.request_timeout.is_zero()),
@@ -57,6 +59,16 @@ impl ClusterConfig {
         self.object_store.validate()?;
         self.test_store.validate()
     }
+
+    /// Checks that `nodes` suffice to create a cluster.
+    pub fn validate_initial_nodes(&self) -> Result<(), String> {
+        for role in [Role::Log, Role::Storage, Role::Scan, Role::Writer] {
+            if self.list_nodes(role).is_empty() {
+                return Err(format!("at least one node must have the role {role}"));
+            }
+        }
+        Ok(())
+    }
 }
 
 fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), String> {
@@ -64,6 +76,9 @@ fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), String> {
     for (index, node) in nodes.iter().enumerate() {
         let name = &node.name;
         validate_name("a node's name", name)?;
+        if let Some(zone) = &node.zone {
+            validate_name("a node's zone", zone)?;
+        }
         if nodes[..index].iter().any(|other| other.name == *name) {
             return Err(format!("two nodes are named {name:?}"));
         }
@@ -76,11 +91,6 @@ fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), String> {
             if let Some(other_name) = address_users.insert(endpoint, name) {
                 return Err(format!("{other_name} and {name} both use {address}"));
             }
-        }
-    }
-    for role in [Role::Log, Role::Storage, Role::Scan, Role::Writer] {
-        if nodes.iter().all(|node| node.role != role) {
-            return Err(format!("at least one node must have the role {role}"));
         }
     }
     Ok(())
@@ -125,6 +135,17 @@ mod tests {
     "#;
 
     #[test]
+    fn only_a_creation_needs_every_role() {
+        let config = ClusterConfig::parse(&VALID_TEXT.replace("\"log\"", "\"reader\"")).unwrap();
+        assert!(
+            config
+                .validate_initial_nodes()
+                .unwrap_err()
+                .contains("must have the role log")
+        );
+    }
+
+    #[test]
     fn invalid_value_is_named_without_quoting_a_secret() {
         ClusterConfig::parse(VALID_TEXT).unwrap();
         for (old_text, new_text, expected_text) in [
@@ -150,7 +171,11 @@ mod tests {
                 "max_ingest_lag_mib must be above 0",
             ),
             ("[::1]", "::1", "must be HOST:PORT"),
-            ("\"log\"", "\"reader\"", "must have the role log"),
+            (
+                "\"log\"",
+                "\"log\", zone = \"a b\"",
+                "a node's zone must be",
+            ),
             ("https://", "https://id:hidden@", "object_store.endpoint"),
             ("ledger", "s3://ledger", "object_store.bucket"),
             ("a/b/", "a/../b", "object_store.prefix"),

@@ -19,7 +19,9 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum MembershipError {
-    #[error("the new members must be one or more distinct log nodes of the configuration")]
+    #[error(
+        "the new members must be one or more distinct log nodes of the configuration, or ones that have joined"
+    )]
     InvalidMembers,
     #[error("log node {name} must be running before it is added: {cause}")]
     Unreachable { name: String, cause: NetError },
@@ -137,6 +139,24 @@ pub fn change_members(
     }
 }
 
+/// Begins a change to `member_names`, which the writer finishes. It does nothing if the membership is
+/// no longer that of `record`.
+pub fn begin_member_change(
+    config: &ClusterConfig,
+    bucket: &Bucket,
+    record: &LogRecord,
+    member_names: &[&str],
+) -> Result<(), MembershipError> {
+    let members = validate_members(config, record, member_names)?;
+    let record = LogRecord::update(bucket, |current| {
+        if current.registry.membership == record.registry.membership {
+            set_next_members(current, &members);
+        }
+    })?;
+    announce_membership(config, &record);
+    Ok(())
+}
+
 /// Returns the name and the status of each member that answers.
 fn announce_membership(config: &ClusterConfig, record: &LogRecord) -> Vec<(String, NodeStatus)> {
     let announce = |node: LogNode| {
@@ -156,12 +176,12 @@ fn validate_members(
     record: &LogRecord,
     member_names: &[&str],
 ) -> Result<Vec<LogNode>, MembershipError> {
-    let mut nodes = config.list_nodes(Role::Log);
+    let mut nodes = config.list_known_nodes(Role::Log);
     nodes.retain(|node| member_names.contains(&node.name.as_str()));
     if nodes.is_empty() || nodes.len() != member_names.len() {
         return Err(MembershipError::InvalidMembers);
     }
-    let members: Vec<LogNode> = nodes.into_iter().map(LogNode::from).collect();
+    let members: Vec<LogNode> = nodes.iter().map(LogNode::from).collect();
     let previous_members = record.list_members();
     let mut unreachable_names = Vec::new();
     let mut statuses = HashMap::new();
@@ -234,18 +254,25 @@ fn check_writable_majority(
 }
 
 /// Makes the membership joint, unless it is `members` or is changing to them. Returns their IDs.
+fn set_next_members(record: &mut LogRecord, members: &[LogNode]) -> Vec<NodeId> {
+    let mut ids = Vec::from_iter(members.iter().map(|node| record.register_node(node)));
+    ids.sort_unstable();
+    let membership = &record.registry.membership;
+    if *membership
+        .next_members
+        .as_ref()
+        .unwrap_or(&membership.members)
+        != ids
+    {
+        record.registry.begin_membership_change(ids.clone());
+    }
+    ids
+}
+
 fn begin_change(bucket: &Bucket, members: &[LogNode]) -> Result<Vec<NodeId>, BucketError> {
     loop {
         let mut ids = Vec::new();
-        let result = LogRecord::update(bucket, |record| {
-            ids.extend(members.iter().map(|node| record.register_node(node)));
-            ids.sort_unstable();
-            let membership = &record.registry.membership;
-            let target_ids = membership.next_members.as_ref();
-            if *target_ids.unwrap_or(&membership.members) != ids {
-                record.registry.begin_membership_change(ids.clone());
-            }
-        });
+        let result = LogRecord::update(bucket, |record| ids = set_next_members(record, members));
         if !matches!(result, Err(BucketError::Conflict { .. })) {
             return result.map(|_| ids);
         }

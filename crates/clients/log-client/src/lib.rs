@@ -19,22 +19,22 @@ mod proposer;
 pub mod protocol;
 mod received_log;
 mod record;
+mod relay;
 mod requester;
 mod shard_batch;
 pub mod stop_order;
 mod streamer_link;
 mod subscription;
-mod writer_statuses;
 
 pub use administration::{
-    MembershipError, change_members, check_election, fetch_log_end_lsn, fetch_node_status,
-    list_members,
+    MembershipError, begin_member_change, change_members, check_election, fetch_log_end_lsn,
+    fetch_node_status, list_members,
 };
 pub use background::spawn_without_signals;
 pub use busy_poll::{BusyPoll, get_cpu_count};
 pub use clock::read_boot_clock;
 pub use event_loop::compute_max_transfer_time;
-pub use lakeshared_lease::StreamerReport;
+pub use lakeshared_lease::{StreamerReport, WriterStatus};
 pub use leadership::{Handover, Leadership};
 pub use proposer::{Proposer, ProposerError, ProposerState};
 pub use protocol::{FilterScope, NodeStatus, WalFilter};
@@ -42,10 +42,10 @@ pub use received_log::{
     announce_term, export_received_terms, import_received_terms, watch_writer_terms,
 };
 pub use record::{LogNode, LogRecord};
+pub use relay::{Heartbeat, Relay, RelayClient};
 pub use requester::LsnRequester;
 pub use shard_batch::{BatchPosition, ShardBatch};
 pub use streamer_link::LauncherHandler;
 pub use subscription::{
     ShardSubscription, Subscription, SubscriptionError, SubscriptionOptions, WalBatch,
 };
-pub use writer_statuses::{StatusExchange, StatusRelay};

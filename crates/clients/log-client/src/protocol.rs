@@ -48,8 +48,9 @@ pub enum Purpose {
     ReloadRegistry,
     /// The node answers each `Ballot` and lease duration with whether it has extended the lease.
     RenewLease,
-    /// The node answers each process ID and `WriterStatus` with the recent statuses of other processes.
+    /// These two start a session with a [`crate::Relay`].
     ExchangeStatuses,
+    ExchangeHeartbeats,
     /// A writer sends `true` periodically during its clean stop.
     DelayStop,
     /// The node sends one [`crate::stop_order::StopStatus`].
@@ -142,6 +143,8 @@ pub struct NodeStatus {
     /// Storage has the WAL through this LSN, so no election can end the log below it.
     pub required_lsn: Lsn,
     pub is_verified: bool,
+    /// The node is not a member, and is not being added.
+    pub is_spare: bool,
     /// A writer that holds the lease has reached the node within `log.lease`.
     pub has_writer: bool,
     /// Segments that failed their checksums and are not repaired yet.

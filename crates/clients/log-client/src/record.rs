@@ -29,8 +29,8 @@ impl From<&NodeConfig> for LogNode {
 
 impl LogNode {
     pub(crate) fn list_configured(config: &ClusterConfig) -> Vec<LogNode> {
-        let nodes = config.list_nodes(Role::Log);
-        nodes.into_iter().map(LogNode::from).collect()
+        let nodes = config.list_known_nodes(Role::Log);
+        nodes.iter().map(LogNode::from).collect()
     }
 
     pub fn resolve_address<'a>(&'a self, config: &'a ClusterConfig) -> &'a str {
@@ -66,9 +66,10 @@ impl Record for LogRecord {
 impl LogRecord {
     pub const OBJECT_NAME: &str = RECORD_NAME;
 
-    /// Returns the record of an empty log whose members are the log nodes of `config`.
+    /// Returns the record of an empty log whose members are the first log nodes of `config`.
     pub fn build_initial(config: &ClusterConfig, start_lsn: Lsn) -> LogRecord {
-        let nodes = LogNode::list_configured(config);
+        let mut nodes = LogNode::list_configured(config);
+        nodes.truncate(config.log.member_count.unwrap_or(usize::MAX));
         LogRecord {
             log_id: rand::random(),
             start_lsn,
@@ -112,6 +113,20 @@ impl LogRecord {
             .zip(&self.nodes)
             .filter(|(index, _)| is_member(*index));
         members.map(|(_, node)| node.clone()).collect()
+    }
+
+    /// Returns the members, and during a change the next ones.
+    pub fn list_member_names(&self) -> (Vec<String>, Option<Vec<String>>) {
+        let list_names = |ids: &Vec<NodeId>| {
+            ids.iter()
+                .map(|id| self.nodes[id.0 as usize].name.clone())
+                .collect()
+        };
+        let membership = &self.registry.membership;
+        (
+            list_names(&membership.members),
+            membership.next_members.as_ref().map(list_names),
+        )
     }
 
     /// Returns the ID of `node`, which it receives now if it has none.

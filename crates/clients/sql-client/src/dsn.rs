@@ -4,12 +4,12 @@ use lakeshared_config::{ClusterConfig, NodeConfig, Role, split_address};
 
 /// Returns a libpq connection string that lists every writer candidate.
 pub fn build_writer_dsn(config: &ClusterConfig) -> String {
-    build_dsn(config, &config.list_nodes(Role::Writer)) + " target_session_attrs=read-write"
+    build_dsn(config, &config.list_known_nodes(Role::Writer)) + " target_session_attrs=read-write"
 }
 
 /// Returns a connection string that picks one of the readers, or the writer if there is none.
 pub fn build_reader_dsn(config: &ClusterConfig) -> String {
-    let readers = config.list_nodes(Role::Reader);
+    let readers = config.list_known_nodes(Role::Reader);
     match readers.len() {
         0 => build_writer_dsn(config),
         1 => build_dsn(config, &readers),
@@ -18,10 +18,10 @@ pub fn build_reader_dsn(config: &ClusterConfig) -> String {
 }
 
 pub fn build_node_dsn(config: &ClusterConfig, node: &NodeConfig) -> String {
-    build_dsn(config, &[node])
+    build_dsn(config, std::slice::from_ref(node))
 }
 
-fn build_dsn(config: &ClusterConfig, nodes: &[&NodeConfig]) -> String {
+fn build_dsn(config: &ClusterConfig, nodes: &[NodeConfig]) -> String {
     let (hosts, ports): (Vec<&str>, Vec<String>) = nodes
         .iter()
         .filter_map(|node| split_address(&node.address))

@@ -213,7 +213,8 @@ pub fn connect_to_any_node(
 }
 
 pub fn connect_to_writer(config: &ClusterConfig) -> Result<Client, SqlError> {
-    let nodes = config.list_nodes(Role::Writer);
+    let nodes = config.list_known_nodes(Role::Writer);
+    let nodes = Vec::from_iter(&nodes);
     connect_to_any_node(config, &nodes, "postgres", DatabaseSelector::Any)
 }
 
@@ -224,7 +225,7 @@ pub fn connect_to_node(config: &ClusterConfig, node: &NodeConfig) -> Result<Clie
 /// Like [`query_node`], on the first writer that answers. A rejection precedes other errors.
 pub fn query_writer(config: &ClusterConfig, sql: &str) -> Result<postgres::Row, SqlError> {
     let mut last_error = SqlError::NoWriter;
-    for node in config.list_nodes(Role::Writer) {
+    for node in &config.list_known_nodes(Role::Writer) {
         match query_node(config, node, sql, WRITER_TIMEOUT) {
             Ok(row) => return Ok(row),
             Err(error) if error.is_connection_refused() || last_error.is_rejection() => {}

@@ -100,6 +100,7 @@ fn build_config(addresses: &[String]) -> ClusterConfig {
             role: Role::Storage,
             address: address.clone(),
             metrics_address: None,
+            zone: None,
         });
     }
     config

@@ -118,9 +118,8 @@ pub(crate) fn wait_for_progress(
 /// Sends one request to the writer for all backends that asked before it is sent.
 pub(crate) fn answer_requests(shared: &Shared) -> ! {
     lakeshared_log_client::watch_writer_terms();
-    let writers = shared.node.config.list_nodes(Role::Writer);
     loop {
-        for writer in &writers {
+        for writer in &shared.node.config.list_known_nodes(Role::Writer) {
             if let Err(error) = answer_requests_from(shared, writer) {
                 tracing::debug!(writer.name, %error, "cannot get the visible LSN");
             }

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{
-    ClusterConfig, NodeContext, Placement, Role, WriterSettings, split_address,
+    ClusterConfig, NodeContext, Role, Topology, WriterSettings, split_address,
 };
 use lakeshared_lake::join_thread;
 use lakeshared_log_client::Leadership;
@@ -83,11 +83,11 @@ fn write_server_certificate(path: &Path, node: &NodeContext) -> anyhow::Result<(
     replace_file(path, "server.key", &identity.key.serialize_pem(), 0o600)
 }
 
-/// Passes `placement` to the running PostgreSQL server whose data directory is `path`.
-pub(crate) fn write_placement(path: &Path, placement: &Placement) -> anyhow::Result<()> {
+/// Passes `topology` to the running PostgreSQL server whose data directory is `path`.
+pub(crate) fn write_topology(path: &Path, topology: &Topology) -> anyhow::Result<()> {
     // The server can have another user than this process. The directory is private.
-    let text = toml::to_string(placement)?;
-    replace_file(path, NodeContext::PLACEMENT_NAME, &text, 0o644)
+    let text = toml::to_string(topology)?;
+    replace_file(path, NodeContext::TOPOLOGY_NAME, &text, 0o644)
 }
 
 fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::Result<()> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lakeshared_config::{ClusterConfig, DiskProbe};
 use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
-use lakeshared_log_client::{Leadership, StatusExchange, read_boot_clock, spawn_without_signals};
+use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
 use parking_lot::Mutex;
 
 use crate::writer_checks::{Check, Checker};
@@ -28,7 +28,7 @@ pub(crate) struct LeaseDriver {
 
 struct State {
     owner: LeaseOwner,
-    exchange: StatusExchange,
+    exchange: RelayClient<WriterStatus>,
     phase: Phase,
     leadership: Option<Arc<Leadership>>,
     has_fetch_failed: bool,
@@ -47,7 +47,7 @@ impl LeaseDriver {
             checker: Checker::start(config)?,
             state: Mutex::new(State {
                 owner: LeaseOwner::default(),
-                exchange: StatusExchange::new(config),
+                exchange: RelayClient::new(config, WriterStatus::Idle),
                 phase: Phase::Standby,
                 leadership: None,
                 has_fetch_failed: false,
@@ -107,7 +107,9 @@ impl LeaseDriver {
             is_ready: check_result == Some(true)
                 && now < state.campaign_time + CAMPAIGN_POLL_TIMEOUT
                 && !self.disk_probe.has_failed_or_exceeded(STANDBY_DISK_TIMEOUT),
-            peer_statuses: &state.exchange.list_peer_statuses(),
+            peer_statuses: &Vec::from_iter(
+                state.exchange.copy_peer_values().into_values().flatten(),
+            ),
         };
         let decision = state.owner.run_step(&observation, now);
         let previous = std::mem::replace(&mut state.decision, decision);
@@ -121,7 +123,8 @@ impl LeaseDriver {
             WriterStatus::Ready => tracing::info!("ready to replace the writer"),
             WriterStatus::Idle | WriterStatus::Healthy => {}
         }
-        if let Err(error) = state.exchange.publish_status(decision.status) {
+        state.exchange.set_value(decision.status);
+        if let Err(error) = state.exchange.update_threads() {
             tracing::warn!(%error, "cannot publish the writer's status");
         }
         match (leadership, decision.resignation) {

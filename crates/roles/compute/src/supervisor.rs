@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lakeshared_config::{
-    DiskProbe, NodeContext, Placement, Role, WriterSettings, measure_disk_space,
+    DiskProbe, NodeContext, Role, Topology, WriterSettings, measure_disk_space,
 };
 use lakeshared_lease::Phase;
 use lakeshared_log_client::{Leadership, announce_term};
@@ -21,7 +21,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use crate::access_rules::ImportedAccessRules;
 use crate::clean_stop;
 use crate::data_directory::{
-    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_placement,
+    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_topology,
 };
 use crate::lease_driver::{HeldTerm, LeaseDriver};
 use crate::server::Server;
@@ -36,7 +36,7 @@ const READER_ARGUMENTS: [&str; 3] = [
     "--allow_in_place_tablespaces=on",
 ];
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const PLACEMENT_RETRY_DELAY: Duration = Duration::from_millis(500);
+const TOPOLOGY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A node does not campaign with less free space, which is two WAL segments.
 const MIN_FREE_BYTES: u64 = 32 << 20;
 /// Long enough for a standby to win the election.
@@ -117,8 +117,8 @@ impl Supervisor<'_> {
         let Some((term, start_state)) = preparation else {
             return Ok(Outcome::Stop);
         };
-        let mut placement = self.node.config.get_placement();
-        if let Err(error) = self.write_start_files(start_state, &placement) {
+        let mut topology = self.node.config.get_topology();
+        if let Err(error) = self.write_start_files(start_state, &topology) {
             if let Some(term) = term {
                 term.release_lease();
             }
@@ -136,7 +136,7 @@ impl Supervisor<'_> {
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
         let exit_status = self.wait_until(|| {
-            self.forward_placement(&mut placement);
+            self.forward_topology(&mut topology);
             if let Some(lsn) =
                 start_lsn.take_if(|_| clean_stop::has_extended_log(&self.data_directory))
             {
@@ -282,17 +282,17 @@ impl Supervisor<'_> {
         clean_stop::save_local_files(config, leadership, path, deadline)
     }
 
-    /// Replaces PostgreSQL's copy of the placement if it is outdated.
-    fn forward_placement(&self, written_placement: &mut Arc<Placement>) {
-        let placement = self.node.config.get_placement();
-        if placement.get_generation() == written_placement.get_generation() {
+    /// Replaces PostgreSQL's copy of the topology if it is outdated.
+    fn forward_topology(&self, written_topology: &mut Arc<Topology>) {
+        let topology = self.node.config.get_topology();
+        if topology.sequence_number == written_topology.sequence_number {
             return;
         }
-        match write_placement(&self.data_directory, &placement) {
-            Ok(()) => *written_placement = placement,
+        match write_topology(&self.data_directory, &topology) {
+            Ok(()) => *written_topology = topology,
             Err(error) => {
-                tracing::warn!("cannot pass the placement to PostgreSQL: {error:#}");
-                std::thread::sleep(PLACEMENT_RETRY_DELAY);
+                tracing::warn!("cannot pass the topology to PostgreSQL: {error:#}");
+                std::thread::sleep(TOPOLOGY_RETRY_DELAY);
             }
         }
     }
@@ -364,9 +364,9 @@ impl Supervisor<'_> {
     fn write_start_files(
         &self,
         start_state: StartState,
-        placement: &Placement,
+        topology: &Topology,
     ) -> anyhow::Result<()> {
-        write_placement(&self.data_directory, placement)?;
+        write_topology(&self.data_directory, topology)?;
         start_state.write_files(&self.data_directory)?;
         if self.node.role == Role::Reader {
             start_state.write_reader_files(&self.data_directory)?;

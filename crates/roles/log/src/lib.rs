@@ -112,6 +112,7 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         subscription_limit: SubscriptionLimit::new(config.shard_map),
         status_lock: ().into(),
         stop_state: Default::default(),
+        heartbeat_relay: Default::default(),
         status_relay: Default::default(),
         gap_detected: Default::default(),
         members: record.list_members().into(),

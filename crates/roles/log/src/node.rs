@@ -10,7 +10,7 @@ use crossbeam_channel::Sender;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::{Acceptor, AcceptorError, LogStorage, SharedLease};
-use lakeshared_log_client::{LogNode, LogRecord, NodeStatus, StatusRelay};
+use lakeshared_log_client::{Heartbeat, LogNode, LogRecord, NodeStatus, Relay, WriterStatus};
 use lakeshared_types::Lsn;
 use parking_lot::{Condvar, Mutex};
 
@@ -32,7 +32,8 @@ pub(crate) struct Node {
     pub(crate) acceptor: Mutex<Acceptor<DiskLog, SharedLease>>,
     /// The acceptor's lease. Renewals take no other lock.
     pub(crate) lease: SharedLease,
-    pub(crate) status_relay: StatusRelay,
+    pub(crate) status_relay: Relay<WriterStatus>,
+    pub(crate) heartbeat_relay: Relay<Heartbeat>,
     /// Signalled when the acceptor needs to catch up.
     pub(crate) gap_detected: Condvar,
     pub(crate) view: Arc<LogView>,
@@ -100,6 +101,11 @@ impl Node {
         drop(state);
         let is_disk_full = lakeshared_config::is_disk_full(&self.directory);
         let reserve_bytes = u64::from(self.config.writer.min_log_reserve_mib) << 20;
+        let is_spare = self
+            .members
+            .lock()
+            .iter()
+            .all(|member| member.name != self.name);
         let _status_guard = self.status_lock.lock();
         let acceptor = self.acceptor.lock();
         let available_bytes =
@@ -112,6 +118,7 @@ impl Node {
             commit_lsn: acceptor.get_commit_lsn(),
             required_lsn: self.get_required_lsn(),
             is_verified: acceptor.is_verified(),
+            is_spare,
             has_writer: contact_time.is_some_and(|time| time.elapsed() < self.config.log.lease),
             corrupt_segment_count,
             is_disk_full: is_disk_full || available_bytes == 0,

@@ -45,6 +45,9 @@ pub(crate) fn serve_session(node: &Node, mut connection: Connection) -> Result<(
         Purpose::ExchangeStatuses => node
             .status_relay
             .serve_connection(connection, CLIENT_TIMEOUT),
+        Purpose::ExchangeHeartbeats => node
+            .heartbeat_relay
+            .serve_connection(connection, CLIENT_TIMEOUT),
         Purpose::Fetch => serve_fetches(node, connection),
         Purpose::Status => connection.sender.send(&node.get_status()),
         Purpose::StopStatus => connection.sender.send(&get_stop_status(node)),

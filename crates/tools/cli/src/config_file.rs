@@ -5,7 +5,8 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
-use lakeshared_config::{ClusterConfig, ObjectStoreConfig, Secret};
+use lakeshared_config::{ClusterConfig, NodeConfig, ObjectStoreConfig, Secret};
+use lakeshared_membership::{ClusterRecord, SharedSettings, use_bucket};
 use rand::distr::{Alphanumeric, SampleString};
 use tempfile::NamedTempFile;
 
@@ -54,8 +55,25 @@ pub fn override_key(
         .map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
 }
 
+/// Applies the values of `--option`, and validates the result.
+pub fn apply_overrides(
+    mut config: ClusterConfig,
+    overrides: &[(String, String)],
+) -> anyhow::Result<ClusterConfig> {
+    for (key, value) in overrides {
+        config =
+            override_key(&config, key, value).with_context(|| format!("invalid --option {key}"))?;
+    }
+    config.validate().map_err(|message| anyhow!(message))?;
+    Ok(config)
+}
+
 /// Formats `config` without the optional settings that have their default values.
 pub fn format_without_defaults(config: &ClusterConfig) -> anyhow::Result<String> {
+    Ok(toml::to_string(&remove_defaults(config)?)?)
+}
+
+fn remove_defaults(config: &ClusterConfig) -> anyhow::Result<toml::Table> {
     let defaults = ClusterConfig::new(config.cluster_secret.clone(), config.object_store.clone());
     let defaults = toml::Table::try_from(defaults)?;
     let mut document = toml::Table::try_from(config)?;
@@ -67,7 +85,37 @@ pub fn format_without_defaults(config: &ClusterConfig) -> anyhow::Result<String>
         section.retain(|key, value| defaults[name].get(key) != Some(value));
         !section.is_empty()
     });
-    Ok(toml::to_string(&document)?)
+    Ok(document)
+}
+
+/// Returns the settings of `config` that a joining node adopts.
+pub fn build_shared_settings(config: &ClusterConfig) -> anyhow::Result<SharedSettings> {
+    let mut config = config.clone();
+    config.writer.superuser_password = None;
+    // It is meant for one election.
+    config.log.trust_unverified_nodes = false;
+    let mut document = remove_defaults(&config)?;
+    document
+        .retain(|key, _| !["cluster_secret", "object_store", "test_store", "nodes"].contains(&key));
+    Ok(SharedSettings::new(
+        toml::to_string(&document)?,
+        &config.cluster_secret,
+    ))
+}
+
+/// Stores the settings for joining nodes, and deletes the entries of `removed_nodes`.
+pub fn publish_config(config: &ClusterConfig, removed_nodes: &[NodeConfig]) -> anyhow::Result<()> {
+    use_bucket(config, |bucket| {
+        ClusterRecord::update(bucket, config, |record| {
+            record.settings = Some(build_shared_settings(config)?);
+            record.members.retain(|member| {
+                removed_nodes
+                    .iter()
+                    .all(|node| node.name != member.node.name)
+            });
+            Ok(())
+        })
+    })
 }
 
 /// Replaces `path` atomically and durably. Only its owner can read it.

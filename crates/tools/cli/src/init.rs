@@ -2,15 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, ensure};
-use lakeshared_config::{NodeConfig, ObjectStoreConfig, Role, Secret, split_address};
+use anyhow::{Context, ensure};
+use lakeshared_config::{NodeConfig, ObjectStoreConfig, Role, split_address};
 
 use crate::config_file::{
-    format_without_defaults, generate_config, generate_secret, override_key, parse_assignment,
+    apply_overrides, format_without_defaults, generate_config, generate_secret, parse_assignment,
     write_private_file,
 };
+use crate::store_options::StoreOptions;
 
-/// The host options take comma-separated lists of HOST or HOST:PORT. Each node also takes the port
+/// The host options take comma-separated lists of HOST[:PORT][@ZONE]. Each node also takes the port
 /// after its own, for metrics.
 #[derive(clap::Args)]
 pub struct InitArguments {
@@ -35,26 +36,10 @@ pub struct InitArguments {
     /// Fixed at creation. Each shard uses two storage nodes at most.
     #[arg(long, value_name = "COUNT", default_value_t = 16)]
     shards: u16,
-    /// An existing S3 bucket. The credentials are copied from the environment variables
-    /// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.
-    #[arg(long, value_name = "NAME", required_unless_present = "test_store")]
-    bucket: Option<String>,
-    /// The key prefix of the cluster's objects.
-    #[arg(long, default_value = "")]
-    prefix: String,
-    #[arg(long, default_value = "us-east-1")]
-    region: String,
-    /// [default: https://s3.REGION.amazonaws.com]
-    #[arg(long, value_name = "URL")]
-    endpoint: Option<String>,
-    /// Makes each node get its S3 credentials from the EC2 instance metadata service instead.
-    #[arg(long)]
-    instance_role: bool,
-    /// Makes each node get them from its own AWS_* variables: a key, a web identity or a container role.
-    #[arg(long, conflicts_with_all = ["instance_role", "test_store"])]
-    environment_credentials: bool,
+    #[command(flatten)]
+    store: StoreOptions,
     /// Uses a node with the role `store` instead of S3. For tests only. [default port: 7400]
-    #[arg(long, value_name = "HOST", conflicts_with_all = ["bucket", "endpoint", "instance_role"])]
+    #[arg(long, value_name = "HOST", conflicts_with_all = ["bucket", "endpoint", "instance_role", "environment_credentials"])]
     test_store: Option<String>,
     /// A PostgreSQL setting. Repeatable.
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_assignment)]
@@ -76,11 +61,7 @@ pub fn run_command(arguments: &InitArguments) -> anyhow::Result<()> {
     config.nodes = nodes;
     config.shard_map.shard_count = arguments.shards;
     (config.writer.postgres).extend(arguments.postgres_settings.iter().cloned());
-    for (key, value) in &arguments.config_overrides {
-        config =
-            override_key(&config, key, value).with_context(|| format!("invalid --option {key}"))?;
-    }
-    config.validate().map_err(|message| anyhow!(message))?;
+    let config = apply_overrides(config, &arguments.config_overrides)?;
     write_private_file(path, &format_without_defaults(&config)?)?;
     for node in &config.nodes {
         println!("{:<10} {}", node.name, node.address);
@@ -91,62 +72,47 @@ pub fn run_command(arguments: &InitArguments) -> anyhow::Result<()> {
 impl InitArguments {
     fn build_nodes(&self) -> anyhow::Result<Vec<NodeConfig>> {
         let mut nodes = Vec::new();
-        for (role, hosts, default_port) in [
-            (Role::Store, self.test_store.as_slice(), 7400),
-            (Role::Writer, &self.writer, 5432),
-            (Role::Reader, &self.reader, 5434),
-            (Role::Log, &self.log, 7410),
-            (Role::Storage, &self.storage, 7420),
-            (Role::Scan, &self.scan, 7430),
+        for (role, hosts) in [
+            (Role::Store, self.test_store.as_slice()),
+            (Role::Writer, &self.writer),
+            (Role::Reader, &self.reader),
+            (Role::Log, &self.log),
+            (Role::Storage, &self.storage),
+            (Role::Scan, &self.scan),
         ] {
             for (index, text) in hosts.iter().enumerate() {
-                let (host, port) = match split_address(text) {
-                    Some((_, port)) => (&text[..text.rfind(':').unwrap_or_default()], port),
-                    None => (text.as_str(), default_port),
-                };
-                let metrics_port = port.checked_add(1).context("no port follows 65535")?;
-                nodes.push(NodeConfig {
-                    name: role.build_node_name(index),
-                    role,
-                    address: format!("{host}:{port}"),
-                    metrics_address: Some(format!("{host}:{metrics_port}")),
-                });
+                nodes.push(build_node(role, role.build_node_name(index), text)?);
             }
         }
         Ok(nodes)
     }
 
     fn build_store_config(&self, nodes: &[NodeConfig]) -> anyhow::Result<ObjectStoreConfig> {
-        let prefix = self.prefix.clone();
-        let Some(bucket) = self.bucket.clone() else {
-            let config =
-                lakeshared_test_store::build_client_config(&nodes[0].address, generate_secret());
-            return Ok(ObjectStoreConfig { prefix, ..config });
-        };
-        let has_other_source = self.instance_role || self.environment_credentials;
-        let read_credential = |name| {
-            match has_other_source {
-            true => Ok(String::new()),
-            false => std::env::var(name).map_err(|_| {
-                anyhow!("set the environment variable {name}, or pass --instance-role or --environment-credentials")
-            }),
+        if self.test_store.is_none() {
+            return self.store.build_config();
         }
-        };
-        ensure!(
-            has_other_source || std::env::var_os("AWS_SESSION_TOKEN").is_none(),
-            "AWS_SESSION_TOKEN is set, but nodes need a long-term key, --instance-role or --environment-credentials"
-        );
-        let default_endpoint = format!("https://s3.{}.amazonaws.com", self.region);
         Ok(ObjectStoreConfig {
-            endpoint: self.endpoint.clone().unwrap_or(default_endpoint),
-            region: self.region.clone(),
-            bucket,
-            prefix,
-            access_key_id: read_credential("AWS_ACCESS_KEY_ID")?,
-            secret_access_key: Secret(read_credential("AWS_SECRET_ACCESS_KEY")?),
-            use_instance_role: self.instance_role,
-            use_environment_credentials: self.environment_credentials,
-            ..ObjectStoreConfig::default()
+            prefix: self.store.prefix.clone(),
+            ..lakeshared_test_store::build_client_config(&nodes[0].address, generate_secret())
         })
     }
+}
+
+/// `text` is `HOST[:PORT][@ZONE]`.
+pub fn build_node(role: Role, name: String, text: &str) -> anyhow::Result<NodeConfig> {
+    let (text, zone) = text
+        .split_once('@')
+        .map_or((text, None), |(text, zone)| (text, Some(zone.to_owned())));
+    let (host, port) = match split_address(text) {
+        Some((_, port)) => (&text[..text.rfind(':').unwrap_or_default()], port),
+        None => (text, role.get_default_port()),
+    };
+    let metrics_port = port.checked_add(1).context("no port follows 65535")?;
+    Ok(NodeConfig {
+        name,
+        role,
+        address: format!("{host}:{port}"),
+        metrics_address: Some(format!("{host}:{metrics_port}")),
+        zone,
+    })
 }

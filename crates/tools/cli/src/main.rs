@@ -7,10 +7,12 @@ mod config_file;
 mod data;
 mod data_directory;
 mod init;
+mod join;
 mod local;
 mod logging;
 mod node;
 mod progress;
+mod store_options;
 
 use std::process::ExitCode;
 
@@ -34,6 +36,8 @@ enum Command {
     Init(Box<init::InitArguments>),
     /// Run one node in the foreground.
     Node(node::NodeArguments),
+    /// Add this host to a cluster, and run its node in the foreground. It needs no configuration file.
+    Join(Box<join::JoinArguments>),
     #[command(flatten)]
     Admin(admin::AdminCommand),
     #[command(flatten)]
@@ -45,13 +49,14 @@ fn main() -> ExitCode {
     // SAFETY: no other thread uses the environment yet.
     unsafe { std::env::set_var("RUST_LIB_BACKTRACE", "0") };
     let command = Arguments::parse().command;
-    if !matches!(command, Command::Node(_)) {
+    if !matches!(command, Command::Node(_) | Command::Join(_)) {
         logging::initialize_logging(LogFormat::Text, "error");
     }
     let result = match command {
         Command::Local(command) => local::run_command(command),
         Command::Init(arguments) => init::run_command(&arguments),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::Join(arguments) => join::run_command(&arguments),
         Command::Admin(command) => admin::run_command(command),
         Command::Data(command) => data::run_command(command),
     };

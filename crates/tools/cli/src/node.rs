@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use lakeshared_config::{ClusterConfig, NodeContext, Role, split_address};
 use lakeshared_log_client::stop_order::{delay_stop_signals, fetch_store_dependency};
+use lakeshared_membership::follow_cluster;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::Pid;
 
-use crate::cluster::{join_cluster, load_access_rules, start_change_resumption};
+use crate::cluster::load_access_rules;
 use crate::data_directory::{claim_data_directory, create_private_directory};
 use crate::logging::initialize_logging;
 
@@ -25,6 +26,12 @@ pub struct NodeArguments {
     /// The cluster's configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[command(flatten)]
+    process: ProcessOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ProcessOptions {
     /// The directory for the node's files. It is created if it is missing.
     #[arg(long, value_name = "DIR")]
     data_dir: PathBuf,
@@ -37,6 +44,17 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
+    let config = ClusterConfig::load(&arguments.config)?;
+    run_configured_node(config, &arguments.name, &arguments.process, |_| Ok(()))
+}
+
+/// `register_node` runs once the node has its data directory.
+pub fn run_configured_node(
+    config: ClusterConfig,
+    name: &str,
+    arguments: &ProcessOptions,
+    register_node: impl FnOnce(&ClusterConfig) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     lakeshared_types::install_abort_hook();
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
     let _lock = arguments
@@ -47,13 +65,9 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     let (_, max_open_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, max_open_files, max_open_files)?;
 
-    let config = ClusterConfig::load(&arguments.config)?;
+    let public_entry = config.get_node(name)?.clone();
     initialize_logging(config.log_format, "info,object_store=warn,s3s=off");
-    let mut node = NodeContext::new(
-        config,
-        &arguments.name,
-        std::path::absolute(&arguments.data_dir)?,
-    )?;
+    let mut node = NodeContext::new(config, name, std::path::absolute(&arguments.data_dir)?)?;
     if let Some(ip_address) = arguments.listen {
         override_listen_host(&mut node, ip_address);
     }
@@ -65,7 +79,8 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
     };
     lakeshared_monitor::start_server(&node)?;
     if node.role != Role::Store {
-        join_cluster(&node.config)?;
+        register_node(&node.config)?;
+        follow_cluster(&node.config, public_entry)?;
     }
     match node.role {
         Role::Store => {
@@ -74,10 +89,7 @@ pub fn run_node(arguments: &NodeArguments) -> anyhow::Result<()> {
             lakeshared_test_store::run_node(&node)
         }
         Role::Log => lakeshared_log::run_node(&node),
-        Role::Storage => {
-            start_change_resumption(&node.config)?;
-            lakeshared_storage::run_node(&node)
-        }
+        Role::Storage => lakeshared_storage::run_node(&node),
         Role::Scan => lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory),
         Role::Writer | Role::Reader => {
             lakeshared_compute::run_node(&node, load_access_rules(&node.config)?.as_ref())

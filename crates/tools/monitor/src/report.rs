@@ -96,6 +96,7 @@ impl NodeReport {
 fn assess_health(state: &NodeState) -> (Health, Option<String>) {
     let problem = match state {
         NodeState::Error(message) => return (Health::Unavailable, Some(message.clone())),
+        NodeState::Log(log) if log.is_spare && !log.is_disk_full => return (Health::Standby, None),
         NodeState::Standby => return (Health::Standby, None),
         NodeState::Shards(shards)
             if let Some(status) = shards.iter().find(|shard| shard.is_publication_stalled) =>

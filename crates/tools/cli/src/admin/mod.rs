@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_membership::{ChangeTimeouts, load_topology, load_topology_within};
 use lakeshared_net::CertificateAuthority;
 use lakeshared_sql_client::{
     SELECT_SNAPSHOT_LSN, build_reader_dsn, build_writer_dsn, connect_to_writer,
@@ -15,9 +16,10 @@ use lakeshared_sql_client::{
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
 
-use crate::cluster::{self, ChangeTimeouts, Origin};
+use crate::cluster::{self, Origin};
+use crate::config_file::publish_config;
 
-/// `status` must also work while the object store is unavailable.
+/// `status` and `dsn` must also work while the object store is unavailable.
 const STATUS_STORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -30,6 +32,15 @@ pub struct ConfigFile {
 impl ConfigFile {
     pub fn load(&self) -> anyhow::Result<ClusterConfig> {
         Ok(ClusterConfig::load(&self.path)?)
+    }
+
+    /// Adds the registered nodes if the object store answers in time.
+    pub fn load_with_members(&self) -> anyhow::Result<ClusterConfig> {
+        let config = self.load()?;
+        if let Err(error) = load_topology_within(&config, STATUS_STORE_TIMEOUT) {
+            eprintln!("warning: listing the configured nodes instead of the members: {error:#}");
+        }
+        Ok(config)
     }
 }
 
@@ -63,16 +74,26 @@ pub enum AdminCommand {
         #[command(flatten)]
         config: ConfigFile,
     },
-    /// Move shards onto running storage or scan nodes that the configuration lists.
+    /// Move shards onto running storage or scan nodes.
     AddNodes(NodeChange),
-    /// Move all shards off storage or scan nodes, which can be stopped afterwards.
+    /// Move all shards off nodes, which can be stopped afterwards, and delete their entries.
     RemoveNodes(NodeChange),
     /// Move shards between the scan nodes as `scan.placement` in the configuration requires.
     Rebalance {
         #[command(flatten)]
         config: ConfigFile,
         #[command(flatten)]
-        timeouts: cluster::ChangeTimeouts,
+        timeouts: ChangeTimeouts,
+    },
+    /// Store the settings of the configuration for the nodes that `join` starts.
+    PublishConfig {
+        #[command(flatten)]
+        config: ConfigFile,
+    },
+    /// Let the nodes write this release's formats. Earlier releases cannot run afterwards.
+    FinalizeUpgrade {
+        #[command(flatten)]
+        config: ConfigFile,
     },
     /// Print the positions of the log nodes and of each storage shard.
     Status {
@@ -81,6 +102,9 @@ pub enum AdminCommand {
         /// Print JSON.
         #[arg(long)]
         json: bool,
+        /// Exit with an error if redundancy is reduced, or if the object store does not answer.
+        #[arg(long)]
+        check: bool,
     },
     /// Publish every acknowledged commit to the object store now, and print the published LSN.
     Flush {
@@ -115,30 +139,39 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             } else {
                 build_writer_dsn
             };
-            Ok(writeln!(stdout(), "{}", build_dsn(&config.load()?))?)
+            let config = config.load_with_members()?;
+            let has_nodes = |role| !config.list_known_nodes(role).is_empty();
+            anyhow::ensure!(
+                has_nodes(Role::Writer) || (reader && has_nodes(Role::Reader)),
+                "no writer is known"
+            );
+            Ok(writeln!(stdout(), "{}", build_dsn(&config))?)
         }
         AdminCommand::CaCertificate { config } => {
             let authority = CertificateAuthority::derive(&config.load()?.cluster_secret.0)?;
             Ok(write!(stdout(), "{}", authority.encode_pem())?)
         }
         AdminCommand::AddNodes(change) => {
-            cluster::add_nodes(&change.config.load()?, &change.names, change.timeouts)
+            lakeshared_membership::add_nodes(&change.config.load()?, &change.names, change.timeouts)
         }
-        AdminCommand::RemoveNodes(change) => {
-            cluster::remove_nodes(&change.config.load()?, &change.names, change.timeouts)
-        }
+        AdminCommand::RemoveNodes(change) => lakeshared_membership::remove_nodes(
+            &change.config.load()?,
+            &change.names,
+            change.timeouts,
+        ),
         AdminCommand::Rebalance { config, timeouts } => {
-            cluster::rebalance_shards(&config.load()?, timeouts)
+            lakeshared_membership::rebalance_shards(&config.load()?, timeouts)
         }
-        AdminCommand::Status { config, json } => {
-            let config = config.load()?;
-            if let Err(error) = cluster::load_placement_within(&config, STATUS_STORE_TIMEOUT) {
-                eprintln!(
-                    "warning: listing the configured nodes instead of the members: {error:#}"
-                );
-            }
-            status::print_status(&config, json)
+        AdminCommand::PublishConfig { config } => publish_config(&config.load()?, &[]),
+        AdminCommand::FinalizeUpgrade { config } => {
+            lakeshared_membership::finalize_upgrade(&config.load()?)
         }
+        AdminCommand::Status {
+            config,
+            json,
+            check: false,
+        } => status::print_status(&config.load_with_members()?, json).map(drop),
+        AdminCommand::Status { config, json, .. } => status::check_status(&config.load()?, json),
         AdminCommand::Flush { config, image } => flush_cluster(&config.load()?, image),
         AdminCommand::SetLogMembers {
             names,
@@ -147,6 +180,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         } => {
             let names: Vec<&str> = names.iter().map(String::as_str).collect();
             let config = config.load()?;
+            load_topology(&config)?;
             Ok(lakeshared_log_client::change_members(
                 &config, &names, timeout,
             )?)
@@ -155,7 +189,7 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
 }
 
 fn flush_cluster(config: &ClusterConfig, image_all_stripes: bool) -> anyhow::Result<()> {
-    cluster::load_placement(config)?;
+    load_topology(config)?;
     let mut writer = connect_to_writer(config).context("cannot connect to the writer")?;
     let row = writer.query_one(SELECT_SNAPSHOT_LSN, &[])?;
     // An open session would prevent dropping or copying its database.

@@ -3,16 +3,30 @@
 use std::io::Write;
 
 use lakeshared_config::ClusterConfig;
+use lakeshared_membership::{list_redundancy_problems, load_topology};
 use lakeshared_monitor::{NodeReport, fetch_cluster_report};
 
-pub fn print_status(config: &ClusterConfig, is_json: bool) -> anyhow::Result<()> {
+pub fn check_status(config: &ClusterConfig, is_json: bool) -> anyhow::Result<()> {
+    let load_result = load_topology(config);
+    let reports = print_status(config, is_json)?;
+    let problems = load_result.and_then(|()| list_redundancy_problems(config, &reports))?;
+    anyhow::ensure!(
+        problems.is_empty(),
+        "redundancy is reduced: {}",
+        problems.join("; ")
+    );
+    Ok(())
+}
+
+pub fn print_status(config: &ClusterConfig, is_json: bool) -> anyhow::Result<Vec<NodeReport>> {
     let reports = fetch_cluster_report(config);
     let text = if is_json {
         serde_json::to_string_pretty(&reports)?
     } else {
         format_table(&reports)
     };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    writeln!(std::io::stdout(), "{text}")?;
+    Ok(reports)
 }
 
 fn format_table(reports: &[NodeReport]) -> String {

@@ -5,11 +5,11 @@ use lakeshared_bucket::Bucket;
 use lakeshared_compute::{AccessRulesRecord, ImportedAccessRules};
 use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
+use lakeshared_membership::retry_while_unavailable;
+use lakeshared_membership::{ClusterRecord, use_bucket};
 
 use super::Origin;
 use super::claim::Claim;
-use super::record::{ClusterRecord, use_bucket};
-use super::watch::retry_while_unavailable;
 
 pub(super) const RECORD_NAME: &str = "access/rules";
 

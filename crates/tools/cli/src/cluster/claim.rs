@@ -8,10 +8,11 @@ use anyhow::{Context, ensure};
 use lakeshared_bucket::{
     Bucket, BucketError, PROBE_OBJECT_NAME, Record, RecordUpdate, RecordVersion,
 };
-use lakeshared_config::{ClusterConfig, Placement};
+use lakeshared_config::{ClusterConfig, Member, Placement, Role};
 use lakeshared_lake::map_concurrently;
+use lakeshared_membership::{ClusterRecord, RECORD_NAME};
 
-use super::record::{ClusterRecord, RECORD_NAME};
+use crate::config_file::build_shared_settings;
 
 const CONCURRENT_SWAP_COUNT: usize = 8;
 
@@ -24,6 +25,7 @@ pub struct Claim {
 impl Claim {
     /// Writes an incomplete record, which makes every earlier attempt fail.
     pub fn acquire(bucket: &Bucket, config: &ClusterConfig) -> anyhow::Result<Claim> {
+        let nodes = config.nodes.iter().filter(|node| node.role != Role::Store);
         let record = ClusterRecord {
             cluster_id: config.cluster_id.clone(),
             shard_map: config.shard_map,
@@ -31,6 +33,8 @@ impl Claim {
             has_access_record: true,
             format_version: lakeshared_types::FORMAT_VERSION,
             placement: Placement::build_initial(config),
+            members: nodes.cloned().map(Member::new).collect(),
+            settings: Some(build_shared_settings(config)?),
         };
         let previous = ClusterRecord::find(bucket)?;
         match &previous {

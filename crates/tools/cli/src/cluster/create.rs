@@ -6,11 +6,11 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{ManifestRoot, get_manifest_name, map_concurrently};
 use lakeshared_log_client::LogRecord;
+use lakeshared_membership::use_bucket;
 use lakeshared_storage::{InitialShards, upload_data_directory};
 
 use super::access_rules::copy_access_rules;
 use super::claim::Claim;
-use super::record::use_bucket;
 use crate::data::branch::BranchOptions;
 use crate::data::restore::{TargetOptions, check_destination, restore_shards};
 use crate::progress::Progress;
@@ -40,6 +40,9 @@ pub fn create_cluster(
     origin: &Origin,
     work_directory: &Path,
 ) -> anyhow::Result<()> {
+    config
+        .validate_initial_nodes()
+        .map_err(anyhow::Error::msg)?;
     let branch = match origin {
         Origin::Restore {
             source,

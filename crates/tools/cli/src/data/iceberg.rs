@@ -6,13 +6,13 @@ use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_iceberg::{ColumnOptions, Publication, Snapshot, TableRecord, Warehouse};
+use lakeshared_membership::load_topology;
 use lakeshared_sql_client::DatabaseSelector;
 use lakeshared_types::Lsn;
 use serde_json::json;
 
 use super::{WorkDirectory, connect_to_database};
 use crate::admin::ConfigFile;
-use crate::cluster::load_placement;
 
 #[derive(clap::Args)]
 pub struct PublishArguments {
@@ -78,7 +78,7 @@ pub fn run_command(command: IcebergCommand) -> anyhow::Result<()> {
 }
 
 fn open_warehouse(config: &ClusterConfig) -> anyhow::Result<Warehouse> {
-    load_placement(config)?;
+    load_topology(config)?;
     Warehouse::new(config, Bucket::connect(&config.object_store)?)
 }
 

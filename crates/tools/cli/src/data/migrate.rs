@@ -23,7 +23,7 @@ pub struct Servers {
 
 impl Servers {
     fn connect(&self) -> anyhow::Result<Migration> {
-        Migration::connect(&self.config.load()?, &self.source)
+        Migration::connect(&self.config.load_with_members()?, &self.source)
     }
 }
 

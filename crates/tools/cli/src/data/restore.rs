@@ -8,6 +8,7 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{LakeError, read_snapshots};
+use lakeshared_membership::load_topology;
 use lakeshared_storage::{HistorySource, InitialShards, RestoreTarget, restore_cluster};
 use lakeshared_types::Lsn;
 
@@ -15,7 +16,7 @@ use super::backup::is_backup_bucket;
 use super::branch::BranchOptions;
 use super::restore_source::publish_target;
 use super::snapshot::parse_name;
-use crate::cluster::{Origin, load_placement};
+use crate::cluster::Origin;
 use crate::progress::Progress;
 
 #[derive(Clone, Default, clap::Args)]
@@ -118,7 +119,7 @@ pub fn check_destination(config: &ClusterConfig, source: &ClusterConfig) -> anyh
         config.writer.superuser_password == source.writer.superuser_password,
         "the restored roles keep their passwords; copy writer.superuser_password from the source's configuration"
     );
-    load_placement(source).context("cannot read the source")
+    load_topology(source).context("cannot read the source")
 }
 
 /// Uploads each shard's files, and prints the position.

@@ -7,11 +7,11 @@ use humantime::format_rfc3339_seconds;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{LakeError, Snapshot, is_valid_snapshot_name, read_snapshots};
+use lakeshared_membership::load_topology;
 
 use super::WorkDirectory;
 use super::restore::TargetOptions;
 use crate::admin::ConfigFile;
-use crate::cluster::load_placement;
 
 const MAX_LIFETIME: Duration = Duration::from_hours(100 * 365 * 24);
 
@@ -58,7 +58,7 @@ fn parse_lifetime(text: &str) -> anyhow::Result<Duration> {
 
 /// Fails unless the bucket has the cluster of `config`, or its backups.
 pub(super) fn connect_to_bucket(config: &ClusterConfig) -> anyhow::Result<Bucket> {
-    load_placement(config)?;
+    load_topology(config)?;
     Ok(Bucket::connect(&config.object_store)?)
 }
 

@@ -7,6 +7,7 @@ use indicatif::HumanBytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_compute::verify_saved_files;
 use lakeshared_config::{ClusterConfig, Role};
+use lakeshared_membership::load_topology;
 use lakeshared_sql_client::{Client, DatabaseSelector, SqlError};
 use lakeshared_storage::verify_objects;
 use lakeshared_types::Oid;
@@ -14,7 +15,7 @@ use postgres::error::SqlState;
 
 use super::{WorkDirectory, connect_to_database};
 use crate::admin::ConfigFile;
-use crate::cluster::{load_placement, read_access_rules};
+use crate::cluster::read_access_rules;
 use crate::progress::Progress;
 
 /// A reader keeps the page scans away from the writer.
@@ -87,7 +88,7 @@ pub fn verify_cluster(arguments: &VerifyArguments) -> anyhow::Result<()> {
 
 fn find_problems(arguments: &VerifyArguments, problems: &mut Vec<String>) -> anyhow::Result<()> {
     let config = arguments.config.load()?;
-    load_placement(&config)?;
+    load_topology(&config)?;
     let progress = Progress::new("Verifying");
     let bucket = Bucket::connect(&config.object_store)?;
     let report = verify_objects(

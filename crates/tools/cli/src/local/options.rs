@@ -25,6 +25,9 @@ pub struct UpOptions {
     /// Fixed when the cluster is created. [default: 3]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=7))]
     log_nodes: Option<u16>,
+    /// Further log nodes, which replace lost members. The count cannot decrease. [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=7))]
+    spare_log_nodes: Option<u16>,
     /// Can change while the cluster runs. [default: 2]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=64))]
     storage_nodes: Option<u16>,
@@ -153,10 +156,14 @@ impl UpOptions {
         config.validate().map_err(|message| anyhow!(message))?;
 
         if let Some(previous) = previous {
-            let log_node_count = previous.list_nodes(Role::Log).len();
+            let log_node_count = count_log_members(previous);
             ensure!(
-                config.list_nodes(Role::Log).len() == log_node_count,
+                count_log_members(&config) == log_node_count,
                 "--log-nodes cannot change: the cluster has {log_node_count}"
+            );
+            ensure!(
+                config.list_nodes(Role::Log).len() >= previous.list_nodes(Role::Log).len(),
+                "--spare-log-nodes cannot decrease, because a spare can have become a member"
             );
             ensure!(
                 config.shard_map == previous.shard_map && config.cluster_id == previous.cluster_id,
@@ -176,11 +183,22 @@ impl UpOptions {
             .unwrap_or(DEFAULT_BASE_PORT);
         let keeps_ports = Some(base_port) == previous_port;
         let reserved_nodes = if keeps_ports { &config.nodes[..] } else { &[] };
+        let previous_member_count = count_log_members(config) as u16;
+        let previous_spare_count =
+            config.list_nodes(Role::Log).len() as u16 - previous_member_count;
+        let member_count = self
+            .log_nodes
+            .or((previous_member_count > 0).then_some(previous_member_count))
+            .unwrap_or(3);
+        let spare_count = self.spare_log_nodes.unwrap_or(previous_spare_count);
+        if spare_count > 0 {
+            config.log.member_count = Some(member_count.into());
+        }
         let mut nodes = Vec::new();
         for (role, requested_count, default_count) in [
             (Role::Writer, self.standby_writers.map(|count| count + 1), 1),
             (Role::Store, None, usize::from(self.branch.is_none())),
-            (Role::Log, self.log_nodes, 3),
+            (Role::Log, Some(member_count + spare_count), 0),
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),
             (Role::Reader, self.readers, 1),
@@ -211,6 +229,13 @@ impl UpOptions {
     }
 }
 
+fn count_log_members(config: &ClusterConfig) -> usize {
+    config
+        .list_nodes(Role::Log)
+        .len()
+        .min(config.log.member_count.unwrap_or(usize::MAX))
+}
+
 /// Returns a node on the lowest two ports from `base_port` that no node of `others` has.
 fn allocate_node(
     name: String,
@@ -231,6 +256,7 @@ fn allocate_node(
         role,
         address,
         metrics_address: Some(metrics_address),
+        zone: None,
     })
 }
 

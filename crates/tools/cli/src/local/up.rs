@@ -7,15 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use lakeshared_compute::check_settings;
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, SHARDED_ROLES};
+use lakeshared_membership::{adopt_configured_nodes, load_topology, replace_stopped_nodes};
 use lakeshared_pgstate::{BRANCH_ERROR_PATH, BRANCH_SCRIPT_PATH};
 use lakeshared_sql_client::{SqlError, connect_to_node, connect_to_writer};
 
 use super::directory::ClusterDirectory;
 use super::options::UpOptions;
 use super::process::{StartedNode, check_ports, find_process, stop_nodes, wait_until};
-use crate::cluster::{
-    Origin, adopt_configured_nodes, create_cluster, load_placement, replace_stopped_nodes,
-};
+use crate::cluster::{Origin, create_cluster};
+use crate::config_file::publish_config;
 use crate::data_directory::create_private_directory;
 
 /// Storage nodes with empty disks may first have to download files and replay WAL.
@@ -76,6 +76,12 @@ pub fn start_cluster(directory: &ClusterDirectory, options: &UpOptions) -> anyho
     if !leaving_nodes.is_empty() {
         stop_nodes(directory, &leaving_nodes)?;
         directory.save_config(&config)?;
+    }
+    if let Some(mut previous) = previous.filter(|previous| *previous != config) {
+        previous
+            .nodes
+            .retain(|node| config.get_node(&node.name).is_err());
+        publish_config(&config, &previous.nodes)?;
     }
     Ok(())
 }
@@ -161,7 +167,7 @@ impl Launcher<'_> {
 
     /// Moves the shards to the nodes of `config`.
     fn change_placement(&mut self, config: &ClusterConfig) -> anyhow::Result<()> {
-        load_placement(config)?;
+        load_topology(config)?;
         self.has_read_placement = true;
         match self.has_followers {
             true => adopt_configured_nodes(config),

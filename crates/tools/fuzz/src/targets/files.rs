@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use anyhow::{Context, Result, bail, ensure};
-use lakeshared_bucket::{Bucket, Record};
+use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, Placement};
 use lakeshared_iceberg::TableRecord;
 use lakeshared_lake::fuzzing::{Hold, Pin, assemble_file, read_whole_file};
@@ -14,13 +14,13 @@ use lakeshared_lake::{
 };
 use lakeshared_log::fuzzing::{read_history, read_segment};
 use lakeshared_log_client::LogRecord;
+use lakeshared_membership::ClusterRecord;
 use lakeshared_parquet_image::{
     ImagePart, ImageReader, ImageSource, PageIndex, TransactionResolver, TransactionStatus,
     encode_image,
 };
 use lakeshared_storage::fuzzing::check_storage_state;
-use lakeshared_types::{Generation, Lsn, PAGE_SIZE, ShardId, ShardMap, Xid};
-use serde::{Deserialize, Serialize};
+use lakeshared_types::{Generation, Lsn, PAGE_SIZE, ShardId, Xid};
 
 use super::Seeds;
 use crate::fixture::{
@@ -30,16 +30,6 @@ use crate::input::{append_checksum, join_input, split_input, strip_checksum};
 use crate::parquet_files::{finish_file, read_all_columns, split_footer_length};
 
 const MAX_SEED_BYTES: usize = 16 << 10;
-
-/// The fields of the record `cluster`, whose type is private to the `lakeshared` program.
-#[derive(Serialize, Deserialize)]
-struct ClusterRecord(String, ShardMap, bool, Placement);
-
-impl Record for ClusterRecord {
-    fn decode_untagged(version: u32, encoding: &[u8]) -> Option<Self> {
-        lakeshared_bucket::decode_postcard(&[encoding]).filter(|_| version == 1)
-    }
-}
 
 fn use_temporary_directory<T>(operation: impl FnOnce(&Path) -> std::io::Result<T>) -> Result<T> {
     Ok(operation(tempfile::tempdir()?.path())?)

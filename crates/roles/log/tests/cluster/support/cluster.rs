@@ -84,6 +84,7 @@ impl Cluster {
         let index = self.config.list_nodes(role).len();
         self.config.nodes.push(NodeConfig {
             metrics_address: None,
+            zone: None,
             name: format!("{role}{index}"),
             role,
             address,

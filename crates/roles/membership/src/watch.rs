@@ -1,4 +1,4 @@
-//! What a node does with the cluster's record: check it at start, then follow its placement.
+//! What a node does with the cluster's record: check it at start, register in it, and follow it.
 
 use std::cell::Cell;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lakeshared_bucket::{Bucket, BucketError, RecordUpdate, RecordVersion, RetryPolicy};
-use lakeshared_config::ClusterConfig;
+use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_log_client::spawn_without_signals;
+use lakeshared_types::FORMAT_VERSION;
 
-use super::record::{ClusterRecord, RECORD_NAME, describe_bucket};
+use crate::observer::start_heartbeats;
+use crate::record::{ClusterRecord, RECORD_NAME, apply_record, describe_bucket};
 
 pub const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// An unavailable store is reported after this long, and tried again.
@@ -19,14 +21,14 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const PUT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Waits for the object store, checks that it is usable and holds this cluster, and keeps the
-/// placement of `config` current from then on.
-pub fn join_cluster(config: &ClusterConfig) -> anyhow::Result<()> {
+/// topology of `config` current and `node` registered from then on. It also starts the heartbeats.
+pub fn follow_cluster(config: &ClusterConfig, node: NodeConfig) -> anyhow::Result<()> {
     let (sender, receiver) = mpsc::sync_channel(0);
     let thread_config = config.clone();
     // The client's own threads inherit the signal mask, so it is created on the new thread.
     spawn_without_signals("store-check", move || {
         let config = thread_config;
-        let bucket = match start_placement_polling(&config) {
+        let bucket = match start_polling(&config, node) {
             Ok(bucket) => bucket,
             Err(error) => return drop(sender.send(Err(error))),
         };
@@ -46,7 +48,7 @@ pub fn join_cluster(config: &ClusterConfig) -> anyhow::Result<()> {
     result.with_context(|| describe_bucket(config))
 }
 
-fn start_placement_polling(config: &ClusterConfig) -> anyhow::Result<Bucket> {
+fn start_polling(config: &ClusterConfig, node: NodeConfig) -> anyhow::Result<Bucket> {
     let bucket = Bucket::connect(&config.object_store)?;
     // Later tries have the default policy, whose timeouts grow long enough for a slow store.
     let policy = Cell::new(RetryPolicy {
@@ -56,10 +58,15 @@ fn start_placement_polling(config: &ClusterConfig) -> anyhow::Result<Bucket> {
     let record = retry_while_unavailable(|| {
         ClusterRecord::read(&bucket.with_retry_policy(policy.take()), config)
     })?;
-    config.set_placement(record.value.placement);
+    apply_record(config, &record);
+    start_heartbeats(config, &bucket, &node)?;
+    let (thread_bucket, thread_config) = (bucket.clone(), config.clone());
+    spawn_without_signals("registration", move || {
+        keep_registered(&thread_bucket, &thread_config, &node)
+    })?;
     let (thread_bucket, config) = (bucket.clone(), config.clone());
-    spawn_without_signals("placement", move || {
-        poll_placement(&thread_bucket, &config, record.version)
+    spawn_without_signals("cluster-record", move || {
+        poll_record(&thread_bucket, &config, record.version)
     })?;
     Ok(bucket)
 }
@@ -76,7 +83,33 @@ pub fn retry_while_unavailable<T>(operation: impl Fn() -> anyhow::Result<T>) -> 
     }
 }
 
-fn poll_placement(bucket: &Bucket, config: &ClusterConfig, mut version: RecordVersion) -> ! {
+/// It has its own thread, because a node serves and follows the record while uploads fail.
+fn keep_registered(bucket: &Bucket, config: &ClusterConfig, node: &NodeConfig) -> ! {
+    // Two processes with one name must not keep replacing each other's entry.
+    let mut has_registered = false;
+    loop {
+        let topology = config.get_topology();
+        let member = topology
+            .members
+            .iter()
+            .find(|member| member.node.name == node.name);
+        has_registered = member.is_some_and(|member| {
+            has_registered || (member.node == *node && member.max_format_version == FORMAT_VERSION)
+        });
+        if !has_registered {
+            let result = ClusterRecord::update(bucket, config, |record| {
+                record.register_node(node);
+                Ok(())
+            });
+            has_registered = result
+                .inspect_err(|error| tracing::warn!("cannot register: {error:#}"))
+                .is_ok();
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn poll_record(bucket: &Bucket, config: &ClusterConfig, mut version: RecordVersion) -> ! {
     loop {
         std::thread::sleep(POLL_INTERVAL);
         match bucket.poll_record::<ClusterRecord>(RECORD_NAME, &version) {
@@ -88,14 +121,14 @@ fn poll_placement(bucket: &Bucket, config: &ClusterConfig, mut version: RecordVe
                     tracing::error!("{}: {error:#}", describe_bucket(config));
                     std::process::exit(1);
                 });
-                let placement = record.value.placement;
+                let placement = &record.value.placement;
                 let (generation, phase) =
                     (placement.get_generation(), placement.get_change_phase());
-                tracing::info!(generation, ?phase, "the placement changed");
-                config.set_placement(placement);
+                tracing::info!(generation, ?phase, "the cluster's record changed");
+                apply_record(config, &record);
                 version = record.version;
             }
-            Err(error) => tracing::warn!(%error, "cannot read the placement"),
+            Err(error) => tracing::warn!(%error, "cannot read the cluster's record"),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lakeshared_bucket::{Bucket, BucketError, Record, RecordUpdate, Versioned};
 use serde::{Deserialize, Serialize};
 
-use super::watch::POLL_INTERVAL;
+use crate::watch::POLL_INTERVAL;
 
 const RECORD_NAME: &str = "change-lease";
 /// A lease expires after this many consecutive polls find it unchanged.
@@ -38,25 +38,37 @@ impl ChangeLease {
         lease.store_if(bucket, |_| true).map(|_| lease)
     }
 
-    /// Waits for an expiry, and then takes the lease. Returns `None` if it is released or renewed.
-    pub fn acquire_expired(bucket: &Bucket) -> Result<Option<ChangeLease>, BucketError> {
+    /// Waits for an expiry, and then takes the lease. Returns `None` if it is renewed. It takes a
+    /// released lease only with a `drain_timeout`; an expired one keeps its own.
+    pub fn acquire_unused(
+        bucket: &Bucket,
+        drain_timeout: Option<Duration>,
+    ) -> Result<Option<ChangeLease>, BucketError> {
         let record = bucket.read_record::<ChangeLease>(RECORD_NAME)?;
-        let Some(Versioned { value, version }) = record.filter(|item| !item.value.is_released)
+        let held_record = record.as_ref().filter(|record| !record.value.is_released);
+        let Some(drain_timeout) = held_record
+            .map(|record| record.value.drain_timeout)
+            .or(drain_timeout)
         else {
             return Ok(None);
         };
-        for _ in 0..EXPIRY_POLL_COUNT {
+        for Versioned { version, .. } in (0..EXPIRY_POLL_COUNT).filter_map(|_| held_record) {
             std::thread::sleep(POLL_INTERVAL);
-            let update = bucket.poll_record::<ChangeLease>(RECORD_NAME, &version)?;
+            let update = bucket.poll_record::<ChangeLease>(RECORD_NAME, version)?;
             if !matches!(update, RecordUpdate::Unchanged) {
                 return Ok(None);
             }
         }
         let lease = ChangeLease {
             holder_id: rand::random(),
-            ..value
+            is_released: false,
+            drain_timeout,
         };
-        match bucket.swap_record(RECORD_NAME, &version, &lease) {
+        let result = match record {
+            Some(record) => bucket.swap_record(RECORD_NAME, &record.version, &lease),
+            None => bucket.create_record(RECORD_NAME, &lease),
+        };
+        match result {
             Err(BucketError::Conflict { .. }) => Ok(None),
             result => result.map(|_| Some(lease)),
         }

@@ -114,6 +114,25 @@ pub fn check_next_followers(
     Ok(())
 }
 
+/// Fails unless each new follower has applied the log through `min_lsn`. Its cache can be cold.
+pub fn check_urgent_followers(
+    placement: &Placement,
+    reports: &[NodeReport],
+    min_lsn: Lsn,
+) -> anyhow::Result<()> {
+    for report in reports {
+        ensure!(
+            placement
+                .list_loading_shards(&report.name, report.role)
+                .is_empty()
+                || report.applied_lsn >= Some(min_lsn),
+            "{} has not applied the log through {min_lsn}",
+            report.name
+        );
+    }
+    Ok(())
+}
+
 /// Returns `None` unless `report` is from a storage node that has loaded `shard`.
 fn find_covered_lsn(report: &NodeReport, shard: ShardId) -> Option<Lsn> {
     let NodeState::Shards(shards) = &report.state else {

@@ -1,0 +1,162 @@
+//! The operator's changes of the members.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ClusterConfig, ConfigError, NodeConfig, SHARDED_ROLES};
+use lakeshared_log_client::list_members;
+use lakeshared_types::FORMAT_VERSION;
+
+use crate::change::Change;
+use crate::change_lease::ChangeLease;
+use crate::{ClusterRecord, load_topology};
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct ChangeTimeouts {
+    /// How long to wait for nodes to load their new shards.
+    #[arg(long, value_name = "DURATION", default_value = "1h", value_parser = humantime::parse_duration)]
+    pub(crate) load_timeout: Duration,
+    /// How long to wait for the scans that use the previous followers. Longer ones can fail.
+    #[arg(long, value_name = "DURATION", default_value = "30m", value_parser = humantime::parse_duration)]
+    pub(crate) drain_timeout: Duration,
+}
+
+impl Default for ChangeTimeouts {
+    fn default() -> ChangeTimeouts {
+        ChangeTimeouts {
+            load_timeout: Duration::from_hours(1),
+            drain_timeout: Duration::from_mins(30),
+        }
+    }
+}
+
+/// Adds the running nodes `names`, which `config` lists or which have registered.
+pub fn add_nodes(
+    config: &ClusterConfig,
+    names: &[String],
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
+    change_nodes(config, timeouts, |nodes| {
+        for name in names {
+            let node = config
+                .list_all_known_nodes()
+                .into_iter()
+                .find(|node| node.name == *name);
+            let node = &node.ok_or_else(|| ConfigError::UnknownNode(name.clone()))?;
+            ensure!(
+                SHARDED_ROLES.contains(&node.role),
+                "{name} is a {} node; only storage and scan nodes are added this way",
+                node.role
+            );
+            match nodes.iter_mut().find(|known| known.name == *name) {
+                Some(known) => known.clone_from(node),
+                None => nodes.push(node.clone()),
+            }
+        }
+        Ok(())
+    })
+}
+
+/// Moves all shards off the nodes `names`, which need not be running, and deletes their entries.
+pub fn remove_nodes(
+    config: &ClusterConfig,
+    names: &[String],
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
+    load_topology(config)?;
+    // A storage node can have finished the removal that this command repeats.
+    let known_nodes = [config.list_current_nodes(), config.list_all_known_nodes()].concat();
+    let log_members = list_members(config)?;
+    for name in names {
+        ensure!(
+            known_nodes.iter().any(|node| node.name == *name),
+            "the cluster has no storage or scan node named {name:?}, and no other node of that name"
+        );
+        ensure!(
+            log_members.iter().all(|node| node.name != *name),
+            "{name} is a member of the log; run `lakeshared set-log-members` first"
+        );
+    }
+    change_nodes(config, timeouts, |nodes| {
+        nodes.retain(|node| !names.contains(&node.name));
+        Ok(())
+    })?;
+    update_record(config, |record| {
+        record
+            .members
+            .retain(|member| !names.contains(&member.node.name));
+        Ok(())
+    })
+}
+
+/// Moves the shards as the scan placement of `config` requires.
+pub fn rebalance_shards(config: &ClusterConfig, timeouts: ChangeTimeouts) -> anyhow::Result<()> {
+    change_nodes(config, timeouts, |_| Ok(()))
+}
+
+/// Makes the running storage and scan nodes of `config` the only ones.
+pub fn adopt_configured_nodes(config: &ClusterConfig) -> anyhow::Result<()> {
+    change_nodes(config, ChangeTimeouts::default(), |nodes| {
+        nodes.clone_from(&config.nodes);
+        Ok(())
+    })
+}
+
+/// Moves the shards to the nodes that `edit_nodes` leaves in the list of serving nodes.
+fn change_nodes(
+    config: &ClusterConfig,
+    timeouts: ChangeTimeouts,
+    edit_nodes: impl FnOnce(&mut Vec<NodeConfig>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut change = Change::open(config)?;
+    let mut nodes = change.list_serving_nodes();
+    edit_nodes(&mut nodes)?;
+    for known in config.list_all_known_nodes() {
+        if let Some(node) = nodes.iter_mut().find(|node| node.name == known.name) {
+            node.zone = known.zone.or(node.zone.take());
+        }
+    }
+    for role in SHARDED_ROLES {
+        let has_role = nodes.iter().any(|node| node.role == role);
+        ensure!(has_role, "the cluster needs at least one {role} node");
+    }
+    if change.is_settled_on(&nodes) {
+        return Ok(());
+    }
+    let lease = ChangeLease::acquire(&change.bucket, timeouts.drain_timeout)?;
+    lease.hold_during(&change.bucket.clone(), || {
+        change.drain_followers(timeouts.drain_timeout)?;
+        if !change.is_settled_on(&nodes) {
+            change.apply_step(|placement| placement.begin_change(&nodes, config))?;
+        }
+        change.switch_after_loads(timeouts.load_timeout)?;
+        change.drain_followers(timeouts.drain_timeout)
+    })
+}
+
+/// Moves the shards to the nodes of `config` in one step, while no storage or scan node runs.
+pub fn replace_stopped_nodes(config: &ClusterConfig) -> anyhow::Result<()> {
+    let mut change = Change::open(config)?;
+    if change.is_settled_on(&config.nodes) {
+        return Ok(());
+    }
+    change.apply_step(|placement| {
+        placement.finish_change();
+        placement.begin_change(&config.nodes, config);
+        placement.switch_followers();
+        placement.finish_change();
+    })
+}
+
+/// Lets nodes write this release's formats, after which no earlier release can run.
+pub fn finalize_upgrade(config: &ClusterConfig) -> anyhow::Result<()> {
+    update_record(config, |record| record.raise_format_version(FORMAT_VERSION))
+}
+
+fn update_record(
+    config: &ClusterConfig,
+    change: impl Fn(&mut ClusterRecord) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    ClusterRecord::update(&Bucket::connect(&config.object_store)?, config, change)
+}

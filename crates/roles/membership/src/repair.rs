@@ -1,0 +1,73 @@
+//! A storage node's changes of the placement. It executes the reconciler's plans, and ends the changes of
+//! interrupted commands.
+
+use anyhow::Context;
+use lakeshared_bucket::Bucket;
+use lakeshared_config::{ChangePhase, ClusterConfig, Placement};
+use lakeshared_reconciler::ShardPlan;
+
+use crate::ChangeTimeouts;
+use crate::change::Change;
+use crate::change_lease::ChangeLease;
+use crate::observer::PlanCell;
+use crate::watch::POLL_INTERVAL;
+
+/// After a failure, other nodes get this many polls to take the lease.
+const FAILURE_POLL_COUNT: u32 = 2;
+
+pub(crate) fn run_repairs(config: &ClusterConfig, bucket: &Bucket, plan_cell: &PlanCell) -> ! {
+    loop {
+        std::thread::sleep(POLL_INTERVAL);
+        if let Err(error) = run_due_change(config, bucket, plan_cell) {
+            tracing::warn!("cannot finish a change of the placement: {error:#}");
+            std::thread::sleep(POLL_INTERVAL * FAILURE_POLL_COUNT);
+        }
+    }
+}
+
+fn run_due_change(
+    config: &ClusterConfig,
+    bucket: &Bucket,
+    plan_cell: &PlanCell,
+) -> anyhow::Result<()> {
+    let placement = config.get_placement();
+    let has_plan = matches!(
+        plan_cell.get_plan(placement.get_generation()).shards,
+        ShardPlan::Move { .. }
+    );
+    if !has_plan && placement.get_change_phase().is_none() {
+        return Ok(());
+    }
+    // A command that fails releases the lease, and leaves its change for its repetition.
+    let timeouts = ChangeTimeouts::default();
+    let Some(lease) =
+        ChangeLease::acquire_unused(bucket, has_plan.then_some(timeouts.drain_timeout))?
+    else {
+        return Ok(());
+    };
+    lease.hold_during(bucket, || {
+        let mut change = Change::open(config)?;
+        change.plan_cell = Some(plan_cell);
+        if let Some(phase) = change.get_phase() {
+            tracing::info!(?phase, "resuming an interrupted change of the placement");
+        }
+        match (change.get_phase(), change.get_plan().shards) {
+            (Some(ChangePhase::Draining), _) => {}
+            (_, ref plan @ ShardPlan::Move { ref nodes, reason }) => {
+                let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
+                tracing::warn!(?names, ?reason, "moving the shards");
+                change.executed_plan = Some(plan.clone());
+                change.apply_step(|placement| placement.begin_change(nodes, config))?;
+                if let Err(error) = change.switch_after_loads(timeouts.load_timeout) {
+                    change
+                        .apply_step(Placement::finish_change)
+                        .with_context(|| format!("{error:#}"))?;
+                    return Err(error);
+                }
+            }
+            (Some(ChangePhase::Loading), _) => change.apply_step(Placement::finish_change)?,
+            (None, _) => {}
+        }
+        change.drain_followers(lease.drain_timeout)
+    })
+}
