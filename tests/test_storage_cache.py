@@ -173,12 +173,12 @@ def uncached_cluster(start_module_cluster):
         cluster.get_node_reports()
         cluster.kill_nodes("storage1", "storage2", "store")
         settings = {
-            "disk_cache_mib": 0,
             "min_latency_ms": 400,
             "max_latency_ms": 400,
             "failure_rate": 0.0,
         }
         text = cluster.config_path.read_text()
+        text = text.replace("[storage]\n", "[storage]\ndisk_cache_mib = 0\n")
         for name, value in settings.items():
             text = re.sub(f"(?m)^{name} = .*", f"{name} = {value}", text)
         cluster.config_path.write_text(text)
