@@ -45,7 +45,8 @@ pub(super) struct CacheFiles {
 /// Consecutive pages of one extent, of which the absent ones have the reserved tag.
 pub(super) struct Reservation<'a> {
     cache: &'a CacheFiles,
-    pub(super) first_page: PageId,
+    fork: ForkId,
+    pub(super) blocks: Range<BlockNumber>,
     positions: Range<PagePosition>,
 }
 
@@ -153,10 +154,13 @@ impl CacheFiles {
         let mut positions = (start..start + blocks.len())
             .filter(|&position| self.index.replace_tag(position, ABSENT_TAG, RESERVED_TAG));
         let first_position = positions.next()?;
+        let end_position = positions.fold(first_position, usize::max) + 1;
+        let get_block = |position: PagePosition| blocks.start + (position - start) as u32;
         Some(Reservation {
             cache: self,
-            first_page: fork.with_block(blocks.start + (first_position - start) as u32),
-            positions: first_position..positions.fold(first_position, usize::max) + 1,
+            fork,
+            blocks: get_block(first_position)..get_block(end_position),
+            positions: first_position..end_position,
         })
     }
 
@@ -176,13 +180,8 @@ impl CacheFiles {
 }
 
 impl Reservation<'_> {
-    pub(super) fn list_pages(&self) -> impl ExactSizeIterator<Item = PageId> {
-        let PageId { fork, block } = self.first_page;
-        (block..block + self.positions.len() as u32).map(move |block| fork.with_block(block))
-    }
-
     /// Stores those of `pages` that are still reserved.
-    pub(super) fn store_pages(self, pages: &[Page]) -> io::Result<()> {
+    pub(super) fn store_pages(&self, pages: &[Page]) -> io::Result<()> {
         let (cache, start) = (self.cache, self.positions.start);
         let is_reserved =
             |index: &usize| cache.index.get_tag(start + index).load(SeqCst) == RESERVED_TAG;
@@ -191,10 +190,7 @@ impl Reservation<'_> {
             let (file, offset) = cache.locate_page(start + run[0]);
             write_with_writeback(file, offset, pages[run[0]..][..run.len()].as_flattened())?;
             for &index in run {
-                let id = self
-                    .first_page
-                    .fork
-                    .with_block(self.first_page.block + index as u32);
+                let id = self.fork.with_block(self.blocks.start + index as u32);
                 cache.index.replace_tag(
                     start + index,
                     RESERVED_TAG,

@@ -4,6 +4,7 @@
 //! only kept the pages that sessions have missed would take days to fill.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::{ReadPosition, StorageClient};
-use lakeshared_types::{Fork, Lsn, PAGE_SIZE, Page, RelationId};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PAGE_SIZE, Page, RelationId};
 
 use super::index::{Region, split_into_extents};
 use super::{DISK_CACHE, DiskCache, capacity};
@@ -21,6 +22,8 @@ use crate::written_lsn::compute_slot_index;
 
 const THREAD_COUNT: usize = 8;
 const REQUEST_SLOT_COUNT: usize = 8 * THREAD_COUNT;
+/// Each thread has this many requests in flight, which hides the latency of the object store.
+const MAX_CONCURRENT_EXTENT_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -124,42 +127,48 @@ impl Filler {
     }
 
     fn fill_region(&mut self, region: Region) -> Option<()> {
-        let (files, fork) = (&self.cache.files, region.fork);
+        let (cache, fork) = (self.cache, region.fork);
         let blocks = region.get_blocks(find_cached_block_count(fork).unwrap_or(0));
-        let extent_count = split_into_extents(blocks.clone()).count() as u64;
-        for blocks in split_into_extents(blocks) {
-            // The lock is held across the admission.
-            let usable_way_count = self.cache.usable_way_count.lock();
-            (files.index).admit_extent(
-                fork.with_block(blocks.start),
-                extent_count,
-                *usable_way_count,
-            );
-            drop(usable_way_count);
-            let Some(reservation) = files.reserve_pages(fork, blocks) else {
-                continue;
-            };
-            let written_lsns = &get_shared_state().written_lsns;
-            let min_lsn = (reservation
-                .list_pages()
-                .map(|page| written_lsns.get_page_lsn(page)))
-            .fold(self.start_lsn, Lsn::max);
-            while (self.get_flush_lsn)() < min_lsn {
-                std::thread::sleep(POLL_INTERVAL);
+        let extents = Vec::from_iter(split_into_extents(blocks));
+        let usable_way_count = cache.usable_way_count.lock();
+        for first_page in extents.iter().map(|blocks| fork.with_block(blocks.start)) {
+            (cache.files.index).admit_extent(first_page, extents.len() as u64, *usable_way_count);
+        }
+        drop(usable_way_count);
+        for extents in extents.chunks(MAX_CONCURRENT_EXTENT_COUNT) {
+            let reserve_pages = |blocks| cache.files.reserve_pages(fork, blocks);
+            let reservations = Vec::from_iter(extents.iter().cloned().filter_map(reserve_pages));
+            for run in reservations.chunk_by(|left, right| left.blocks.end == right.blocks.start) {
+                let blocks = run[0].blocks.start..run[run.len() - 1].blocks.end;
+                self.fetch_pages(fork, blocks.clone())?;
+                for reservation in run {
+                    let offset = (reservation.blocks.start - blocks.start) as usize;
+                    reservation.store_pages(&self.pages[offset..]).ok()?;
+                }
             }
-            let max_lsn = (self.get_flush_lsn)();
-            self.pages
-                .resize(reservation.list_pages().len(), [0; PAGE_SIZE]);
-            let (mut pages, position) = (
-                Vec::from_iter(&mut self.pages),
-                ReadPosition::between(min_lsn, max_lsn),
-            );
-            (self
-                .client
-                .read_pages(reservation.first_page, &mut pages, position, &mut || {}))
-            .ok()?;
-            reservation.store_pages(&self.pages).ok()?;
         }
         Some(())
+    }
+
+    /// Replaces the content of `self.pages`.
+    fn fetch_pages(&mut self, fork: ForkId, blocks: Range<BlockNumber>) -> Option<()> {
+        let written_lsns = &get_shared_state().written_lsns;
+        let get_written_lsn = |block| written_lsns.get_page_lsn(fork.with_block(block));
+        let min_lsn = blocks
+            .clone()
+            .map(get_written_lsn)
+            .fold(self.start_lsn, Lsn::max);
+        while (self.get_flush_lsn)() < min_lsn {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        let position = ReadPosition::between(min_lsn, (self.get_flush_lsn)());
+        self.pages.resize(blocks.len(), [0; PAGE_SIZE]);
+        let (first_page, mut pages) = (
+            fork.with_block(blocks.start),
+            Vec::from_iter(&mut self.pages),
+        );
+        self.client
+            .read_pages(first_page, &mut pages, position, &mut || {})
+            .ok()
     }
 }

@@ -80,14 +80,10 @@ fn concurrent_fills_evictions_and_write_outs_never_yield_an_old_page() {
             if let Some(reservation) =
                 cache.reserve_pages(FORK, id.block..id.block + USED_PAGE_COUNT as u32)
             {
-                let fetch_page = |page: PageId| {
-                    build_page(
-                        pages[extent][(page.block - id.block) as usize]
-                            .0
-                            .load(SeqCst),
-                    )
+                let fetch_page = |block: u32| {
+                    build_page(pages[extent][(block - id.block) as usize].0.load(SeqCst))
                 };
-                let contents: Vec<_> = reservation.list_pages().map(fetch_page).collect();
+                let contents: Vec<_> = reservation.blocks.clone().map(fetch_page).collect();
                 reservation.store_pages(&contents).unwrap();
             }
         }
