@@ -11,7 +11,7 @@ from harness.cluster import Cluster, wait_until
 from harness.ledger import compare_scan_paths
 
 
-def test_load_that_outlasts_retention_finishes_and_delays_no_other_table(
+def test_scan_that_outlasts_retention_finishes_and_delays_no_other_table(
     start_cluster: Callable[..., Cluster],
 ) -> None:
     cluster = start_cluster(
@@ -27,14 +27,19 @@ def test_load_that_outlasts_retention_finishes_and_delays_no_other_table(
     )
     cluster.query(
         """CREATE TABLE large WITH (fillfactor = 10, autovacuum_enabled = off) AS
-               SELECT id, 0 AS version FROM generate_series(1, 200000) id;
+               SELECT id, 0 AS version, md5(id::text)::uuid AS token
+               FROM generate_series(1, 200000) id;
            CREATE INDEX ON large (id);
            CREATE TABLE small AS SELECT 1 AS id"""
     )
     cluster.flush(image_all_stripes=True)
     cluster.stop()
-    # 569 images take about 11 s at 32 concurrent requests.
-    cluster.start("--store-latency-ms=600..600", "--config=scan.file_cache_mib=0")
+    # The 3.2 MB of tokens take about 11 s, because a scan requests a twelfth of the memory ahead.
+    cluster.start(
+        "--store-latency-ms=600..600",
+        "--config=scan.file_cache_mib=0",
+        "--config=scan.table_memory_mib=2",
+    )
     is_finished = threading.Event()
 
     def write_until_finished() -> None:
@@ -43,19 +48,20 @@ def test_load_that_outlasts_retention_finishes_and_delays_no_other_table(
                 writer.execute("UPDATE large SET version = version + 1 WHERE id > 199900")
                 writer.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 100000))")
 
-    def list_table_states() -> list[str]:
-        [shard] = cluster.wait_for_report_field("scan1", "scan")["shards"]
-        return [table["state"] for table in shard["tables"]]
+    def list_fragments() -> list[object]:
+        return cluster.wait_for_report_field("scan1", "scan")["fragments"]
 
     with ThreadPoolExecutor() as executor, cluster.connect(columnar="require") as connection:
         writes = executor.submit(write_until_finished)
         try:
             connection.execute("SET statement_timeout = '100s'")
-            large_scan = executor.submit(connection.execute, "SELECT count(version) FROM large")
-            wait_until(lambda: "Loading" in list_table_states(), "the large table is loading")
+            large_scan = executor.submit(
+                connection.execute, "SELECT count(version) FROM large WHERE token IS NOT NULL"
+            )
+            wait_until(list_fragments, "the large scan runs")
             with cluster.connect(columnar="require") as other_connection:
                 assert other_connection.execute("SELECT count(*) FROM small").fetchall() == [(1,)]
-            assert list_table_states() == ["Loading", "Loaded"]
+            assert not large_scan.done()
             assert large_scan.result().fetchall() == [(200_000,)]
         finally:
             is_finished.set()

@@ -68,10 +68,11 @@ def get_scan_status(cluster):
     return cluster.wait_for_report_field("scan1", "scan")
 
 
-def wait_for_eviction(cluster):
+def wait_for_eviction(cluster, has_disk=True):
     def is_within_limit():
         status = get_scan_status(cluster)
-        return status["table_memory_bytes"] <= TABLE_MEMORY_MIB << 20 and status["disk_bytes"] > 0
+        has_evicted = status["disk_bytes"] > 0 or not has_disk
+        return status["table_memory_bytes"] <= TABLE_MEMORY_MIB << 20 and has_evicted
 
     wait_until(is_within_limit, "the tables are within their memory limit")
 
@@ -87,7 +88,7 @@ def test_table_beyond_the_memory_is_scanned_with_its_tail(cluster, connection, c
     assert compare_scan_paths(connection, QUERIES) == []
     change_rows(cluster)
     assert compare_scan_paths(connection, QUERIES) == []
-    wait_for_eviction(cluster)
+    wait_for_eviction(cluster, has_disk=cache_mib > 0)
 
 
 def test_added_columns_are_scanned_beside_evicted_columns(cluster, connection):

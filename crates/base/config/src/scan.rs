@@ -84,7 +84,7 @@ impl Default for ScanSettings {
             query_memory_mib: 4096,
             total_query_memory_mib: 0,
             aggregate_cache_mib: 256,
-            file_cache_mib: 8192,
+            file_cache_mib: 1 << 20,
             column_cache_mib: 32_768,
             spill_mib: 32_768,
             max_running_queries: 0,

@@ -126,7 +126,8 @@ impl Bucket {
 
     /// Returns fewer bytes than `range` has if the object ends inside it.
     pub fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
-        self.runtime.block_on(self.download_range(name, range))
+        self.runtime
+            .block_on(self.download_with_permit(name, range))
     }
 
     /// Like [`Self::get_range`] for each of `ranges`, with `concurrency` requests at a time. It starts no thread.
@@ -136,22 +137,35 @@ impl Bucket {
         concurrency: usize,
     ) -> Result<Vec<Bytes>, BucketError> {
         let downloads = futures::stream::iter(ranges)
-            .map(|(name, range)| self.download_range(name, range))
+            .map(|(name, range)| self.download_with_permit(name, range))
             .buffered(concurrency.max(1));
         self.runtime.block_on(downloads.try_collect())
     }
 
-    async fn download_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
+    /// Like [`Self::get_range`], on the caller's runtime. The caller limits the concurrent requests.
+    pub async fn download_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, BucketError> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        self.download_bytes(name, GetOptions::default().with_range(Some(range)))
+            .await
+    }
+
+    async fn download_with_permit(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Bytes, BucketError> {
         // Ranges below 1 MiB, which page reads wait for, take no permit.
         let _permit = match ((range.end - range.start) >> 20).min(MAX_DOWNLOAD_MIB as u64) {
             0 => None,
             mebibytes => Some(self.download_permits.acquire_many(mebibytes as u32).await),
         };
-        self.download_bytes(name, GetOptions::default().with_range(Some(range)))
-            .await
+        self.download_range(name, range).await
     }
 
     /// Stores an immutable object. An abandoned attempt can land at any later time, so every call

@@ -1,18 +1,15 @@
-//! Measures images of the ledger's heap files. All transactions count as committed.
+//! Measures the encoding and decoding of an image's pages. All transactions count as committed.
 //!
-//! Usage: `measure_image (loans|payments) HEAP_FILE [OUTPUT_FILE]`
+//! Usage: `measure_image PARQUET_FILE [OUTPUT_FILE]`
 
 use std::error::Error;
 use std::time::Instant;
 
 use lakeshared_parquet_image::{
-    ImageError, ImagePart, ImageReader, ImageSource, PageIndex, TransactionResolver,
-    TransactionStatus, encode_image,
+    ImageError, ImagePart, ImageReader, ImageSource, PageIndex, SummarizedImage,
+    TransactionResolver, TransactionStatus, encode_image,
 };
-use lakeshared_types::type_oids::{DATE, INT2, INT4, INT8, NUMERIC, TEXT, TIMESTAMPTZ};
-use lakeshared_types::{
-    ColumnDescriptor, ColumnLayout, Datum, Lsn, Oid, PAGE_SIZE, RelationId, TableDescriptor, Xid,
-};
+use lakeshared_types::{PAGE_SIZE, Xid};
 
 const REPETITION_COUNT: usize = 5;
 
@@ -32,45 +29,33 @@ impl TransactionResolver for AllCommitted {
     }
 }
 
-fn build_column(&(name, type_oid, length, (precision, scale)): &ColumnSpec) -> ColumnDescriptor {
-    ColumnDescriptor {
-        name: name.to_owned(),
-        type_oid,
-        type_modifier: (precision << 16 | scale) + 4,
-        layout: ColumnLayout {
-            length,
-            alignment: if length > 0 { length as u8 } else { 4 },
-            is_by_value: length > 0,
-        },
-        missing_value: Datum::Null,
+/// Prints the least time and the stored size of each value.
+fn measure_columns(image: &SummarizedImage, source: &ImageSource<'_>) -> Result<(), ImageError> {
+    let (summary, row_count) = (&image.summary, image.summary.count_rows() as f64);
+    for (index, descriptor) in source.descriptor.columns.iter().enumerate() {
+        let column = summary.open_column(index, descriptor)?;
+        let contents = column.list_parts().map(|part| image.read_part(&part));
+        let contents: Vec<_> = contents.collect::<Result<_, _>>()?;
+        let mut nanoseconds = u128::MAX;
+        for _ in 0..20 * REPETITION_COUNT {
+            let start_time = Instant::now();
+            for row_group in 0..summary.get_row_groups().len() {
+                column.decode_row_group(row_group, &contents)?;
+            }
+            nanoseconds = nanoseconds.min(start_time.elapsed().as_nanos());
+        }
+        let byte_count: usize = contents.iter().map(|content| content.len()).sum();
+        let (time, size) = (
+            nanoseconds as f64 / row_count,
+            byte_count as f64 / row_count,
+        );
+        println!(
+            "{}: {time:.2} ns and {size:.3} bytes a value",
+            descriptor.name
+        );
     }
+    Ok(())
 }
-
-/// The name, type, length, and numeric precision and scale.
-type ColumnSpec = (&'static str, Oid, i16, (i32, i32));
-
-const LOANS: &[ColumnSpec] = &[
-    ("loan_id", INT8, 8, (0, 0)),
-    ("dealer_id", INT4, 4, (0, 0)),
-    ("borrower_name", TEXT, -1, (0, 0)),
-    ("state", TEXT, -1, (0, 0)),
-    ("status", TEXT, -1, (0, 0)),
-    ("credit_score", INT2, 2, (0, 0)),
-    ("apr", NUMERIC, -1, (6, 3)),
-    ("principal", NUMERIC, -1, (14, 2)),
-    ("balance", NUMERIC, -1, (14, 2)),
-    ("days_past_due", INT4, 4, (0, 0)),
-    ("originated_on", DATE, 4, (0, 0)),
-    ("last_payment_at", TIMESTAMPTZ, 8, (0, 0)),
-];
-
-const PAYMENTS: &[ColumnSpec] = &[
-    ("payment_id", INT8, 8, (0, 0)),
-    ("loan_id", INT8, 8, (0, 0)),
-    ("amount", NUMERIC, -1, (12, 2)),
-    ("channel", TEXT, -1, (0, 0)),
-    ("paid_at", TIMESTAMPTZ, 8, (0, 0)),
-];
 
 /// Prints the best and the worst rate in heap megabytes a second, and returns the last result.
 fn measure_rate<T>(label: &str, byte_count: usize, operation: impl Fn() -> T) -> T {
@@ -90,39 +75,24 @@ fn measure_rate<T>(label: &str, byte_count: usize, operation: impl Fn() -> T) ->
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let (table_name, columns) = match arguments.first().map(String::as_str) {
-        Some("loans") if arguments.len() > 1 => ("loans", LOANS),
-        Some("payments") if arguments.len() > 1 => ("payments", PAYMENTS),
-        _ => return Err("usage: measure_image (loans|payments) HEAP_FILE [OUTPUT_FILE]".into()),
-    };
-    let descriptor = TableDescriptor {
-        relation: RelationId {
-            tablespace: 1663,
-            database: 5,
-            relfilenumber: 16384,
-        },
-        schema_name: "public".to_owned(),
-        table_name: table_name.to_owned(),
-        columns: columns.iter().map(build_column).collect(),
-    };
-    let heap = std::fs::read(&arguments[1])?;
+    let path = (arguments.first()).ok_or("usage: measure_image PARQUET_FILE [OUTPUT_FILE]")?;
+    let original = ImageReader::open(std::fs::read(path)?.into())?;
+    let (metadata, pages) = (original.get_metadata(), original.decode_pages()?);
+    let heap = pages.as_flattened();
     let source = ImageSource {
-        descriptor: &descriptor,
-        lsn: Lsn(1),
-        first_block: 0,
-        pages: heap.as_chunks::<PAGE_SIZE>().0,
+        descriptor: &metadata.descriptor,
+        lsn: metadata.lsn,
+        first_block: metadata.first_block,
+        pages: &pages,
     };
     let image = measure_rate("encode", heap.len(), || {
         encode_image(&source, &AllCommitted)
     })?;
     let reader = ImageReader::open(image.content.clone())?;
     measure_rate("pages", heap.len(), || reader.decode_pages().map(drop))?;
-    measure_rate("rows", heap.len(), || {
-        (0..reader.get_row_group_count()).try_for_each(|index| {
-            let row_group = reader.read_row_group(index)?;
-            let mut columns = descriptor.columns.iter().enumerate();
-            columns.try_for_each(|(index, column)| row_group.read_column(index, column).map(drop))
-        })
+    let summarized_image = measure_rate("summary", heap.len(), || original.summarize_image())?;
+    measure_rate("addresses", heap.len(), || {
+        summarized_image.read_rows().map(drop)
     })?;
     let index = PageIndex::parse(&image.content[image.index_range.clone()])?;
     let (mut part_count, mut part_bytes, page_count) = (0, 0, source.pages.len());
@@ -145,7 +115,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         image.index_range.len()
     );
     let size_ratio = image.content.len() as f64 / heap.len() as f64;
-    println!("{size_ratio:.3} bytes per heap byte");
+    let summary_bytes = image.summary.len();
+    println!("summary {summary_bytes} bytes, {size_ratio:.3} bytes per heap byte");
+    measure_columns(&summarized_image, &source)?;
     if let Some(path) = arguments.get(2) {
         std::fs::write(path, &image.content)?;
     }

@@ -5,11 +5,11 @@ use lakeshared_pgformat::tuple::read_word;
 use lakeshared_pgformat::varlena::{self, MAX_SHORT_PAYLOAD_LENGTH, Varlena};
 use lakeshared_types::{ColumnDescriptor, type_oids};
 use parquet::basic::{LogicalType, TimeUnit, Type as PhysicalType};
+use serde::{Deserialize, Serialize};
 
 use crate::overflow::OverflowValue;
 use crate::plain::PlainColumn;
-use crate::values::append_decimal;
-use crate::{ColumnData, ColumnValues};
+use crate::values::{ColumnData, ColumnValues, append_decimal};
 
 /// From the Unix epoch to PostgreSQL's, 2000-01-01.
 const EPOCH_DAYS: i64 = 10_957;
@@ -18,8 +18,8 @@ const EPOCH_MICROSECONDS: i64 = EPOCH_DAYS * MICROSECONDS_PER_DAY;
 const MAX_NARROW_PRECISION: u8 = 18;
 const MAX_WIDE_PRECISION: u8 = 38;
 
-/// How one attribute is stored. The choice for a descriptor is part of the format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How one attribute is stored. The choice for a descriptor and the order of variants are part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Codec {
     Boolean,
     /// Also any pass-by-value type that has no codec of its own.
@@ -75,6 +75,16 @@ impl Codec {
             (_, -1, _) => Codec::Payload,
             _ => Codec::Raw,
         }
+    }
+
+    /// Checks the parameters of a deserialized codec.
+    pub fn is_valid(self) -> bool {
+        let (precision, scale, max_precision) = match self {
+            Codec::Decimal { precision, scale } => (precision, scale, MAX_NARROW_PRECISION),
+            Codec::WideDecimal { precision, scale } => (precision, scale, MAX_WIDE_PRECISION),
+            _ => return true,
+        };
+        (scale.max(1)..=max_precision).contains(&precision)
     }
 
     pub fn get_physical_type(self) -> PhysicalType {

@@ -3,14 +3,17 @@
 //! For the few rows of a heap page, the `parquet` crate's readers take longer to set up than to
 //! decode. See `journal/storage-cache.md`.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::{LazyLock, Mutex, PoisonError};
 
+use lakeshared_columnar::Bitmap;
 use lakeshared_pgformat::ByteReader;
 use parquet::basic::Type as PhysicalType;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Decompressor;
 
-use crate::encodings::{decode_deltas, read_packed_value, visit_runs};
+use crate::encodings::{Run, decode_deltas, read_packed_value, visit_runs};
 use crate::error::{Result, report_invalid};
 use crate::plain::{FIXED_LENGTH, PlainColumn};
 use crate::schema::FileColumn;
@@ -40,6 +43,23 @@ pub(crate) struct PageDecoder {
     is_null: Vec<bool>,
     /// Integers or dictionary indexes.
     words: Vec<i64>,
+    /// A buffer for the callers of `decode_words`.
+    pub(crate) row_group_words: Vec<i64>,
+}
+
+/// A decoder keeps buffers as large as its largest pages, so all threads share one for large pages.
+pub(crate) fn with_decoder<T>(
+    has_large_page: bool,
+    decode: impl FnOnce(&mut PageDecoder) -> T,
+) -> T {
+    static LARGE_PAGE_DECODER: LazyLock<Mutex<PageDecoder>> = LazyLock::new(Mutex::default);
+    thread_local! {
+        static DECODER: RefCell<PageDecoder> = RefCell::default();
+    }
+    match has_large_page {
+        true => decode(&mut (LARGE_PAGE_DECODER.lock()).unwrap_or_else(PoisonError::into_inner)),
+        false => DECODER.with_borrow_mut(decode),
+    }
 }
 
 impl PageDecoder {
@@ -69,29 +89,6 @@ impl PageDecoder {
         let (is_null, words) = (&self.is_null, &mut self.words);
         words.clear();
         match (kind, column.physical_type) {
-            (PageKind::Delta, PhysicalType::INT64) => decode_deltas(reader, values, words)?,
-            (PageKind::Delta, PhysicalType::INT32) => {
-                decode_deltas(reader, values, words)?;
-                words
-                    .iter_mut()
-                    .for_each(|word| *word = (*word as i32).into());
-            }
-            (PageKind::Plain, PhysicalType::BOOLEAN) => {
-                let bits = reader.read_bytes(values.end.div_ceil(8))?;
-                words.extend(values.map(|index| read_packed_value(bits, index, 1) as i64));
-            }
-            (PageKind::Plain, PhysicalType::FLOAT) => {
-                let floats = &reader.read_bytes(4 * values.end)?.as_chunks().0[values];
-                words.extend(
-                    floats
-                        .iter()
-                        .map(|&bits| i64::from(i32::from_le_bytes(bits))),
-                );
-            }
-            (PageKind::Plain, PhysicalType::DOUBLE) => {
-                let doubles = &reader.read_bytes(8 * values.end)?.as_chunks().0[values];
-                words.extend(doubles.iter().map(|&bits| i64::from_le_bytes(bits)));
-            }
             (PageKind::Plain, PhysicalType::BYTE_ARRAY) => {
                 for _ in 0..values.start {
                     read_byte_array(&mut reader)?;
@@ -117,15 +114,105 @@ impl PageDecoder {
                     find_dictionary_value(&self.dictionary, &mut self.dictionary_offsets, index)
                 });
             }
-            (_, other) => {
-                return Err(report_invalid(format!(
-                    "a {other} page has a wrong encoding"
-                )));
-            }
+            _ => decode_numbers(column, kind, reader, values, words)?,
         }
         output.extend_words(is_null, words);
         Ok(())
     }
+
+    /// Decodes a whole page of numbers or dictionary indexes of a nullable column. It clears the bits
+    /// of the NULLs among `rows` in `validity`, and appends the other values to `words`.
+    pub(crate) fn decode_words(
+        &mut self,
+        column: &FileColumn,
+        kind: PageKind,
+        content: &[u8],
+        rows: Range<usize>,
+        validity: &mut Bitmap,
+        words: &mut Vec<i64>,
+    ) -> Result<()> {
+        let mut reader = ByteReader::new(self.decompress_frame(content)?);
+        let value_count = decode_validity(read_byte_array(&mut reader)?, rows, validity)?;
+        match (kind, column.physical_type) {
+            (PageKind::DictionaryIndexes, PhysicalType::BYTE_ARRAY) => {
+                decode_dictionary_indexes(reader, 0..value_count, words)
+            }
+            _ => decode_numbers(column, kind, reader, 0..value_count, words),
+        }
+    }
+
+    pub(crate) fn decompress_frame(&mut self, content: &[u8]) -> Result<&[u8]> {
+        decompress_page(&mut self.decompressor, content, &mut self.data_page)?;
+        Ok(&self.data_page)
+    }
+}
+
+fn decode_numbers(
+    column: &FileColumn,
+    kind: PageKind,
+    mut reader: ByteReader,
+    values: Range<usize>,
+    words: &mut Vec<i64>,
+) -> Result<()> {
+    match (kind, column.physical_type) {
+        (PageKind::Delta, PhysicalType::INT64) => decode_deltas(reader, values, words)?,
+        (PageKind::Delta, PhysicalType::INT32) => {
+            let start = words.len();
+            decode_deltas(reader, values, words)?;
+            words[start..]
+                .iter_mut()
+                .for_each(|word| *word = (*word as i32).into());
+        }
+        (PageKind::Plain, PhysicalType::BOOLEAN) => {
+            let bits = reader.read_bytes(values.end.div_ceil(8))?;
+            words.extend(values.map(|index| read_packed_value(bits, index, 1) as i64));
+        }
+        (PageKind::Plain, PhysicalType::FLOAT) => {
+            let floats = &reader.read_bytes(4 * values.end)?.as_chunks().0[values];
+            words.extend(
+                floats
+                    .iter()
+                    .map(|&bits| i64::from(i32::from_le_bytes(bits))),
+            );
+        }
+        (PageKind::Plain, PhysicalType::DOUBLE) => {
+            let doubles = &reader.read_bytes(8 * values.end)?.as_chunks().0[values];
+            words.extend(doubles.iter().map(|&bits| i64::from_le_bytes(bits)));
+        }
+        (_, other) => {
+            return Err(report_invalid(format!(
+                "a {other} page has a wrong encoding"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Clears the bits of the NULLs among `rows` in `validity`, and returns the number of other values.
+fn decode_validity(levels: &[u8], rows: Range<usize>, validity: &mut Bitmap) -> Result<usize> {
+    const STEP: usize = 32;
+    let (bits, mut row, mut value_count) = (validity.as_words_mut(), rows.start, rows.len());
+    visit_runs(ByteReader::new(levels), 1, 0..rows.len(), |run, indexes| {
+        for start in indexes.clone().step_by(STEP) {
+            let levels = match run {
+                Run::Repeated(1) => break,
+                Run::Repeated(_) => 0,
+                Run::Packed { bytes, .. } => read_packed_value(bytes, start / STEP, STEP),
+            };
+            let nulls = !levels & ((1 << STEP.min(indexes.end - start)) - 1);
+            value_count -= nulls.count_ones() as usize;
+            let (index, mask) = (
+                (row + start) / 64,
+                u128::from(nulls) << ((row + start) % 64),
+            );
+            bits[index] &= !mask as u64;
+            if let Some(next_bits) = bits.get_mut(index + 1) {
+                *next_bits &= !(mask >> 64) as u64;
+            }
+        }
+        row += indexes.end;
+    })?;
+    Ok(value_count)
 }
 
 pub(crate) fn is_large_page(content: &[u8]) -> bool {
@@ -176,7 +263,7 @@ fn decode_dictionary_indexes(
 ) -> Result<()> {
     let bit_width = reader.read_u8()?.into();
     visit_runs(reader, bit_width, values, |run, indexes| {
-        output.extend(indexes.map(|index| run.get_value(index) as i64));
+        run.append_values(indexes, output);
     })
 }
 

@@ -22,7 +22,7 @@ pub fn visit_pages(
     let metadata = &file.metadata;
     let mut blocks =
         metadata.first_block..metadata.first_block.saturating_add(metadata.block_count);
-    for row_group in 0..file.get_row_group_count() {
+    for row_group in 0..file.get_row_groups().len() {
         let rows = PageRows::read(&metadata.descriptor, &file.columns, |index| {
             file.read_column(row_group, index)
         })?;

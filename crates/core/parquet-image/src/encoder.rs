@@ -48,6 +48,8 @@ pub struct EncodedImage {
     pub content: Bytes,
     /// The bytes of `content` that [`crate::PageIndex::parse`] takes.
     pub index_range: Range<usize>,
+    /// For the manifest. [`crate::ImageSummary::parse`] takes it.
+    pub summary: Bytes,
     /// The transactions in progress that inserted or deleted a row, without duplicates.
     pub pending_xids: Vec<Xid>,
 }
@@ -141,7 +143,7 @@ impl<'a> Encoder<'a> {
             line_pointers.filter(|(_, pointer)| pointer.get_state() == LinePointerState::Normal);
         let page_row_count =
             tuples.count() * HEAP_PAGES_PER_PARQUET_PAGE / source.pages.len().max(1);
-        let mut writer = FileWriter::new(&self.file_columns, self.layouts.len(), page_row_count)?;
+        let mut writer = FileWriter::new(&self.file_columns, source.descriptor, page_row_count)?;
         let mut heap_pages = Vec::with_capacity(source.pages.len());
         for (index, page) in source.pages.iter().enumerate() {
             let first_row = self.columns[0].is_null.len();
@@ -167,12 +169,8 @@ impl<'a> Encoder<'a> {
             block_count: source.pages.len() as u32,
             malformed_block: self.malformed_block,
         };
-        let (content, index_range) = writer.finish_file(&metadata, heap_pages)?;
-        Ok(EncodedImage {
-            content,
-            index_range,
-            pending_xids: self.pending_xids.into_iter().map(Xid).collect(),
-        })
+        let pending_xids = self.pending_xids.into_iter().map(Xid).collect();
+        writer.finish_file(&metadata, heap_pages, pending_xids)
     }
 
     fn add_page(&mut self, block: BlockNumber, page: &Page) -> Result<()> {

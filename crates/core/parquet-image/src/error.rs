@@ -7,9 +7,6 @@ use lakeshared_types::Xid;
 pub enum ImageError {
     #[error("invalid Parquet image: {0}")]
     Invalid(String),
-    /// A [`crate::ChunkSource`] failed, and a retry can succeed.
-    #[error("{0}")]
-    Unavailable(String),
     #[error("the status of transaction {} is unknown", .0.0)]
     UnknownTransaction(Xid),
     #[error("the members of multixact {0} are unknown")]

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arrow_schema::{Field, Schema, SchemaRef};
 use bytes::Bytes;
-use lakeshared_types::{BlockNumber, Lsn, TableDescriptor};
+use lakeshared_types::{BlockNumber, Lsn, TableDescriptor, Xid};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
@@ -17,18 +17,21 @@ use parquet::arrow::arrow_writer::{
 };
 use parquet::arrow::{ArrowWriter, ProjectionMask};
 use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
-use parquet::file::metadata::{ColumnChunkMetaData, KeyValue, ParquetMetaDataReader};
+use parquet::file::metadata::{
+    KeyValue, ParquetMetaDataReader, ParquetMetaDataWriter, RowGroupMetaData,
+};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type, TypePtr};
 use serde::{Deserialize, Serialize};
 
-use crate::chunks::{Chunk, ChunkSource, Content};
+use crate::EncodedImage;
+use crate::assembly::ImageAssembler;
 use crate::decimal::resize_integers;
 use crate::error::{Result, report_invalid};
 use crate::page_index::{HeapPage, encode_page_index};
 use crate::plain::{PlainColumn, get_arrow_type};
-use crate::schema::{FileColumn, Hidden, build_schema, list_file_columns};
+use crate::schema::{FileColumn, build_schema, list_file_columns};
 
 pub const FORMAT_VERSION: u32 = 2;
 const VERSION_KEY: &str = "lakeshared.format_version";
@@ -78,15 +81,17 @@ pub struct FileWriter {
     /// those allocates over 1 MiB.
     factories: Vec<ArrowRowGroupWriterFactory>,
     arrow_schema: SchemaRef,
+    assembler: ImageAssembler,
 }
 
 impl FileWriter {
     /// Parquet pages get about `page_row_count` rows each.
     pub fn new(
         columns: &[FileColumn],
-        attribute_count: usize,
+        descriptor: &TableDescriptor,
         page_row_count: usize,
     ) -> Result<FileWriter> {
+        let attribute_count = descriptor.columns.len();
         let build_field = |column: &FileColumn| {
             Field::new(&column.name, column.get_arrow_type(), column.is_nullable)
         };
@@ -114,10 +119,12 @@ impl FileWriter {
                 .collect::<Result<_>>()?,
             writer,
             arrow_schema,
+            assembler: ImageAssembler::new(descriptor),
         })
     }
 
     pub fn write_row_group(&mut self, columns: Vec<PlainColumn>) -> Result<()> {
+        self.assembler.add_row_group(|index| Ok(&columns[index]))?;
         let row_group_index = self.writer.flushed_row_groups().len();
         let mut row_group = self.writer.next_row_group()?;
         for (index, column) in columns.into_iter().enumerate() {
@@ -133,12 +140,12 @@ impl FileWriter {
         Ok(())
     }
 
-    /// Also returns the position of the page index.
     pub fn finish_file(
         mut self,
         metadata: &ImageMetadata,
         heap_pages: Vec<HeapPage>,
-    ) -> Result<(Bytes, Range<usize>)> {
+        pending_xids: Vec<Xid>,
+    ) -> Result<EncodedImage> {
         let json = serde_json::to_string(metadata).map_err(report_invalid)?;
         for (key, value) in [
             (VERSION_KEY, FORMAT_VERSION.to_string()),
@@ -148,22 +155,35 @@ impl FileWriter {
             let entry = KeyValue::new(key.to_owned(), value);
             self.writer.append_key_value_metadata(entry);
         }
-        let data_end = self.writer.bytes_written();
-        self.writer.write_all(&[0; 4]).map_err(report_invalid)?;
-        let row_groups = self.writer.flushed_row_groups().to_vec();
-        let content = Bytes::from(self.writer.into_inner()?);
+        let footer = self.writer.finish()?;
+        let source = Bytes::from(std::mem::take(self.writer.inner_mut()));
+        let row_groups = footer.row_groups().to_vec();
+        let image =
+            (self.assembler).assemble_image(&source, row_groups, metadata, FORMAT_VERSION)?;
+        drop(source);
+        let content = Bytes::from(image.content);
         let index = encode_page_index(
             &content,
-            &row_groups,
+            &image.row_groups,
             &metadata.descriptor,
             metadata.first_block,
             heap_pages,
         )?;
-        // The footer refers only to what precedes the index, so it can move.
-        let mut content = [&content[..data_end], &index, &content[data_end..]].concat();
+        let index_range = content.len()..content.len() + index.len();
+        let mut content = Vec::from(content);
+        content.extend(index);
+        content.extend([0; 4]);
+        let footer = footer.into_builder().set_row_groups(image.row_groups);
+        let footer = footer.set_column_index(None).set_offset_index(None).build();
+        ParquetMetaDataWriter::new(&mut content, &footer).finish()?;
         let (range, checksum) = compute_checksum(&content)?;
         content[range].copy_from_slice(&checksum);
-        Ok((content.into(), data_end..data_end + index.len()))
+        Ok(EncodedImage {
+            content: content.into(),
+            index_range,
+            summary: image.summary,
+            pending_xids,
+        })
     }
 }
 
@@ -219,7 +239,8 @@ fn compute_checksum(content: &[u8]) -> Result<(Range<usize>, [u8; 4])> {
 }
 
 pub struct FileReader {
-    content: Content,
+    pub content: Bytes,
+    pub version: u32,
     parquet_metadata: ArrowReaderMetadata,
     pub columns: Vec<FileColumn>,
     pub metadata: ImageMetadata,
@@ -239,94 +260,38 @@ impl FileReader {
             catch_parser_panic(|| Ok(ArrowReaderMetadata::load(&content, options)?))?;
         Ok(FileReader {
             parquet_metadata,
-            content: Content::Whole(content),
+            content,
+            version,
             columns,
             metadata,
         })
     }
 
-    /// Returns a reader of the same file that holds only its metadata.
-    pub fn release_content(&self, source: Arc<dyn ChunkSource>) -> Result<FileReader> {
-        Ok(FileReader {
-            content: (self.content).release(self.parquet_metadata.metadata(), source)?,
-            parquet_metadata: self.parquet_metadata.clone(),
-            columns: self.columns.clone(),
-            metadata: self.metadata.clone(),
-        })
-    }
-
-    pub fn get_chunk_metadata(
-        &self,
-        row_group: usize,
-        column_index: usize,
-    ) -> Option<&ColumnChunkMetaData> {
-        let row_groups = self.parquet_metadata.metadata().row_groups();
-        row_groups.get(row_group)?.columns().get(column_index)
-    }
-
-    pub fn get_row_group_count(&self) -> usize {
-        self.parquet_metadata.metadata().num_row_groups()
-    }
-
-    pub fn read_hidden_column(&self, row_group: usize, column: Hidden) -> Result<PlainColumn> {
-        let attribute_count = self.metadata.descriptor.columns.len();
-        self.read_column(row_group, attribute_count + column as usize)
-    }
-
-    pub fn is_remote(&self) -> bool {
-        self.content.is_remote()
-    }
-
-    pub fn read_chunk(&self, row_group: usize, column_index: usize) -> Result<Bytes> {
-        (self.content).read_chunk(self.parquet_metadata.metadata(), row_group, column_index)
+    pub fn get_row_groups(&self) -> &[RowGroupMetaData] {
+        self.parquet_metadata.metadata().row_groups()
     }
 
     /// All columns of a row group have the same number of rows.
     pub fn read_column(&self, row_group: usize, column_index: usize) -> Result<PlainColumn> {
-        let chunk = self.read_chunk(row_group, column_index)?;
-        let mut batches = self.decode_chunk(row_group, column_index, chunk, 1)?;
-        batches.next().expect("a chunk has at least one batch")
-    }
-
-    /// Returns from 1 to `max_batch_count` batches of consecutive rows, each decoded on demand.
-    pub fn decode_chunk(
-        &self,
-        row_group: usize,
-        column_index: usize,
-        chunk: Bytes,
-        max_batch_count: usize,
-    ) -> Result<impl Iterator<Item = Result<PlainColumn>> + use<>> {
-        let metadata = &self.parquet_metadata;
-        let content = Chunk::new(metadata.metadata(), row_group, column_index, chunk)?;
-        let row_count = metadata.metadata().row_group(row_group).num_rows() as usize;
+        let row_count = self.get_row_groups()[row_group].num_rows() as usize;
         if !(1..=MAX_ROW_GROUP_ROW_COUNT).contains(&row_count) {
             return Err(report_invalid(format!("a row group has {row_count} rows")));
         }
-        let metadata = metadata.clone();
+        let (content, metadata) = (self.content.clone(), self.parquet_metadata.clone());
         let projection = ProjectionMask::leaves(metadata.parquet_schema(), [column_index]);
-        let mut batches = catch_parser_panic(|| {
+        let batch = catch_parser_panic(|| {
             let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(content, metadata)
                 .with_row_groups(vec![row_group])
                 .with_projection(projection)
-                .with_batch_size(row_count.div_ceil(max_batch_count));
-            Ok(builder.build()?)
+                .with_batch_size(row_count);
+            Ok(builder.build()?.next().transpose()?)
         })?;
+        let batch = batch.filter(|batch| batch.num_rows() == row_count);
+        let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
         let physical_type = self.columns[column_index].codec.get_physical_type();
-        Ok(split_rows(row_count, max_batch_count).map(move |rows| {
-            let batch = catch_parser_panic(|| Ok(batches.next().transpose()?))?;
-            let batch = batch.filter(|batch| batch.num_rows() == rows.len());
-            let batch = batch.ok_or_else(|| report_invalid("a column is too short"))?;
-            let array = resize_integers(batch.column(0).clone(), &get_arrow_type(physical_type))?;
-            PlainColumn::from_array(physical_type, &array)
-        }))
+        let array = resize_integers(batch.column(0).clone(), &get_arrow_type(physical_type))?;
+        PlainColumn::from_array(physical_type, &array)
     }
-}
-
-/// Returns the rows of each batch of [`FileReader::decode_chunk`]. `row_count` is positive.
-pub fn split_rows(row_count: usize, max_batch_count: usize) -> impl Iterator<Item = Range<usize>> {
-    let batch_size = row_count.div_ceil(max_batch_count);
-    let starts = (0..row_count).step_by(batch_size);
-    starts.map(move |start| start..row_count.min(start + batch_size))
 }
 
 /// The `parquet` crate panics on some malformed files.

@@ -22,8 +22,20 @@ pub fn parse_overflow(
     column_count: usize,
 ) -> Result<Vec<Vec<OverflowValue>>> {
     let mut columns = vec![Vec::new(); column_count];
+    visit_overflow(overflow, column_count, |row, index, attribute| {
+        columns[index].push((row, attribute.to_vec()));
+    })?;
+    Ok(columns)
+}
+
+/// Calls `visit` with each value's row, column index and bytes, in row order.
+pub fn visit_overflow(
+    overflow: &PlainColumn,
+    column_count: usize,
+    mut visit: impl FnMut(u32, usize, &[u8]),
+) -> Result<()> {
     if overflow.get_byte_count() == 0 {
-        return Ok(columns);
+        return Ok(());
     }
     for row in 0..overflow.is_null.len() {
         let mut reader = ByteReader::new(overflow.get_bytes(row));
@@ -36,9 +48,9 @@ pub fn parse_overflow(
                     "row {row} overflows column {index}"
                 )));
             }
-            columns[index].push((row as u32, reader.read_bytes(length)?.to_vec()));
+            visit(row as u32, index, reader.read_bytes(length)?);
             min_index = index + 1;
         }
     }
-    Ok(columns)
+    Ok(())
 }

@@ -3,10 +3,9 @@
 //! It has the same purpose as Parquet's offset index. It also has a checksum for each Parquet page,
 //! the rows of each heap page and the descriptor, so a read needs neither the footer nor page headers.
 
-use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crc_fast::crc32_iscsi as compute_crc32c;
@@ -16,7 +15,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
 use serde::{Deserialize, Serialize};
 
-use crate::column_pages::{PageDecoder, PageKind, is_large_page};
+use crate::column_pages::{PageDecoder, PageKind, is_large_page, with_decoder};
 use crate::decoder::PageRows;
 use crate::encodings::take_prefix;
 use crate::error::{Result, report_invalid};
@@ -40,20 +39,23 @@ const SCAN_COLUMNS: [Hidden; 4] = [
     Hidden::PendingDeleter,
 ];
 
-thread_local! {
-    static DECODER: RefCell<PageDecoder> = RefCell::default();
-}
-
-/// A decoder keeps buffers as large as its largest pages, so all threads share one for large pages.
-static LARGE_PAGE_DECODER: LazyLock<Mutex<PageDecoder>> = LazyLock::new(Mutex::default);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ImagePart {
     pub offset: u64,
     pub byte_count: u32,
     /// The CRC-32C of the bytes.
     #[serde(with = "postcard::fixint::le")]
     pub checksum: u32,
+}
+
+impl ImagePart {
+    pub fn get_range(&self) -> Range<u64> {
+        self.offset..self.offset.saturating_add(self.byte_count.into())
+    }
+
+    pub fn matches_content(&self, content: &[u8]) -> bool {
+        content.len() == self.byte_count as usize && compute_crc32c(content) == self.checksum
+    }
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -133,26 +135,38 @@ pub(crate) fn encode_page_index(
     let mut inline_indexes = HashMap::new();
     for row_group in row_groups {
         for (chunk, pages) in row_group.columns().iter().zip(&mut index.columns) {
-            for (mut page, payload) in list_chunk_pages(content, chunk)? {
-                if payload.len() <= MAX_INLINE_BYTES {
-                    let inline_index = inline_indexes.entry(payload.clone()).or_insert_with(|| {
+            for (kind, value_count, range) in list_chunk_pages(content, chunk)? {
+                let payload = content.slice(range.clone());
+                let location = if payload.len() <= MAX_INLINE_BYTES {
+                    Location::Inline(*inline_indexes.entry(payload.clone()).or_insert_with(|| {
                         index.inline_pages.push(payload);
                         index.inline_pages.len() as u32 - 1
-                    });
-                    page.location = Location::Inline(*inline_index);
-                }
-                pages.push(page);
+                    }))
+                } else {
+                    Location::File(ImagePart {
+                        offset: range.start as u64,
+                        byte_count: payload.len() as u32,
+                        checksum: compute_crc32c(&payload),
+                    })
+                };
+                pages.push(ColumnPage {
+                    kind,
+                    value_count: value_count.try_into().map_err(report_invalid)?,
+                    location,
+                    end_row: 0,
+                    dictionary_index: 0,
+                });
             }
         }
     }
     postcard::to_stdvec(&index).map_err(report_invalid)
 }
 
-/// Returns each page with its compressed payload.
-fn list_chunk_pages(
+/// Returns each page's kind, value count and the position of its compressed payload.
+pub(crate) fn list_chunk_pages(
     content: &Bytes,
     chunk: &ColumnChunkMetaData,
-) -> Result<Vec<(ColumnPage, Bytes)>> {
+) -> Result<Vec<(PageKind, u32, Range<usize>)>> {
     // The library does not tell where a payload is. It returns the stored bytes if the chunk claims
     // to be uncompressed, and their first occurrence after the previous payload is as good as any.
     let raw_chunk = chunk
@@ -166,28 +180,18 @@ fn list_chunk_pages(
     for page in SerializedPageReader::new(Arc::new(content.clone()), &raw_chunk, row_count, None)? {
         let page = page?;
         let payload = page.buffer().clone();
-        let header_length = memchr::memmem::find(&content[position..], &payload);
+        let header_length =
+            (position..content.len()).position(|start| content[start..].starts_with(&payload));
         position += header_length.ok_or_else(|| report_invalid("a page is not in its file"))?;
-        let part = ImagePart {
-            offset: position as u64,
-            byte_count: payload.len() as u32,
-            checksum: compute_crc32c(&payload),
+        let kind = match (page.page_type(), page.encoding()) {
+            (PageType::DICTIONARY_PAGE, _) => PageKind::Dictionary,
+            (PageType::DATA_PAGE, Encoding::PLAIN) => PageKind::Plain,
+            (PageType::DATA_PAGE, Encoding::DELTA_BINARY_PACKED) => PageKind::Delta,
+            (PageType::DATA_PAGE, Encoding::RLE_DICTIONARY) => PageKind::DictionaryIndexes,
+            other => return Err(report_invalid(format!("a page is a {other:?}"))),
         };
+        pages.push((kind, page.num_values(), position..position + payload.len()));
         position += payload.len();
-        let column_page = ColumnPage {
-            kind: match (page.page_type(), page.encoding()) {
-                (PageType::DICTIONARY_PAGE, _) => PageKind::Dictionary,
-                (PageType::DATA_PAGE, Encoding::PLAIN) => PageKind::Plain,
-                (PageType::DATA_PAGE, Encoding::DELTA_BINARY_PACKED) => PageKind::Delta,
-                (PageType::DATA_PAGE, Encoding::RLE_DICTIONARY) => PageKind::DictionaryIndexes,
-                other => return Err(report_invalid(format!("a page is a {other:?}"))),
-            },
-            value_count: page.num_values().try_into().map_err(report_invalid)?,
-            location: Location::File(part),
-            end_row: 0,
-            dictionary_index: 0,
-        };
-        pages.push((column_page, payload));
     }
     Ok(pages)
 }
@@ -202,9 +206,7 @@ pub fn decode_indexed_image(content: &Bytes, index_range: Range<u64>) -> Result<
         let bytes = bytes.ok_or_else(|| report_invalid(format!("it lacks bytes {range:?}")))?;
         Result::Ok(content.slice_ref(bytes))
     };
-    let read_part = |part: &ImagePart| {
-        slice_content(part.offset..part.offset.saturating_add(part.byte_count.into()))
-    };
+    let read_part = |part: &ImagePart| slice_content(part.get_range());
     let index = PageIndex::parse(&slice_content(index_range)?)?;
     let mut pages = vec![[0; PAGE_SIZE]; index.stored.heap_pages.len()];
     for (read_index, pages) in pages.chunks_mut(IMAGE_READ_PAGE_COUNT).enumerate() {
@@ -316,14 +318,7 @@ impl PageIndex {
             let rows = get_row_range(heap_pages);
             let decode_rows =
                 |decoder: &mut PageDecoder| self.decode_columns(decoder, &selection, &rows);
-            let page_rows = match has_large_page {
-                true => decode_rows(
-                    &mut LARGE_PAGE_DECODER
-                        .lock()
-                        .unwrap_or_else(PoisonError::into_inner),
-                ),
-                false => DECODER.with_borrow_mut(decode_rows),
-            }?;
+            let page_rows = with_decoder(has_large_page, decode_rows)?;
             for (heap_page, page) in heap_pages.iter().zip(pages) {
                 let end_row = (heap_page.end_row - rows.start) as usize;
                 page.fill(0);

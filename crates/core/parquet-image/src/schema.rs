@@ -72,16 +72,13 @@ pub struct FileColumn {
 }
 
 impl FileColumn {
-    pub fn get_arrow_type(&self) -> DataType {
-        match self.physical_type {
-            PhysicalType::FIXED_LEN_BYTE_ARRAY => DataType::FixedSizeBinary(self.fixed_length),
-            physical_type => get_arrow_type(physical_type),
-        }
-    }
-}
-
-pub fn list_file_columns(descriptor: &TableDescriptor, format_version: u32) -> Vec<FileColumn> {
-    let build_column = |name, field_id, codec: Codec, is_nullable| {
+    pub fn new(
+        name: String,
+        field_id: i32,
+        codec: Codec,
+        is_nullable: bool,
+        format_version: u32,
+    ) -> FileColumn {
         let (physical_type, fixed_length) = match codec {
             Codec::Decimal { precision, .. } | Codec::WideDecimal { precision, .. }
                 if format_version > 1 =>
@@ -98,6 +95,19 @@ pub fn list_file_columns(descriptor: &TableDescriptor, format_version: u32) -> V
             physical_type,
             fixed_length,
         }
+    }
+
+    pub fn get_arrow_type(&self) -> DataType {
+        match self.physical_type {
+            PhysicalType::FIXED_LEN_BYTE_ARRAY => DataType::FixedSizeBinary(self.fixed_length),
+            physical_type => get_arrow_type(physical_type),
+        }
+    }
+}
+
+pub fn list_file_columns(descriptor: &TableDescriptor, format_version: u32) -> Vec<FileColumn> {
+    let build_column = |name, field_id, codec, is_nullable| {
+        FileColumn::new(name, field_id, codec, is_nullable, format_version)
     };
     let mut names = HashSet::new();
     let attributes = descriptor.columns.iter().zip(1..).map(|(column, number)| {

@@ -1,5 +1,6 @@
-//! The values of one column, as scans read them.
+//! The values of one column, between their Parquet type and their stored bytes.
 
+use lakeshared_columnar::ColumnBuilder;
 use lakeshared_pgformat::tuple::{Attribute, read_word};
 use lakeshared_pgformat::{numeric, varlena};
 use lakeshared_types::ColumnDescriptor;
@@ -32,14 +33,6 @@ pub enum ColumnValues {
 }
 
 impl ColumnData {
-    /// Tells whether the values of `column` are [`ColumnValues::Datums`].
-    pub fn has_datums(column: &ColumnDescriptor) -> bool {
-        matches!(
-            ColumnData::new(column, 0).values,
-            ColumnValues::Datums { .. }
-        )
-    }
-
     pub(crate) fn new(column: &ColumnDescriptor, row_capacity: usize) -> ColumnData {
         let values = match Codec::select(column) {
             _ if column.layout.is_by_value => ColumnValues::Words(Vec::with_capacity(row_capacity)),
@@ -118,6 +111,30 @@ impl ColumnData {
         };
         let is_null = select_items(&self.is_null, indexes);
         ColumnData { is_null, values }
+    }
+
+    pub(crate) fn append_to(&self, builder: &mut ColumnBuilder) {
+        let mut next_exception_index = 0;
+        for (row, &is_null) in self.is_null.iter().enumerate() {
+            match &self.values {
+                _ if is_null => builder.push_null(),
+                ColumnValues::Words(words) => builder.push_word(words[row]),
+                ColumnValues::Decimals {
+                    scale,
+                    values,
+                    exceptions,
+                } => match exceptions.get(next_exception_index) {
+                    Some((exception_row, datum)) if *exception_row as usize == row => {
+                        builder.push_datum_bytes(datum);
+                        next_exception_index += 1;
+                    }
+                    _ => builder.push_scaled_numeric(values[row], u16::from(*scale)),
+                },
+                ColumnValues::Datums { offsets, bytes } => {
+                    builder.push_datum_bytes(get_datum(offsets, bytes, row));
+                }
+            }
+        }
     }
 
     /// `word_length` is the length of a pass-by-value type.

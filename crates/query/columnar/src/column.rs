@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakeshared_pgformat::varlena::{Varlena, has_one_byte_header};
+use lakeshared_pgformat::varlena::{Varlena, has_one_byte_header, is_external};
 use lakeshared_types::{ColumnDescriptor, Datum, type_oids};
 use serde::{Deserialize, Serialize};
 
@@ -121,6 +121,27 @@ impl Column {
             has_external_datums: false,
             has_compressed_datums: false,
         }
+    }
+
+    /// Creates a column whose rows are the entries of `dictionary` at `indexes`. Returns `None` if an
+    /// index, even of a NULL row, exceeds it.
+    pub fn from_dictionary(
+        class: StorageClass,
+        dictionary: Arc<DatumList>,
+        indexes: &[i64],
+        validity: Option<Bitmap>,
+    ) -> Option<Column> {
+        assert!(class != StorageClass::Word, "words have no dictionary");
+        let column = Column::from_integers(indexes, None, validity);
+        let is_valid = Bounds::new(0, dictionary.len() as i64 - 1).contains(column.bounds);
+        let column = Column {
+            class,
+            has_external_datums: class != StorageClass::FixedBytes
+                && dictionary.iter().any(is_external),
+            interpretation: Interpretation::Datums(dictionary),
+            ..column
+        };
+        is_valid.then(|| column.detect_compressed_datums())
     }
 
     /// Creates a column from encoded parts. The largest code equals the span of `bounds`.

@@ -63,6 +63,15 @@ fn narrow_values<T: Copy + Default>(values: &[i64], min: i64, narrow: impl Fn(i6
     codes
 }
 
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn is_sequence(values: &[i64]) -> bool {
+    let mut differing_bits = 0;
+    for (previous, value) in values.iter().zip(&values[1..]) {
+        differing_bits |= value.wrapping_sub(*previous) ^ 1;
+    }
+    differing_bits == 0
+}
+
 /// The unsigned difference between each row's value and the column's minimum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Codes {
@@ -84,9 +93,7 @@ impl Codes {
             .map(|value| value.wrapping_sub(bounds.min) as u64);
         match bounds.get_span() {
             0 => Codes::Constant,
-            span if span == (values.len() - 1) as u64 && codes.clone().eq(0..=span) => {
-                Codes::Sequence
-            }
+            span if span == (values.len() - 1) as u64 && is_sequence(values) => Codes::Sequence,
             1..=0xff => Codes::U8(narrow_values(values, bounds.min, |code| code as u8)),
             0x100..=0xffff => Codes::U16(narrow_values(values, bounds.min, |code| code as u16)),
             0x1_0000..=0xffff_ffff => {

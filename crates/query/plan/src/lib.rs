@@ -37,7 +37,7 @@ pub use postgres_function::{
 };
 pub use protocol::{
     DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
-    ScanStatistics,
+    ScanStatistics, TierBytes,
 };
 pub use status::{
     ScanCounters, ScanFragmentStatus, ScanNodeStatus, ScanQueryState, ScanQueryStatus,

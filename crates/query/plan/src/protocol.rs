@@ -97,10 +97,19 @@ pub struct ScanStatistics {
     pub scanned_stripe_count: u64,
     /// Stripes of whose image no row was read, because of its statistics.
     pub pruned_stripe_count: u64,
+    pub tier_bytes: TierBytes,
     /// Rows whose partial aggregates came from the aggregate cache.
     pub cached_row_count: u64,
     /// The CPU time of a fragment that ran for another node.
     pub cpu_micros: u64,
+}
+
+/// The bytes of scanned columns, by where they were found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TierBytes {
+    pub memory: u64,
+    pub disk: u64,
+    pub bucket: u64,
 }
 
 impl ScanStatistics {
@@ -111,6 +120,9 @@ impl ScanStatistics {
         self.image_row_count += fragment.image_row_count;
         self.tail_row_count += fragment.tail_row_count;
         self.scanned_stripe_count += fragment.scanned_stripe_count;
+        self.tier_bytes.memory += fragment.tier_bytes.memory;
+        self.tier_bytes.disk += fragment.tier_bytes.disk;
+        self.tier_bytes.bucket += fragment.tier_bytes.bucket;
         self.pruned_stripe_count += fragment.pruned_stripe_count;
         self.cached_row_count += fragment.cached_row_count;
     }

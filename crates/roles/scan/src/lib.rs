@@ -15,6 +15,8 @@ mod store;
 mod table;
 mod toast;
 
+use std::sync::Arc;
+
 use lakeshared_bucket::Bucket;
 use lakeshared_config::NodeContext;
 use lakeshared_expression::services::{FUNCTION_SERVICE, TOAST_SERVICE};
@@ -22,12 +24,15 @@ use lakeshared_lake::FileCache;
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 
 use crate::functions::FunctionPool;
-use crate::image::ImageResources;
+use crate::image::{ImageResources, PartReader};
 use crate::query::QueryServer;
 use crate::resident_memory::{PurgeFunction, start_purging};
 use crate::shard::{IngestThreads, LoadSlots, OpenImages, ShardResources, ShardSet, SnapshotHolds};
 use crate::storage_probe::StorageProbe;
 use crate::store::{ColumnStore, StoreLimits};
+
+/// Log files take this much of `file_cache_mib`, or a quarter. Images take the rest.
+const MAX_LOG_CACHE_MIB: u64 = 8192;
 
 /// Runs the node until it fails or the process is terminated.
 pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow::Result<()> {
@@ -60,17 +65,21 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
         .get_or_init(|| Box::new(toast::ToastReader::new(&node.config, storage_probe.clone())));
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
-    let cache = FileCache::open(
-        bucket.clone(),
-        &cache_directory,
-        settings.file_cache_mib << 20,
-    )?;
+    let log_cache_mib = MAX_LOG_CACHE_MIB.min(settings.file_cache_mib / 4);
+    let cache = FileCache::open(bucket.clone(), &cache_directory, log_cache_mib << 20)?;
+    let parts = Arc::new(PartReader::start(
+        Bucket::connect(&node.config.object_store)?,
+        store.clone(),
+        &node.data_directory.join("images"),
+        (settings.file_cache_mib - log_cache_mib) << 20,
+    )?);
     let resources = ShardResources {
         config: node.config.clone(),
         images: OpenImages::new(ImageResources {
             store: store.clone(),
-            cache: cache.clone(),
+            parts: parts.clone(),
         }),
+        parts,
         cache,
         bucket: bucket.clone(),
         holds: SnapshotHolds::default(),

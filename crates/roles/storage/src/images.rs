@@ -141,7 +141,7 @@ impl ImageWriter<'_> {
         }
         let kind = FileKind::ParquetImage { stripe, lsn };
         Ok(ImageEntry {
-            summary: Bytes::new(),
+            summary: image.summary,
             lsn,
             block_count: pages.len() as u32,
             page_index: Some(Extent {

@@ -13,7 +13,7 @@ use lakeshared_lake::{
     ArchiveReader, FileRef, HistoryPin, HoldCache, ImageEntry, ImageKind, LakeError, LogFile,
     LogFileEntry, Manifest, decode_page_image, map_concurrently, read_manifest,
 };
-use lakeshared_parquet_image::ImageReader;
+use lakeshared_parquet_image::{ImageReader, ImageSummary, SummarizedImage};
 use lakeshared_pgformat::BlockChange;
 use lakeshared_types::{Lsn, ShardId, StripeId};
 
@@ -202,9 +202,17 @@ fn check_image(
                 "the file holds {relation} from block {block} at {lsn}, but the manifest has LSN {}",
                 image.lsn
             );
-            for index in 0..reader.get_row_group_count() {
-                reader.read_row_group(index)?;
+            let summarized_image = match image.summary.is_empty() {
+                true => reader.summarize_image()?,
+                false => SummarizedImage {
+                    summary: ImageSummary::parse(image.summary.clone())?,
+                    content: content.clone(),
+                },
+            };
+            for part in summarized_image.summary.list_parts()? {
+                summarized_image.read_part(&part)?;
             }
+            summarized_image.read_rows()?;
             reader.decode_pages()?
         }
     };

@@ -1,13 +1,17 @@
 //! Objects as files, with atomic conditional replacement.
 
-use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+
+const KEY_LOCK_COUNT: usize = 256;
+/// A read of a larger object does not hash it. Its ETag comes from its file's identity.
+const MAX_HASHED_BYTES: u64 = 64 << 10;
 
 pub fn get_bucket_directory(data_directory: &Path, bucket: &str) -> PathBuf {
     data_directory.join("objects").join(bucket)
@@ -36,15 +40,17 @@ pub struct OpenObject {
     pub etag: String,
 }
 
-/// ETags by key, each with the modification time of the file that it was computed from.
-type EtagCache = HashMap<String, (SystemTime, String)>;
-
 pub struct ObjectFiles {
     bucket_directory: PathBuf,
     upload_directory: PathBuf,
-    /// The lock also serializes each condition check with its rename, and hides a new object until
-    /// its directory entry is durable.
-    etags: Mutex<EtagCache>,
+    /// Deletions, which remove empty directories, and listings hold it exclusively.
+    directory_lock: RwLock<()>,
+    /// Hides a new directory from other uploads until it is durable.
+    creation_lock: Mutex<()>,
+    /// A key's lock serializes each condition check with its rename, and hides a new object until its
+    /// directory entry is durable.
+    key_locks: [RwLock<()>; KEY_LOCK_COUNT],
+    key_hasher: RandomState,
 }
 
 impl ObjectFiles {
@@ -59,7 +65,10 @@ impl ObjectFiles {
         Ok(ObjectFiles {
             bucket_directory,
             upload_directory,
-            etags: Mutex::default(),
+            directory_lock: RwLock::default(),
+            key_locks: std::array::from_fn(|_| RwLock::default()),
+            creation_lock: Mutex::default(),
+            key_hasher: RandomState::new(),
         })
     }
 
@@ -71,15 +80,13 @@ impl ObjectFiles {
     ) -> io::Result<PutOutcome> {
         let path = self.get_path(key)?;
         let mut upload = tempfile::NamedTempFile::new_in(&self.upload_directory)?;
-        let mut hasher = blake3::Hasher::new();
         for chunk in body {
             upload.write_all(chunk)?;
-            hasher.update(chunk);
         }
         upload.as_file().sync_all()?;
 
-        let mut etags = self.etags.lock();
-        match (condition, self.open_locked(&mut etags, key)?) {
+        let _guards = (self.directory_lock.read(), self.get_key_lock(key).write());
+        match (condition, open_file(&path)?) {
             (PutCondition::IfAbsent, Some(_)) => return Ok(PutOutcome::ConditionFailed),
             (PutCondition::IfEtagMatches(etag), Some(current)) if current.etag != etag => {
                 return Ok(PutOutcome::ConditionFailed);
@@ -90,22 +97,23 @@ impl ObjectFiles {
             _ => {}
         }
         let directory = path.parent().unwrap_or(&self.bucket_directory);
+        let creation_guard = self.creation_lock.lock();
         create_durable_directory(directory)?;
-        let modified = upload.persist(&path)?.metadata()?.modified()?;
-        let etag = format_etag(&hasher);
-        etags.insert(key.to_owned(), (modified, etag.clone()));
+        drop(creation_guard);
+        upload.persist(&path)?;
+        let etag = open_file(&path)?.ok_or(ErrorKind::NotFound)?.etag;
         File::open(directory)?.sync_all()?;
         Ok(PutOutcome::Stored { etag })
     }
 
     pub fn open_object(&self, key: &str) -> io::Result<Option<OpenObject>> {
-        self.open_locked(&mut self.etags.lock(), key)
+        let _guard = self.get_key_lock(key).read();
+        open_file(&self.get_path(key)?)
     }
 
     pub fn delete(&self, key: &str) -> io::Result<()> {
         let path = self.get_path(key)?;
-        let mut etags = self.etags.lock();
-        etags.remove(key);
+        let _guard = self.directory_lock.write();
         match fs::remove_file(&path) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -124,7 +132,7 @@ impl ObjectFiles {
             Some((directory_key, _)) => self.get_path(directory_key)?,
             None => self.bucket_directory.clone(),
         };
-        let _lock = self.etags.lock();
+        let _guard = self.directory_lock.write();
         let mut objects = Vec::new();
         if !directory.is_dir() {
             return Ok(objects);
@@ -144,27 +152,8 @@ impl ObjectFiles {
         Ok(objects)
     }
 
-    fn open_locked(&self, etags: &mut EtagCache, key: &str) -> io::Result<Option<OpenObject>> {
-        let path = self.get_path(key)?;
-        if !path.is_file() {
-            return Ok(None);
-        }
-        let file = File::open(path)?;
-        let metadata = file.metadata()?;
-        let modified = metadata.modified()?;
-        let etag = match etags.get(key) {
-            Some((cached_time, etag)) if *cached_time == modified => etag.clone(),
-            _ => {
-                let etag = format_etag(blake3::Hasher::new().update_reader(&file)?);
-                etags.insert(key.to_owned(), (modified, etag.clone()));
-                etag
-            }
-        };
-        Ok(Some(OpenObject {
-            file,
-            metadata,
-            etag,
-        }))
+    fn get_key_lock(&self, key: &str) -> &RwLock<()> {
+        &self.key_locks[self.key_hasher.hash_one(key) as usize % KEY_LOCK_COUNT]
     }
 
     fn get_path(&self, key: &str) -> io::Result<PathBuf> {
@@ -179,9 +168,39 @@ impl ObjectFiles {
     }
 }
 
-/// As in S3, equal contents have equal ETags.
-fn format_etag(hasher: &blake3::Hasher) -> String {
-    hasher.finalize().to_hex()[..32].to_owned()
+fn open_file(path: &Path) -> io::Result<Option<OpenObject>> {
+    let file = match File::open(path) {
+        Err(error)
+            if matches!(
+                error.kind(),
+                ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::InvalidFilename
+            ) =>
+        {
+            return Ok(None);
+        }
+        result => result?,
+    };
+    let (metadata, mut hasher) = (file.metadata()?, blake3::Hasher::new());
+    if !metadata.is_file() {
+        return Ok(None);
+    } else if metadata.len() <= MAX_HASHED_BYTES {
+        // As in S3, equal contents have equal ETags.
+        hasher.update_reader(&file)?;
+    } else {
+        write!(
+            hasher,
+            "{} {} {:?}",
+            metadata.ino(),
+            metadata.len(),
+            metadata.modified()?
+        )?;
+    }
+    let etag = hasher.finalize().to_hex()[..32].to_owned();
+    Ok(Some(OpenObject {
+        file,
+        metadata,
+        etag,
+    }))
 }
 
 fn create_durable_directory(directory: &Path) -> io::Result<()> {

@@ -26,6 +26,8 @@ use crate::service::StoreService;
 const WORKER_THREAD_COUNT: usize = 8;
 /// The allocator keeps memory for each thread, so their number bounds the size of the process.
 const FILE_THREAD_COUNT: usize = 8;
+/// A cold scan opens hundreds of connections at once, and a dropped one costs a second.
+const LISTEN_BACKLOG: i32 = 4096;
 
 /// Runs the node until the process is terminated.
 pub fn run_node(node: &NodeContext) -> anyhow::Result<()> {
@@ -103,6 +105,7 @@ fn start_server(
         .max_blocking_threads(FILE_THREAD_COUNT)
         .enable_all()
         .build()?;
+    socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     runtime.spawn(accept_connections(listener, builder.build(), faults));

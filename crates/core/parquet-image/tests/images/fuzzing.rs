@@ -1,14 +1,29 @@
 //! Shared by the mutation tests and the fuzz target.
 
-use lakeshared_parquet_image::ImageReader;
+use lakeshared_columnar::Column;
+use lakeshared_parquet_image::{ImageError, ImageReader, SummarizedImage};
+use lakeshared_types::ColumnDescriptor;
 
-/// Returns whether all columns could be read.
+/// Returns one column for each row group.
+pub fn decode_column(
+    image: &SummarizedImage,
+    index: usize,
+    descriptor: &ColumnDescriptor,
+) -> Result<Vec<Column>, ImageError> {
+    let column = image.summary.open_column(index, descriptor)?;
+    let contents = column.list_parts().map(|part| image.read_part(&part));
+    let contents: Vec<_> = contents.collect::<Result<_, _>>()?;
+    (0..image.summary.get_row_groups().len())
+        .map(|row_group| column.decode_row_group(row_group, &contents))
+        .collect()
+}
+
+/// Returns whether all rows and columns could be read.
 pub fn read_all_columns(reader: &ImageReader) -> bool {
-    (0..reader.get_row_group_count()).all(|index| {
-        let mut columns = reader.get_metadata().descriptor.columns.iter().enumerate();
-        reader.read_row_group(index).is_ok_and(|row_group| {
-            columns.all(|(index, column)| row_group.read_column(index, column).is_ok())
-        })
+    let mut columns = reader.get_metadata().descriptor.columns.iter().enumerate();
+    reader.summarize_image().is_ok_and(|image| {
+        image.read_rows().is_ok()
+            && columns.all(|(index, column)| decode_column(&image, index, column).is_ok())
     })
 }
 

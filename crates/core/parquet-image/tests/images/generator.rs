@@ -1,8 +1,9 @@
 //! Random descriptors, values and pages.
 
+use lakeshared_columnar::Value;
 use lakeshared_parquet_image::{
-    ColumnData, ColumnValues, EncodedImage, ImageError, ImagePart, ImageReader, ImageSource,
-    PageIndex, RowVersion, TransactionResolver, TransactionStatus, decode_indexed_image,
+    EncodedImage, ImageError, ImagePart, ImageReader, ImageSource, ImageSummary, PageIndex,
+    RowVersion, SummarizedImage, TransactionResolver, TransactionStatus, decode_indexed_image,
     encode_image,
 };
 use lakeshared_pgformat::numeric::{NumericSign, encode_numeric, encode_scaled};
@@ -15,6 +16,8 @@ use lakeshared_types::{
     Xid,
 };
 use rand::prelude::*;
+
+use crate::fuzzing::decode_column;
 
 pub const FIRST_BLOCK: u32 = 8192;
 pub const COMMITTED: Xid = Xid(300);
@@ -287,7 +290,7 @@ pub fn build_source<'a>(descriptor: &'a TableDescriptor, pages: &'a [Page]) -> I
 pub fn encode_and_open(
     descriptor: &TableDescriptor,
     pages: &[Page],
-) -> (EncodedImage, ImageReader) {
+) -> (EncodedImage, Result<SummarizedImage, ImageError>) {
     let image = encode_image(&build_source(descriptor, pages), &ModuloResolver).unwrap();
     let reader = ImageReader::open(image.content.clone()).unwrap();
     assert!(reader.decode_pages().unwrap() == pages, "pages differ");
@@ -313,54 +316,44 @@ pub fn encode_and_open(
             assert!(actual == expected, "pages from {first_index} differ");
         }
     }
-    (image, reader)
+    assert_eq!(reader.get_metadata().descriptor, *descriptor);
+    let content = image.content.clone();
+    let summary = ImageSummary::parse(image.summary.clone());
+    // An image without a summary gets the same one from its content.
+    let converted_parts = (reader.summarize_image()).and_then(|image| image.summary.list_parts());
+    let parts = summary
+        .as_ref()
+        .map(|summary| summary.list_parts().unwrap());
+    assert_eq!(converted_parts.ok(), parts.ok());
+    (
+        image,
+        summary.map(|summary| SummarizedImage { summary, content }),
+    )
 }
 
-/// Converts the result of the row reader to stored bytes.
-pub fn list_values(data: &ColumnData, column: &ColumnDescriptor) -> Values {
-    let get_value = |row: usize| match &data.values {
-        ColumnValues::Words(words) => {
-            let value = words[row].to_le_bytes()[..column.layout.length as usize].to_vec();
-            assert_eq!(lakeshared_pgformat::tuple::read_word(&value), words[row]);
-            value
+pub fn read_values(image: &SummarizedImage, index: usize, column: &ColumnDescriptor) -> Values {
+    let convert_value = |value: Value<'_>| match value {
+        Value::Null => None,
+        Value::Word(word) => {
+            let bytes = word.to_le_bytes()[..column.layout.length as usize].to_vec();
+            assert_eq!(lakeshared_pgformat::tuple::read_word(&bytes), word);
+            Some(bytes)
         }
-        ColumnValues::Decimals {
-            scale,
-            values,
-            exceptions,
-        } => match exceptions.iter().find(|other| other.0 as usize == row) {
-            Some((_, datum)) => datum.clone(),
-            None => pack_varlena(&encode_scaled(values[row].into(), (*scale).into())),
-        },
-        ColumnValues::Datums { offsets, bytes } => {
-            bytes[offsets[row] as usize..offsets[row + 1] as usize].to_vec()
+        Value::Scaled { mantissa, scale } => {
+            Some(pack_varlena(&encode_scaled(mantissa.into(), scale)))
         }
+        Value::Bytes(bytes) => Some(normalize_header(bytes, column)),
     };
-    let rows = data.is_null.iter().enumerate();
-    rows.map(|(row, is_null)| (!is_null).then(|| get_value(row)))
-        .collect()
+    let columns = decode_column(image, index, column).unwrap();
+    let values = (columns.iter())
+        .flat_map(|column| (0..column.get_row_count()).map(|row| column.get_value(row)));
+    values.map(convert_value).collect()
 }
 
-pub fn read_rows(reader: &ImageReader) -> Vec<RowVersion> {
-    let row_groups = 0..reader.get_row_group_count();
-    row_groups
-        .flat_map(|index| reader.read_row_group(index).unwrap().rows)
-        .collect()
-}
-
-pub fn read_values(reader: &ImageReader, column_index: usize, column: &ColumnDescriptor) -> Values {
-    let read_group = |index| {
-        let row_group = reader.read_row_group(index).unwrap();
-        let values = list_values(
-            &row_group.read_column(column_index, column).unwrap(),
-            column,
-        );
-        let batches = (row_group.columns).read_column_batches(column_index, column, None, 32);
-        let batch_values = (batches.unwrap()).flat_map(|data| list_values(&data.unwrap(), column));
-        assert_eq!(Vec::from_iter(batch_values), values);
-        values
-    };
-    (0..reader.get_row_group_count())
-        .flat_map(read_group)
-        .collect()
+/// A column keeps the value and display scale of a numeric, but not the form of its header.
+pub fn normalize_header(datum: &[u8], column: &ColumnDescriptor) -> Vec<u8> {
+    match varlena::Varlena::parse(datum) {
+        Ok(varlena::Varlena::Long(payload)) if column.type_oid == NUMERIC => pack_varlena(payload),
+        _ => datum.to_vec(),
+    }
 }

@@ -4,5 +4,6 @@ mod corruption;
 mod fuzzing;
 mod generator;
 mod round_trip;
+mod statistics;
 mod typed_columns;
 mod visibility;

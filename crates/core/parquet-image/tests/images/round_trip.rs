@@ -6,6 +6,7 @@ use lakeshared_types::{ColumnDescriptor, Datum, Xid};
 use rand::prelude::*;
 
 use crate::generator::*;
+use crate::statistics::check_statistics;
 
 fn get_expected_value(values: &Values, index: usize, column: &ColumnDescriptor) -> Option<Vec<u8>> {
     values
@@ -22,10 +23,9 @@ fn get_expected_value(values: &Values, index: usize, column: &ColumnDescriptor) 
 fn check_generated_table(seed: u64, page_count: u32) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
     let table = generate_table(random, page_count);
-    let (_, reader) = encode_and_open(&table.descriptor, &table.pages);
-    assert_eq!(reader.get_metadata().descriptor, table.descriptor);
+    let image = encode_and_open(&table.descriptor, &table.pages).1.unwrap();
     let expected_rows: Vec<_> = table.rows.iter().map(|row| row.0).collect();
-    assert_eq!(read_rows(&reader), expected_rows, "seed {seed}");
+    assert_eq!(image.read_rows().unwrap(), expected_rows, "seed {seed}");
     let added_column = generate_column(random);
     for (index, column) in table
         .descriptor
@@ -34,21 +34,16 @@ fn check_generated_table(seed: u64, page_count: u32) -> usize {
         .chain([&added_column])
         .enumerate()
     {
-        let actual_values = read_values(&reader, index, column);
+        check_statistics(&image, index, column);
+        let actual_values = read_values(&image, index, column);
         assert_eq!(actual_values.len(), table.rows.len());
         for (actual, (row, values)) in actual_values.into_iter().zip(&table.rows) {
             let expected = get_expected_value(values, index, column);
-            // The reader may give a numeric as a scaled integer instead of with its long header.
-            let is_repacked = |datum: &Vec<u8>| {
-                column.type_oid == NUMERIC && actual == datum.get(4..).map(pack_varlena)
-            };
-            assert!(
-                actual == expected || expected.as_ref().is_some_and(is_repacked),
-                "seed {seed}, {row:?}, {column:?}: {actual:?} instead of {expected:?}"
-            );
+            let expected = expected.map(|datum| normalize_header(&datum, column));
+            assert_eq!(actual, expected, "seed {seed}, {row:?}, {column:?}");
         }
     }
-    reader.get_row_group_count()
+    image.summary.get_row_groups().len()
 }
 
 #[test]
@@ -75,8 +70,10 @@ fn wide_table_has_small_row_groups_and_is_read_in_steps() {
         let rows = Vec::from_iter((block * 30..).take(30).map(build_row));
         build_committed_page(&descriptor.columns, &rows)
     };
-    let (_, reader) = encode_and_open(&descriptor, &Vec::from_iter((0..200).map(build_page)));
-    assert_eq!(reader.get_row_group_count(), 2);
+    let image = encode_and_open(&descriptor, &Vec::from_iter((0..200).map(build_page)))
+        .1
+        .unwrap();
+    assert_eq!(image.summary.get_row_groups().len(), 2);
 }
 
 #[test]
@@ -87,9 +84,10 @@ fn columns_are_read_with_another_descriptor() {
     for stored_column in [&narrow, &wide, &unconstrained, &dropped] {
         let descriptor = build_descriptor(vec![stored_column.clone()]);
         let page = build_committed_page(&descriptor.columns, &[vec![Some(amount.clone())]]);
-        let (_, reader) = encode_and_open(&descriptor, &[page]);
+        let image = encode_and_open(&descriptor, &[page]).1.unwrap();
         for column in [&narrow, &wide, &unconstrained] {
-            assert_eq!(read_values(&reader, 0, column), [Some(amount.clone())]);
+            check_statistics(&image, 0, column);
+            assert_eq!(read_values(&image, 0, column), [Some(amount.clone())]);
         }
     }
 }
@@ -114,16 +112,17 @@ fn tuples_of_an_aborted_add_column_are_tolerated() {
     };
     for columns in [&new_columns[..1], &new_columns] {
         let descriptor = build_descriptor(columns.to_vec());
-        let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(ABORTED)]);
-        assert_eq!(read_values(&reader, 0, &columns[0]), [values[0].clone()]);
+        let image = encode_and_open(&descriptor, &[build_mixed_page(ABORTED)])
+            .1
+            .unwrap();
+        assert_eq!(read_values(&image, 0, &columns[0]), [values[0].clone()]);
 
-        let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(COMMITTED)]);
-        assert!(
-            reader.read_row_group(0).is_err(),
-            "a visible tuple must match"
-        );
+        let (_, result) = encode_and_open(&descriptor, &[build_mixed_page(COMMITTED)]);
+        assert!(result.is_err(), "a visible tuple must match");
     }
     let descriptor = build_descriptor(old_columns.to_vec());
-    let (_, reader) = encode_and_open(&descriptor, &[build_mixed_page(RUNNING)]);
-    assert_eq!(read_values(&reader, 1, &new_columns[1]), [None, None]);
+    let image = encode_and_open(&descriptor, &[build_mixed_page(RUNNING)])
+        .1
+        .unwrap();
+    assert_eq!(read_values(&image, 1, &new_columns[1]), [None, None]);
 }

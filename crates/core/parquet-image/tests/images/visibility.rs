@@ -61,7 +61,7 @@ fn header_bits_and_statuses_decide_visibility() {
     for case @ (xmin, xmax, infomask, expected) in cases {
         let page = build_single_tuple_page(xmin, xmax, infomask);
         let (image, reader) = encode_and_open(&build_descriptor(vec![]), &[page]);
-        let row = read_rows(&reader).pop();
+        let row = reader.unwrap().read_rows().unwrap().pop();
         let actual = row.map(|row| (row.pending_inserter, row.pending_deleter));
         assert_eq!(actual, expected, "{case:?}");
         let is_pending = expected.is_some() && expected != visible;

@@ -139,12 +139,17 @@ impl Explainer {
             if scan.has_hidden_rows() {
                 return;
             }
-            for (label, row_count) in [
+            for (label, count) in [
                 (c"Image Rows", statistics.image_row_count),
                 (c"Tail Rows", statistics.tail_row_count),
                 (c"Aggregate Cache Rows", statistics.cached_row_count),
+                (c"Scanned Stripes", statistics.scanned_stripe_count),
+                (c"Pruned Stripes", statistics.pruned_stripe_count),
+                (c"Memory Bytes", statistics.tier_bytes.memory),
+                (c"Disk Bytes", statistics.tier_bytes.disk),
+                (c"Object Store Bytes", statistics.tier_bytes.bucket),
             ] {
-                pg_sys::ExplainPropertyUInteger(label.as_ptr(), ptr::null(), row_count, state);
+                pg_sys::ExplainPropertyUInteger(label.as_ptr(), ptr::null(), count, state);
             }
         }
     }

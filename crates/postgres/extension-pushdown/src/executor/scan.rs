@@ -505,10 +505,9 @@ impl ColumnarScan {
             count_table_reads(&self.fragment.source, 0, row_count);
         }
         let totals = self.statistics.get_or_insert_default();
-        totals.freshness_wait_micros += statistics.freshness_wait_micros;
-        totals.image_row_count += statistics.image_row_count;
-        totals.tail_row_count += statistics.tail_row_count;
-        totals.cached_row_count += statistics.cached_row_count;
+        let wait_micros = totals.freshness_wait_micros + statistics.freshness_wait_micros;
+        totals.add_fragment(&statistics);
+        totals.freshness_wait_micros = wait_micros;
         self.phase = Phase::Finished;
     }
 

@@ -42,6 +42,7 @@ pub struct QueryServer {
     node: NodeContext,
     shards: Arc<ShardSet>,
     peers: PeerPool,
+    session_runtime: tokio::runtime::Runtime,
     /// What this node's coordinators have observed of the node itself.
     health: NodeHealth,
     hedge_budget: HedgeBudget,
@@ -85,6 +86,7 @@ impl QueryServer {
         };
         Ok(QueryServer {
             peers: PeerPool::start(node)?,
+            session_runtime: session::start_runtime()?,
             health: NodeHealth::default(),
             hedge_budget: HedgeBudget::default(),
             scan_history: ScanHistory::default(),
@@ -133,7 +135,9 @@ impl QueryServer {
             has_disk_failed: self.disk_probe.has_disk_failed(),
             connectivity_problem: self.find_connectivity_problem(),
             cached_row_count: self.query_resources.get_cached_row_count(),
-            disk_bytes: resources.cache.get_byte_count() + temporary_bytes as u64,
+            disk_bytes: resources.cache.get_byte_count()
+                + resources.parts.get_disk_bytes()
+                + temporary_bytes as u64,
         }
     }
 

@@ -1,11 +1,13 @@
-//! Skips segments whose zone maps contradict a scan's predicates, without reading their columns.
+//! Skips images and segments whose statistics contradict a scan's predicates, without reading them.
 
 use lakeshared_columnar::Bounds;
 use lakeshared_lake::ImageEntry;
+use lakeshared_parquet_image::{ImageSummary, KeyKind, KeyRange};
 use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanColumn};
 use lakeshared_types::{Datum, TableDescriptor};
 
 use super::indexed_rows::Equality;
+use crate::image::get_address_bounds;
 use crate::table::{RowFilter, SealedRows};
 
 pub struct SegmentFilter<'a> {
@@ -25,6 +27,45 @@ impl<'a> SegmentFilter<'a> {
             columns,
             predicates: &predicates[..count],
         }
+    }
+
+    /// `describe_column` gets a column with the kind of key by which the plan compares it.
+    fn may_match(
+        &self,
+        describe_column: impl Fn(&ScanColumn, Option<KeyKind>) -> Option<Operand>,
+    ) -> bool {
+        let describe_operand = |expression: &Expression| match expression {
+            Expression::Column(index) => (self.columns.get(*index))
+                .and_then(|column| describe_column(column, select_key_kind(column.data_type)))
+                .unwrap_or(Operand::UNKNOWN),
+            Expression::Constant { data_type, value } => {
+                Operand::from_constant(select_key_kind(*data_type), value)
+            }
+            _ => Operand::UNKNOWN,
+        };
+        (self.predicates.iter()).all(|predicate| may_yield(predicate, true, &describe_operand))
+    }
+
+    fn may_match_summary(&self, summary: &ImageSummary, row_group: Option<usize>) -> bool {
+        self.may_match(|column, kind| {
+            if column.attribute_index == ScanColumn::ADDRESS_INDEX {
+                let bounds = summary.get_row_groups().iter().map(get_address_bounds);
+                return Operand::from_bounds(kind, bounds.reduce(Bounds::union)?);
+            }
+            let stored_column = summary.open_column(column.attribute_index, &column.descriptor);
+            let statistics = stored_column.ok()?.get_statistics(row_group);
+            let has_keys =
+                KeyKind::select(&column.descriptor) == kind || statistics.keys.is_empty();
+            Some(Operand {
+                kind,
+                keys: if has_keys {
+                    statistics.keys
+                } else {
+                    KeyRange::FULL
+                },
+                may_be_null: statistics.null_count > 0,
+            })
+        })
     }
 
     pub fn list_equalities(&self) -> Vec<Equality> {
@@ -49,16 +90,78 @@ impl<'a> SegmentFilter<'a> {
 }
 
 impl RowFilter for SegmentFilter<'_> {
-    fn may_match_image(&self, _: &ImageEntry, _: &TableDescriptor) -> bool {
-        true
+    fn may_match_image(&self, image: &ImageEntry, _: &TableDescriptor) -> bool {
+        // The scan reports an invalid summary when it opens the image.
+        self.predicates.is_empty()
+            || (ImageSummary::parse(image.summary.clone()).ok())
+                .is_none_or(|summary| self.may_match_summary(&summary, None))
     }
 
     fn may_match_segment(&self, rows: &SealedRows) -> bool {
-        let get_bounds = |index: usize| {
-            let column = self.columns.get(index)?;
-            is_ordered_by_word(column.data_type).then(|| rows.get_zone_map(column))?
-        };
-        (self.predicates.iter()).all(|predicate| may_be_true(predicate, &get_bounds))
+        self.may_match(|column, kind| Operand::from_bounds(kind, rows.get_zone_map(column)?))
+            && (rows.image.as_ref())
+                .is_none_or(|(summary, index)| self.may_match_summary(summary, Some(*index)))
+    }
+}
+
+/// The values that an expression can have in some rows.
+#[derive(Clone, Copy)]
+struct Operand {
+    kind: Option<KeyKind>,
+    /// Of the values other than NULL.
+    keys: KeyRange,
+    may_be_null: bool,
+}
+
+impl Operand {
+    const UNKNOWN: Operand = Operand {
+        kind: None,
+        keys: KeyRange::FULL,
+        may_be_null: true,
+    };
+
+    fn from_bounds(kind: Option<KeyKind>, bounds: Bounds) -> Option<Operand> {
+        (kind == Some(KeyKind::Word)).then(|| Operand {
+            kind,
+            keys: KeyRange::from_words(bounds.min, bounds.max),
+            may_be_null: true,
+        })
+    }
+
+    fn from_constant(kind: Option<KeyKind>, value: &Datum) -> Operand {
+        Operand {
+            kind,
+            keys: kind.map_or(KeyRange::FULL, |kind| kind.locate_datum(value)),
+            may_be_null: *value == Datum::Null,
+        }
+    }
+
+    /// Tells whether the comparison can yield `result`.
+    fn may_compare(self, operator: ComparisonOperator, right: Operand, result: bool) -> bool {
+        use ComparisonOperator::*;
+        if self.kind != right.kind {
+            return true;
+        }
+        let (left, right) = (self.keys, right.keys);
+        (left.may_be_less(right) && matches!(operator, Less | LessOrEqual | NotEqual) == result)
+            || (left.may_be_equal(right)
+                && matches!(operator, Equal | LessOrEqual | GreaterOrEqual) == result)
+            || (right.may_be_less(left)
+                && matches!(operator, Greater | GreaterOrEqual | NotEqual) == result)
+    }
+}
+
+/// Plans compare `Text` as bytes. Any other collation's order is that of an `OrderKey`.
+fn select_key_kind(data_type: DataType) -> Option<KeyKind> {
+    match data_type {
+        DataType::Float4 => Some(KeyKind::Float4),
+        DataType::Float8 => Some(KeyKind::Float8),
+        DataType::Numeric => Some(KeyKind::Numeric),
+        DataType::Text => Some(KeyKind::Text),
+        DataType::Uuid => Some(KeyKind::Uuid),
+        _ => {
+            (data_type == DataType::Bool || is_ordered_by_word(data_type)).then_some(KeyKind::Word)
+        }
     }
 }
 
@@ -92,44 +195,46 @@ fn is_infallible(expression: &Expression) -> bool {
     }
 }
 
-/// `get_bounds` returns the zone map of a column whose words are ordered like its values.
-fn may_be_true(predicate: &Expression, get_bounds: &impl Fn(usize) -> Option<Bounds>) -> bool {
-    let get_operand_bounds = |operand: &Expression| match operand {
-        Expression::Column(index) => get_bounds(*index),
-        _ => get_constant_word(operand).map(|word| Bounds::new(word, word)),
-    };
-    match predicate {
-        Expression::And(operands) => operands
-            .iter()
-            .all(|operand| may_be_true(operand, get_bounds)),
-        Expression::Or(operands) => operands
-            .iter()
-            .any(|operand| may_be_true(operand, get_bounds)),
-        Expression::InList { operand, values } => {
-            get_operand_bounds(operand).is_none_or(|bounds| {
-                let words = bounds.min..=bounds.max;
-                (values.iter())
-                    .any(|value| matches!(value, Datum::Word(word) if words.contains(word)))
-            })
+/// Tells whether `predicate` can be `result`, and not NULL, for any row.
+fn may_yield(
+    predicate: &Expression,
+    result: bool,
+    describe: &impl Fn(&Expression) -> Operand,
+) -> bool {
+    use ComparisonOperator::{Equal, NotEqual};
+    let may_operand_yield = |operand| may_yield(operand, result, describe);
+    match (predicate, result) {
+        (Expression::And(operands), true) | (Expression::Or(operands), false) => {
+            operands.iter().all(may_operand_yield)
         }
-        Expression::Compare {
-            operator,
-            left,
-            right,
-        } => (get_operand_bounds(left).zip(get_operand_bounds(right)))
-            .is_none_or(|(left, right)| may_compare_true(*operator, left, right)),
-        _ => true,
-    }
-}
-
-fn may_compare_true(operator: ComparisonOperator, left: Bounds, right: Bounds) -> bool {
-    match operator {
-        ComparisonOperator::Equal => left.min <= right.max && right.min <= left.max,
-        ComparisonOperator::NotEqual => left.min != right.max || right.min != left.max,
-        ComparisonOperator::Less => left.min < right.max,
-        ComparisonOperator::LessOrEqual => left.min <= right.max,
-        ComparisonOperator::Greater => left.max > right.min,
-        ComparisonOperator::GreaterOrEqual => left.max >= right.min,
+        (Expression::And(operands), false) | (Expression::Or(operands), true) => {
+            operands.iter().any(may_operand_yield)
+        }
+        (Expression::Not(operand), _) => may_yield(operand, !result, describe),
+        (Expression::IsNull(operand), true) => describe(operand).may_be_null,
+        (Expression::IsNull(operand), false) => !describe(operand).keys.is_empty(),
+        (
+            Expression::Compare {
+                operator,
+                left,
+                right,
+            },
+            _,
+        ) => describe(left).may_compare(*operator, describe(right), result),
+        (Expression::InList { operand, values }, _) => {
+            let operand = describe(operand);
+            let may_compare = |value| {
+                operand.may_compare(Equal, Operand::from_constant(operand.kind, value), result)
+            };
+            match result {
+                true => values.iter().any(may_compare),
+                false => operand.keys.may_be_less(operand.keys) || values.iter().all(may_compare),
+            }
+        }
+        _ => {
+            let false_value = Operand::from_constant(Some(KeyKind::Word), &Datum::Word(0));
+            describe(predicate).may_compare(NotEqual, false_value, result)
+        }
     }
 }
 
@@ -155,9 +260,19 @@ mod tests {
             for (left, right) in
                 list_bounds().flat_map(|left| list_bounds().map(move |right| (left, right)))
             {
-                let expected = (left.min..=left.max)
-                    .any(|left| (right.min..=right.max).any(|right| compare(&left, &right)));
-                assert_eq!(may_compare_true(operator, left, right), expected);
+                let [left_operand, right_operand] = [left, right].map(|bounds| Operand {
+                    keys: KeyRange::from_words(bounds.min, bounds.max),
+                    ..Operand::UNKNOWN
+                });
+                for result in [false, true] {
+                    let expected = (left.min..=left.max).any(|left| {
+                        (right.min..=right.max).any(|right| compare(&left, &right) == result)
+                    });
+                    assert_eq!(
+                        left_operand.may_compare(operator, right_operand, result),
+                        expected
+                    );
+                }
             }
         }
     }

@@ -1,12 +1,13 @@
 //! One connection from PostgreSQL or from another scan node.
 //!
-//! One thread executes requests. Another reads the socket, so that it can send heartbeats and
-//! cancel the request when the client disconnects.
+//! An asynchronous task reads the socket, sends heartbeats, and cancels the request when the client
+//! disconnects. A session has a thread only while it executes a request.
 //!
 //! A node whose disk has failed appears to be down, except to requests that run no query.
 
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lakeshared_engine::coordinate_query;
@@ -16,12 +17,17 @@ use lakeshared_rpc::{Responder, serve_calls};
 use lakeshared_types::failover::HEARTBEAT_INTERVAL;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::Runtime;
 
 use super::QueryServer;
 use super::cluster::QueryCluster;
 use super::local::QueryControl;
 
-const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const NETWORK_THREAD_COUNT: usize = 4;
+/// Admission limits the queries. An open cursor keeps its thread, so no request may wait for one.
+const MAX_REQUEST_THREAD_COUNT: usize = 1 << 20;
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(1);
 const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The measured size of the thread stacks, current chunk, batch and frame of a result with several batches.
 const CURSOR_BUFFER_BYTES: usize = 1 << 20;
@@ -32,12 +38,22 @@ struct Output {
     is_query_running: bool,
 }
 
-struct Session<'a> {
-    server: &'a Arc<QueryServer>,
+struct Session {
+    server: Arc<QueryServer>,
+    /// It is dropped before `output`, which keeps the descriptor open.
+    socket: AsyncFd<RawFd>,
     output: Mutex<Output>,
     is_cancelled: Arc<AtomicBool>,
-    /// The requests that have been read and not answered.
-    open_request_count: AtomicUsize,
+}
+
+pub fn start_runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .thread_name("scan-session")
+        .worker_threads(NETWORK_THREAD_COUNT)
+        .max_blocking_threads(MAX_REQUEST_THREAD_COUNT)
+        .thread_keep_alive(IDLE_THREAD_TIMEOUT)
+        .enable_all()
+        .build()
 }
 
 pub fn serve_connection(
@@ -48,33 +64,28 @@ pub fn serve_connection(
     if let ScanRequest::Multiplex = first_request {
         return serve_peer(server.clone(), connection);
     }
-    let Connection {
-        sender, receiver, ..
-    } = connection;
-    let output = Mutex::new(Output {
-        sender,
-        is_query_running: false,
-    });
-    let session = &Session {
-        server,
-        output,
+    connection.set_nonblocking()?;
+    let _runtime_guard = server.session_runtime.enter();
+    let session = Arc::new(Session {
+        server: server.clone(),
+        // SAFETY: `output` keeps the descriptor open, and is dropped after `socket`.
+        socket: unsafe { AsyncFd::register(connection.as_fd().as_raw_fd()) }
+            .map_err(std::io::Error::from)?,
+        output: Mutex::new(Output {
+            sender: connection.sender,
+            is_query_running: false,
+        }),
         is_cancelled: Arc::default(),
-        open_request_count: AtomicUsize::new(0),
-    };
-    let (request_sender, requests) = crossbeam_channel::bounded(1);
-    std::thread::scope(|scope| {
-        std::thread::Builder::new()
-            .name("scan-request".to_owned())
-            .spawn_scoped(scope, move || {
-                for request in requests {
-                    session.execute_request(request);
-                    session.open_request_count.fetch_sub(1, Ordering::Relaxed);
-                }
-            })?;
-        let result = session.read_requests(first_request, receiver, request_sender);
+    });
+    tokio::spawn(async move {
+        let result = (session.serve_requests(first_request, connection.receiver)).await;
         session.is_cancelled.store(true, Ordering::Relaxed);
-        result
-    })
+        match result {
+            Ok(()) | Err(NetError::Closed | NetError::Io(_)) => {}
+            Err(error) => tracing::warn!(%error, "closed a connection"),
+        }
+    });
+    Ok(())
 }
 
 fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), NetError> {
@@ -100,41 +111,64 @@ fn serve_peer(server: Arc<QueryServer>, connection: Connection) -> Result<(), Ne
     runtime.block_on(task).map_err(std::io::Error::other)?
 }
 
-impl Session<'_> {
-    fn read_requests(
-        &self,
-        first_request: ScanRequest,
+impl Session {
+    async fn serve_requests(
+        self: &Arc<Session>,
+        mut request: ScanRequest,
         mut receiver: Receiver,
-        requests: crossbeam_channel::Sender<ScanRequest>,
     ) -> Result<(), NetError> {
-        let submit_request = |request| {
-            self.open_request_count.fetch_add(1, Ordering::Relaxed);
-            requests.send(request).map_err(|_| NetError::Closed)
-        };
-        submit_request(first_request)?;
         loop {
-            let is_busy = self.open_request_count.load(Ordering::Relaxed) > 0;
-            let timeout = if is_busy {
-                HEARTBEAT_INTERVAL
-            } else {
-                IDLE_POLL_INTERVAL
-            };
-            match receiver.poll_message(timeout)? {
-                Some(request) => submit_request(request)?,
-                None => self.send_heartbeat()?,
+            let session = self.clone();
+            let mut execution =
+                tokio::task::spawn_blocking(move || session.execute_request(request));
+            let mut next_request = None;
+            loop {
+                tokio::select! {
+                    result = &mut execution => break result.map_err(std::io::Error::other)?,
+                    result = self.receive_request(&mut receiver), if next_request.is_none() => {
+                        next_request = Some(result?);
+                    }
+                    () = tokio::time::sleep(HEARTBEAT_INTERVAL) => self.send_heartbeat()?,
+                }
             }
+            request = match next_request {
+                Some(request) => request,
+                None => self.receive_request(&mut receiver).await?,
+            };
+        }
+    }
+
+    /// `receiver` keeps a partial request, so the future can be dropped at any time.
+    async fn receive_request(&self, receiver: &mut Receiver) -> Result<ScanRequest, NetError> {
+        loop {
+            if let Some(request) = receiver.try_receive()? {
+                return Ok(request);
+            }
+            self.socket.readable().await?.clear_ready();
         }
     }
 
     /// A locked output is busy with a response, which serves the same purpose.
     fn send_heartbeat(&self) -> Result<(), NetError> {
-        let Some(mut output) = self.output.try_lock() else {
-            return Ok(());
-        };
-        match output.is_query_running && !self.server.disk_probe.has_disk_failed() {
-            true => output.sender.send(&ScanResponse::Heartbeat),
-            false => Ok(()),
+        if let Some(mut output) = self.output.try_lock()
+            && output.is_query_running
+            && !self.server.disk_probe.has_disk_failed()
+            && output.sender.try_flush()?
+        {
+            output.sender.enqueue(&ScanResponse::Heartbeat)?;
+            output.sender.try_flush()?;
         }
+        Ok(())
+    }
+
+    /// Blocks until the socket has taken all of `message`.
+    fn send_message(&self, sender: &mut Sender, message: &impl Serialize) -> Result<(), NetError> {
+        sender.enqueue(message)?;
+        while !sender.try_flush()? {
+            let runtime = &self.server.session_runtime;
+            runtime.block_on(self.socket.writable())?.clear_ready();
+        }
+        Ok(())
     }
 
     fn execute_request(&self, request: ScanRequest) {
@@ -171,13 +205,13 @@ impl Session<'_> {
     fn send_last_response(&self, response: &impl Serialize) {
         let mut output = self.output.lock();
         output.is_query_running = false;
-        if output.sender.send(response).is_err() {
+        if self.send_message(&mut output.sender, response).is_err() {
             output.sender.close();
         }
     }
 
     fn run_query(&self, query: &Query) -> ScanResponse {
-        let server = self.server;
+        let server = &self.server;
         let ticket = QueryTicket {
             origin: query.origin.clone(),
             ..QueryTicket::default()
@@ -208,7 +242,7 @@ impl Session<'_> {
     }
 
     fn send_response(&self, response: &impl Serialize) -> Result<(), ScanError> {
-        (self.output.lock().sender.send(response)).map_err(convert_send_error)
+        (self.send_message(&mut self.output.lock().sender, response)).map_err(convert_send_error)
     }
 }
 

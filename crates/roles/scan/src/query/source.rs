@@ -8,19 +8,17 @@ use std::time::{Duration, Instant};
 
 use lakeshared_columnar::Column;
 use lakeshared_engine::{CallError, Morsel, TableSource};
-use lakeshared_plan::{Expression, ScanColumn, ScanError, ScanStatistics, TableScan};
+use lakeshared_plan::{Expression, ScanColumn, ScanError, ScanStatistics, TableScan, TierBytes};
 use lakeshared_types::{Lsn, RelationId};
 use rayon::prelude::*;
 
 use super::indexed_rows::{Candidates, Equality, IndexedRows};
 use super::lost_columns::{ColumnReads, ReadSegments};
 use super::pruning::SegmentFilter;
-use super::stream::ColumnStream;
+use super::stream::{ColumnStream, StreamSegment};
 use crate::shard::{PendingSnapshot, Shard, SnapshotRequest, WaitLimit};
-use crate::store::{ColumnState, ColumnStore};
 use crate::table::{Origin, SegmentSnapshot};
 
-const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A hedge that lacks more than this fails. Decoding it at once would stall the node's other queries.
 const MAX_SPECULATIVE_LOAD_BYTES: usize = 16 << 20;
 /// Cache misses make listing a segment take about 3 µs, so threads share a large table.
@@ -40,7 +38,9 @@ pub struct ShardSource<'a> {
     read_segments: RefCell<ReadSegments>,
     column_reads: &'a ColumnReads,
     node_error: RefCell<Option<ScanError>>,
-    /// Whether a scan has had to load a stripe or a column.
+    stream: Arc<ColumnStream>,
+    resident_bytes: Cell<u64>,
+    /// Whether a scan has had to load a stripe.
     has_missed: Cell<bool>,
     has_prefetched: Cell<bool>,
 }
@@ -50,6 +50,7 @@ struct SegmentInput {
     snapshot: SegmentSnapshot,
     /// `None` for a column that is not in memory.
     columns: Vec<Option<Arc<Column>>>,
+    resident_bytes: usize,
     /// Set only if all `columns` were in memory, without TOAST pointers.
     candidates: Option<Candidates>,
 }
@@ -59,13 +60,16 @@ impl SegmentInput {
     fn new(snapshot: SegmentSnapshot, columns: &[ScanColumn], use_time: Instant) -> SegmentInput {
         let find_column = |column: &ScanColumn| {
             let group = (snapshot.rows.stores_column(column)).then_some(&snapshot.rows.columns)?;
-            match group.use_column(group.get_stored_index(column.attribute_index), use_time) {
-                ColumnState::Resident(column) => Some(column),
-                _ => None,
-            }
+            group.use_column(group.get_stored_index(column.attribute_index), use_time)
         };
+        let columns = Vec::from_iter(columns.iter().map(find_column));
         SegmentInput {
-            columns: columns.iter().map(find_column).collect(),
+            resident_bytes: columns
+                .iter()
+                .flatten()
+                .map(|column| column.get_byte_size())
+                .sum(),
+            columns,
             snapshot,
             candidates: None,
         }
@@ -94,18 +98,17 @@ impl SegmentInput {
         }
     }
 
-    /// Returns the position in `columns` and the stored index of each missing column.
-    fn list_missing_columns<'a>(
-        &'a self,
-        columns: &'a [ScanColumn],
-    ) -> impl Iterator<Item = (usize, usize)> + 'a {
-        let positions = (0..columns.len()).filter(|&position| self.columns[position].is_none());
-        let group = &self.snapshot.rows.columns;
-        positions.map(|position| {
-            (
-                position,
-                group.get_stored_index(columns[position].attribute_index),
-            )
+    /// Returns the stored index of each missing column.
+    fn list_missing_indexes(&self, columns: &[ScanColumn]) -> impl Iterator<Item = usize> {
+        let missing_columns = columns
+            .iter()
+            .zip(&self.columns)
+            .filter(|(_, slot)| slot.is_none());
+        missing_columns.map(|(column, _)| {
+            self.snapshot
+                .rows
+                .columns
+                .get_stored_index(column.attribute_index)
         })
     }
 }
@@ -118,10 +121,10 @@ impl TableSource for ShardSource<'_> {
     ) -> Result<Vec<Morsel>, ScanError> {
         let filter = SegmentFilter::new(&scan.columns, predicates);
         // Repeating only this scan keeps the cost linear in the number of a table's partitions.
-        let mut result = self.load_inputs(scan, &filter);
+        let mut result = self.list_inputs(scan, &filter);
         if result.is_err() && self.read_segments.borrow_mut().close_damaged_stripes() {
             self.column_reads.record_reload();
-            result = self.load_inputs(scan, &filter);
+            result = self.list_inputs(scan, &filter);
         }
         let inputs =
             result.inspect_err(|error| *self.node_error.borrow_mut() = Some(error.clone()))?;
@@ -173,6 +176,8 @@ impl<'a> ShardSource<'a> {
             read_segments: RefCell::default(),
             column_reads,
             node_error: RefCell::default(),
+            stream: ColumnStream::new(wait_limit.timeout),
+            resident_bytes: Cell::new(0),
             has_missed: Cell::new(false),
             has_prefetched: Cell::new(false),
         })
@@ -186,6 +191,10 @@ impl<'a> ShardSource<'a> {
             tail_row_count: row_counts.values().map(|counts| counts.1).sum(),
             scanned_stripe_count: stripe_counts.values().map(|counts| counts.0).sum(),
             pruned_stripe_count: stripe_counts.values().map(|counts| counts.1).sum(),
+            tier_bytes: TierBytes {
+                memory: self.resident_bytes.get(),
+                ..self.stream.get_tier_bytes()
+            },
             ..ScanStatistics::default()
         }
     }
@@ -193,14 +202,18 @@ impl<'a> ShardSource<'a> {
     /// Attributes the `error` of a fragment to this node if another follower may not have it, and
     /// closes the stripes that have lost a column.
     pub fn handle_error(&self, error: ScanError) -> CallError {
+        let image_error = self.stream.take_error();
+        if let Some((error, shard)) = image_error.as_ref().zip(self.shards.first()) {
+            shard.record_load_error(error.to_string());
+        }
         if self.read_segments.borrow_mut().close_damaged_stripes() {
             self.column_reads.record_loss();
             return CallError::Node(error);
         }
-        (self.node_error.take()).map_or(CallError::Query(error), CallError::Node)
+        (self.node_error.take().or(image_error)).map_or(CallError::Query(error), CallError::Node)
     }
 
-    /// Starts the loads of all stripes, and then those of all columns.
+    /// Starts the loads of all stripes.
     fn request_scans(&self, scans: &[(&TableScan, &[Expression])]) -> Result<(), ScanError> {
         let filters =
             (scans.iter()).map(|(scan, predicates)| SegmentFilter::new(&scan.columns, predicates));
@@ -210,36 +223,7 @@ impl<'a> ShardSource<'a> {
         for shard in &self.shards {
             shard.start_snapshots(&requests, self.wait_limit)?;
         }
-        for (scan, filter) in &scans {
-            let mut inputs = self.list_inputs(scan, filter)?;
-            if let Some(first) = inputs.first() {
-                let store = first.snapshot.rows.columns.get_store().clone();
-                self.request_columns(&store, &Vec::from_iter(&mut inputs), &scan.columns)?;
-            }
-        }
         Ok(())
-    }
-
-    /// Brings as many of the scan's columns into memory as fit.
-    fn load_inputs(
-        &self,
-        scan: &TableScan,
-        filter: &SegmentFilter<'_>,
-    ) -> Result<Vec<SegmentInput>, ScanError> {
-        let mut inputs = self.list_inputs(scan, filter)?;
-        let mut incomplete_inputs: Vec<_> = (inputs.iter_mut())
-            .filter(|input| input.columns.iter().any(Option::is_none))
-            .collect();
-        let Some(first) = incomplete_inputs.first() else {
-            return Ok(inputs);
-        };
-        let store = first.snapshot.rows.columns.get_store().clone();
-        self.has_missed.set(true);
-        self.request_columns(&store, &incomplete_inputs, &scan.columns)?;
-        for input in &mut incomplete_inputs {
-            self.receive_columns(&store, input, &scan.columns)?;
-        }
-        Ok(inputs)
     }
 
     fn create_request<'f>(
@@ -316,99 +300,69 @@ impl<'a> ShardSource<'a> {
                 input.find_candidates(&scan.columns, &equalities);
             }
         }
+        if self.wait_limit.is_speculative {
+            check_speculative_load(&inputs, &scan.columns)?;
+        }
         Ok(inputs)
     }
 
-    fn request_columns(
-        &self,
-        store: &Arc<ColumnStore>,
-        inputs: &[&mut SegmentInput],
-        columns: &[ScanColumn],
-    ) -> Result<(), ScanError> {
-        let list_missing_columns = || {
-            inputs.iter().flat_map(|input| {
-                let indexes = input.list_missing_columns(columns);
-                indexes.map(|(_, index)| (&input.snapshot.rows.columns, index))
-            })
-        };
-        let byte_counts =
-            list_missing_columns().map(|(group, index)| group.get_unreserved_bytes(index));
-        let byte_count = byte_counts.sum();
-        if byte_count > MAX_SPECULATIVE_LOAD_BYTES && self.wait_limit.is_speculative {
-            let missing_columns =
-                list_missing_columns().map(|(group, index)| (Arc::downgrade(group), index));
-            store.warm_columns(missing_columns.collect());
-            return Err(ScanError::Unavailable(
-                "the second follower's columns are not loaded".to_owned(),
-            ));
-        }
-        store.make_room(byte_count);
-        list_missing_columns().for_each(|(group, index)| group.request_column(index));
-        Ok(())
-    }
-
-    /// Waits for the columns that are loading.
-    fn receive_columns(
-        &self,
-        store: &ColumnStore,
-        input: &mut SegmentInput,
-        columns: &[ScanColumn],
-    ) -> Result<(), ScanError> {
-        let wait_limit = self.wait_limit.restart();
-        let mut load_count = 0;
-        for (position, index) in input.list_missing_columns(columns).collect::<Vec<_>>() {
-            input.columns[position] = loop {
-                match input
-                    .snapshot
-                    .rows
-                    .columns
-                    .use_column(index, Instant::now())
-                {
-                    ColumnState::Resident(column) => break Some(column),
-                    ColumnState::Absent => break None,
-                    ColumnState::Failed(error) => return Err(error.into()),
-                    ColumnState::Loading => {}
-                }
-                wait_limit.check(|| "a column is still loading".to_owned())?;
-                load_count = store.wait_for_load(load_count, CANCELLATION_CHECK_INTERVAL);
-            };
-        }
-        Ok(())
-    }
-
     fn build_morsels(&self, inputs: Vec<SegmentInput>, scan_columns: &[ScanColumn]) -> Vec<Morsel> {
-        let mut stream = ColumnStream::new(scan_columns);
         let mut indexed_rows = IndexedRows::default();
-        let mut deferred_indexes = Vec::new();
         let mut morsels = Vec::with_capacity(inputs.len());
-        for SegmentInput {
-            snapshot,
-            mut columns,
-            candidates,
-        } in inputs
-        {
+        for input in inputs {
+            let missing_indexes = Vec::from_iter(input.list_missing_indexes(scan_columns));
+            self.resident_bytes
+                .update(|total| total + input.resident_bytes as u64);
+            let SegmentInput {
+                snapshot,
+                mut columns,
+                candidates,
+                ..
+            } = input;
             if let Some(candidates) = candidates {
                 let columns = columns.into_iter().map_while(identity).collect();
                 morsels.extend(indexed_rows.add_segment(candidates, columns));
                 continue;
             }
             morsels.extend(indexed_rows.take_morsel());
-            if columns.iter().any(Option::is_none) {
+            let deferred = (!missing_indexes.is_empty()).then(|| {
                 self.column_reads.record_deferral();
-                deferred_indexes.push(morsels.len());
-                stream.add_segment(snapshot.rows.columns.clone(), std::mem::take(&mut columns));
-            }
+                self.stream.add_segment(StreamSegment {
+                    group: snapshot.rows.columns.clone(),
+                    columns: std::mem::take(&mut columns),
+                    missing_indexes,
+                })
+            });
             morsels.push(Morsel {
                 row_count: snapshot.rows.row_count,
                 columns: columns.into_iter().flatten().collect(),
                 visibility: snapshot.get_partial_visibility(),
-                deferred: None,
+                deferred,
             });
         }
         morsels.extend(indexed_rows.take_morsel());
-        for (index, deferred) in deferred_indexes.into_iter().zip(stream.finish()) {
-            morsels[index].deferred = Some(deferred);
-        }
         morsels
     }
+}
+
+/// Fails if a hedge would have to read much, and then loads the columns slowly for later ones.
+fn check_speculative_load(
+    inputs: &[SegmentInput],
+    columns: &[ScanColumn],
+) -> Result<(), ScanError> {
+    let list_missing_columns = || {
+        inputs.iter().flat_map(|input| {
+            (input.list_missing_indexes(columns)).map(|index| (&input.snapshot.rows.columns, index))
+        })
+    };
+    let sizes = list_missing_columns().map(|(group, index)| group.get_summary(index).byte_count);
+    if sizes.sum::<usize>() <= MAX_SPECULATIVE_LOAD_BYTES {
+        return Ok(());
+    }
+    let missing_columns =
+        list_missing_columns().map(|(group, index)| (Arc::downgrade(group), index));
+    (inputs[0].snapshot.rows.columns.get_store()).warm_columns(missing_columns.collect());
+    Err(ScanError::Unavailable(
+        "the second follower's columns are not loaded".to_owned(),
+    ))
 }

@@ -1,187 +1,257 @@
-//! The columns of a scan that do not fit in memory. The engine's threads read and decode them, and
-//! those that are only in the object store are fetched ahead.
+//! The columns of a fragment that are not in memory. Their bytes are requested ahead of the engine,
+//! whose threads decode each segment just before they scan it.
 
+use std::collections::VecDeque;
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_columnar::Column;
 use lakeshared_engine::DeferredColumns;
-use lakeshared_plan::{ScanColumn, ScanError};
-use lakeshared_scheduler::{run_blocking, yield_if_due};
+use lakeshared_plan::{ScanError, TierBytes};
+use lakeshared_scheduler::{check_current_query, run_blocking, yield_if_due};
 use parking_lot::Mutex;
 
-use crate::store::{ColumnGroup, MemoryCharge};
+use crate::store::{ColumnGroup, LoadError, PartRead, Tier};
 
-/// Of compressed chunks. At 100 ms for the slowest request, this allows 1.3 GB a second.
-const MAX_WINDOW_BYTES: usize = 128 << 20;
-/// The window takes at most this part of the table memory.
-const MEMORY_DIVISOR: usize = 4;
+/// At 100 ms for the slowest request, the window allows 2.7 GB or 5,000 requests a second.
+const MAX_WINDOW_BYTES: usize = 256 << 20;
+const MAX_WINDOW_READ_COUNT: usize = 512;
+/// One window takes at most this part of the table memory, and all together twice as much.
+const MEMORY_DIVISOR: usize = 12;
+/// Beyond that total, windows shrink by this factor. So do those on the local disk, which needs less
+/// to be busy, and whose queue delays other queries.
+const SMALL_WINDOW_DIVISOR: usize = 16;
+/// A scan that has started to read gives way to another follower only if the store seems unreachable.
+const MIN_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-enum Cell {
-    /// The column was in memory when the scan started.
-    Resident(Arc<Column>),
-    Unread,
-    Fetched(Option<Bytes>),
-    /// The engine has had the column, so it is not prefetched any more.
-    Consumed,
+/// For each missing column of a segment, the reads that it needs.
+type SegmentReads = Vec<Vec<Arc<PartRead>>>;
+
+pub struct StreamSegment {
+    pub group: Arc<ColumnGroup>,
+    /// `None` for a column that was not in memory when the scan started.
+    pub columns: Vec<Option<Arc<Column>>>,
+    /// The index in `group` of each of those.
+    pub missing_indexes: Vec<usize>,
 }
 
-struct StreamSegment {
-    group: Arc<ColumnGroup>,
-    /// Each lock is held while its column is fetched, so that no column is fetched twice.
-    cells: Vec<Mutex<Cell>>,
-    /// The positions of the cells that were not resident. Only those are sure to be columns of
-    /// `group`: a resident cell can hold a column that was added after the segment was sealed.
-    unread_positions: Vec<usize>,
-    /// The compressed size of the unread columns of this segment and of those before it.
-    end_offset: usize,
+struct WindowEntry {
+    /// `None` once the engine has taken them.
+    reads: Option<SegmentReads>,
+    /// The fraction of the window that they take.
+    share: f64,
+}
+
+#[derive(Default)]
+struct Window {
+    segments: Vec<Arc<StreamSegment>>,
+    /// For the segments from `start_index` on.
+    entries: VecDeque<WindowEntry>,
+    start_index: usize,
+    total_share: f64,
+    /// The segments of one image share their reads.
+    last_reads: SegmentReads,
+    tier_bytes: TierBytes,
+}
+
+impl Window {
+    fn request_segment(&mut self, index: usize) -> WindowEntry {
+        let segment = &self.segments[index];
+        let memory_bytes = segment.group.get_store().get_limits().memory_bytes / MEMORY_DIVISOR;
+        let (reads, mut share) = (segment.group.request_columns(&segment.missing_indexes), 0.0);
+        let mut new_reads = Vec::from_iter(reads.iter().flatten());
+        new_reads.sort_by_key(|read| Arc::as_ptr(read));
+        new_reads.dedup_by_key(|read| Arc::as_ptr(read));
+        for read in self.last_reads.iter().flatten() {
+            if let Ok(index) =
+                new_reads.binary_search_by_key(&Arc::as_ptr(read), |read| Arc::as_ptr(read))
+            {
+                new_reads.remove(index);
+            }
+        }
+        for read in new_reads {
+            let (total_bytes, window_bytes) = match read.tier {
+                Tier::Bucket => (&mut self.tier_bytes.bucket, MAX_WINDOW_BYTES),
+                Tier::Disk => (
+                    &mut self.tier_bytes.disk,
+                    MAX_WINDOW_BYTES / SMALL_WINDOW_DIVISOR,
+                ),
+            };
+            *total_bytes += read.byte_count as u64;
+            let byte_share = read.byte_count as f64 / window_bytes.min(memory_bytes).max(1) as f64;
+            share += byte_share.max(1.0 / MAX_WINDOW_READ_COUNT as f64);
+        }
+        if reads.iter().any(|reads| !reads.is_empty()) {
+            self.last_reads = reads.clone();
+        }
+        WindowEntry {
+            reads: Some(reads),
+            share,
+        }
+    }
+
+    /// Requests the segments before `min_end_index`, and as many later ones as fit.
+    fn extend_window(&mut self, min_end_index: usize) {
+        for index in self.start_index + self.entries.len()..self.segments.len() {
+            let store = self.segments[index].group.get_store();
+            let max_share = match store.get_read_bytes() / 2
+                > store.get_limits().memory_bytes / MEMORY_DIVISOR
+            {
+                true => 1.0 / SMALL_WINDOW_DIVISOR as f64,
+                false => 1.0,
+            };
+            if index >= min_end_index && self.total_share >= max_share {
+                break;
+            }
+            let entry = self.request_segment(index);
+            self.total_share += entry.share;
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Moves the window to the segment at `index`. The engine takes segments nearly in order, but can
+    /// skip or repeat some.
+    fn take_reads(&mut self, index: usize) -> SegmentReads {
+        /// A segment this far behind counts as skipped.
+        const MAX_REORDERING: usize = 64;
+        let start_index = match index < self.start_index + self.entries.len() + MAX_REORDERING {
+            true => index.saturating_sub(MAX_REORDERING).max(self.start_index),
+            false => index,
+        };
+        let skipped_count = self.entries.len().min(start_index - self.start_index);
+        self.total_share -= self
+            .entries
+            .drain(..skipped_count)
+            .map(|entry| entry.share)
+            .sum::<f64>();
+        self.start_index = start_index;
+        self.extend_window(index + 1);
+        let reads = index.checked_sub(start_index).and_then(|position| {
+            let entry = &mut self.entries[position];
+            self.total_share -= std::mem::take(&mut entry.share);
+            entry.reads.take()
+        });
+        self.extend_window(0);
+        (reads.or_else(|| self.request_segment(index).reads)).unwrap_or_default()
+    }
 }
 
 pub struct ColumnStream {
-    attribute_indexes: Vec<usize>,
-    segments: Vec<StreamSegment>,
-    prefetched_count: AtomicUsize,
-    window_charge: OnceLock<MemoryCharge>,
+    /// For each wait for the object store.
+    timeout: Duration,
+    window: Mutex<Window>,
+    error: Mutex<Option<ScanError>>,
 }
 
 impl ColumnStream {
-    pub fn new(columns: &[ScanColumn]) -> ColumnStream {
-        ColumnStream {
-            attribute_indexes: columns
-                .iter()
-                .map(|column| column.attribute_index)
-                .collect(),
-            segments: Vec::new(),
-            prefetched_count: AtomicUsize::new(0),
-            window_charge: OnceLock::new(),
-        }
-    }
-
-    /// `columns` has those of the scan's columns that are in memory.
-    pub fn add_segment(&mut self, group: Arc<ColumnGroup>, columns: Vec<Option<Arc<Column>>>) {
-        let mut end_offset = self.segments.last().map_or(0, |last| last.end_offset);
-        let unread_positions = (0..columns.len())
-            .filter(|&position| columns[position].is_none())
-            .collect();
-        let create_cell = |(column, &index): (Option<_>, _)| {
-            Mutex::new(column.map(Cell::Resident).unwrap_or_else(|| {
-                end_offset += group.get_fetch_size(group.get_stored_index(index));
-                Cell::Unread
-            }))
-        };
-        let cells = columns
-            .into_iter()
-            .zip(&self.attribute_indexes)
-            .map(create_cell)
-            .collect();
-        self.segments.push(StreamSegment {
-            group,
-            cells,
-            unread_positions,
-            end_offset,
-        });
-    }
-
-    /// Returns one handle for each added segment.
-    pub fn finish(self) -> impl Iterator<Item = Arc<dyn DeferredColumns>> {
-        let stream = Arc::new(self);
-        (0..stream.segments.len()).map(move |index| {
-            let stream = stream.clone();
-            Arc::new(DeferredSegment { stream, index }) as _
+    pub fn new(timeout: Duration) -> Arc<ColumnStream> {
+        Arc::new(ColumnStream {
+            timeout: timeout.max(MIN_READ_TIMEOUT),
+            window: Mutex::default(),
+            error: Mutex::default(),
         })
     }
 
-    fn get_stored_index(&self, segment_index: usize, position: usize) -> usize {
-        (self.segments[segment_index].group).get_stored_index(self.attribute_indexes[position])
+    /// Starts the segment's reads if the window has room.
+    pub fn add_segment(
+        self: &Arc<ColumnStream>,
+        segment: StreamSegment,
+    ) -> Arc<dyn DeferredColumns> {
+        let (mut window, segment) = (self.window.lock(), Arc::new(segment));
+        if !segment.group.has_source() {
+            let indexes = segment.missing_indexes.iter();
+            let sizes = indexes.map(|&index| segment.group.get_summary(index).byte_count as u64);
+            window.tier_bytes.disk += sizes.sum::<u64>();
+        }
+        window.segments.push(segment.clone());
+        window.extend_window(0);
+        Arc::new(DeferredSegment {
+            stream: self.clone(),
+            index: window.segments.len() - 1,
+            segment,
+        })
     }
 
-    /// Starts reading the segments that lie within the window after the one at `index`.
-    fn prefetch_segments(self: &Arc<ColumnStream>, index: usize) {
-        let store = self.segments[index].group.get_store();
-        let window_bytes = MAX_WINDOW_BYTES.min(store.get_limits().memory_bytes / MEMORY_DIVISOR);
-        let end_offset = self.segments[index].end_offset + window_bytes;
-        let end_index = (self.segments).partition_point(|segment| segment.end_offset <= end_offset);
-        let start_index = self
-            .prefetched_count
-            .fetch_max(end_index, Ordering::Relaxed);
-        for index in start_index.max(index)..end_index {
-            for &position in &self.segments[index].unread_positions {
-                if !self.segments[index]
-                    .group
-                    .is_remote(self.get_stored_index(index, position))
-                {
-                    continue;
-                }
-                (self.window_charge).get_or_init(|| store.charge_memory(window_bytes));
-                let stream = Arc::downgrade(self);
-                store.spawn_fetch(move || {
-                    if let Some(stream) = stream.upgrade() {
-                        stream.prefetch_column(index, position);
-                    }
-                });
-            }
-        }
+    /// Returns the bytes that were requested so far.
+    pub fn get_tier_bytes(&self) -> TierBytes {
+        self.window.lock().tier_bytes
     }
 
-    /// After an error, the engine's own read tries again and reports it.
-    fn prefetch_column(&self, index: usize, position: usize) {
-        let segment = &self.segments[index];
-        let mut cell = segment.cells[position].lock();
-        if let Cell::Unread = *cell
-            && let Ok(fetched) = segment
-                .group
-                .fetch_column(self.get_stored_index(index, position))
-        {
-            *cell = Cell::Fetched(fetched);
-        }
+    /// Returns the error of a failed read of an image, which another node may not have.
+    pub fn take_error(&self) -> Option<ScanError> {
+        self.error.lock().take()
     }
 
-    fn take_column(&self, index: usize, position: usize) -> Result<Arc<Column>, ScanError> {
-        let segment = &self.segments[index];
-        let cell = &segment.cells[position];
-        let mut cell = cell
-            .try_lock()
-            .unwrap_or_else(|| run_blocking(|| cell.lock()));
-        if let Cell::Resident(column) = &*cell {
-            return Ok(column.clone());
+    fn record_error(&self, error: LoadError) -> ScanError {
+        self.error.lock().insert(error.into()).clone()
+    }
+}
+
+/// The outer error is that of a cancelled query.
+fn wait_for_read(
+    read: &PartRead,
+    timeout: Duration,
+) -> Result<Result<Bytes, LoadError>, ScanError> {
+    let (start_time, mut result) = (Instant::now(), read.get_result());
+    loop {
+        if let Some(result) = result {
+            return Ok(result);
         }
-        let fetched = match std::mem::replace(&mut *cell, Cell::Consumed) {
-            Cell::Fetched(fetched) => fetched,
-            _ => None,
-        };
-        drop(cell);
-        yield_if_due();
-        Ok((segment.group).stream_column(self.get_stored_index(index, position), fetched)?)
+        check_current_query()?;
+        if start_time.elapsed() >= timeout {
+            let message = format!("a read of an image has taken over {timeout:?}");
+            return Ok(Err(LoadError::Unavailable(message)));
+        }
+        result = run_blocking(|| read.poll_result(CANCELLATION_CHECK_INTERVAL));
     }
 }
 
 struct DeferredSegment {
     stream: Arc<ColumnStream>,
     index: usize,
+    segment: Arc<StreamSegment>,
 }
 
 impl DeferredColumns for DeferredSegment {
     fn load_columns(&self) -> Result<Vec<Arc<Column>>, ScanError> {
-        self.stream.prefetch_segments(self.index);
-        (0..self.stream.attribute_indexes.len())
-            .map(|position| self.stream.take_column(self.index, position))
-            .collect()
+        let (stream, segment) = (&self.stream, &self.segment);
+        let reads = stream.window.lock().take_reads(self.index);
+        let mut columns = segment.columns.clone();
+        let missing_columns = columns.iter_mut().filter(|column| column.is_none());
+        for ((column, &index), reads) in missing_columns.zip(&segment.missing_indexes).zip(reads) {
+            let report_error = |error| {
+                segment.group.record_error(index, &error);
+                match segment.group.has_source() {
+                    true => stream.record_error(error),
+                    false => error.into(),
+                }
+            };
+            let contents = reads
+                .iter()
+                .map(|read| wait_for_read(read, stream.timeout)?.map_err(report_error));
+            let contents: Vec<_> = contents.collect::<Result<_, _>>()?;
+            yield_if_due();
+            let result = segment.group.load_column(index, &contents);
+            *column = Some(result.map_err(report_error)?);
+        }
+        Ok(columns.into_iter().flatten().collect())
     }
 
     fn may_have_external_datums(&self) -> bool {
-        let segment = &self.stream.segments[self.index];
-        let mut columns = segment.cells.iter().zip(&self.stream.attribute_indexes);
-        columns.any(|(cell, &index)| match &*cell.lock() {
-            Cell::Resident(column) => column.has_external_datums(),
-            _ => {
-                (segment
-                    .group
-                    .get_summary(segment.group.get_stored_index(index)))
-                .may_have_external_datums
-            }
-        })
+        let StreamSegment {
+            group,
+            columns,
+            missing_indexes,
+        } = &*self.segment;
+        columns
+            .iter()
+            .flatten()
+            .any(|column| column.has_external_datums())
+            || (missing_indexes.iter())
+                .any(|&index| group.get_summary(index).may_have_external_datums)
     }
 }
 

@@ -204,7 +204,7 @@ impl QueryServer {
             for &column @ (_, attribute_index) in table_columns {
                 let was_scanned = |rows: &Arc<SealedRows>| {
                     attribute_index < rows.descriptor.columns.len()
-                        && rows.columns.get_unreserved_bytes(attribute_index) == 0
+                        && rows.columns.is_resident(attribute_index)
                         && (rows.columns.get_last_use(attribute_index))
                             .is_some_and(|time| time.elapsed() < USE_LIFETIME)
                 };
@@ -295,8 +295,7 @@ impl QueryServer {
         for (stripe_index, segments) in shard.list_open_stripes(relation) {
             for &index in stripes.get(&stripe_index).into_iter().flatten() {
                 let segments = segments.iter().filter(|rows| {
-                    index < rows.descriptor.columns.len()
-                        && rows.columns.get_unreserved_bytes(index) > 0
+                    index < rows.descriptor.columns.len() && !rows.columns.is_resident(index)
                 });
                 columns.extend(segments.map(|rows| (rows.columns.clone(), index, None)));
             }

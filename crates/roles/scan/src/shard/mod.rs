@@ -40,6 +40,7 @@ pub use self::set::ShardSet;
 pub use self::snapshot::{PendingSnapshot, SnapshotRequest, create_awaiting_image_error};
 use self::versions::LsnSamples;
 pub use self::versions::SnapshotHolds;
+use crate::image::PartReader;
 use crate::store::{ColumnGroup, ColumnStore, MemoryCharge};
 use crate::table::{RecentOutcomes, SealedRows};
 
@@ -54,6 +55,7 @@ pub struct ShardResources {
     pub cache: FileCache,
     pub holds: SnapshotHolds,
     pub images: OpenImages,
+    pub parts: Arc<PartReader>,
     pub ingest_threads: IngestThreads,
     pub load_slots: LoadSlots,
     pub store: Arc<ColumnStore>,
@@ -101,7 +103,7 @@ pub struct Shard {
 #[derive(Clone, Copy)]
 pub struct WaitLimit<'a> {
     start_time: Instant,
-    timeout: Duration,
+    pub timeout: Duration,
     is_cancelled: &'a AtomicBool,
     /// Whether another follower was asked first, so that this one should not start a large load.
     pub is_speculative: bool,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_columnar::{Column, ValueIndex};
 use lakeshared_types::catch_panic;
 use parking_lot::Mutex;
 
-use super::{ColumnStore, LocalFile, MemoryCharge};
+use super::{ColumnStore, LocalFile, MemoryCharge, PartRead};
 
 /// A smaller column is not worth a file.
 const MIN_EVICTED_BYTES: usize = 1024;
@@ -17,6 +17,9 @@ const MIN_EVICTED_BYTES: usize = 1024;
 const LOOKUPS_PER_INDEX_BUILD: u8 = 4;
 /// A smaller segment is soon compacted.
 const MIN_INDEXED_ROW_COUNT: usize = 1024;
+/// Closer uses can be stages of one query, so it takes `FREQUENT_USE_COUNT` of them to show reuse.
+const MIN_REUSE_INTERVAL: Duration = Duration::from_secs(1);
+const FREQUENT_USE_COUNT: u8 = 4;
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum LoadError {
@@ -30,17 +33,11 @@ pub enum LoadError {
 
 /// Provides the columns of a group any number of times.
 pub trait ColumnSource: Send + Sync {
-    /// Tells whether `read_column` would wait for the network without `fetch_column`.
-    fn is_remote(&self) -> bool;
+    /// Starts the reads that each of the columns at `indexes` needs.
+    fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>>;
 
-    /// Does the part of a read that needs no decoding.
-    fn fetch_column(&self, index: usize) -> Result<Option<Bytes>, LoadError>;
-
-    /// Returns the size of the result of `fetch_column`.
-    fn get_fetch_size(&self, index: usize) -> usize;
-
-    /// `fetched` is `None` or the result of `fetch_column`.
-    fn read_column(&self, index: usize, fetched: Option<Bytes>) -> Result<Column, LoadError>;
+    /// `contents` has the results of the column's reads.
+    fn decode_column(&self, index: usize, contents: &[Bytes]) -> Result<Column, LoadError>;
 }
 
 /// What is known about a column that is not in memory. It is an estimate until the first load.
@@ -59,25 +56,36 @@ impl ColumnSummary {
     }
 }
 
-#[derive(Clone)]
-pub enum ColumnState {
+enum ColumnState {
     Resident(Arc<Column>),
-    Loading,
     Absent,
-    Failed(LoadError),
+    Lost,
 }
 
 struct Slot {
     state: ColumnState,
-    /// Set while the column is resident or loading.
+    /// Set while the column is resident.
     charge: Option<MemoryCharge>,
+    /// Only a group without a source evicts its columns to files.
     file: Option<Arc<LocalFile>>,
     summary: ColumnSummary,
     last_use: Option<Instant>,
+    /// The use by an earlier query than the last.
+    earlier_use: Option<Instant>,
+    use_count: u8,
     /// Set only while the column is resident.
     value_index: Option<(Arc<ValueIndex>, MemoryCharge)>,
     /// The lookups that have found no index. When it wraps, a build that had no room is repeated.
     lookup_count: u8,
+}
+
+impl Slot {
+    fn get_column(&self) -> Option<Arc<Column>> {
+        match &self.state {
+            ColumnState::Resident(column) => Some(column.clone()),
+            _ => None,
+        }
+    }
 }
 
 pub struct ColumnGroup {
@@ -118,6 +126,8 @@ impl ColumnGroup {
                 file: None,
                 summary,
                 last_use: None,
+                earlier_use: None,
+                use_count: 0,
                 value_index: None,
                 lookup_count: 0,
             })
@@ -157,10 +167,8 @@ impl ColumnGroup {
         self.slots[index].lock().summary
     }
 
-    /// Returns the memory that `request_column` would reserve.
-    pub fn get_unreserved_bytes(&self, index: usize) -> usize {
-        let slot = self.slots[index].lock();
-        usize::from(slot.charge.is_none()) * slot.summary.byte_count
+    pub fn is_resident(&self, index: usize) -> bool {
+        self.slots[index].lock().charge.is_some()
     }
 
     pub fn count_columns(&self) -> usize {
@@ -171,15 +179,19 @@ impl ColumnGroup {
         self.slots[index].lock().last_use
     }
 
-    pub fn is_loading(&self, index: usize) -> bool {
-        matches!(self.slots[index].lock().state, ColumnState::Loading)
-    }
-
-    /// Records a scan of the column at `time`, and returns its state.
-    pub fn use_column(&self, index: usize, time: Instant) -> ColumnState {
+    /// Records a scan of the column at `time`, and returns the column if it is resident.
+    pub fn use_column(&self, index: usize, time: Instant) -> Option<Arc<Column>> {
         let mut slot = self.slots[index].lock();
-        slot.last_use = Some(time);
-        slot.state.clone()
+        slot.use_count = slot.use_count.saturating_add(1);
+        if slot.use_count >= FREQUENT_USE_COUNT
+            || slot
+                .last_use
+                .is_some_and(|last| last + MIN_REUSE_INTERVAL <= time)
+        {
+            slot.earlier_use = slot.last_use;
+        }
+        slot.last_use = slot.last_use.max(Some(time));
+        slot.get_column()
     }
 
     /// Returns the column's value index. Repeated calls build it in the background, if there is room.
@@ -190,7 +202,7 @@ impl ColumnGroup {
         }
         slot.lookup_count = slot.lookup_count.wrapping_add(1);
         if slot.lookup_count == LOOKUPS_PER_INDEX_BUILD
-            && let ColumnState::Resident(column) = slot.state.clone()
+            && let Some(column) = slot.get_column()
             && column.get_row_count() >= MIN_INDEXED_ROW_COUNT
         {
             // The task's reference to the column prevents its eviction.
@@ -204,86 +216,75 @@ impl ColumnGroup {
         None
     }
 
-    /// Starts loading the column into memory if there is room. Otherwise it stays absent.
-    pub fn request_column(self: &Arc<ColumnGroup>, index: usize) {
+    /// Starts the reads whose results `load_column` needs for each of `indexes`.
+    pub fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>> {
+        match &self.source {
+            Some(source) => source.request_columns(indexes),
+            None => vec![Vec::new(); indexes.len()],
+        }
+    }
+
+    /// Returns the column, and keeps it in memory if it can displace less useful ones.
+    pub fn load_column(&self, index: usize, contents: &[Bytes]) -> Result<Arc<Column>, LoadError> {
+        let column = self.decode_column(index, contents)?;
+        if !self.is_resident(index) {
+            let earlier_use = self.slots[index].lock().earlier_use;
+            self.store.make_room(column.get_byte_size(), earlier_use);
+        }
+        Ok(self.admit_column(index, column))
+    }
+
+    /// Makes `column` resident if free memory suffices, and returns the copy to use.
+    pub(super) fn admit_column(&self, index: usize, column: Arc<Column>) -> Arc<Column> {
         let mut slot = self.slots[index].lock();
-        let (ColumnState::Absent | ColumnState::Failed(LoadError::Unavailable(_))) = slot.state
-        else {
-            return;
-        };
-        slot.charge = self.store.reserve_memory(slot.summary.byte_count);
-        if slot.charge.is_none() {
-            slot.state = ColumnState::Absent;
-            return;
+        if slot.charge.is_none() && self.store.reserve_memory(column.get_byte_size()).is_some() {
+            self.make_resident(&mut slot, column.clone());
         }
-        slot.state = ColumnState::Loading;
-        drop(slot);
-        let group = self.clone();
-        let spawn_decoding = move |fetched: Result<Option<Bytes>, LoadError>| {
-            group.store.clone().decode_pool.spawn_fifo(move || {
-                let result = fetched.and_then(|fetched| group.decode_column(index, fetched));
-                group.finish_load(index, result);
-            });
-        };
-        if self.is_remote(index) {
-            let group = self.clone();
-            (self.store).spawn_fetch(move || spawn_decoding(group.fetch_column(index)));
-        } else {
-            spawn_decoding(Ok(None));
-        }
-    }
-
-    /// Tells whether the column must be read from the object store.
-    pub fn is_remote(&self, index: usize) -> bool {
-        let has_file = self.slots[index].lock().file.is_some();
-        !has_file
-            && self
-                .source
-                .as_ref()
-                .is_some_and(|source| source.is_remote())
-    }
-
-    pub fn get_fetch_size(&self, index: usize) -> usize {
-        (self.source.as_ref()).map_or(0, |source| source.get_fetch_size(index))
-    }
-
-    pub fn fetch_column(&self, index: usize) -> Result<Option<Bytes>, LoadError> {
-        (self.source.as_ref()).map_or(Ok(None), |source| source.fetch_column(index))
+        slot.get_column().unwrap_or(column)
     }
 
     /// Returns the column without keeping it in memory.
     pub fn read_column(&self, index: usize) -> Result<Arc<Column>, LoadError> {
-        self.decode_column(index, None)
+        let column = self.slots[index].lock().get_column();
+        column.map_or_else(
+            || self.finish_reads(index, &self.request_columns(&[index])[0]),
+            Ok,
+        )
     }
 
-    /// Tells whether the only copy of the column is missing or corrupt. It reads local files only.
+    /// Like `read_column`, for `reads` from `request_columns`.
+    pub(super) fn finish_reads(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+    ) -> Result<Arc<Column>, LoadError> {
+        let contents: Result<Vec<_>, _> = reads.iter().map(|read| read.wait_for_result()).collect();
+        self.decode_column(
+            index,
+            &contents.inspect_err(|error| self.record_error(index, error))?,
+        )
+    }
+
+    /// Tells whether the only copy of the column is missing or corrupt. It reads no image.
     pub fn is_column_lost(&self, index: usize) -> bool {
-        let state = self.slots[index].lock().state.clone();
-        matches!(state, ColumnState::Failed(LoadError::Lost(_)))
-            || !self.is_remote(index) && matches!(self.read_column(index), Err(LoadError::Lost(_)))
+        let is_known = matches!(self.slots[index].lock().state, ColumnState::Lost);
+        is_known || !self.has_source() && matches!(self.read_column(index), Err(LoadError::Lost(_)))
     }
 
     /// Tells whether a read has found a column to be lost.
     pub fn has_lost_column(&self) -> bool {
-        (self.slots.iter())
-            .any(|slot| matches!(slot.lock().state, ColumnState::Failed(LoadError::Lost(_))))
+        (self.slots.iter()).any(|slot| matches!(slot.lock().state, ColumnState::Lost))
     }
 
-    fn finish_load(&self, index: usize, result: Result<Arc<Column>, LoadError>) {
+    pub fn record_error(&self, index: usize, error: &LoadError) {
         let mut slot = self.slots[index].lock();
-        match result {
-            Ok(column) => self.make_resident(&mut slot, column),
-            Err(error) => (slot.state, slot.charge) = (ColumnState::Failed(error), None),
+        if let (LoadError::Lost(_), ColumnState::Absent) = (error, &slot.state) {
+            tracing::warn!(%error, "a column is lost");
+            slot.state = ColumnState::Lost;
         }
-        drop(slot);
-        self.store.record_finished_load();
     }
 
-    fn decode_column(
-        &self,
-        index: usize,
-        fetched: Option<Bytes>,
-    ) -> Result<Arc<Column>, LoadError> {
+    fn decode_column(&self, index: usize, contents: &[Bytes]) -> Result<Arc<Column>, LoadError> {
         let file = match &*self.slots[index].lock() {
             Slot {
                 state: ColumnState::Resident(column),
@@ -291,40 +292,20 @@ impl ColumnGroup {
             } => return Ok(column.clone()),
             slot => slot.file.clone(),
         };
-        let decode = || match (file.map(|file| decode_file(&file)), &self.source) {
-            (Some(Err(error)), Some(source)) => {
-                tracing::warn!(%error, "reading a column from its image again");
-                self.slots[index].lock().file = None;
-                source.read_column(index, fetched)
+        let decode = || match &self.source {
+            Some(source) => source.decode_column(index, contents),
+            None => {
+                decode_file(&file.expect("a column without a source is evicted only to a file"))
             }
-            (Some(result), _) => result,
-            (None, Some(source)) => source.read_column(index, fetched),
-            (None, None) => unreachable!("a column without a source is evicted only to a file"),
         };
         let result =
             catch_panic(decode).unwrap_or_else(|error| Err(LoadError::Lost(error.to_string())));
+        let column = result.inspect_err(|error| self.record_error(index, error))?;
         let mut slot = self.slots[index].lock();
-        match &result {
-            Ok(column) => slot.summary = ColumnSummary::from_column(column),
-            Err(error @ LoadError::Lost(_)) if !matches!(slot.state, ColumnState::Resident(_)) => {
-                tracing::warn!(%error, "a column is lost");
-                slot.state = ColumnState::Failed(error.clone());
-            }
-            Err(_) => {}
+        if slot.charge.is_none() {
+            slot.summary = ColumnSummary::from_column(&column);
         }
-        result.map(Arc::new)
-    }
-
-    /// Like `read_column`, but leaves a local file, which is faster to read than the image.
-    /// `fetched` is `None` or the result of `fetch_column`.
-    pub fn stream_column(
-        &self,
-        index: usize,
-        fetched: Option<Bytes>,
-    ) -> Result<Arc<Column>, LoadError> {
-        let column = self.decode_column(index, fetched)?;
-        self.save_column(index, &column);
-        Ok(column)
+        Ok(Arc::new(column))
     }
 
     /// Returns the index and last use of each column that no query holds.
@@ -343,7 +324,7 @@ impl ColumnGroup {
     }
 
     pub(super) fn evict_column(&self, index: usize) {
-        let ColumnState::Resident(column) = self.slots[index].lock().state.clone() else {
+        let Some(column) = self.slots[index].lock().get_column() else {
             return;
         };
         self.save_column(index, &column);
@@ -356,12 +337,6 @@ impl ColumnGroup {
         }
     }
 
-    pub(super) fn delete_redundant_files(&self) {
-        if self.has_source() {
-            self.slots.iter().for_each(|slot| slot.lock().file = None);
-        }
-    }
-
     fn make_resident(&self, slot: &mut Slot, column: Arc<Column>) {
         slot.summary = ColumnSummary::from_column(&column);
         slot.charge = Some(self.store.charge_memory(slot.summary.byte_count));
@@ -369,17 +344,14 @@ impl ColumnGroup {
         (self.resident_bytes).fetch_add(slot.summary.byte_count, Ordering::Relaxed);
     }
 
-    /// Writes the column to a local file, unless it has one, or it has a source and the disk is full.
+    /// Writes the column to a local file, unless it has one or a source.
     fn save_column(&self, index: usize, column: &Column) {
-        let store = &self.store;
-        let has_room =
-            store.get_disk_bytes() + column.get_byte_size() <= store.get_disk_cache_limit();
-        if self.slots[index].lock().file.is_some() || (self.has_source() && !has_room) {
+        if self.has_source() || self.slots[index].lock().file.is_some() {
             return;
         }
         let buffer = Vec::with_capacity(column.get_byte_size());
         let content = postcard::to_io(column, buffer).expect("a column is serializable");
-        if let Ok(file) = store.write_file(&content) {
+        if let Ok(file) = self.store.write_file(&content) {
             self.slots[index].lock().file = Some(Arc::new(file));
         }
     }

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -59,17 +58,13 @@ impl LocalDirectory {
 }
 
 impl LocalFile {
+    /// Verifies the checksum.
     pub fn read_content(&self) -> io::Result<Vec<u8>> {
-        self.read_range(0..self.byte_count as u64, self.checksum)
-    }
-
-    /// Fails unless the CRC-32C of the bytes in `range` is `checksum`.
-    pub fn read_range(&self, range: Range<u64>, checksum: u32) -> io::Result<Vec<u8>> {
         let path = self.get_path();
-        let mut content = vec![0; (range.end - range.start) as usize];
+        let mut content = vec![0; self.byte_count];
         let result = File::open(&path)
-            .and_then(|file| file.read_exact_at(&mut content, range.start))
-            .and_then(|()| match crc32c::crc32c(&content) == checksum {
+            .and_then(|file| file.read_exact_at(&mut content, 0))
+            .and_then(|()| match crc32c::crc32c(&content) == self.checksum {
                 true => Ok(content),
                 false => Err(io::Error::other("the checksum does not match")),
             });

@@ -1,12 +1,12 @@
 //! The columns of all tables on the node, within one memory budget.
 //!
-//! A column is in memory, in a local file, or only in its Parquet image. A scan loads the columns
-//! that it needs while there is room, and streams the others. `journal/scan-memory.md` has the
+//! A column is in memory, or else in its Parquet image or, without one, in a local file. A scan keeps
+//! a column that it has read only in place of less useful ones. `journal/image-tiers.md` has the
 //! alternatives.
 
-mod fetch_pool;
 mod group;
 mod local_file;
+mod part_read;
 #[cfg(test)]
 mod tests;
 
@@ -17,18 +17,24 @@ use std::time::{Duration, Instant};
 
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 use lakeshared_types::{abort_on_panic, catch_panic};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use self::fetch_pool::FetchPool;
-pub use self::group::{ColumnGroup, ColumnSource, ColumnState, ColumnSummary, LoadError};
-use self::local_file::LocalDirectory;
-pub use self::local_file::LocalFile;
+pub use self::group::{ColumnGroup, ColumnSource, ColumnSummary, LoadError};
+use self::local_file::{LocalDirectory, LocalFile};
+pub use self::part_read::{PartRead, Tier};
 
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
-/// A scan evicts no column that was used this recently. Under plain LRU, a repeated scan of more
-/// than the memory would evict each column just before needing it again.
+/// A scan evicts no column that was used this recently.
 const PROTECTION_TIME: Duration = Duration::from_secs(5);
+/// A column that only one query has used evicts none that was used this recently.
+const WORKING_SET_TIME: Duration = Duration::from_secs(600);
+/// Scans renew the list of eviction candidates after this many times the duration of building it.
+const LISTING_PAUSE_FACTOR: u32 = 20;
+/// Bounds the memory of the reads of `load_columns`.
+const LOAD_BATCH_COLUMN_COUNT: usize = 256;
+const WARMING_BATCH_COLUMN_COUNT: usize = 16;
 /// Warming pauses for this many times the duration of each load.
 const WARMING_PAUSE_FACTOR: u32 = 3;
 
@@ -41,20 +47,30 @@ pub struct StoreLimits {
 
 pub struct ColumnStore {
     limits: StoreLimits,
-    /// Columns in memory or being loaded, and all other [`MemoryCharge`]s.
+    /// Columns in memory, and all other [`MemoryCharge`]s.
     memory_bytes: Arc<AtomicUsize>,
     /// The part of `memory_bytes` that only evicting stripes frees.
     overhead_bytes: Arc<AtomicUsize>,
+    /// The part of `memory_bytes` that [`PartRead`]s hold.
+    read_bytes: Arc<AtomicUsize>,
     directory: Arc<LocalDirectory>,
     groups: Mutex<Vec<Weak<ColumnGroup>>>,
     /// Serializes evictions, so that two do not free the same shortfall.
     eviction_lock: Mutex<()>,
     has_write_failed: AtomicBool,
     is_warming: AtomicBool,
-    fetch_pool: FetchPool,
+    candidates: Mutex<Candidates>,
     decode_pool: ThreadPool,
-    finished_load_count: Mutex<u64>,
-    load_finished: Condvar,
+}
+
+/// A column's last use, group and index.
+type Candidate = (Option<Instant>, Weak<ColumnGroup>, usize);
+
+#[derive(Default)]
+struct Candidates {
+    /// The next victim is last.
+    columns: Vec<Candidate>,
+    expiration_time: Option<Instant>,
 }
 
 /// A part of the memory budget. Dropping it returns the part.
@@ -91,15 +107,14 @@ impl ColumnStore {
             limits,
             memory_bytes: Arc::default(),
             overhead_bytes: Arc::default(),
+            read_bytes: Arc::default(),
             directory: LocalDirectory::create(directory)?,
             groups: Mutex::default(),
             eviction_lock: Mutex::default(),
             has_write_failed: AtomicBool::new(false),
             is_warming: AtomicBool::new(false),
-            fetch_pool: FetchPool::default(),
+            candidates: Mutex::default(),
             decode_pool: decode_pool.build().map_err(std::io::Error::other)?,
-            finished_load_count: Mutex::default(),
-            load_finished: Condvar::new(),
         }))
     }
 
@@ -157,7 +172,7 @@ impl ColumnStore {
         [&self.memory_bytes, &self.overhead_bytes].map(|total| MemoryCharge::new(total, byte_count))
     }
 
-    pub fn write_file(&self, content: &[u8]) -> std::io::Result<LocalFile> {
+    fn write_file(&self, content: &[u8]) -> std::io::Result<LocalFile> {
         let result = self.directory.write_file(content);
         let had_failed = self
             .has_write_failed
@@ -168,8 +183,20 @@ impl ColumnStore {
         result
     }
 
-    pub fn spawn_fetch(&self, fetch: impl FnOnce() + Send + 'static) {
-        self.fetch_pool.spawn_task(Box::new(fetch));
+    /// Creates a read whose content counts as table memory.
+    pub fn create_read(&self, tier: Tier, byte_count: usize) -> Arc<PartRead> {
+        let charges = [&self.memory_bytes, &self.read_bytes]
+            .map(|total| MemoryCharge::new(total, byte_count));
+        Arc::new(PartRead::new(tier, byte_count, charges))
+    }
+
+    pub fn get_read_bytes(&self) -> usize {
+        self.read_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Its tasks must not block.
+    pub fn get_decode_pool(&self) -> &ThreadPool {
+        &self.decode_pool
     }
 
     /// Waits for `decode`, which must not block, to run on a decoding thread.
@@ -187,55 +214,102 @@ impl ColumnStore {
             return;
         }
         let store = self.clone();
-        self.spawn_fetch(move || {
-            let mut load_count = 0;
-            for (group, index) in columns {
-                let Some(group) = group.upgrade() else {
-                    continue;
-                };
+        let load_slowly = move || {
+            for batch in columns.chunks(WARMING_BATCH_COLUMN_COUNT) {
                 let start_time = Instant::now();
-                group.request_column(index);
-                while let ColumnState::Loading = group.use_column(index, start_time) {
-                    load_count = store.wait_for_load(load_count, EVICTION_INTERVAL);
-                }
+                let batch = batch
+                    .iter()
+                    .filter_map(|(group, index)| Some((group.upgrade()?, *index, None)));
+                store.load_columns(&Vec::from_iter(batch));
                 std::thread::sleep(start_time.elapsed() * WARMING_PAUSE_FACTOR);
             }
             store.is_warming.store(false, Ordering::Relaxed);
-        });
+        };
+        let builder = std::thread::Builder::new().name("scan-warming".to_owned());
+        if builder.spawn(load_slowly).is_err() {
+            self.is_warming.store(false, Ordering::Relaxed);
+        }
     }
 
     /// Loads those of `columns` that fit in free memory, and waits for them. Each has its index and
     /// the time at which a scan last used its rows, if one has.
     pub fn load_columns(&self, columns: &[(Arc<ColumnGroup>, usize, Option<Instant>)]) {
-        (columns.iter()).for_each(|(group, index, _)| group.request_column(*index));
-        let mut load_count = 0;
-        for &(ref group, index, use_time) in columns {
-            while group.is_loading(index) {
-                load_count = self.wait_for_load(load_count, EVICTION_INTERVAL);
+        for batch in columns.chunks(LOAD_BATCH_COLUMN_COUNT) {
+            let mut free_bytes = self
+                .get_load_limit()
+                .saturating_sub(self.get_cached_bytes());
+            let mut loads = Vec::new();
+            for &(ref group, index, use_time) in batch {
+                if let Some(time) = use_time {
+                    group.use_column(index, time);
+                }
+                let byte_count = group.get_summary(index).byte_count;
+                if !group.is_resident(index) && byte_count <= free_bytes {
+                    free_bytes -= byte_count;
+                    loads.push((group, index, group.request_columns(&[index]).remove(0)));
+                }
             }
-            if let Some(time) = use_time.max(group.get_last_use(index)) {
-                group.use_column(index, time);
+            // The scan that needs a column reports its error.
+            for read in loads.iter().flat_map(|(_, _, reads)| reads) {
+                let _ = read.wait_for_result();
             }
+            self.decode_pool.install(|| {
+                loads.into_par_iter().for_each(|(group, index, reads)| {
+                    if let Ok(column) = group.finish_reads(index, &reads) {
+                        group.admit_column(index, column);
+                    }
+                });
+            });
         }
     }
 
-    /// Evicts idle columns until `byte_count` more bytes can be loaded, as far as that is possible.
-    pub fn make_room(&self, byte_count: usize) {
-        let target_bytes = self.get_load_limit().saturating_sub(byte_count);
-        if self.get_memory_bytes() > target_bytes {
-            self.evict_columns(target_bytes, PROTECTION_TIME);
+    /// Evicts columns until one of `byte_count` fits, but only those that no scan has used since its
+    /// `earlier_use`. So one pass over other data leaves the working set in memory, and a repeated
+    /// scan of more than the memory keeps the same part there.
+    fn make_room(&self, byte_count: usize, earlier_use: Option<Instant>) {
+        while self.get_cached_bytes() + byte_count > self.get_load_limit() {
+            let idle_time = earlier_use.map_or(WORKING_SET_TIME, |time| time.elapsed());
+            let Some((group, index)) =
+                self.choose_victim(idle_time.clamp(PROTECTION_TIME, WORKING_SET_TIME))
+            else {
+                return;
+            };
+            group.evict_column(index);
+        }
+    }
+
+    fn choose_victim(&self, min_idle_time: Duration) -> Option<(Arc<ColumnGroup>, usize)> {
+        let (mut candidates, now) = (self.candidates.try_lock()?, Instant::now());
+        if candidates.expiration_time < Some(now) {
+            candidates.columns = self.list_candidates();
+            let lifetime = EVICTION_INTERVAL.max(now.elapsed() * LISTING_PAUSE_FACTOR);
+            candidates.expiration_time = Some(now + lifetime);
+        }
+        let is_idle =
+            |last_use: Option<Instant>| last_use.is_none_or(|time| time + min_idle_time < now);
+        loop {
+            let (_, group, index) = candidates
+                .columns
+                .pop_if(|(last_use, ..)| is_idle(*last_use))?;
+            if let Some(group) = group
+                .upgrade()
+                .filter(|group| is_idle(group.get_last_use(index)))
+            {
+                return Some((group, index));
+            }
         }
     }
 
     pub fn enforce_limits(&self) {
-        if self.is_over_memory_limit() {
-            self.evict_columns(self.get_load_limit(), Duration::ZERO);
+        if !self.is_over_memory_limit() {
+            return;
         }
-        if self.get_disk_bytes() > self.get_disk_cache_limit() {
-            let groups = self.list_groups().into_iter();
-            groups
-                .take_while(|_| self.get_disk_bytes() > self.get_disk_cache_limit())
-                .for_each(|group| group.delete_redundant_files());
+        let _guard = (self.eviction_lock.lock(), abort_on_panic());
+        let mut candidates = self.list_candidates();
+        while (self.is_over_memory_limit() || self.get_cached_bytes() > self.get_load_limit())
+            && let Some((_, group, index)) = candidates.pop()
+        {
+            group.upgrade().inspect(|group| group.evict_column(index));
         }
     }
 
@@ -246,33 +320,20 @@ impl ColumnStore {
         }
     }
 
-    /// Waits up to `timeout` for the number of finished loads to differ from `known_count`, and
-    /// returns it.
-    pub fn wait_for_load(&self, known_count: u64, timeout: Duration) -> u64 {
-        let mut count = self.finished_load_count.lock();
-        self.load_finished
-            .wait_while_for(&mut count, |count| *count == known_count, timeout);
-        *count
+    /// Returns the memory in use without that of reads, which end soon.
+    fn get_cached_bytes(&self) -> usize {
+        self.get_memory_bytes()
+            .saturating_sub(self.get_read_bytes())
     }
 
-    fn record_finished_load(&self) {
-        *self.finished_load_count.lock() += 1;
-        self.load_finished.notify_all();
-    }
-
-    /// Loads leave a tenth of the memory to ingest, and eviction frees that much at a time.
+    /// Loads leave a tenth of the memory to ingest and reads, and eviction frees that much at a time.
     fn get_load_limit(&self) -> usize {
         self.limits.memory_bytes / 10 * 9
     }
 
-    /// Files that only save decoding leave a tenth of the disk space to the others.
-    fn get_disk_cache_limit(&self) -> usize {
-        self.limits.disk_bytes / 10 * 9
-    }
-
     fn reserve_memory(&self, byte_count: usize) -> Option<MemoryCharge> {
         let charge = self.charge_memory(byte_count);
-        (self.get_memory_bytes() <= self.get_load_limit()).then_some(charge)
+        (self.get_cached_bytes() <= self.get_load_limit()).then_some(charge)
     }
 
     fn register_group(&self, group: &Arc<ColumnGroup>) {
@@ -293,25 +354,15 @@ impl ColumnStore {
             .collect()
     }
 
-    /// Evicts the columns that were never scanned, and then the least recently scanned ones.
-    fn evict_columns(&self, target_bytes: usize, min_idle_time: Duration) {
-        let _guard = (self.eviction_lock.lock(), abort_on_panic());
-        let groups = self.list_groups();
-        let now = Instant::now();
+    /// Returns the evictable columns, from the most recently scanned to those that were never scanned.
+    fn list_candidates(&self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
-        for group in &groups {
-            candidates.extend(
-                (group.list_evictable_columns())
-                    .filter(|(_, last_use)| last_use.is_none_or(|time| time + min_idle_time <= now))
-                    .map(|(index, last_use)| (last_use, group, index)),
-            );
+        for group in self.list_groups() {
+            let columns = group.list_evictable_columns();
+            candidates
+                .extend(columns.map(|(index, last_use)| (last_use, Arc::downgrade(&group), index)));
         }
-        candidates.sort_by_key(|(last_use, ..)| *last_use);
-        for (_, group, index) in candidates {
-            if self.get_memory_bytes() <= target_bytes {
-                break;
-            }
-            group.evict_column(index);
-        }
+        candidates.sort_by_key(|(last_use, ..)| std::cmp::Reverse(*last_use));
+        candidates
     }
 }

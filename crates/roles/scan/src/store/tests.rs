@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ use lakeshared_columnar::Column;
 use tempfile::TempDir;
 
 use super::{
-    ColumnGroup, ColumnSource, ColumnState, ColumnStore, ColumnSummary, LoadError, StoreLimits,
+    ColumnGroup, ColumnSource, ColumnStore, ColumnSummary, LoadError, PartRead, StoreLimits,
 };
 
 const COLUMN_COUNT: usize = 10;
@@ -41,19 +42,11 @@ fn create_private_group(store: &Arc<ColumnStore>) -> Arc<ColumnGroup> {
 struct CountingSource(Arc<AtomicUsize>);
 
 impl ColumnSource for CountingSource {
-    fn is_remote(&self) -> bool {
-        true
+    fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>> {
+        vec![Vec::new(); indexes.len()]
     }
 
-    fn get_fetch_size(&self, _: usize) -> usize {
-        0
-    }
-
-    fn fetch_column(&self, _: usize) -> Result<Option<Bytes>, LoadError> {
-        Ok(None)
-    }
-
-    fn read_column(&self, index: usize, _: Option<Bytes>) -> Result<Column, LoadError> {
+    fn decode_column(&self, index: usize, _: &[Bytes]) -> Result<Column, LoadError> {
         self.0.fetch_add(1, Ordering::Relaxed);
         Ok(create_column(index))
     }
@@ -71,18 +64,23 @@ fn create_image_group(store: &Arc<ColumnStore>) -> (Arc<ColumnGroup>, Arc<Atomic
     (ColumnGroup::new(store, Some(source), summaries), read_count)
 }
 
-fn load_column(group: &Arc<ColumnGroup>, index: usize) -> ColumnState {
-    group.request_column(index);
-    let mut load_count = 0;
-    loop {
-        match group.use_column(index, Instant::now()) {
-            ColumnState::Loading => {}
-            state => return state,
-        }
-        load_count = group
-            .get_store()
-            .wait_for_load(load_count, Duration::from_secs(1));
+/// Loads the columns at `indexes` as a scan does that started `age_seconds` ago.
+fn scan_columns(group: &ColumnGroup, indexes: Range<usize>, age_seconds: u64) {
+    let time = Instant::now() - Duration::from_secs(age_seconds);
+    *group.get_store().candidates.lock() = Default::default();
+    indexes
+        .clone()
+        .for_each(|index| drop(group.use_column(index, time)));
+    for index in indexes {
+        assert_eq!(
+            *group.load_column(index, &[]).unwrap(),
+            create_column(index)
+        );
     }
+}
+
+fn list_resident_columns(group: &ColumnGroup) -> Vec<usize> {
+    Vec::from_iter((0..COLUMN_COUNT).filter(|&index| group.is_resident(index)))
 }
 
 fn corrupt_files(directory: &TempDir) {
@@ -105,12 +103,7 @@ fn eviction_keeps_the_columns_that_are_held_or_were_scanned_last() {
     }
     store.enforce_limits();
 
-    let is_resident =
-        |&index: &usize| matches!(group.use_column(index, now), ColumnState::Resident(_));
-    assert_eq!(
-        Vec::from_iter((0..COLUMN_COUNT).filter(is_resident)),
-        [0, 1, 2]
-    );
+    assert_eq!(list_resident_columns(&group), [0, 1, 2]);
     for index in 0..COLUMN_COUNT {
         assert_eq!(*group.read_column(index).unwrap(), create_column(index));
     }
@@ -119,28 +112,35 @@ fn eviction_keeps_the_columns_that_are_held_or_were_scanned_last() {
 }
 
 #[test]
-fn columns_beyond_the_limit_are_streamed_and_decoded_once() {
+fn repeated_scan_of_more_than_the_memory_keeps_the_same_columns() {
     let (store, _directory) = open_store(3, usize::MAX);
     let (group, read_count) = create_image_group(&store);
-    for _ in 0..2 {
-        for index in 0..COLUMN_COUNT {
-            let is_resident = matches!(load_column(&group, index), ColumnState::Resident(_));
-            assert_eq!(is_resident, index < 3);
-            assert_eq!(
-                *group.stream_column(index, None).unwrap(),
-                create_column(index)
-            );
-        }
+    for age_seconds in [30, 20, 10] {
+        scan_columns(&group, 0..COLUMN_COUNT, age_seconds);
+        assert_eq!(list_resident_columns(&group), [0, 1, 2]);
     }
-    assert_eq!(read_count.load(Ordering::Relaxed), COLUMN_COUNT);
+    assert_eq!(read_count.load(Ordering::Relaxed), 3 * COLUMN_COUNT - 6);
 }
 
 #[test]
-fn only_columns_without_an_image_exceed_the_disk_limit() {
+fn only_columns_that_are_used_again_displace_the_working_set() {
+    let (store, _directory) = open_store(3, usize::MAX);
+    let (group, _) = create_image_group(&store);
+    scan_columns(&group, 0..3, 30);
+    // Two stages of one query read all other columns.
+    scan_columns(&group, 3..COLUMN_COUNT, 20);
+    scan_columns(&group, 3..COLUMN_COUNT, 20);
+    assert_eq!(list_resident_columns(&group), [0, 1, 2]);
+    scan_columns(&group, 0..1, 10);
+    scan_columns(&group, 5..8, 0);
+    assert_eq!(list_resident_columns(&group), [0, 5, 6]);
+}
+
+#[test]
+fn only_columns_without_an_image_take_files() {
     let (store, _directory) = open_store(0, 30_000);
-    let (image_group, _) = create_image_group(&store);
-    (0..COLUMN_COUNT).for_each(|index| drop(image_group.stream_column(index, None).unwrap()));
-    assert!(store.get_disk_bytes() > 0 && !store.is_exhausted());
+    scan_columns(&create_image_group(&store).0, 0..COLUMN_COUNT, 0);
+    assert_eq!(store.get_disk_bytes(), 0);
 
     let private_group = create_private_group(&store);
     store.enforce_limits();
@@ -150,23 +150,14 @@ fn only_columns_without_an_image_exceed_the_disk_limit() {
 }
 
 #[test]
-fn a_corrupt_file_is_replaced_from_the_image_or_reported_as_lost() {
+fn a_corrupt_file_is_reported_as_lost() {
     let (store, directory) = open_store(0, usize::MAX);
-    let (image_group, _) = create_image_group(&store);
-    image_group.stream_column(0, None).unwrap();
-    let private_group = create_private_group(&store);
+    let group = create_private_group(&store);
     store.enforce_limits();
     corrupt_files(&directory);
-
-    assert_eq!(*image_group.read_column(0).unwrap(), create_column(0));
-    assert!(matches!(
-        private_group.read_column(0),
-        Err(LoadError::Lost(_))
-    ));
-    assert!(matches!(
-        load_column(&private_group, 0),
-        ColumnState::Failed(LoadError::Lost(_))
-    ));
+    assert!(!group.has_lost_column());
+    assert!(matches!(group.read_column(0), Err(LoadError::Lost(_))));
+    assert!(group.has_lost_column() && group.is_column_lost(1));
 }
 
 #[test]

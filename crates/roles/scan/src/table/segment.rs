@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use lakeshared_columnar::{Bounds, Column, ColumnBuilder, MAX_SEGMENT_ROW_COUNT, StorageClass};
+use lakeshared_parquet_image::ImageSummary;
 use lakeshared_pgformat::tuple::{TupleBody, read_word};
 use lakeshared_types::{BlockNumber, ColumnLayout, Lsn, TableDescriptor};
 
@@ -83,6 +84,8 @@ pub struct SealedRows {
     /// The bounds of each pass-by-value column, if they are known. They outlast eviction.
     pub zone_maps: Box<[Option<Bounds>]>,
     pub attribute_counts: RangeInclusive<u16>,
+    /// The summary and the row group of an image's rows.
+    pub image: Option<(Arc<ImageSummary>, usize)>,
 }
 
 impl SealedRows {
@@ -100,6 +103,7 @@ impl SealedRows {
         SealedRows {
             descriptor,
             row_count: attribute_counts.get_row_count(),
+            image: None,
             zone_maps: columns.iter().map(get_zone_map).collect(),
             attribute_counts: min as u16..=max as u16,
             columns: ColumnGroup::from_columns(store, columns),

@@ -172,7 +172,8 @@ impl Policy<'_> {
         })
     }
 
-    /// Returns the stripes whose newest image is large and can be decoded only as a whole.
+    /// Returns the stripes whose newest image is large and can be decoded only as a whole, or that
+    /// scan nodes can fetch only as a whole.
     fn list_unindexed_stripes(&self) -> impl Iterator<Item = StripeId> {
         self.catalog
             .manifest
@@ -180,7 +181,10 @@ impl Policy<'_> {
             .iter()
             .filter_map(|(&stripe, images)| {
                 let image = images.last()?;
-                (image.page_index.is_none() && image.block_count > MAX_UNINDEXED_PAGE_COUNT)
+                let lacks_summary =
+                    matches!(image.kind, ImageKind::Parquet { .. }) && image.summary.is_empty();
+                (lacks_summary
+                    || image.page_index.is_none() && image.block_count > MAX_UNINDEXED_PAGE_COUNT)
                     .then_some(stripe)
             })
     }

@@ -8,7 +8,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_lake::{
     FileCache, LakeError, Manifest, Outcome, ShardReader, StripeEvent, StripeHistory,
 };
-use lakeshared_parquet_image::ImageReader;
+use lakeshared_parquet_image::{ImageSummary, SummarizedImage};
 use lakeshared_pgformat::{BlockChange, RowChange};
 use lakeshared_types::{BlockNumber, Lsn, ShardMap, StripeId, Xid};
 
@@ -124,11 +124,12 @@ fn replay_history(
     // The inserter of a committed row is `Xid::INVALID`.
     let mut inserters = BTreeMap::new();
     if let Some(image) = &history.image {
-        let reader = ImageReader::open(files.read_file(&image.file)?)?;
-        for index in 0..reader.get_row_group_count() {
-            let rows = reader.read_row_group(index)?.rows.into_iter();
-            inserters.extend(rows.map(|row| ((row.block, row.offset), row.pending_inserter)));
-        }
+        let image = SummarizedImage {
+            summary: ImageSummary::parse(image.summary.clone())?,
+            content: files.read_file(&image.file)?,
+        };
+        let rows = image.read_rows()?.into_iter();
+        inserters.extend(rows.map(|row| ((row.block, row.offset), row.pending_inserter)));
     }
     for (lsn, event) in history.events {
         match event {

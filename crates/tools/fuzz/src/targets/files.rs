@@ -16,11 +16,11 @@ use lakeshared_log::fuzzing::{read_history, read_segment};
 use lakeshared_log_client::LogRecord;
 use lakeshared_membership::ClusterRecord;
 use lakeshared_parquet_image::{
-    ImagePart, ImageReader, ImageSource, PageIndex, TransactionResolver, TransactionStatus,
-    encode_image,
+    EncodedImage, ImagePart, ImageReader, ImageSource, ImageSummary, PageIndex,
+    TransactionResolver, TransactionStatus, encode_image,
 };
 use lakeshared_storage::fuzzing::check_storage_state;
-use lakeshared_types::{Generation, Lsn, PAGE_SIZE, ShardId, Xid};
+use lakeshared_types::{ColumnDescriptor, Datum, Generation, Lsn, PAGE_SIZE, ShardId, Xid};
 
 use super::Seeds;
 use crate::fixture::{
@@ -162,6 +162,49 @@ impl TransactionResolver for AllCommitted {
 }
 
 pub fn build_page_index_seeds() -> Seeds {
+    build_image_seeds(|image, _| {
+        let position = (image.index_range.start, image.index_range.end);
+        join_input(&position, &image.content)
+    })
+}
+
+/// The input is the reader's columns, the summary and the file. Parts are not verified.
+pub fn parse_image_summary(input: &[u8]) -> Result<()> {
+    let ((columns, summary), content): ((Vec<ColumnDescriptor>, Vec<u8>), _) = split_input(input)?;
+    let summary = ImageSummary::parse(summary.into())?;
+    let get_part = |part: ImagePart| {
+        let range = part.get_range();
+        let content = content.get(range.start as usize..range.end as usize);
+        Ok(content.context("a part exceeds the file")?.to_vec().into())
+    };
+    for row_group in 0..summary.get_row_groups().len().min(2) {
+        for (index, descriptor) in columns.iter().enumerate() {
+            let is_word = matches!(descriptor.layout.length, 1 | 2 | 4 | 8);
+            let is_valid =
+                descriptor.layout.is_by_value == is_word && descriptor.missing_value == Datum::Null;
+            ensure!(
+                is_valid,
+                "descriptors are validated before they reach an image"
+            );
+            let column = summary.open_column(index, descriptor)?;
+            column.get_statistics(Some(row_group));
+            let contents: Result<Vec<_>> = column.list_parts().map(get_part).collect();
+            column.decode_row_group(row_group, &contents?)?;
+        }
+        summary.decode_rows(row_group, &get_part(summary.get_row_index_part())?)?;
+    }
+    Ok(())
+}
+
+pub fn build_image_summary_seeds() -> Seeds {
+    build_image_seeds(|image, columns| {
+        let content = &image.content[..image.index_range.start];
+        join_input(&(columns, &image.summary[..]), content)
+    })
+}
+
+/// Encodes the first page of each image again.
+fn build_image_seeds(build_seed: fn(&EncodedImage, &[ColumnDescriptor]) -> Vec<u8>) -> Seeds {
     let mut seeds = Vec::new();
     for file in list_files("shards/", ".parquet") {
         let reader = ImageReader::open(file.to_vec().into())?;
@@ -176,10 +219,7 @@ pub fn build_page_index_seeds() -> Seeds {
             pages,
         };
         let image = encode_image(&source, &AllCommitted)?;
-        seeds.push(join_input(
-            &(image.index_range.start, image.index_range.end),
-            &image.content,
-        ));
+        seeds.push(build_seed(&image, &metadata.descriptor.columns));
     }
     Ok(seeds)
 }

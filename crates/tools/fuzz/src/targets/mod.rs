@@ -38,6 +38,7 @@ pub static TARGETS: &[Target] = list_targets! {
     "log_file": files::parse_log_file, files::build_log_file_seeds;
     "page_image": files::parse_page_image, files::build_page_image_seeds;
     "parquet_image": files::parse_parquet_image, files::build_parquet_image_seeds;
+    "image_summary": files::parse_image_summary, files::build_image_summary_seeds;
     "page_index": files::parse_page_index, files::build_page_index_seeds;
     "bucket_record": files::parse_record, files::build_record_seeds;
     "configuration": files::parse_configuration, files::build_configuration_seeds;

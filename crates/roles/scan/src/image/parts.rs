@@ -1,0 +1,395 @@
+//! Reads parts of images from the local disk or the object store, asynchronously.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use crossbeam_channel::Sender;
+use foldhash::HashMap;
+use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_lake::FileRef;
+use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, SummarizedImage};
+use lakeshared_scheduler::{ThreadClass, set_thread_class};
+use nix::sys::resource::{Resource, getrlimit};
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::sync::Semaphore;
+
+use super::disk_cache::{DiskCache, PartKey};
+use crate::store::{ColumnStore, LoadError, PartRead, Tier};
+
+/// Each download has its own connection, so they also get at most a quarter of the descriptors.
+const MAX_DOWNLOAD_COUNT: u64 = 1024;
+/// A thread receives, decrypts and verifies about 1 GB a second.
+const CORES_PER_NETWORK_THREAD: usize = 4;
+/// The queue depth of the local disk.
+const DISK_THREAD_COUNT: usize = 16;
+const MAX_CONVERSION_COUNT: usize = 8;
+/// One request covers two parts if their gap is at most this, or an eighth of their size.
+const MAX_SMALL_GAP_BYTES: u64 = 16 << 10;
+/// Downloads that await the disk take this much, or a sixteenth of the table memory. Others are not cached.
+const MIN_BACKLOG_BYTES: usize = 16 << 20;
+/// The second attempt covers damage in transit.
+const DOWNLOAD_ATTEMPT_COUNT: usize = 2;
+
+pub struct ImageFile {
+    pub file: FileRef,
+    /// Without a summary, parts are ranges of the converted file, which needs a whole download.
+    pub has_summary: bool,
+}
+
+impl ImageFile {
+    pub fn report_damage(&self, cause: impl std::fmt::Display) -> LoadError {
+        LoadError::Lost(format!("cannot read {}: {cause}", self.file.name))
+    }
+}
+
+impl From<BucketError> for LoadError {
+    fn from(error: BucketError) -> LoadError {
+        match error {
+            BucketError::NotFound { .. } => LoadError::Lost(error.to_string()),
+            _ => LoadError::Unavailable(error.to_string()),
+        }
+    }
+}
+
+pub struct PartReader {
+    /// It is dropped first, so that no task has the last reference to `state`.
+    runtime: Runtime,
+    state: Arc<ReaderState>,
+    store: Arc<ColumnStore>,
+    reads: Mutex<HashMap<PartKey, Weak<PartRead>>>,
+}
+
+struct ReaderState {
+    bucket: Bucket,
+    download_permits: Semaphore,
+    conversion_permits: Semaphore,
+    local: Arc<LocalParts>,
+    write_queue: Sender<(PartKey, Bytes)>,
+    max_backlog_bytes: usize,
+}
+
+struct LocalParts {
+    disk: DiskCache,
+    /// The downloads that await their write to `disk`, and their total size.
+    backlog: Mutex<(HashMap<PartKey, Bytes>, usize)>,
+}
+
+/// The producer's end of a [`PartRead`].
+struct Request {
+    key: PartKey,
+    part: ImagePart,
+    read: Weak<PartRead>,
+}
+
+impl Request {
+    fn finish_read(&self, result: impl FnOnce() -> Result<Bytes, LoadError>) {
+        if let Some(read) = self
+            .read
+            .upgrade()
+            .filter(|read| read.get_result().is_none())
+        {
+            read.finish_read(result());
+        }
+    }
+}
+
+impl Drop for Request {
+    fn drop(&mut self) {
+        self.finish_read(|| {
+            Err(LoadError::Unavailable(
+                "the read of an image was aborted".to_owned(),
+            ))
+        });
+    }
+}
+
+impl PartReader {
+    pub fn start(
+        bucket: Bucket,
+        store: Arc<ColumnStore>,
+        directory: &Path,
+        max_disk_bytes: u64,
+    ) -> std::io::Result<PartReader> {
+        let local = Arc::new(LocalParts {
+            disk: DiskCache::open(directory, max_disk_bytes)?,
+            backlog: Mutex::default(),
+        });
+        let (write_queue, writes) = crossbeam_channel::unbounded();
+        let written_parts = local.clone();
+        let builder = std::thread::Builder::new().name("scan-cache".to_owned());
+        builder.spawn(move || written_parts.write_parts(writes.into_iter()))?;
+        let core_count = std::thread::available_parallelism()?.get();
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .thread_name("scan-fetch")
+            .worker_threads(core_count.div_ceil(CORES_PER_NETWORK_THREAD))
+            .max_blocking_threads(DISK_THREAD_COUNT)
+            .enable_all()
+            .build()?;
+        let download_count = MAX_DOWNLOAD_COUNT.min(getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4);
+        let state = ReaderState {
+            bucket,
+            download_permits: Semaphore::new(download_count as usize),
+            conversion_permits: Semaphore::new(MAX_CONVERSION_COUNT),
+            local,
+            write_queue,
+            max_backlog_bytes: (MIN_BACKLOG_BYTES.max(store.get_limits().memory_bytes / 16))
+                .min(max_disk_bytes as usize),
+        };
+        Ok(PartReader {
+            runtime,
+            state: Arc::new(state),
+            store,
+            reads: Mutex::default(),
+        })
+    }
+
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.state.local.disk.get_byte_count()
+    }
+
+    /// Returns one read for each of `parts`, without waiting. A part that anyone still holds is shared.
+    pub fn request_parts(&self, image: &Arc<ImageFile>, parts: &[ImagePart]) -> Vec<Arc<PartRead>> {
+        let mut downloads = Vec::new();
+        let request_part = |&part: &ImagePart| {
+            let key = PartKey::new(&image.file.name, &part);
+            let (read, is_new) = self.register_read(key, part);
+            if is_new {
+                let request = Request {
+                    key,
+                    part,
+                    read: Arc::downgrade(&read),
+                };
+                match read.tier {
+                    Tier::Bucket => downloads.push(request),
+                    Tier::Disk => self.start_local_read(image.clone(), request),
+                }
+            }
+            read
+        };
+        let reads = parts.iter().map(request_part).collect();
+        for (range, requests) in coalesce_requests(downloads, image.has_summary) {
+            (self.runtime).spawn((self.state.clone()).serve_download(
+                image.clone(),
+                range,
+                requests,
+            ));
+        }
+        reads
+    }
+
+    /// Also returns whether the read has yet to be started.
+    fn register_read(&self, key: PartKey, part: ImagePart) -> (Arc<PartRead>, bool) {
+        let mut reads = self.reads.lock();
+        if let Some(read) = reads.get(&key).and_then(Weak::upgrade)
+            && !matches!(read.get_result(), Some(Err(_)))
+        {
+            return (read, false);
+        }
+        if reads.len() == reads.capacity() {
+            reads.retain(|_, read| read.strong_count() > 0);
+            let read_count = reads.len();
+            reads.reserve(read_count);
+        }
+        let tier = match self.state.local.contains_part(key) {
+            true => Tier::Disk,
+            false => Tier::Bucket,
+        };
+        let read = self.store.create_read(tier, part.byte_count as usize);
+        reads.insert(key, Arc::downgrade(&read));
+        (read, true)
+    }
+
+    fn start_local_read(&self, image: Arc<ImageFile>, request: Request) {
+        let state = self.state.clone();
+        self.runtime.spawn_blocking(move || {
+            if request.read.strong_count() == 0 {
+                return;
+            }
+            match state.local.read_part(request.key, &request.part) {
+                Some(content) => request.finish_read(|| Ok(content)),
+                None => drop(tokio::spawn(state.serve_download(
+                    image,
+                    request.part.get_range(),
+                    vec![request],
+                ))),
+            }
+        });
+    }
+
+    /// Downloads and converts an image without a summary, and caches all of its parts.
+    pub fn convert_image(&self, image: &ImageFile) -> Result<SummarizedImage, LoadError> {
+        let converted = self.runtime.block_on(self.state.convert_image(image))?;
+        let cache_parts = || {
+            for part in converted.summary.list_parts()? {
+                (self.state).cache_part(
+                    PartKey::new(&image.file.name, &part),
+                    converted.read_part(&part)?,
+                );
+            }
+            Ok::<_, ImageError>(())
+        };
+        cache_parts().map_err(|error| image.report_damage(error))?;
+        Ok(converted)
+    }
+}
+
+/// Returns the ranges to download, each with the requests for its parts.
+fn coalesce_requests(
+    mut requests: Vec<Request>,
+    has_summary: bool,
+) -> Vec<(Range<u64>, Vec<Request>)> {
+    requests.sort_by_key(|request| request.part.offset);
+    let mut downloads = Vec::<(Range<u64>, Vec<Request>)>::new();
+    let mut needed_bytes = 0;
+    for request in requests {
+        let (range, byte_count) = (request.part.get_range(), u64::from(request.part.byte_count));
+        needed_bytes += byte_count;
+        let max_bytes = needed_bytes + MAX_SMALL_GAP_BYTES.max(needed_bytes / 8);
+        match downloads.last_mut() {
+            Some((span, requests)) if !has_summary || range.end - span.start <= max_bytes => {
+                span.end = span.end.max(range.end);
+                requests.push(request);
+            }
+            _ => {
+                needed_bytes = byte_count;
+                downloads.push((range, vec![request]));
+            }
+        }
+    }
+    downloads
+}
+
+impl ReaderState {
+    async fn serve_download(
+        self: Arc<Self>,
+        image: Arc<ImageFile>,
+        range: Range<u64>,
+        requests: Vec<Request>,
+    ) {
+        let _permit = self.download_permits.acquire().await;
+        if requests
+            .iter()
+            .all(|request| request.read.strong_count() == 0)
+        {
+            return;
+        }
+        match self.download_parts(&image, range, &requests).await {
+            Ok(contents) => requests
+                .iter()
+                .zip(contents)
+                .for_each(|(request, content)| {
+                    self.cache_part(request.key, content.clone());
+                    request.finish_read(|| Ok(content));
+                }),
+            Err(error) => {
+                (requests.iter()).for_each(|request| request.finish_read(|| Err(error.clone())))
+            }
+        }
+    }
+
+    async fn download_parts(
+        &self,
+        image: &ImageFile,
+        range: Range<u64>,
+        requests: &[Request],
+    ) -> Result<Vec<Bytes>, LoadError> {
+        let split_content = |content: &Bytes, content_offset: u64| -> Option<Vec<Bytes>> {
+            let get_part = |Request { part, .. }: &Request| {
+                let suffix = content.get((part.offset - content_offset) as usize..)?;
+                let bytes = suffix.get(..part.byte_count as usize)?;
+                part.matches_content(bytes)
+                    .then(|| match image.has_summary {
+                        true => content.slice_ref(bytes),
+                        false => Bytes::copy_from_slice(bytes),
+                    })
+            };
+            requests.iter().map(get_part).collect()
+        };
+        match image.has_summary {
+            true => {
+                self.download_range(image, range.clone(), |content| {
+                    split_content(&content, range.start)
+                })
+                .await
+            }
+            false => split_content(&self.convert_image(image).await?.content, 0)
+                .ok_or_else(|| image.report_damage("two conversions differ")),
+        }
+    }
+
+    async fn convert_image(&self, image: &ImageFile) -> Result<SummarizedImage, LoadError> {
+        let _permit = self.conversion_permits.acquire().await;
+        let extent = image.file.get_whole_extent();
+        let verify = |content: Bytes| extent.matches_content(&content).then_some(content);
+        let content = self
+            .download_range(image, extent.get_range(), verify)
+            .await?;
+        let conversion =
+            tokio::task::spawn_blocking(|| ImageReader::open(content)?.summarize_image());
+        let result = conversion
+            .await
+            .map_err(|error| image.report_damage(error))?;
+        result.map_err(|error| image.report_damage(error))
+    }
+
+    async fn download_range<T>(
+        &self,
+        image: &ImageFile,
+        range: Range<u64>,
+        verify: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, LoadError> {
+        for _ in 0..DOWNLOAD_ATTEMPT_COUNT {
+            if let Some(value) = verify(
+                self.bucket
+                    .download_range(&image.file.name, range.clone())
+                    .await?,
+            ) {
+                return Ok(value);
+            }
+        }
+        Err(image.report_damage(format!(
+            "it is corrupt: the checksum of bytes {range:?} does not match"
+        )))
+    }
+
+    fn cache_part(&self, key: PartKey, content: Bytes) {
+        let (contents, byte_count) = &mut *self.local.backlog.lock();
+        if *byte_count < self.max_backlog_bytes && contents.insert(key, content.clone()).is_none() {
+            *byte_count += content.len();
+            // The receiver ends only after this sender.
+            let _ = self.write_queue.send((key, content));
+        }
+    }
+}
+
+impl LocalParts {
+    fn contains_part(&self, key: PartKey) -> bool {
+        self.backlog.lock().0.contains_key(&key) || self.disk.contains_part(key)
+    }
+
+    fn read_part(&self, key: PartKey, part: &ImagePart) -> Option<Bytes> {
+        let content = self.backlog.lock().0.get(&key).cloned();
+        content.or_else(|| self.disk.read_part(key, part))
+    }
+
+    fn write_parts(&self, writes: impl Iterator<Item = (PartKey, Bytes)>) {
+        set_thread_class(ThreadClass::Compute);
+        let mut has_failed = false;
+        for (key, content) in writes {
+            let result = self.disk.write_part(key, &content);
+            if let (Err(error), false) = (&result, has_failed) {
+                tracing::warn!(%error, "cannot write to the image cache");
+            }
+            has_failed = result.is_err();
+            let (contents, byte_count) = &mut *self.backlog.lock();
+            contents.remove(&key);
+            *byte_count -= content.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

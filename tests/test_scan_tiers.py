@@ -1,0 +1,149 @@
+"""Pruning of images by their statistics, and the tiers from which scans read the others."""
+
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import wait_until
+from harness.ledger import compare_scan_paths
+
+ROW_COUNT = 300_000
+LONG_PREFIX = "customer-0000000000-"
+# Each value fills a stripe of its own.
+EDGE_VALUES = {
+    "float8": ["-Infinity", "-1.5", "-0", "0", "1e300", "Infinity", "NaN"],
+    "float4": ["-Infinity", "-1.5", "-0", "0", "0.1", "Infinity", "NaN"],
+    "numeric(12,6)": ["-1.000001", "-1", "0", "0.000001", "0.000002", "1", "NaN"],
+    "numeric": ["-Infinity", "-1e60", "1.0", "1.00", "1e60", "Infinity", "NaN"],
+    "date": ["-infinity", "0044-03-15 BC", "1970-01-01", "2000-01-01", "infinity"],
+    "timestamptz": ["-infinity", "1970-01-01", "2000-01-01", "294276-01-01", "infinity"],
+    "int8": [str(-(2**63)), "-1", "0", str(2**63 - 1)],
+    'text COLLATE "C"': ["", "B", "a", "a ", LONG_PREFIX + "1", LONG_PREFIX + "2", "é"],
+    'text COLLATE "en-x-icu"': ["", "B", "a", "f", LONG_PREFIX + "1", "é"],
+    "char(3)": ["", "a", "a\t", "b"],
+    "uuid": ["0" * 32, "0" * 31 + "1", "8" + "0" * 31, "f" * 32],
+    "bool": ["false", "true"],
+}
+STRIPE_COUNT = 9
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--scan-nodes=1", "--config=shard_map.blocks_per_stripe=64", "--set=autovacuum=off"
+    )
+    columns = ", ".join(f"c{index} {name}" for index, name in enumerate(EDGE_VALUES))
+    values = ", ".join(
+        f"""(ARRAY['{"','".join(values)}'])[1 + block / 64]::{name.partition(" ")[0]}"""
+        for name, values in EDGE_VALUES.items()
+    )
+    cluster.query(f"""
+        CREATE TABLE edges (block int, {columns}, padding text STORAGE PLAIN);
+        INSERT INTO edges SELECT block, {values}, repeat('x', 5000)
+        FROM generate_series(0, {64 * STRIPE_COUNT - 1}) block;
+        ALTER TABLE edges ADD early int DEFAULT 7, ADD note text STORAGE EXTERNAL COLLATE "C";
+        INSERT INTO edges (block, early, note) VALUES (-1, 8, repeat('z', 9000)), (-2, NULL, 'a');
+        CREATE TABLE payments AS
+        SELECT date '2020-01-01' + id / 1000 AS paid_on, hashint4(id) AS amount,
+               md5(id::text) AS memo
+        FROM generate_series(0, {ROW_COUNT - 1}) id""")
+    cluster.flush(image_all_stripes=True)
+    restart_scan_node(cluster, empty_disks=True)
+    cluster.query("ALTER TABLE edges ADD late numeric DEFAULT 'NaN', ADD absent int")
+    return cluster
+
+
+def restart_scan_node(cluster, empty_disks):
+    cluster.kill_nodes("scan1", empty_disks=empty_disks)
+    cluster.start()
+
+
+def explain_scan(cluster, sql):
+    with cluster.connect(columnar="require") as connection:
+        connection.execute("SET lakeshared.aggregate_cache = off")
+        [([root],)] = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}")
+    node = root["Plan"]
+    while "Pruned Stripes" not in node:
+        node = node["Plans"][0]
+    return node
+
+
+def test_pruning_keeps_every_matching_row(cluster):
+    conditions = [
+        *(
+            f"{column} IS {test}"
+            for column in ["early", "late", "absent"]
+            for test in ["NULL", "NOT NULL"]
+        ),
+        *["early = 7", "early = 8", "late > 1e70", "note > 'b'", "note = repeat('z', 9000)"],
+        *["c11", "NOT c11", "c11 IS NOT TRUE", "c2 > c3", "c6 NOT IN (0, NULL)"],
+    ]
+    for index, values in enumerate(EDGE_VALUES.values()):
+        column, listed_values = f"c{index}", f"('{values[1]}', '{values[-1]}')"
+        tests = ["IS NULL", "IS NOT NULL", f"IN {listed_values}", f"NOT IN {listed_values}"]
+        tests += [
+            f"{sign} '{value}'" for sign in ["<", "<=", "=", "<>", ">=", ">"] for value in values
+        ]
+        conditions += [f"{column} {test}" for test in tests]
+    queries = {text: f"SELECT count(*), sum(block) FROM edges WHERE {text}" for text in conditions}
+    with cluster.connect() as connection:
+        assert compare_scan_paths(connection, queries) == []
+
+
+@pytest.mark.parametrize(
+    ("condition", "scanned_count"),
+    [
+        ("c0 > 'Infinity'", 1),
+        ("c0 = 0", 2),
+        ("c2 > 1", 1),
+        ("c4 = 'infinity'", 1),
+        ("c7 = 'a'", 1),
+        (f"c7 = '{LONG_PREFIX}1'", 2),
+        ("c11 IS NOT NULL", 2),
+        ("c11", 1),
+        ("absent = 1 OR late < 0 OR early > 8", 0),
+    ],
+)
+def test_only_stripes_that_can_match_are_read(cluster, condition, scanned_count):
+    node = explain_scan(cluster, f"SELECT sum(block) FROM edges WHERE {condition}")
+    counts = node["Scanned Stripes"], node["Pruned Stripes"]
+    assert counts == (scanned_count, STRIPE_COUNT - scanned_count)
+
+
+def test_only_needed_columns_are_fetched_and_the_disk_keeps_them(cluster):
+    def get_tier_bytes(condition="true"):
+        node = explain_scan(cluster, f"SELECT sum(amount) FROM payments WHERE {condition}")
+        return [node[f"{tier} Bytes"] for tier in ["Memory", "Disk", "Object Store"]]
+
+    def get_disk_bytes():
+        paths = cluster.get_node("scan1").data_directory.glob("images/*")
+        return sum(path.stat().st_size for path in paths)
+
+    column_bytes = 4 * ROW_COUNT
+    assert 0 < get_tier_bytes("paid_on = '2020-03-01'")[2] < column_bytes / 15
+    restart_scan_node(cluster, empty_disks=True)
+    memory_bytes, disk_bytes, fetched_bytes = get_tier_bytes()
+    assert (memory_bytes, disk_bytes) == (
+        0,
+        0,
+    ) and column_bytes < fetched_bytes < 1.2 * column_bytes
+    assert get_tier_bytes() == [pytest.approx(column_bytes, rel=0.05), 0, 0]
+    wait_until(lambda: get_disk_bytes() >= fetched_bytes, "the column is on the disk")
+    restart_scan_node(cluster, empty_disks=False)
+    assert get_tier_bytes() == [0, fetched_bytes, 0]
+
+
+def test_idle_sessions_take_no_threads(cluster):
+    def count_session_threads():
+        names = []
+        for path in Path(f"/proc/{cluster.get_node('scan1').pid}/task").iterdir():
+            with suppress(FileNotFoundError, ProcessLookupError):
+                names.append((path / "comm").read_text().strip())
+        return names.count("scan-session") + names.count("scan-client")
+
+    with ExitStack() as stack:
+        for _ in range(40):
+            connection = stack.enter_context(cluster.connect(columnar="require"))
+            connection.execute("SELECT count(*) FROM edges")
+        wait_until(lambda: count_session_threads() < 10, "the requests' threads have exited")
