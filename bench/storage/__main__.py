@@ -13,6 +13,7 @@ import argparse
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 from bench.commits.runs import format_transactions
 from bench.storage.faults import measure_faults
@@ -139,6 +140,8 @@ def main() -> None:
     parser.add_argument("--ratios", type=float, nargs="+", default=[4, 2, 1, 0.5, 0.25, 0.1])
     parser.add_argument("--writer-ratios", type=float, nargs="+", default=[2, 0.5, 0.25, 0])
     parser.add_argument("--writer-cores", type=int, default=12, help="for headroom")
+    parser.add_argument("--writer-directory", type=Path, help="for headroom: on another disk")
+    parser.add_argument("--evict-writer-files", action="store_true", help="for headroom")
     parser.add_argument("--rounds", type=int, default=3, help="for headroom")
     parser.add_argument("--fault-ratio", type=float, default=1, help="for faults and readers")
     parser.add_argument("--keys", choices=LOAN_EXPRESSIONS, default="uniform")

@@ -3,6 +3,11 @@
 import argparse
 import json
 import os
+import shutil
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 
 from bench.commits.cpu_time import format_cpu_per_commit, read_cpu_microseconds
 from bench.commits.runs import format_transactions
@@ -13,6 +18,29 @@ from harness.ledger import warm_buffers
 STORAGE_CACHE_RATIO = 0.25
 # The ledger grows during a run.
 ALL_CACHED_BUFFER_RATIO = 1.5
+EVICTION_INTERVAL_SECONDS = 0.05
+
+
+@contextmanager
+def evict_writer_files(ledger: Ledger) -> Iterator[None]:
+    """Keeps the writer's disk cache out of the kernel's memory, as if it were far larger."""
+    directory = ledger.cluster.get_node("writer1").data_directory / "pgdata" / "disk_cache"
+    is_done = threading.Event()
+
+    def evict_files() -> None:
+        os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+        while not is_done.wait(EVICTION_INTERVAL_SECONDS):
+            for path in directory.iterdir():
+                with path.open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(evict_files)
+        try:
+            yield
+        finally:
+            is_done.set()
+    future.result()
 
 
 def measure_peak(ledger: Ledger, arguments: argparse.Namespace, title: str) -> dict[str, float]:
@@ -46,6 +74,11 @@ def measure_peak(ledger: Ledger, arguments: argparse.Namespace, title: str) -> d
 
 
 def measure_headroom(ledger: Ledger, arguments: argparse.Namespace) -> None:
+    directory = ledger.cluster.get_node("writer1").data_directory
+    if arguments.writer_directory and not directory.is_symlink():
+        ledger.cluster.stop()
+        directory.symlink_to(shutil.move(directory, arguments.writer_directory.resolve()))
+        ledger.cluster.start()
     for _ in range(arguments.rounds):
         size_mib = measure_size_mib(ledger.cluster)
         buffer_mib = int(size_mib * ALL_CACHED_BUFFER_RATIO)
@@ -53,8 +86,10 @@ def measure_headroom(ledger: Ledger, arguments: argparse.Namespace) -> None:
         warm_buffers(ledger.cluster.dsn)
         cached_rates = measure_peak(ledger, arguments, "all in shared buffers")
         for ratio in arguments.writer_ratios:
-            option = f"--set=lakeshared.disk_cache_size={int(size_mib * ratio)}MB"
+            cache_mib = int(measure_size_mib(ledger.cluster) * ratio)
+            option = f"--set=lakeshared.disk_cache_size={cache_mib}MB"
             ledger.set_cache_ratio(STORAGE_CACHE_RATIO, option)
-            rates = measure_peak(ledger, arguments, f"writer cache {ratio}x")
+            with evict_writer_files(ledger) if arguments.evict_writer_files else nullcontext():
+                rates = measure_peak(ledger, arguments, f"writer cache {ratio}x")
             ratios = (f"{keys} {rate / cached_rates[keys]:.2f}" for keys, rate in rates.items())
             print(f"  relative rate: {', '.join(ratios)}")
