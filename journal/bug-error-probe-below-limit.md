@@ -1,4 +1,4 @@
-# Below a small LIMIT, the error probe can be missing or slow (open)
+# Below a small LIMIT, the error probe can be missing or slow
 
 **Found by** an independent tester (a model) of the fixes for [plan-dependent errors](bug-errors-depend-on-plan.md).
 
@@ -16,3 +16,5 @@ index scan reads a large part of the table from pages, which takes longer than t
 
 **Tests.** `test_an_index_guards_its_skipped_rows_below_an_unreached_limit` and `test_a_small_limit_above_a_residual_filter_takes_one_request`
 are expected to fail.
+
+**Fixed later.** See [deterministic scans, and errors as masks](scan-order-and-errors.md).

@@ -47,3 +47,5 @@ expression, and matching its choice needs the same plan on both paths. Testing a
 For the second fix, `test_a_limit_guards_the_later_rows_of_a_local_input` and `test_an_index_guards_the_rows_that_it_skips`.
 For its regression, `test_the_first_row_of_a_join_does_not_wait_for_all_pairs`.
 `test_a_cursor_guards_the_rows_that_it_does_not_fetch` is expected to fail.
+
+**Fixed later.** See [deterministic scans, and errors as masks](scan-order-and-errors.md).

@@ -1,4 +1,4 @@
-# A correlated EXISTS below OR can send a request for each outer row (open)
+# A correlated EXISTS below OR can send a request for each outer row
 
 **Found by** a developer, from timeouts of generated queries.
 
@@ -13,3 +13,5 @@ keeps the cheapest plan of a correlated subquery, so no switch helps.
 and a scan cannot return from its row path. No fix was attempted.
 
 **Test.** `test_an_early_matching_exists_sends_no_request_for_each_outer_row` is expected to fail.
+
+**Fixed later.** Such a subquery now becomes a join, since [errors are masked](scan-order-and-errors.md). Where it cannot, it reads pages if a corrected estimate expects an early match.

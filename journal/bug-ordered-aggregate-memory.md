@@ -1,4 +1,4 @@
-# An aggregate ordered by large compressed values exceeds the memory limit (open)
+# An aggregate ordered by large compressed values exceeds the memory limit
 
 **Found by** an independent tester (a model) of the engine's hash keys.
 
@@ -12,3 +12,5 @@ the row path. The scan node peaked at 1.5 GiB.
 **Cost.** None.
 
 **Test.** `test_an_aggregate_ordered_by_large_values_respects_a_small_memory_limit` in `tests/test_pushdown_guards.py`, an expected failure.
+
+**Fixed later.** See [deterministic scans, and errors as masks](scan-order-and-errors.md).

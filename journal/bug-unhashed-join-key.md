@@ -1,4 +1,4 @@
-# A join whose selective key is not hashed takes quadratic time (open)
+# A join whose selective key is not hashed takes quadratic time
 
 **Found by** an independent tester (a model) of the engine's hash keys.
 
@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_join_with_an_unhashable_selective_key_runs_in_postgres` in `tests/test_pushdown_guards.py`, an expected failure.
+
+**Fixed later.** PostgreSQL now runs the join unless the hashed equalities leave at most 10 pairs for a row.

@@ -139,6 +139,10 @@ def test_each_function_of_the_catalog_matches_the_page_path(connections):
             # The last digits of a float aggregate depend on the order of the rows.
             is_float = type_name in ("real", "double precision")
             result = f"to_char({call.sql}, '9.999EEEE')" if is_float else call.sql
+            if call.signature.startswith("any_value"):
+                # Each input is a valid result.
+                argument = call.sql[call.sql.index("(") :]
+                result = f"{call.sql}::text = ANY (array_agg({argument}::text ORDER BY id))"
             queries = [
                 f"SELECT id % 3, {result} FROM sweep_sample GROUP BY 1",
                 f"SELECT {result} FROM special WHERE id < 0",

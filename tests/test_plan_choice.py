@@ -293,7 +293,6 @@ def test_a_subquery_is_not_evaluated_for_each_pair_of_rows(cluster, shape, expec
         assert sorted(automatic.execute(sql)) == sorted(pages.execute(sql))
 
 
-@pytest.mark.xfail(reason="the planner expects a late first match on pages", strict=False)
 def test_an_early_matching_exists_sends_no_request_for_each_outer_row(cluster):
     sql = """SELECT count(*) FROM generate_series(1, 100) id WHERE id = 5 OR EXISTS (
         SELECT FROM entries WHERE entry_id % 2 = id % 2 AND entry_id % 3 = id % 3

@@ -384,15 +384,17 @@ def test_a_float_average_overflows_where_postgres_does(columnar, pages):
     assert_same_rows(columnar, pages, "SELECT avg(a) FROM t WHERE a = 1")
 
 
-def test_a_refused_cast_comes_before_any_row(columnar, pages):
+def test_a_cast_of_unusual_text_stays_on_scan_nodes(columnar, pages):
     pages.execute("""
         CREATE TABLE t AS SELECT n::text AS a FROM generate_series(1, 200000) n;
         INSERT INTO t VALUES (' 0x10 ')
     """)
-    columnar.execute("SET lakeshared.columnar = prefer")
     sql = "SELECT a FROM t WHERE a::int > 0"
-    assert "plain decimal" in get_row_path_reason(columnar, sql)
     assert columnar.execute(sql).rowcount == 200001
+    pages.execute("INSERT INTO t VALUES ('none')")
+    assert columnar.execute(f"{sql} AND a || a || a || a || a NOT LIKE 'n%'").rowcount == 200001
+    with pytest.raises(errors.InvalidTextRepresentation, match='integer: "none"'):
+        columnar.execute(sql)
 
 
 def test_deeply_nested_expressions_stay_in_postgres(columnar, pages):

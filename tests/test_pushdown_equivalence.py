@@ -1,7 +1,5 @@
 """What scan nodes cannot compute exactly as PostgreSQL does stays in PostgreSQL."""
 
-import re
-
 import psycopg
 import pytest
 
@@ -136,21 +134,22 @@ def test_a_volatile_function_runs_as_often_as_on_pages(columnar, pages, sql):
 @pytest.mark.parametrize(
     "query",
     [
-        ", alias AS NOT MATERIALIZED (TABLE sample)"
-        " SELECT count(*) FROM alias a JOIN alias b USING (loan_id)",
-        """SELECT count(loan_id) FROM generate_series(1, 53) low
-            LEFT JOIN (sample JOIN loans USING (loan_id)) ON value BETWEEN low AND low + 1
-            WHERE low % 2 = 1""",
+        ", alias AS NOT MATERIALIZED (TABLE sample) SELECT count(*) - count(b.loan_id)"
+        " FROM alias a LEFT JOIN alias b USING (loan_id, value)",
+        """SELECT count(DISTINCT total) - 1 FROM generate_series(1, 5) low, LATERAL (
+            SELECT sum(loan_id + value) AS total FROM sample LEFT JOIN loans USING (loan_id)
+            WHERE loan_id > -low) totals""",
+        # PostgreSQL reads the second reference from its own copy of the CTE.
+        """SELECT (SELECT sum(loan_id + value) FROM sample LEFT JOIN loans USING (loan_id)) - (
+            SELECT sum(loan_id + value) FROM sample WHERE pg_get_userbyid(loan_id::int) <> '')""",
     ],
-    ids=["inlined_references", "rescans"],
+    ids=["inlined_references", "rescans", "cte_scan"],
 )
-def test_a_cte_that_chooses_among_ties_is_evaluated_once(columnar, definition, query):
+def test_all_references_to_a_cte_with_ties_get_the_same_rows(columnar, definition, query):
     sql = f"WITH sample (loan_id, value) AS MATERIALIZED ({definition}) {query}"
-    scans = list_columnar_scans(columnar, sql)
-    assert scans
-    # A scan may read PostgreSQL's rows of the CTE as a local input, but not contain its query.
-    for scan in scans:
-        assert "sample" not in re.sub(r"\(InitPlan \d+\) sample|sample\w*\.", "", scan["Relations"])
+    assert list_columnar_scans(columnar, sql)
+    for _ in range(3):
+        assert columnar.execute(sql).fetchall() == [(0,)]
 
 
 @pytest.mark.parametrize(
@@ -325,7 +324,7 @@ def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(
         sql = template.format(f"SELECT loan_id FROM loans {selection}")
         assert columnar.execute(sql).fetchall() == [(expected_count,)]
     [scan] = list_columnar_scans(columnar, sql)
-    assert (scan["Actual Loops"], scan["Image Rows"] + scan["Tail Rows"]) == (52, 20000)
+    assert scan["Actual Loops"] == 52 and "Row Path Reason" not in scan
 
 
 def test_a_large_limit_in_a_subquery_needs_no_temporary_file(columnar):

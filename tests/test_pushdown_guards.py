@@ -1,4 +1,6 @@
-"""A guarded run-time constant raises no error, and a cursor moves as it does in PostgreSQL."""
+"""A row that a query excludes raises no error, and a cursor moves as it does in PostgreSQL."""
+
+import re
 
 import pytest
 from psycopg import errors, pq
@@ -64,6 +66,52 @@ def assert_same_outcome(cluster, columnar, sql):
         expected = get_outcome(pages, sql, set())
     assert get_outcome(columnar, sql, set()) == expected
     return expected
+
+
+# Each divides by zero for the events of kind 0, which the condition on `k.kind` can exclude.
+EXCLUDING_QUERIES = {
+    "conjunct": "SELECT count(*) FROM events k WHERE id / kind > 9 AND {} AND id + 0 + 0 > 0",
+    "probe_filter": """SELECT id FROM events e JOIN kinds k USING (kind)
+        WHERE id / e.kind < 9 AND {}""",
+    "both_filters": """SELECT count(*) FROM events e JOIN events k USING (id)
+        WHERE 9 / e.kind > 0 AND 9 / (k.id % 3) > 0 AND {}""",
+    "join_condition": """SELECT count(*) FROM events e JOIN events o
+        ON o.id = e.id AND o.id / e.kind > 9 JOIN kinds k ON k.kind = e.kind WHERE {}""",
+    "function_process": """SELECT count(*) FROM events e JOIN kinds k ON k.kind::text = e.kind::text
+        WHERE id < 99 AND '1 day'::interval / e.kind > '13 hours' AND {}""",
+    "semi_join": """SELECT * FROM kinds k WHERE {} AND EXISTS (
+        SELECT FROM events e WHERE e.kind = k.kind AND id / e.kind > 20000)""",
+    "anti_join": """SELECT * FROM kinds k WHERE {} AND NOT EXISTS (
+        SELECT FROM events e WHERE e.kind = k.kind AND id / e.kind > 20000)""",
+    "left_join": """SELECT count(*), count(id) FROM kinds k
+        LEFT JOIN events e ON e.kind = k.kind AND id / e.kind > 20000 WHERE {}""",
+    "groups": """SELECT * FROM (SELECT kind, sum(id / kind) FROM events GROUP BY 1) s
+        JOIN kinds k USING (kind) WHERE {}""",
+    "conditional_subquery": """SELECT sum(CASE WHEN {} THEN
+        (SELECT sum(id / kind) FROM events e WHERE e.kind = k.kind) END) FROM kinds k""",
+    "lateral_top_n": """SELECT * FROM kinds k, LATERAL (
+        SELECT id FROM events e WHERE e.kind = k.kind ORDER BY id / kind LIMIT 2) s WHERE {}""",
+}
+
+
+@pytest.mark.parametrize("name", EXCLUDING_QUERIES)
+def test_only_a_row_that_reaches_the_result_raises_its_error(cluster, columnar, name):
+    sql = EXCLUDING_QUERIES[name].format("k.kind + 0 + 0 + 0 > 0")
+    safe_sql = re.sub(r"/ ([\w.]+|\(.*?\))", r"/ nullif(\1, 0)", sql)
+    with cluster.connect(columnar="off") as pages:
+        expected = get_outcome(pages, safe_sql, set())
+    assert expected.rows and get_outcome(columnar, sql, set()) == expected
+    scan = list_columnar_scans(columnar, sql)[0]
+    assert not {"Row Path Reason", "Filter", "Not Pushed Down"} & scan.keys()
+    with pytest.raises(errors.DivisionByZero):
+        columnar.execute(EXCLUDING_QUERIES[name].format("k.kind + 0 + 0 + 0 >= 0"))
+
+
+def test_a_row_beyond_a_top_n_raises_no_error(columnar):
+    sql = "SELECT id FROM events WHERE 9 / kind > 0 ORDER BY id LIMIT "
+    assert columnar.execute(sql + "2").fetchall() == [(1,), (2,)]
+    with pytest.raises(errors.DivisionByZero):
+        columnar.execute(sql + "3")
 
 
 @pytest.mark.parametrize(
@@ -218,9 +266,12 @@ def test_the_first_row_of_a_join_does_not_wait_for_all_pairs(columnar):
             SELECT a.id, b.id AS other_id INTO pair FROM accounts a JOIN accounts b ON {condition}
             WHERE a.id < 100000 AND b.id / a.id > 2;
             ASSERT pair.other_id / pair.id > 2; END'""")
+    columnar.execute("SET enable_nestloop = off; SET lakeshared.columnar = require")
+    sql = "SELECT FROM accounts a JOIN accounts b ON a.kind = b.kind AND b.id / a.id >= 0 LIMIT 500"
+    [scan] = list_columnar_scans(columnar, sql)
+    assert scan["Actual Rows"] == 500
 
 
-@pytest.mark.xfail(reason="scan nodes read the rows in another order", strict=False)
 def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):
     columnar.execute("CREATE TABLE measurements AS SELECT generate_series(1, 600000) AS id")
     for mode in ["off"] + ["require"] * 5:
@@ -230,7 +281,6 @@ def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):
             assert columnar.execute("MOVE 599999 IN ids").statusmessage == "MOVE 599999"
 
 
-@pytest.mark.xfail(reason="a small LIMIT omits the error probe even above DISTINCT", strict=False)
 def test_an_index_guards_its_skipped_rows_below_an_unreached_limit(columnar):
     columnar.execute("""CREATE TABLE probes AS
         SELECT id, md5(id::text) FROM generate_series(1, 600000) id;
@@ -243,7 +293,6 @@ def test_an_index_guards_its_skipped_rows_below_an_unreached_limit(columnar):
         assert columnar.execute(sql).fetchall() == [(0,)]
 
 
-@pytest.mark.xfail(reason="the error probe tests all rows before the first one", strict=False)
 def test_a_small_limit_above_a_residual_filter_takes_one_request(start_cluster):
     cluster = start_cluster("--scan-nodes=1")
     with cluster.connect() as connection:
@@ -259,7 +308,6 @@ def test_a_small_limit_above_a_residual_filter_takes_one_request(start_cluster):
     assert cluster.wait_for_report_field("scan1", "scan")["counters"]["query_count"] == 1
 
 
-@pytest.mark.xfail(reason="one hashable equality suffices to push down a join", strict=False)
 def test_a_join_with_an_unhashable_selective_key_runs_in_postgres(cluster):
     cluster.query("""CREATE TABLE tenant_digests AS
         SELECT id % 3 AS tenant_id, sha256(id::text::bytea) AS digest
@@ -270,7 +318,6 @@ def test_a_join_with_an_unhashable_selective_key_runs_in_postgres(cluster):
     assert "Hash Cond" in plan or "Merge Cond" in plan, plan
 
 
-@pytest.mark.xfail(reason="the scan exceeds its memory limit before it refuses", strict=False)
 def test_an_aggregate_ordered_by_large_values_respects_a_small_memory_limit(start_cluster):
     cluster = start_cluster("--scan-nodes=1", "--config=scan.worker_threads=2")
     cluster.query("""CREATE TABLE manuals (id int, body text COMPRESSION lz4 COLLATE "C");

@@ -205,17 +205,6 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
             "select list: .* LIMIT",
         ),
         (
-            "SELECT name FROM buyers b WHERE region_id = 1 OR"
-            " 0 < (SELECT count(*) FROM orders WHERE quantity = 6 / (b.region_id - 1))",
-            "conditional subquery",
-        ),
-        (
-            "WITH t AS (SELECT buyer_id, sum(weight) AS total FROM orders GROUP BY 1)"
-            " SELECT name FROM buyers JOIN t USING (buyer_id)"
-            " WHERE total = (SELECT max(total) FROM t)",
-            "join: .* differ between evaluations",
-        ),
-        (
             "SELECT count(*) FROM (SELECT row_number() OVER () FROM orders) o WHERE row_number = 1",
             "aggregation: .* order of its input",
         ),

@@ -9,9 +9,9 @@ use std::ffi::{c_char, c_int};
 
 pub use pgrx::pg_sys::panic::pgrx_extern_c_guard as run_guarded;
 use pgrx::pg_sys::{
-    EState, ExecScanAccessMtd, ExecScanRecheckMtd, ExplainState, IntoClause, List, ParamListInfo,
-    Plan, PlanState, PlannedStmt, PlannerInfo, Query, QueryDesc, QueryEnvironment, RelOptInfo,
-    ScanDirection, ScanState, TupleTableSlot,
+    EState, ExecScanAccessMtd, ExecScanRecheckMtd, ExplainState, ExprContext, IntoClause, List,
+    ParamListInfo, Plan, PlanState, PlannedStmt, PlannerInfo, Query, QueryDesc, QueryEnvironment,
+    RelOptInfo, ScanDirection, ScanState, SubPlanState, TupleTableSlot,
 };
 
 unsafe extern "C-unwind" {
@@ -57,5 +57,6 @@ unsafe extern "C-unwind" {
         fetch_row: ExecScanAccessMtd,
         recheck_row: ExecScanRecheckMtd,
     ) -> *mut TupleTableSlot;
+    pub fn ExecSetParamPlan(plan: *mut SubPlanState, context: *mut ExprContext);
     pub fn ExecReScan(node: *mut PlanState);
 }

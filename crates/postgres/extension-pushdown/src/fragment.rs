@@ -87,7 +87,8 @@ pub struct Fragment {
     /// The subexpressions that the executor evaluates before each scan. The plan node's
     /// `custom_exprs` lists their executable forms in the same order.
     pub runtime_constants: Vec<Expr>,
-    pub can_raise_error: bool,
+    /// The parameters in those whose subqueries can run before any row needs them.
+    pub harmless_parameter_ids: Vec<i32>,
     /// The rows that the query is expected to read: 0 for all, a fraction below 1, or else a count.
     pub tuple_fraction: f64,
     /// What was not pushed down, and why.
@@ -112,7 +113,7 @@ impl Fragment {
             windows: Vec::new(),
             default_outputs: Vec::new(),
             runtime_constants: Vec::new(),
-            can_raise_error: false,
+            harmless_parameter_ids: Vec::new(),
             tuple_fraction: 0.0,
             notes: Vec::new(),
         }

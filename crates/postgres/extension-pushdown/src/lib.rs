@@ -12,6 +12,7 @@ mod fragment;
 mod function_server;
 mod node_builders;
 mod nodes;
+mod order_sensitivity;
 mod origin;
 mod planner;
 mod routing;

@@ -152,28 +152,6 @@ pub struct JoinSource {
     pub conditions: Vec<Condition>,
 }
 
-impl JoinSource {
-    /// Returns whether both inputs can have many rows for one key value. Distinct counts do not exclude
-    /// that for a large input, because they ignore skew and most expressions have none. An `unnest`
-    /// only returns the elements of each row's own array.
-    fn is_many_to_many(&self) -> bool {
-        const MAX_ROWS_PER_KEY: f64 = 10.0;
-        const MAX_LOOKUP_ROW_COUNT: f64 = 100.0;
-        let has_repeated_keys = |input: &Source, other_input: &Source| {
-            let [indexes, other_indexes] = [input, other_input].map(Source::list_range_indexes);
-            let distinct_counts = self.conditions.iter().filter_map(|condition| {
-                let operand_index = condition.find_probe_operand(&indexes, &other_indexes)?;
-                Some(condition.key_operands.as_ref()?[operand_index].distinct_count)
-            });
-            !matches!(input.input, Input::Elements(_))
-                && input.get_largest_row_count()
-                    > (MAX_ROWS_PER_KEY * distinct_counts.fold(1.0, f64::max))
-                        .min(MAX_LOOKUP_ROW_COUNT)
-        };
-        has_repeated_keys(&self.probe, &self.build) && has_repeated_keys(&self.build, &self.probe)
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Input {
     Table(Rc<TableSource>),
@@ -318,21 +296,6 @@ impl Source {
         let mut row_count = tables.map(|table| table.tuple_count).fold(0.0, f64::max);
         self.walk(&mut |input| row_count = row_count.max(input.row_count));
         row_count
-    }
-
-    /// Includes the joins in subqueries.
-    pub fn has_many_to_many_join(&self) -> bool {
-        match &self.input {
-            Input::Table(_) | Input::Local(_) | Input::Elements(_) => false,
-            Input::Subquery(subquery) => {
-                (subquery.branches.iter()).any(|branch| branch.source.has_many_to_many_join())
-            }
-            Input::Join(join) => {
-                join.is_many_to_many()
-                    || join.probe.has_many_to_many_join()
-                    || join.build.has_many_to_many_join()
-            }
-        }
     }
 
     /// Includes those in subqueries. An input that is read twice appears twice.

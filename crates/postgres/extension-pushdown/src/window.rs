@@ -33,14 +33,6 @@ impl WindowCall {
         !function.is_some_and(|function| function.winagg)
             || (self.frame.iter()).any(|bound| matches!(bound, Bound::Fixed(FrameBound::Rows(_))))
     }
-
-    fn is_rank(&self) -> bool {
-        use pg_sys::{F_CUME_DIST_, F_DENSE_RANK_, F_PERCENT_RANK_, F_RANK_};
-        (self.node.downcast::<pg_sys::WindowFunc>()).is_some_and(|function| {
-            [F_RANK_, F_DENSE_RANK_, F_PERCENT_RANK_, F_CUME_DIST_]
-                .contains(&function.winfnoid.to_u32())
-        })
-    }
 }
 
 /// Window functions, `DISTINCT ON`, or the `LIMIT` of a correlated subquery.
@@ -73,13 +65,6 @@ impl Window {
     /// Returns whether the window has a limit, or a call that reads the position of a row.
     pub fn distinguishes_peers(&self) -> bool {
         self.limit.is_some() || self.calls.iter().any(WindowCall::reads_position)
-    }
-
-    /// Returns whether a result can depend on the order of rows with equal sort keys.
-    pub fn breaks_ties(&self) -> bool {
-        self.limit
-            .is_some_and(|limit| limit.kind == RankKind::RowNumber)
-            || (self.calls.iter()).any(|call| call.reads_position() && !call.is_rank())
     }
 
     pub fn has_no_keys(&self) -> bool {

@@ -249,7 +249,17 @@ impl ColumnBuilder {
     /// Like `append_rows`, for consecutive rows.
     pub fn append_range(&mut self, column: &Column, rows: Range<usize>) {
         if !self.try_adopt(&column.interpretation, column.has_values(rows.clone())) {
-            return self.append_rows(column, rows);
+            let first_entry = column.bounds.min as usize;
+            if !matches!((&column.codes, &column.validity), (Codes::Sequence, None))
+                || !self.try_copy_datums(
+                    &column.interpretation,
+                    first_entry.wrapping_add(rows.start),
+                    rows.len(),
+                )
+            {
+                self.append_rows(column, rows);
+            }
+            return;
         }
         if let Some(validity) = &column.validity {
             self.append_null_rows(validity, rows.clone());
@@ -277,6 +287,16 @@ impl ColumnBuilder {
                 if dictionary.len() <= integers.len() / 2 =>
             {
                 self.append_dictionary_entries(dictionary, entries)
+            }
+            (Interpretation::Datums(_), _) if validity.is_none() => {
+                // The builder can stop deduplicating within a long run.
+                let runs = integers.chunk_by(|left, right| left + 1 == *right);
+                for run in runs.flat_map(|run| run.chunks(TEMPORARY_PROBE_SIZE / 2)) {
+                    if !self.try_copy_datums(interpretation, run[0] as usize, run.len()) {
+                        (run.iter())
+                            .for_each(|&entry| self.push_value(interpretation.get_value(entry)));
+                    }
+                }
             }
             _ => entries.for_each(|integer| {
                 self.push_value(
@@ -376,6 +396,42 @@ impl ColumnBuilder {
                 false
             }
         }
+    }
+
+    /// Appends `count` consecutive entries of a datum list in one step, unless one needs deduplication.
+    #[inline]
+    fn try_copy_datums(
+        &mut self,
+        interpretation: &Interpretation,
+        first_entry: usize,
+        count: usize,
+    ) -> bool {
+        let (
+            Interpretation::Datums(source),
+            State::Datums {
+                datums,
+                is_deduplicating: false,
+            },
+            2..,
+        ) = (interpretation, &mut self.state, count)
+        else {
+            return false;
+        };
+        let (entries, can_be_external) = (
+            first_entry..first_entry + count,
+            self.class != StorageClass::FixedBytes,
+        );
+        let is_special = |datum: &[u8]| {
+            datum.len() > MAX_DUPLICATED_DATUM_BYTES || (can_be_external && is_external(datum))
+        };
+        if entries.clone().any(|entry| is_special(source.get(entry))) {
+            return false;
+        }
+        let first_index = datums.as_list().len() as i64;
+        datums.append_unindexed(source, entries);
+        self.integers
+            .extend(first_index..first_index + count as i64);
+        true
     }
 
     /// Replaces any shared dictionary by one of the builder's own.

@@ -247,6 +247,24 @@ impl Column {
         }
     }
 
+    /// Like `permute`, but also moves the datums if each row has its own, so that reading a range
+    /// of rows reads consecutive memory.
+    pub fn permute_with_datums(&self, rows: &[u32]) -> Column {
+        let mut column = self.permute(rows);
+        if let (Interpretation::Datums(datums), Codes::Sequence) =
+            (&self.interpretation, &self.codes)
+        {
+            let mut moved_datums = DatumList::with_capacity_of(datums);
+            for &row in rows {
+                moved_datums.push(datums.get(self.bounds.min as usize + row as usize));
+            }
+            column.bounds = Bounds::new(0, rows.len() as i64 - 1);
+            column.codes = Codes::Sequence;
+            column.interpretation = Interpretation::Datums(Arc::new(moved_datums));
+        }
+        column
+    }
+
     /// Tells whether any of `rows` is not NULL.
     pub(crate) fn has_values(&self, mut rows: std::ops::Range<usize>) -> bool {
         rows.any(|row| self.validity.as_ref().is_none_or(|valid| valid.get(row)))

@@ -1,6 +1,7 @@
 //! Pass-by-reference datums in one buffer.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -23,6 +24,13 @@ impl DatumList {
             .map(|index| (index + 1) * datum_length)
             .collect();
         DatumList { bytes, end_offsets }
+    }
+
+    pub(crate) fn with_capacity_of(other: &DatumList) -> DatumList {
+        DatumList {
+            bytes: Vec::with_capacity(other.bytes.len()),
+            end_offsets: Vec::with_capacity(other.len()),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -66,9 +74,16 @@ impl DatumList {
 
     /// Appends all entries of `other`.
     pub fn append_list(&mut self, other: &DatumList) {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(&other.bytes);
-        (self.end_offsets).extend(other.end_offsets.iter().map(|end| start + end));
+        self.append_entries(other, 0..other.len());
+    }
+
+    pub(crate) fn append_entries(&mut self, other: &DatumList, entries: Range<usize>) {
+        let [start, end] = [entries.start, entries.end]
+            .map(|index| (index.checked_sub(1)).map_or(0, |last| other.end_offsets[last]));
+        let own_start = self.bytes.len();
+        self.bytes.extend_from_slice(&other.bytes[start..end]);
+        (self.end_offsets)
+            .extend((other.end_offsets[entries].iter()).map(|end| end - start + own_start));
     }
 
     pub fn get_byte_size(&self) -> usize {
@@ -134,6 +149,17 @@ impl Interner {
     /// Appends `bytes` without a lookup. `intern` and `find_index` do not find this entry.
     pub(crate) fn push_unindexed(&mut self, bytes: &[u8]) -> usize {
         self.list.push(bytes)
+    }
+
+    /// Like `push_unindexed`, for consecutive entries of `other`.
+    pub(crate) fn append_unindexed(&mut self, other: &DatumList, entries: Range<usize>) {
+        self.list.append_entries(other, entries);
+    }
+
+    /// Avoids growing the index up to `entry_count` entries.
+    pub fn reserve(&mut self, entry_count: usize) {
+        let additional_count = entry_count.saturating_sub(self.indexes.len());
+        (self.indexes).reserve(additional_count, |&(_, hash)| widen_hash(hash));
     }
 
     pub(crate) fn into_list(self) -> DatumList {

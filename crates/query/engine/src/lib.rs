@@ -21,6 +21,7 @@ mod keys;
 mod pipeline;
 mod plan_compiler;
 mod result_batch;
+mod row_identity;
 mod row_output;
 mod source;
 mod spill;
@@ -42,6 +43,7 @@ pub use exchange::{
 pub use fragment::{Fragment, FragmentOutput};
 pub use granted_run::run_with_grant;
 pub use lakeshared_scheduler::{ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool};
+pub use row_identity::break_ties_by_identity;
 pub use source::{DeferredColumns, Morsel, TableSource};
 pub use unnest::visit_array_elements;
 pub use worker::execute_fragment;

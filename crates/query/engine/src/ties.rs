@@ -17,14 +17,15 @@ pub fn has_plain_order(data_type: DataType) -> bool {
     is_comparable(data_type) && !matches!(data_type, DataType::Text | DataType::OrderKey)
 }
 
-/// Returns the columns that break ties between rows with equal `key_columns`, in their order.
+/// Returns the columns that break ties between rows with equal `key_columns`. The last column
+/// comes first, because [`crate::row_identity`] appends the columns that identify a row.
 pub fn list_tie_columns(types: &[DataType], key_columns: &[usize]) -> Vec<usize> {
     let can_differ = |index: &usize| {
         !key_columns.contains(index)
             || has_representations(types[*index])
             || types[*index] == DataType::OrderKey
     };
-    (0..types.len()).filter(can_differ).collect()
+    (0..types.len()).rev().filter(can_differ).collect()
 }
 
 /// Sorts each of the ranges `ties` of the row indexes `order` by `columns`.

@@ -7,7 +7,7 @@ use lakeshared_columnar::Value;
 use lakeshared_expression::batch::{Batch, split_into_batches};
 use lakeshared_expression::representation::{compare_totally, has_representations};
 use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, apply_predicates};
-use lakeshared_expression::value::compare_values;
+use lakeshared_expression::value::compare_by_key;
 use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanError, SortKey};
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
@@ -80,6 +80,31 @@ impl<'a> TopRows<'a> {
         Ok(self.candidates.take_chunk())
     }
 
+    pub fn take_sorted_rows(&mut self) -> Result<Chunk> {
+        let mut chunk = self.take_rows()?;
+        let (mut rows, mut status) = (Vec::from_iter(0..chunk.row_count), Ok(()));
+        rows.sort_unstable_by(self.create_comparator(&chunk, &mut status));
+        let rows = Vec::from_iter(rows.into_iter().map(|row| row as u32));
+        for column in chunk.columns.iter_mut().filter(|_| rows.len() > 1) {
+            *column = Arc::new(column.permute(&rows));
+        }
+        status.map(|()| chunk)
+    }
+
+    /// Any comparison can fail, because it can read a TOAST value from a storage node.
+    fn create_comparator(
+        &self,
+        chunk: &Chunk,
+        status: &mut Result<()>,
+    ) -> impl FnMut(&usize, &usize) -> Ordering {
+        let mut yield_counter = lakeshared_scheduler::YieldCounter::default();
+        move |&left, &right| {
+            yield_counter.count_step();
+            let ordering = self.compare_rows(chunk, left, right);
+            (ordering.map_err(|error| *status = Err(error))).unwrap_or(Ordering::Equal)
+        }
+    }
+
     fn add_batch(&mut self, mut batch: Batch<'_>) -> Result<()> {
         apply_predicates(self.threshold.as_slice(), &mut batch)?;
         self.candidates.append_batch(&batch);
@@ -105,14 +130,8 @@ impl<'a> TopRows<'a> {
             return Ok(());
         };
         let mut rows: Vec<usize> = (0..chunk.row_count).collect();
-        let mut yield_counter = lakeshared_scheduler::YieldCounter::default();
-        // Any comparison can fail, because it can read a TOAST value from a storage node.
         let mut status = Ok(());
-        rows.select_nth_unstable_by(last_index, |&left, &right| {
-            yield_counter.count_step();
-            let ordering = self.compare_rows(&chunk, left, right);
-            (ordering.map_err(|error| status = Err(error))).unwrap_or(Ordering::Equal)
-        });
+        rows.select_nth_unstable_by(last_index, self.create_comparator(&chunk, &mut status));
         status?;
         self.threshold = Some(self.compile_threshold(&chunk, rows[last_index])?);
         self.candidates.row_count = self.top_n.row_count;
@@ -134,21 +153,9 @@ impl<'a> TopRows<'a> {
         for key in self.top_n.keys {
             let column = &chunk.columns[key.column_index];
             let (left, right) = (column.get_value(left_row), column.get_value(right_row));
-            let (ordering, is_reversed) = match (left == Value::Null, right == Value::Null) {
-                (false, false) => (
-                    compare_values(self.types[key.column_index], left, right)?,
-                    key.is_descending,
-                ),
-                (is_left_null, is_right_null) => {
-                    (is_left_null.cmp(&is_right_null), key.has_nulls_first)
-                }
-            };
+            let ordering = compare_by_key(*key, self.types[key.column_index], left, right)?;
             if ordering.is_ne() {
-                return Ok(if is_reversed {
-                    ordering.reverse()
-                } else {
-                    ordering
-                });
+                return Ok(ordering);
             }
         }
         for &index in &self.tie_columns {
@@ -180,7 +187,7 @@ impl<'a> TopRows<'a> {
     fn compile_threshold(&self, chunk: &Chunk, row: usize) -> Result<Predicate> {
         let create_false = || Expression::Or(Vec::new());
         let (keys, is_total) = self.list_threshold_keys();
-        let mut is_earlier = Expression::from_word(DataType::Bool, (!is_total).into());
+        let mut is_earlier = Expression::from_boolean(!is_total);
         for key in keys.iter().rev() {
             let value = chunk.columns[key.column_index].get_value(row);
             let column = Box::new(Expression::Column(key.column_index));

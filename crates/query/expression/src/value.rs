@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 
 use lakeshared_columnar::{Bounds, StorageClass, Value};
 use lakeshared_pgformat::varlena::{Varlena, append_long};
-use lakeshared_plan::DataType;
+use lakeshared_plan::{DataType, SortKey};
 
 use crate::Result;
 use crate::error::create_invalid_data_error;
@@ -122,12 +122,34 @@ pub fn append_inline_datum(value: Value<'_>, is_varlena: bool, output: &mut Vec<
 }
 
 /// Returns the bytes by which a `Text` or `Uuid` value is compared.
-#[inline]
+#[inline(always)]
 pub fn get_content(data_type: DataType, value: Value<'_>) -> Result<Cow<'_, [u8]>> {
     match (data_type, value) {
         (DataType::Uuid, Value::Bytes(bytes)) => Ok(Cow::Borrowed(bytes)),
+        // A one-byte header, other than that of a TOAST pointer.
+        (_, Value::Bytes([header @ 3..=u8::MAX, content @ ..])) if header & 1 == 1 => {
+            Ok(Cow::Borrowed(content))
+        }
         _ => get_payload(value),
     }
+}
+
+/// Compares two values of `data_type` in the direction of `key`. They can be NULL.
+pub fn compare_by_key(
+    key: SortKey,
+    data_type: DataType,
+    left: Value<'_>,
+    right: Value<'_>,
+) -> Result<Ordering> {
+    let (ordering, is_reversed) = match (left == Value::Null, right == Value::Null) {
+        (false, false) => (compare_values(data_type, left, right)?, key.is_descending),
+        (is_left_null, is_right_null) => (is_left_null.cmp(&is_right_null), key.has_nulls_first),
+    };
+    Ok(if is_reversed {
+        ordering.reverse()
+    } else {
+        ordering
+    })
 }
 
 /// Compares two values of `data_type` that are not NULL.

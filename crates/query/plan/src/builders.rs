@@ -43,6 +43,10 @@ impl Expression {
         Expression::Constant { data_type, value }
     }
 
+    pub fn from_boolean(value: bool) -> Expression {
+        Expression::from_word(DataType::Bool, value.into())
+    }
+
     pub fn from_call(function: ScalarFunction, arguments: Vec<Expression>) -> Expression {
         Expression::Call {
             function,

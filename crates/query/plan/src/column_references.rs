@@ -1,19 +1,14 @@
-//! Finds the input columns that an expression reads.
+//! Finds and replaces the input columns that an expression reads.
 
 use crate::Expression;
 
-impl Expression {
-    /// Calls `visit_column` with the index of each `Column` in the expression.
-    pub fn visit_columns(&self, visit_column: &mut impl FnMut(usize)) {
-        let mut visit = |operand: &Expression| operand.visit_columns(visit_column);
-        match self {
-            &Expression::Column(index) => visit_column(index),
-            Expression::Constant { .. } => {}
+/// Works for shared and for mutable references.
+macro_rules! list_operands {
+    ($expression:expr) => {
+        match $expression {
+            Expression::Column(_) | Expression::Constant { .. } => Vec::new(),
             Expression::Compare { left, right, .. }
-            | Expression::Arithmetic { left, right, .. } => {
-                visit(left);
-                visit(right);
-            }
+            | Expression::Arithmetic { left, right, .. } => vec![left, right],
             Expression::Negate(operand)
             | Expression::Not(operand)
             | Expression::IsNull(operand)
@@ -23,24 +18,58 @@ impl Expression {
             | Expression::Like { operand, .. }
             | Expression::DateTrunc { operand, .. }
             | Expression::Extract { operand, .. }
-            | Expression::ConvertTimeZone { operand, .. } => visit(operand),
+            | Expression::ConvertTimeZone { operand, .. } => vec![operand],
             Expression::And(operands)
             | Expression::Or(operands)
             | Expression::Coalesce(operands)
             | Expression::Call {
                 arguments: operands,
                 ..
-            } => operands.iter().for_each(visit),
+            } => Vec::from_iter(operands),
             Expression::Case {
                 branches,
                 otherwise,
             } => {
+                let mut operands = Vec::new();
                 for (condition, result) in branches {
-                    visit(condition);
-                    visit(result);
+                    operands.push(condition);
+                    operands.push(result);
                 }
-                visit(otherwise);
+                operands.push(otherwise);
+                operands
             }
         }
+    };
+}
+
+impl Expression {
+    pub fn list_operands(&self) -> Vec<&Expression> {
+        list_operands!(self)
+    }
+
+    fn list_operands_mut(&mut self) -> Vec<&mut Expression> {
+        list_operands!(self)
+    }
+
+    /// Calls `visit_column` with the index of each `Column` in the expression.
+    pub fn visit_columns(&self, visit_column: &mut impl FnMut(usize)) {
+        if let &Expression::Column(index) = self {
+            visit_column(index);
+        }
+        for operand in self.list_operands() {
+            operand.visit_columns(visit_column);
+        }
+    }
+
+    /// Replaces each `Column` by the result of `get_replacement` for its index.
+    pub fn replace_columns(mut self, get_replacement: &impl Fn(usize) -> Expression) -> Expression {
+        let mut stack = vec![&mut self];
+        while let Some(node) = stack.pop() {
+            match *node {
+                Expression::Column(index) => *node = get_replacement(index),
+                _ => stack.extend(node.list_operands_mut()),
+            }
+        }
+        self
     }
 }

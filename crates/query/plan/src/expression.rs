@@ -109,7 +109,7 @@ pub enum Expression {
         right: Box<Expression>,
     },
     Negate(Box<Expression>),
-    /// Evaluated left to right. An operand raises no error for a row that is already decided.
+    /// Evaluated left to right. An operand raises no error for a row that any other one decides.
     And(Vec<Expression>),
     /// Evaluated like `And`.
     Or(Vec<Expression>),

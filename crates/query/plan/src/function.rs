@@ -14,6 +14,7 @@ pub enum ScalarFunction {
     /// Of one or more values of one comparable type.
     Greatest,
     Least,
+    Error(crate::ErrorFunction),
     Number(NumberFunction),
     Text(TextFunction),
     /// The zone is that of the `TimestampTz` arguments.
@@ -21,6 +22,7 @@ pub enum ScalarFunction {
     Position(crate::PositionFunction),
     /// An array of the arguments, which can be NULL.
     BuildArray(crate::ArrayShape),
+    Collect(crate::Collection),
     Jsonb(JsonbFunction),
     Order(OrderFunction, SortOrder),
     IntervalTotal(IntervalTotalFunction),
@@ -28,7 +30,7 @@ pub enum ScalarFunction {
     EnumLabel(Vec<(u32, CString)>),
     Postgres(Arc<PostgresFunction>),
     /// Concatenates, for each argument, a little-endian `u32` length and the datum or 8-byte word, to
-    /// `OpaqueBytes`. NULL has the length 0. The flags tell which arguments are varlenas.
+    /// `OpaqueBytes`. NULL has the length 0. The flags tell which arguments are varlenas to expand.
     EncodeRow(Vec<bool>),
     /// The `FloatMoments` of one point, from its `Float8` arguments Y and X.
     EncodePoint,
@@ -101,8 +103,7 @@ pub enum NumberFunction {
         scale: i16,
     },
     /// The casts between a float type and a number type that `Expression::Cast` lacks, and those
-    /// between `Text` and an integer type or `Numeric`. Text other than a plain decimal number that
-    /// fits the type refuses the query.
+    /// from an integer type or `Numeric` to `Text`.
     Convert(DataType),
     /// Returns its `Float8` argument, but refuses one that could make `avg` or a variance overflow.
     CheckAverageInput,

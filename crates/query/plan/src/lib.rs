@@ -6,18 +6,24 @@
 
 mod address;
 mod builders;
+mod collection;
 mod column_references;
+mod error_mask;
 mod expression;
 mod function;
 mod nesting;
 mod operator;
 mod origin;
 mod postgres_function;
+mod properties;
 mod protocol;
+mod row_error;
 mod status;
 mod time_format;
 mod window;
 
+pub use collection::{Collection, CollectionResult};
+pub use error_mask::{MaskScope, MaskedPlan, RowConsumer, mask_errors};
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, TimeZone,
 };
@@ -39,6 +45,7 @@ pub use protocol::{
     DatumColumn, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse,
     ScanStatistics, TierBytes,
 };
+pub use row_error::{ErrorFunction, UNMASKABLE_SQLSTATE};
 pub use status::{
     ScanCounters, ScanFragmentStatus, ScanNodeStatus, ScanQueryState, ScanQueryStatus,
     ScanShardStatus, ScanTableState, ScanTableStatus,

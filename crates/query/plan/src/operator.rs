@@ -71,7 +71,8 @@ pub enum FoldFunction {
     BitAnd,
     BitOr,
     BitXor,
-    /// Of `OpaqueBytes`. All such aggregates of one aggregation have the same order of rows.
+    /// Of results of `ScalarFunction::EncodeRow`, in any order. `is_distinct` applies to the first
+    /// argument of that call. Each other one must be a constant, or a call with only the first.
     Concatenate,
 }
 
@@ -152,7 +153,7 @@ pub enum Plan {
     },
     /// The rows of all inputs, which have the same column types.
     Append(Vec<Plan>),
-    /// A predicate raises no error for a row that an earlier predicate rejected.
+    /// A predicate raises no error for a row that any other predicate rejects.
     Filter {
         input: Box<Plan>,
         predicates: Vec<Expression>,
@@ -179,8 +180,7 @@ pub enum Plan {
         keys: Vec<Expression>,
         aggregates: Vec<Aggregate>,
     },
-    /// The first `row_count` rows in the order of `keys`, with an arbitrary choice among ties. The
-    /// output is still unordered.
+    /// The first `row_count` rows in the order of `keys`. At the root, they arrive in that order.
     TopN {
         input: Box<Plan>,
         keys: Vec<SortKey>,
@@ -196,7 +196,8 @@ pub enum Plan {
         input: Box<Plan>,
         unnest: Box<Unnest>,
     },
-    /// At the root, it makes the result arrive in the order of `keys`.
+    /// At the root, it makes the result arrive in the order of `keys`. Without keys, it asks for any
+    /// deterministic order, of which the client expects to read `estimated_row_count` rows.
     Sort {
         input: Box<Plan>,
         keys: Vec<SortKey>,
@@ -212,11 +213,12 @@ pub enum Plan {
     Shared(Box<Plan>),
 }
 
-impl Plan {
-    pub fn list_inputs(&self) -> Vec<&Plan> {
-        match self {
+/// Works for shared and for mutable references.
+macro_rules! list_inputs {
+    ($plan:expr) => {
+        match $plan {
             Plan::Scan(_) | Plan::Values { .. } | Plan::Intermediate { .. } => Vec::new(),
-            Plan::Append(inputs) => inputs.iter().collect(),
+            Plan::Append(inputs) => Vec::from_iter(inputs),
             Plan::HashJoin { probe, build, .. } => vec![probe, build],
             Plan::Filter { input, .. }
             | Plan::Project { input, .. }
@@ -228,5 +230,15 @@ impl Plan {
             | Plan::RankFilter { input, .. }
             | Plan::TopN { input, .. } => vec![input],
         }
+    };
+}
+
+impl Plan {
+    pub fn list_inputs(&self) -> Vec<&Plan> {
+        list_inputs!(self)
+    }
+
+    pub fn list_inputs_mut(&mut self) -> Vec<&mut Plan> {
+        list_inputs!(self)
     }
 }

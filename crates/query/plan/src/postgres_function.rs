@@ -75,6 +75,8 @@ pub enum FastPath {
     Sign,
     /// Of a base and a value.
     Logarithm,
+    /// The cast from text to an integer type or `numeric`, for plain decimal numbers.
+    ParseNumber,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

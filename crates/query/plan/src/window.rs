@@ -89,7 +89,7 @@ pub enum WindowFunction {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {
     pub partition_columns: Vec<usize>,
-    /// The order of peers is arbitrary, and the same for all functions.
+    /// The input columns, from the last to the first, order peers.
     pub sort_keys: Vec<SortKey>,
     /// They also see the rows beyond `limit`.
     pub functions: Vec<WindowFunction>,

@@ -169,7 +169,7 @@ struct InheritanceLink {
 }
 
 /// An index whose first key is an OID, on a catalog whose rows start with a `Row`.
-pub struct CatalogIndex<Row> {
+struct CatalogIndex<Row> {
     catalog_oid: Oid,
     index_oid: u32,
     key_attribute_number: u32,
@@ -198,7 +198,7 @@ const PARENT_LINKS: CatalogIndex<InheritanceLink> = CatalogIndex::new(PG_INHERIT
 const CHILD_LINKS: CatalogIndex<InheritanceLink> = CatalogIndex::new(PG_INHERITS_OID, 2187, 2);
 
 impl<Row> CatalogIndex<Row> {
-    pub const fn new(catalog_oid: Oid, index_oid: u32, key_attribute_number: u32) -> Self {
+    const fn new(catalog_oid: Oid, index_oid: u32, key_attribute_number: u32) -> Self {
         CatalogIndex {
             catalog_oid,
             index_oid,
@@ -209,42 +209,22 @@ impl<Row> CatalogIndex<Row> {
 
     /// Returns the rows with `key_oid` that `snapshot` sees, each with its `xmin`.
     fn read_rows(&self, key_oid: Oid, snapshot: Snapshot) -> Vec<(Row, TransactionId)> {
-        self.scan_index(&[key_oid], snapshot)
-    }
-
-    /// Returns the rows with `key_oids` in the newest catalogs.
-    pub fn read_current_rows(&self, key_oids: &[Oid]) -> Vec<Row> {
-        let rows = self.scan_index(key_oids, None).into_iter();
-        rows.map(|(row, _)| row).collect()
-    }
-
-    /// `key_oids` are the values of the first keys, which must be consecutive columns.
-    fn scan_index(&self, key_oids: &[Oid], snapshot: Snapshot) -> Vec<(Row, TransactionId)> {
         let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
         let snapshot = snapshot.map_or(ptr::null_mut(), Pointer::as_ptr);
-        let mut keys = vec![pg_sys::ScanKeyData::default(); key_oids.len()];
+        let mut key = pg_sys::ScanKeyData::default();
         let mut rows = Vec::new();
         // SAFETY: This is a catalog index scan. Each tuple is copied before the next one is fetched.
         unsafe {
-            for (index, &key_oid) in key_oids.iter().enumerate() {
-                pg_sys::ScanKeyInit(
-                    &mut keys[index],
-                    self.key_attribute_number as AttrNumber + index as AttrNumber,
-                    pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber,
-                    pg_sys::F_OIDEQ.into(),
-                    key_oid.into(),
-                );
-            }
+            pg_sys::ScanKeyInit(
+                &mut key,
+                self.key_attribute_number as AttrNumber,
+                pg_sys::BTEqualStrategyNumber as pg_sys::StrategyNumber,
+                pg_sys::F_OIDEQ.into(),
+                key_oid.into(),
+            );
             let catalog = pg_sys::table_open(self.catalog_oid, lock_mode);
             let index_oid = self.index_oid.into();
-            let scan = pg_sys::systable_beginscan(
-                catalog,
-                index_oid,
-                true,
-                snapshot,
-                keys.len() as i32,
-                keys.as_mut_ptr(),
-            );
+            let scan = pg_sys::systable_beginscan(catalog, index_oid, true, snapshot, 1, &mut key);
             while let Some(tuple) = NonNull::new(pg_sys::systable_getnext(scan)) {
                 let row = pg_sys::GETSTRUCT(tuple.as_ptr()).cast::<Row>().read();
                 rows.push((row, (*tuple.as_ref().t_data).t_choice.t_heap.t_xmin));

@@ -6,7 +6,7 @@ use pgrx::prelude::*;
 
 use crate::nodes::{Expr, Pointer};
 use crate::translate::{ConstantValue, is_pure_expression};
-use crate::unguarded::run_guarded;
+use crate::unguarded::{self, run_guarded};
 
 pub struct RuntimeConstant {
     state: Pointer<ExprState>,
@@ -15,21 +15,27 @@ pub struct RuntimeConstant {
     is_infallible: bool,
     /// See [`is_pure_expression`].
     is_pure: bool,
-    /// The results of subqueries and the outer references in it.
+    /// The results of subqueries and the outer references in it, unless they are harmless.
     parameter_ids: Vec<i32>,
+    harmless_parameter_ids: Vec<i32>,
     /// The value for the current scan.
     pub value: ConstantValue,
-    /// It is set if the value is missing because of an error.
-    pub error_message: Option<String>,
 }
 
 impl RuntimeConstant {
     /// # Safety
     /// `state` must be initialized for the plan node of `context`.
-    pub unsafe fn new(state: Pointer<ExprState>, context: Pointer<ExprContext>) -> RuntimeConstant {
+    pub unsafe fn new(
+        state: Pointer<ExprState>,
+        context: Pointer<ExprContext>,
+        harmless_parameter_ids: &[i32],
+    ) -> RuntimeConstant {
         // SAFETY: An expression state refers to its expression.
         let node = unsafe { Expr::new(state.read().expr) };
         let parameters = node.find_all(Expr::is_executor_parameter).into_iter();
+        let (harmless_parameter_ids, parameter_ids) = (parameters
+            .filter_map(Expr::get_executor_parameter_id))
+        .partition(|id| harmless_parameter_ids.contains(id));
         RuntimeConstant {
             state,
             context,
@@ -38,23 +44,15 @@ impl RuntimeConstant {
                 NodeTag::T_Param | NodeTag::T_SQLValueFunction
             ),
             is_pure: is_pure_expression(node),
-            parameter_ids: parameters
-                .filter_map(Expr::get_executor_parameter_id)
-                .collect(),
+            parameter_ids,
+            harmless_parameter_ids,
             value: ConstantValue::Missing,
-            error_message: None,
         }
     }
 
     /// Returns whether the evaluation waits for a row that needs the value.
-    pub fn is_deferred(&self) -> bool {
-        matches!(self.value, ConstantValue::Missing) && self.error_message.is_none()
-    }
-
-    pub fn discard_probe_result(&mut self) {
-        if let ConstantValue::Unreached = self.value {
-            self.value = ConstantValue::Missing;
-        }
+    pub fn is_missing(&self) -> bool {
+        matches!(self.value, ConstantValue::Missing)
     }
 
     /// Returns whether an evaluation can start a subquery.
@@ -65,13 +63,13 @@ impl RuntimeConstant {
             .any(|&id| unsafe { !(*parameters.add(id as usize)).execPlan.is_null() })
     }
 
-    /// Sets `value` before any row needs it, if that can have no visible effect. So it starts no
-    /// subquery and runs no user code.
+    /// Sets `value` before any row needs it, if that can have no visible effect. So it starts only
+    /// harmless subqueries, and runs no user code.
     ///
     /// # Safety
     /// The caller must follow the rules of [`crate::unguarded`].
     pub unsafe fn evaluate_speculatively(&mut self) {
-        (self.value, self.error_message) = (ConstantValue::Missing, None);
+        self.value = ConstantValue::Missing;
         if self.has_pending_subquery() {
             return;
         }
@@ -84,10 +82,15 @@ impl RuntimeConstant {
             if !self.is_pure || run_guarded(|| pg_sys::ParallelContextActive()) {
                 return;
             }
-            match run_guarded(|| evaluate_pure_expression(self.state, self.context.as_ptr())) {
-                Ok(value) => self.value = ConstantValue::Known(value),
-                Err(message) => self.error_message = Some(message),
+            // An error inside a subquery must not be caught, because it leaves more than memory.
+            for &id in &self.harmless_parameter_ids {
+                let plan = (*self.context.read().ecxt_param_exec_vals.add(id as usize)).execPlan;
+                if !plan.is_null() {
+                    unguarded::ExecSetParamPlan(plan.cast(), self.context.as_ptr());
+                }
             }
+            self.value =
+                run_guarded(|| evaluate_pure_expression(self.state, self.context.as_ptr()));
         }
     }
 
@@ -138,8 +141,7 @@ fn is_argument_error(code: PgSqlErrorCode) -> bool {
         )
 }
 
-/// Returns the value, or the reason for the row path if a function rejects its arguments. Any other
-/// error is raised.
+/// The value is `Failed` if a function rejects its arguments. Any other error is raised.
 ///
 /// An executor node must not start a subtransaction, because committing one fails in parallel mode.
 /// None is needed here: an argument error leaves only memory, which belongs to `context`.
@@ -149,20 +151,17 @@ fn is_argument_error(code: PgSqlErrorCode) -> bool {
 unsafe fn evaluate_pure_expression(
     state: Pointer<ExprState>,
     context: *mut ExprContext,
-) -> Result<Option<pg_sys::Datum>, String> {
+) -> ConstantValue {
     // SAFETY: The caller guarantees the arguments.
     let evaluate = || unsafe {
-        Ok(pg_sys::ffi::pg_guard_ffi_boundary(|| {
+        ConstantValue::Known(pg_sys::ffi::pg_guard_ffi_boundary(|| {
             evaluate_expression(state, context)
         }))
     };
     PgTryBuilder::new(evaluate)
         .catch_others(|error| match error {
             CaughtError::PostgresError(report) if is_argument_error(report.sql_error_code()) => {
-                let message = report.message();
-                Err(format!(
-                    "an expression without columns raised an error: {message}"
-                ))
+                ConstantValue::Failed
             }
             error => error.rethrow(),
         })

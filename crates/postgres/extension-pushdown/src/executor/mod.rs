@@ -8,15 +8,12 @@ mod explain;
 mod hidden_rows;
 mod join_guards;
 mod local_input;
-mod order_dependence;
-mod replay;
-mod rescans;
+mod row_order;
 mod row_stream;
 pub mod rows;
 mod scan;
 mod snapshot;
 mod switch;
-mod user_functions;
 
 use std::ffi::{CStr, c_int};
 use std::fmt::Display;
@@ -31,7 +28,7 @@ use pgrx::prelude::*;
 pub use self::catalog::register_invalidation_callback;
 use self::scan::ColumnarScan;
 pub use self::switch::{
-    get_invalidation_count, get_table_query_count, hash_parser_settings, install_executor_hooks,
+    get_invalidation_count, hash_parser_settings, install_executor_hooks,
     record_planning_invalidations,
 };
 use crate::nodes::{Pointer, SyncWrapper, get_relation_name, read_list};
@@ -188,11 +185,8 @@ unsafe extern "C-unwind" fn begin_scan(
         let row_plan = run_guarded(|| read_list(children)[0].as_ptr());
         let row_plan = unguarded::ExecInitNode(row_plan, executor, flags);
         run_guarded(|| {
-            let mut scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan));
-            rescans::SCAN_COUNT.set(rescans::SCAN_COUNT.get() + 1);
-            if let Some(strategy) = rescans::find_original_strategy(Pointer::new(node.cast())) {
-                scan.require_rescan_strategy(strategy);
-            }
+            let scan = ColumnarScan::new(Pointer::new(node), Pointer::new(row_plan));
+            row_order::SCAN_COUNT.set(row_order::SCAN_COUNT.get() + 1);
             let mut query_memory = PgMemoryContexts::For((*executor).es_query_cxt);
             (*node.cast::<ColumnarScanState>()).scan = query_memory.leak_and_drop_on_delete(scan);
         });
@@ -207,10 +201,14 @@ unsafe extern "C-unwind" fn fetch_row(node: *mut CustomScanState) -> *mut TupleT
         if !scan.is_started() {
             switch::observe_scan_start(scan.start_count > 0, || scan.start());
         }
-        match scan.get_row_path_reason() {
-            Some(_) => scan.fetch_from_row_path(),
-            None => unguarded::ExecScan(node.cast(), Some(fetch_scan_row), Some(recheck_scan_row)),
+        while get_scan(node).get_row_path_reason().is_none() {
+            let row =
+                unguarded::ExecScan(node.cast(), Some(fetch_scan_row), Some(recheck_scan_row));
+            if !get_scan(node).resume_after_error() {
+                return row;
+            }
         }
+        get_scan(node).fetch_from_row_path()
     }
 }
 

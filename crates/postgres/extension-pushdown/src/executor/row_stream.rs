@@ -1,65 +1,65 @@
 //! The rows that a scan node sends for one request.
 
-use std::collections::VecDeque;
-
-use lakeshared_plan::{ResultBatch, ScanError};
+use lakeshared_pgformat::varlena::Varlena;
+use lakeshared_plan::{DatumColumn, ResultBatch, ScanError};
 use pgrx::pg_sys::{self, TupleTableSlot};
 
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use crate::client::{RemoteScan, ScanEvent, ScanResult};
 
-/// [`RowStream::prefetch_rows`] stops at this size.
-const MAX_PREFETCHED_BYTE_COUNT: usize = 4 << 20;
-
 pub struct RowStream {
     remote_scan: RemoteScan,
-    prefetched_events: VecDeque<ScanEvent>,
+    first_event: Option<ScanEvent>,
     batch: DecodedBatch,
     next_row_index: usize,
+    /// The index of the column with the error of each row.
+    error_column: Option<usize>,
+    errors: DatumColumn,
+    /// How many further rows an earlier request has returned.
+    skipped_row_count: u64,
 }
 
 impl RowStream {
-    /// Waits for `min_row_count` rows, or for the end of the scan.
-    pub fn prefetch_rows(
-        (mut remote_scan, first_event): (RemoteScan, ScanEvent),
-        min_row_count: usize,
-    ) -> Result<RowStream, ScanError> {
-        let (mut events, mut row_count, mut byte_count) = (VecDeque::from([first_event]), 0, 0);
-        while let Some(ScanEvent::Batch(batch)) = events.back() {
-            row_count += batch.row_count;
-            byte_count += batch
-                .columns
-                .iter()
-                .map(|column| column.data.len())
-                .sum::<usize>();
-            if row_count >= min_row_count || byte_count >= MAX_PREFETCHED_BYTE_COUNT {
-                break;
-            }
-            events.push_back(remote_scan.receive_event()?);
-        }
-        Ok(RowStream {
+    pub fn new(
+        remote_scan: RemoteScan,
+        first_event: ScanEvent,
+        error_column: Option<usize>,
+        skipped_row_count: u64,
+    ) -> RowStream {
+        RowStream {
             remote_scan,
-            prefetched_events: events,
+            first_event: Some(first_event),
             batch: DecodedBatch::default(),
             next_row_index: 0,
-        })
-    }
-
-    pub fn has_prefetched_rows(&self) -> bool {
-        (self.prefetched_events.iter())
-            .any(|event| matches!(event, ScanEvent::Batch(batch) if batch.row_count > 0))
+            error_column,
+            errors: DatumColumn::default(),
+            skipped_row_count,
+        }
     }
 
     pub fn receive_event(&mut self) -> ScanResult {
-        (self.prefetched_events.pop_front()).map_or_else(|| self.remote_scan.receive_event(), Ok)
+        (self.first_event.take()).map_or_else(|| self.remote_scan.receive_event(), Ok)
+    }
+
+    /// Returns the error of the row that was stored last.
+    pub fn get_row_error(&self) -> Option<ScanError> {
+        let (&end, earlier_ends) =
+            (self.errors.end_offsets.get(..self.next_row_index)?).split_last()?;
+        let start = earlier_ends.last().map_or(0, |&end| end as usize);
+        let text = self.errors.data.get(start..end as usize)?;
+        let payload = Varlena::parse(text).ok()?.get_payload().ok()??;
+        Some(ScanError::from_row_error(&payload))
     }
 
     pub fn start_batch(
         &mut self,
-        batch: ResultBatch,
+        mut batch: ResultBatch,
         layouts: &[OutputLayout],
     ) -> Result<(), ScanError> {
-        self.next_row_index = 0;
+        self.next_row_index = batch.row_count.min(self.skipped_row_count as usize);
+        self.skipped_row_count -= self.next_row_index as u64;
+        let errors = (self.error_column).and_then(|index| batch.columns.get_mut(index));
+        self.errors = errors.map(std::mem::take).unwrap_or_default();
         if batch.row_count == 0 {
             self.batch = DecodedBatch::default();
             return Ok(());

@@ -33,7 +33,7 @@ pub fn add_grouping_path(root: Root, input_rel: Rel, rel: Rel, having: Option<Ve
     match specify_grouping(root, input_rel, rel, row_path, having) {
         Ok(specification) => {
             let row_count = specification.transferred_row_count;
-            if let Some(path) = build_columnar_path(root, rel, row_path, row_count, specification) {
+            if let Some(path) = build_columnar_path(rel, row_path, row_count, specification) {
                 offer_path(rel, path, row_path);
             }
         }
@@ -51,7 +51,7 @@ pub fn add_group_filter_path(root: Root, rel: Rel) {
         && let Ok(specification) = specify_relation(root, rel)
         && !specification.fragment.is_ordered
     {
-        add_columnar_path(root, rel, row_path, specification);
+        add_columnar_path(rel, row_path, specification);
     }
 }
 

@@ -96,7 +96,7 @@ pub fn add_join_path(root: Root, rel: Rel) -> bool {
     let Ok(specification) = specification.inspect_err(|reason| add_join_note(rel, reason)) else {
         return false;
     };
-    add_columnar_path(root, rel, row_path, specification);
+    add_columnar_path(rel, row_path, specification);
     // SAFETY: The argument is a planner structure.
     unsafe { pg_sys::set_cheapest(rel.as_ptr()) };
     true

@@ -6,6 +6,7 @@ mod cursor;
 mod describe;
 mod early_limit;
 mod grouping;
+mod harmless_queries;
 mod init_plans;
 mod join;
 mod join_order;
@@ -14,7 +15,6 @@ mod partition_lookup;
 mod path;
 mod path_tree;
 mod projection;
-mod referenced_objects;
 mod replan;
 mod sort;
 mod state;
@@ -37,18 +37,10 @@ use pgrx::pg_sys::{
 
 use self::cursor::is_updatable_cursor;
 use self::describe::JoinInputs;
-pub use self::describe::{
-    OrderDependence, classify_aggregate, classify_fragment, classify_grouping_and_windows,
-    classify_top_n, has_unique_order, is_unique_order,
-};
 pub use self::local_plan::LocalOrigin;
-pub use self::referenced_objects::{CatalogObject, list_referenced_objects};
-use self::referenced_objects::{attach_object_items, build_object_items};
 use self::replan::PlanKind;
 pub use self::replan::{find_attached_query, find_attached_settings_hash, plan_on_scan_nodes};
-use crate::executor::{
-    get_invalidation_count, get_table_query_count, record_planning_invalidations,
-};
+use crate::executor::{get_invalidation_count, record_planning_invalidations};
 use crate::nodes::Pointer;
 use crate::settings::{ColumnarMode, MODE, READER_PAGE_MISS_COST_FACTOR, SCAN_NODE_PARALLELISM};
 use crate::unguarded::{self, run_guarded};
@@ -208,9 +200,6 @@ unsafe fn run_planner(
     cursor_options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
-    // SAFETY: The caller guarantees the query.
-    let object_items = unsafe { run_guarded(|| build_object_items(Pointer::new(query))) };
-    let earlier_query_count = get_table_query_count();
     let is_cursor = cursor_options & pg_sys::CURSOR_OPT_FAST_PLAN as c_int != 0;
     // A value that an error leaves behind is only compared, and the next call replaces it.
     let outer_query = CURSOR_QUERY.replace(if is_cursor { query } else { ptr::null_mut() });
@@ -224,15 +213,6 @@ unsafe fn run_planner(
     };
     CURSOR_QUERY.set(outer_query);
     HAS_COSTLY_RELATION.set(had_costly_relation);
-    let has_run_query = get_table_query_count() != earlier_query_count;
-    if has_run_query || !object_items.is_null() {
-        // SAFETY: The planner has returned a finished statement, in the memory of the items.
-        unsafe {
-            run_guarded(|| {
-                attach_object_items(Pointer::new(statement), object_items, has_run_query)
-            })
-        };
-    }
     if is_cursor && cursor_options & pg_sys::CURSOR_OPT_NO_SCROLL as c_int == 0 {
         // SAFETY: The planner has returned a finished statement.
         unsafe { run_guarded(|| cursor::restore_backward_scan(Pointer::new(statement))) };

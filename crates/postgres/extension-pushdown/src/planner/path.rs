@@ -6,10 +6,8 @@ use std::rc::Rc;
 use pgrx::pg_sys::{Cost, CustomPath, List, NodeTag, Path, PlannerInfo, RelOptInfo};
 use pgrx::prelude::*;
 
-use super::describe::{
-    Description, OrderDependence, classify_fragment, describe_relation, has_unique_order,
-    is_placeholder, replace_placeholders,
-};
+use super::describe::{Description, describe_relation, is_placeholder, replace_placeholders};
+use super::harmless_queries::list_harmless_parameters;
 use super::join_order::{estimate_scan_cost, optimize_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
 use super::path_tree::{contains_custom_path, copy_path};
@@ -18,7 +16,7 @@ use super::state::{read_state, update_state};
 use super::volatility::reject_volatile_functions;
 use super::{
     Rel, Root, estimate_scan_parallelism, is_columnar_preferred, is_columnar_required,
-    list_base_relations, list_enclosing_levels,
+    list_base_relations,
 };
 use crate::executor::{SCAN_METHODS, SCAN_NAME};
 use crate::fragment::Fragment;
@@ -127,28 +125,6 @@ fn has_large_table(fragment: &Fragment) -> bool {
     (fragment.source.list_tables().iter()).any(|table| table.block_count >= min_block_count)
 }
 
-/// Returns whether `fragment` reads an outer row, and it or `root` chooses among its rows. The executor
-/// would select the row path for such a scan, so the planner must not count on its cost.
-fn chooses_for_each_outer_row(root: Root, fragment: &Fragment) -> bool {
-    // SAFETY: The lists hold the outer references of the subquery that is being planned.
-    let outer_ids: Vec<_> = (list_enclosing_levels(root).skip(1))
-        .flat_map(|level| unsafe {
-            read_list::<pg_sys::PlannerParamItem>(level.read().plan_params)
-        })
-        .map(|item| item.read().paramId)
-        .collect();
-    let query = root.read().parse;
-    // SAFETY: `parse` is the query.
-    let has_choosing_clause = || unsafe {
-        pg_sys::limit_needed(query) || (*query).hasDistinctOn || (*query).hasWindowFuncs
-    };
-    (fragment.runtime_constants.iter()).any(|node| node.contains_parameter(&outer_ids))
-        && (classify_fragment(fragment) == OrderDependence::Choice
-            || (fragment.windows.is_empty()
-                && has_choosing_clause()
-                && !has_unique_order(fragment)))
-}
-
 pub fn list_paths(paths: *mut List) -> Vec<Pointer<Path>> {
     // SAFETY: The callers pass path lists of relations.
     unsafe { read_list(paths) }
@@ -197,15 +173,8 @@ pub fn allocate_custom_path(path: CustomPath) -> Pointer<Path> {
 }
 
 /// Offers a ColumnarScan for `rel` that falls back to `row_path`.
-pub fn add_columnar_path(
-    root: Root,
-    rel: Rel,
-    row_path: Pointer<Path>,
-    specification: ScanSpecification,
-) {
-    if let Some(path) =
-        build_columnar_path(root, rel, row_path, row_path.read().rows, specification)
-    {
+pub fn add_columnar_path(rel: Rel, row_path: Pointer<Path>, specification: ScanSpecification) {
+    if let Some(path) = build_columnar_path(rel, row_path, row_path.read().rows, specification) {
         offer_path(rel, path, get_cheapest_path(rel).unwrap_or(row_path));
     }
 }
@@ -213,7 +182,6 @@ pub fn add_columnar_path(
 /// Returns a ColumnarScan for `rel` that is expected to return `row_count` rows, unless its tables
 /// are too small or it would not be used.
 pub fn build_columnar_path(
-    root: Root,
     rel: Rel,
     row_path: Pointer<Path>,
     row_count: f64,
@@ -224,7 +192,6 @@ pub fn build_columnar_path(
     let replaces_loop = is_columnar_forced() && fragment.count_relations() > 1;
     if fragment.source.list_tables().is_empty()
         || !(is_columnar_preferred() || has_large_table(fragment) || replaces_loop)
-        || (!is_columnar_preferred() && chooses_for_each_outer_row(root, fragment))
     {
         return None;
     }
@@ -406,6 +373,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
     fragment.tuple_fraction = root.read().tuple_fraction;
     copy_init_plan_list(root);
     super::init_plans::adopt_init_plans(root, &fragment);
+    fragment.harmless_parameter_ids = list_harmless_parameters(root, &fragment.runtime_constants);
     create_local_plans(root, &fragment.source);
     for rel in list_enclosing_relations(root, rel) {
         for note in read_state(rel, |state| state.notes.clone()).unwrap_or_default() {

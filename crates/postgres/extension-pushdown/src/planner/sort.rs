@@ -44,13 +44,7 @@ pub fn add_sort_path(root: Root, input_rel: Rel, rel: Rel) -> Option<()> {
         remote_cost: input.remote_cost + input.transferred_row_count * SORTED_ROW_COST,
         ..input
     };
-    let path = build_columnar_path(
-        root,
-        rel,
-        sorted_path,
-        sorted_path.read().rows,
-        specification,
-    )?;
+    let path = build_columnar_path(rel, sorted_path, sorted_path.read().rows, specification)?;
     // SAFETY: The path is new.
     unsafe { (*path.as_ptr()).pathkeys = root.read().sort_pathkeys };
     offer_path(rel, path, sorted_path);

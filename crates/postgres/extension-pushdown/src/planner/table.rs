@@ -15,8 +15,9 @@ use super::table_cost::adjust_page_paths;
 use super::{Rel, Root, is_columnar_preferred, is_columnar_required, is_updatable_cursor};
 use crate::executor::raise_required_error;
 use crate::explain::{COST_REASON, SEQUENTIAL_SCAN_REASON, record_note, record_table};
-use crate::nodes::{Pointer, SyncWrapper, get_relation_name};
-use crate::settings::{MIN_TABLE_BLOCK_COUNT, PAGE_MISS_COST_FACTOR};
+use crate::fragment::Fragment;
+use crate::nodes::{Expr, Pointer, SyncWrapper, get_relation_name};
+use crate::settings::{MIN_TABLE_BLOCK_COUNT, PAGE_MISS_COST_FACTOR, STARTUP_COST};
 use crate::source::Input;
 
 pub static REJECTED_PATH_METHODS: SyncWrapper<pg_sys::CustomPathMethods> =
@@ -43,8 +44,10 @@ pub fn add_table_path(root: Root, rel: Rel) {
         Ok(_) if is_updatable_cursor(root) => {}
         Ok(specification) if replaces_sequential_scan => {
             remove_sequential_paths(rel);
-            add_columnar_path(root, rel, build_sequential_path(root, rel), specification);
+            add_columnar_path(rel, build_sequential_path(root, rel), specification);
         }
+        Ok(specification)
+            if matches_on_first_pages(root, rel, row_path, &specification.fragment) => {}
         Ok(specification) => {
             if !super::is_reader() {
                 adjust_page_paths(root, rel, PAGE_MISS_COST_FACTOR.get());
@@ -55,7 +58,7 @@ pub fn add_table_path(root: Root, rel: Rel) {
             if has_subplans {
                 add_path_without_subplans(root, rel, row_path);
             }
-            add_columnar_path(root, rel, row_path, specification);
+            add_columnar_path(rel, row_path, specification);
         }
         Err(_) if replaces_sequential_scan && is_columnar_required() => {
             remove_sequential_paths(rel);
@@ -63,6 +66,23 @@ pub fn add_table_path(root: Root, rel: Rel) {
         }
         Err(_) => {}
     }
+}
+
+/// Returns whether a correlated `EXISTS` is expected to find its row in less time than a request takes.
+/// PostgreSQL's own estimate for equalities of expressions is too low to show that.
+fn matches_on_first_pages(
+    root: Root,
+    rel: Rel,
+    row_path: Pointer<Path>,
+    fragment: &Fragment,
+) -> bool {
+    let match_count = fragment.source.row_count;
+    root.read().tuple_fraction == 1.0
+        && fragment.outputs.is_empty()
+        && (fragment.runtime_constants.iter())
+            .any(|node| node.contains(Expr::is_executor_parameter))
+        && match_count > rel.read().rows
+        && row_path.read().total_cost / match_count < STARTUP_COST.get()
 }
 
 /// Tells EXPLAIN why the base relation `rel` would be read from pages.
@@ -116,7 +136,7 @@ fn add_path_without_subplans(root: Root, rel: Rel, row_path: Pointer<Path>) {
     let description = describe_table(root, rel, false);
     if let Ok(specification) = description.and_then(|table| specify_description(root, rel, &table))
     {
-        add_columnar_path(root, rel, row_path, specification);
+        add_columnar_path(rel, row_path, specification);
     }
 }
 

@@ -31,8 +31,7 @@ pub fn add_final_path(root: Root, input_rel: Rel, rel: Rel) {
         && let Some((row_path, specification)) = specify_select_list(root, input_rel)
         && !is_updatable_cursor(root)
         && let Some(cheapest_path) = get_cheapest_path(rel)
-        && let Some(path) =
-            build_columnar_path(root, rel, row_path, row_path.read().rows, specification)
+        && let Some(path) = build_columnar_path(rel, row_path, row_path.read().rows, specification)
     {
         offer_path(rel, path, cheapest_path);
     }
@@ -136,7 +135,7 @@ fn add_sorted_path(
         .min(row_path.read().rows);
     let (Some(sorted_path), Some(path)) = (
         get_cheapest_path(rel),
-        build_columnar_path(root, rel, row_path, row_count, specification),
+        build_columnar_path(rel, row_path, row_count, specification),
     ) else {
         return;
     };

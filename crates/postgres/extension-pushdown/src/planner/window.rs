@@ -39,7 +39,7 @@ pub fn add_window_path(root: Root, input_rel: Rel, rel: Rel, is_distinct: bool) 
         }
     };
     let row_count = specification.transferred_row_count;
-    let Some(mut path) = build_columnar_path(root, rel, row_path, row_count, specification) else {
+    let Some(mut path) = build_columnar_path(rel, row_path, row_count, specification) else {
         return;
     };
     // SAFETY: The arguments are planner structures, and the path has the target of `row_path`.
@@ -186,7 +186,7 @@ pub fn add_set_operation_path(root: Root, rel: Rel) {
         ScanSpecification::new(root, Fragment::new(source, outputs), columns, row_count)
     });
     match specification
-        .map(|specification| build_columnar_path(root, rel, row_path, row_count, specification))
+        .map(|specification| build_columnar_path(rel, row_path, row_count, specification))
     {
         Ok(Some(path)) => offer_path(rel, path, row_path),
         Ok(None) => {}

@@ -15,7 +15,7 @@ use super::expression::{build_type_error, get_expression_type};
 use super::ordering::ValueOrder;
 use super::padded_text::{get_padded_length, trim_padding};
 use super::percentile::{build_percentile_array, check_fraction};
-use super::postgres_aggregate::AggregateParts;
+use super::postgres_aggregate::{AggregateParts, list_sort_clauses};
 use super::top_n::check_sort_operator;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, insert_unique, read_expressions, read_list};
@@ -75,6 +75,26 @@ fn is_aggregate_descending(call: pg_sys::Aggref) -> Result<bool, Unsupported> {
             .read()
             .sortop,
     )
+}
+
+/// Returns whether `call` collects the distinct values of one expression that can be a group key.
+fn can_remove_duplicates(call: pg_sys::Aggref) -> bool {
+    // SAFETY: The arguments of an aggregate are target entries, which hold expressions.
+    let get_argument = |index: usize| unsafe {
+        Expr::new(
+            read_list::<pg_sys::TargetEntry>(call.args)[index]
+                .read()
+                .expr,
+        )
+    };
+    let is_supported = |(index, clause): (usize, pg_sys::SortGroupClause)| match get_argument(index)
+    {
+        node if index == 0 => {
+            check_equality_operator(clause.eqop, node, node.get_collation()).is_ok()
+        }
+        node => node.get_tag() == pg_sys::NodeTag::T_Const,
+    };
+    !call.aggdistinct.is_null() && list_sort_clauses(call).into_iter().all(is_supported)
 }
 
 fn is_extreme(kind: AggregateKind) -> bool {
@@ -283,7 +303,7 @@ impl Translator {
             let state = Expression::Column(add_aggregate(Aggregate {
                 function,
                 argument: Some(argument),
-                is_distinct: false,
+                is_distinct: can_remove_duplicates(call),
                 filter,
             }));
             return Ok(final_functions

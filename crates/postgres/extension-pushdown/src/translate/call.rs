@@ -153,8 +153,7 @@ impl Translator {
         // SAFETY: The argument is an expression.
         let operand = unsafe { Expr::new(cast.arg) };
         match (operand.get_base_type(), cast.resulttype) {
-            (TEXTOID | VARCHAROID, INT2OID | INT4OID | INT8OID | NUMERICOID)
-            | (INT2OID | INT4OID | INT8OID | NUMERICOID, TEXTOID | VARCHAROID) => {
+            (INT2OID | INT4OID | INT8OID | NUMERICOID, TEXTOID | VARCHAROID) => {
                 let function = NumberFunction::Convert(get_expression_type(node));
                 self.translate_call(ScalarFunction::Number(function), &[operand], Oid::INVALID)
             }

@@ -1,14 +1,13 @@
-//! Run-time constants, and the plans that tell whether a row needs one.
+//! Run-time constants.
 //!
 //! PostgreSQL evaluates an expression only if a row reaches it, so `OR`, `CASE`, `FILTER` or an earlier
 //! condition can guard against its error. A constant without a value is therefore translated to
-//! [`ScalarFunction::MissingValue`], and a *probe* runs the part of the plan that contains it.
+//! [`ScalarFunction::MissingValue`], whose error makes the executor compute it and start over.
 
 use std::collections::HashMap;
-use std::mem::take;
 use std::rc::Rc;
 
-use lakeshared_plan::{Aggregate, AggregateFunction, Expression, Plan, ScalarFunction};
+use lakeshared_plan::{Expression, Plan, ScalarFunction};
 use pgrx::pg_sys;
 
 use super::expression::get_expression_type;
@@ -25,79 +24,34 @@ pub type LocalRows = HashMap<i32, Vec<Vec<lakeshared_types::Datum>>>;
 pub enum ConstantValue {
     /// `None` is NULL.
     Known(Option<pg_sys::Datum>),
-    /// It needs a subquery or user code that has not run, or it raised an error.
+    /// It needs a subquery or user code that has not run.
     Missing,
-    /// It is missing, and a probe has shown that no row reaches it.
-    Unreached,
+    /// It raised an error, which is that of each row that reaches it.
+    Failed,
 }
 
 pub enum Translation {
-    Complete(Plan),
-    /// If all `plans` succeed, no row reaches the missing constants at `indexes`.
-    Probe {
-        plans: Vec<Plan>,
-        indexes: Vec<usize>,
+    /// `missing_index` is that of a missing constant that a row of `plan` can reach.
+    Complete {
+        plan: Plan,
+        missing_index: Option<usize>,
     },
     /// There is no plan without the value of the missing constant at `index`, such as a limit.
-    ValueRequired {
-        index: usize,
-    },
+    ValueRequired { index: usize },
 }
 
 #[derive(Default)]
 pub(super) struct MissingValues {
     /// The constant for whose value the current expression failed to translate.
     failed_index: Option<usize>,
-    /// The missing constants that were translated since the last call of `record_probe`.
-    indexes: Vec<usize>,
-    probe: Option<Translation>,
+    /// The first missing constant that was translated.
+    replaced_index: Option<usize>,
 }
 
 impl MissingValues {
     pub fn has_failed(&self) -> bool {
         self.failed_index.is_some()
     }
-}
-
-pub fn build_row_count(input: Plan) -> Plan {
-    Plan::Aggregate {
-        input: Box::new(input),
-        keys: Vec::new(),
-        aggregates: vec![Aggregate {
-            function: AggregateFunction::Count,
-            argument: None,
-            is_distinct: false,
-            filter: None,
-        }],
-    }
-}
-
-/// The first condition of `HAVING` reaches its operands if the aggregation has any input row, so a
-/// probe for one of them need not aggregate.
-fn skip_aggregation(probe: Plan) -> Plan {
-    let is_missing = |operand: &Expression| {
-        matches!(
-            operand,
-            Expression::Call {
-                function: ScalarFunction::MissingValue { .. },
-                ..
-            }
-        )
-    };
-    if let Plan::Project { input, .. } = &probe
-        && let Plan::Filter { input, predicates } = &**input
-        && let Plan::Aggregate { input, keys, .. } = &**input
-        && let Some(Expression::Compare { right, .. }) = predicates.first()
-        && is_missing(right)
-        && !keys.is_empty()
-    {
-        let predicates = vec![Expression::IsNull(right.clone())];
-        return build_row_count(Plan::Filter {
-            input: input.clone(),
-            predicates,
-        });
-    }
-    probe
 }
 
 impl Translator {
@@ -133,33 +87,13 @@ impl Translator {
     pub(super) fn replace_missing_value(&mut self, node: Expr) -> Option<Expression> {
         let index = self.missing_values.failed_index.take()?;
         if let ConstantValue::Missing = self.runtime_values.as_ref()?[index] {
-            self.missing_values.indexes.push(index);
+            self.missing_values.replaced_index.get_or_insert(index);
         }
         let data_type = get_expression_type(node);
         Some(Expression::Call {
             function: ScalarFunction::MissingValue { index, data_type },
             arguments: Vec::new(),
         })
-    }
-
-    /// Keeps the first, and so the smallest, plan that contains missing constants, and the smallest
-    /// plan around each further occurrence of those constants.
-    pub(super) fn record_probe(&mut self, build_plan: impl FnOnce() -> Plan) {
-        let new_indexes = take(&mut self.missing_values.indexes);
-        match &mut self.missing_values.probe {
-            Some(Translation::Probe { plans, indexes })
-                if new_indexes.iter().any(|index| indexes.contains(index)) =>
-            {
-                plans.push(skip_aggregation(build_plan()));
-            }
-            probe @ None if !new_indexes.is_empty() => {
-                *probe = Some(Translation::Probe {
-                    plans: vec![skip_aggregation(build_plan())],
-                    indexes: new_indexes,
-                });
-            }
-            _ => {}
-        }
     }
 
     /// Pairs each run-time constant that has a value with a `Const` node.
@@ -195,11 +129,13 @@ pub unsafe fn translate_fragment(
     let result = translator.translate_fragment(fragment, &fragment.outputs);
     let MissingValues {
         failed_index,
-        probe,
-        ..
+        replaced_index: missing_index,
     } = translator.missing_values;
     match (result, failed_index) {
-        (Ok(plan), _) => Ok(probe.unwrap_or(Translation::Complete(plan))),
+        (Ok(plan), _) => Ok(Translation::Complete {
+            plan,
+            missing_index,
+        }),
         (Err(_), Some(index)) => Ok(Translation::ValueRequired { index }),
         (Err(reason), None) => Err(reason),
     }

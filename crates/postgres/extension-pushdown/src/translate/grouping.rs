@@ -118,6 +118,16 @@ impl Translator {
         let outputs = self.group_outputs.iter().map(|(_, output)| output);
         let mut conditions: Vec<_> = outputs.filter_map(build_overflow_check).collect();
         conditions.extend(self.translate_expressions(&grouping.conditions)?);
+        // Any input row gives a group that needs this value, so the first one can already report that.
+        if let ([Expression::Compare { right, .. }], Plan::Aggregate { input, .. }) =
+            (&conditions[..], &mut plan)
+            && let Expression::Call {
+                function: ScalarFunction::MissingValue { .. },
+                ..
+            } = **right
+        {
+            **input = Plan::clone(input).add_filter(vec![Expression::IsNull(right.clone())]);
+        }
         Ok(build_filter(plan, conditions))
     }
 

@@ -6,6 +6,7 @@
 mod aggregate;
 mod allowlist;
 mod call;
+mod collection;
 mod comparison;
 mod constants;
 mod expression;
@@ -38,14 +39,11 @@ use self::aggregate::check_equality_operator;
 pub use self::aggregate::check_grouping_operator;
 pub use self::allowlist::get_comparison_operator;
 use self::constants::MissingValues;
-pub use self::constants::{
-    ConstantValue, LocalRows, Translation, build_row_count, translate_fragment,
-};
+pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragment};
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
 pub use self::postgres_function::{
-    SETTING_NAMES, has_impure_call, is_pure_expression, is_repeatable_constant,
-    is_user_function_call,
+    SETTING_NAMES, has_impure_call, is_pure_expression, is_user_function_call,
 };
 use self::shared_cte::SharedCtes;
 pub use self::source::check_join_key;
@@ -146,7 +144,6 @@ impl Translator {
                 expressions,
             };
         }
-        self.record_probe(|| plan.clone());
         Ok(match top_n {
             Some((keys, row_count)) => Plan::TopN {
                 input: Box::new(plan),
@@ -203,8 +200,7 @@ pub fn check_relation_count(relation_count: usize) -> Result<(), Unsupported> {
     }
 }
 
-/// Checks that scan nodes can evaluate `fragment`, and sets `runtime_constants` and
-/// `can_raise_error`.
+/// Checks that scan nodes can evaluate `fragment`, and sets `runtime_constants`.
 pub fn check_fragment(mut fragment: Fragment) -> Result<Fragment, Unsupported> {
     check_relation_count(fragment.count_relations())?;
     let mut translator = Translator {
@@ -212,7 +208,6 @@ pub fn check_fragment(mut fragment: Fragment) -> Result<Fragment, Unsupported> {
         ..Translator::default()
     };
     translator.translate_fragment(&fragment, &fragment.outputs)?;
-    fragment.can_raise_error = translator.can_raise_error;
     fragment.runtime_constants = translator.runtime_constants;
     Ok(fragment)
 }

@@ -17,7 +17,7 @@ use super::postgres_function::{
     is_varlena_type,
 };
 use super::{Translator, Unsupported};
-use crate::nodes::{Expr, build_list, read_c_string, read_list};
+use crate::nodes::{Expr, Pointer, build_list, read_c_string, read_list};
 
 /// An aggregate of `argument`, and the functions from its result to that of the SQL aggregate.
 pub(super) struct AggregateParts {
@@ -62,6 +62,23 @@ fn format_column(index: usize, node: Expr) -> Result<String, Unsupported> {
         pg_sys::DEFAULT_COLLATION_OID => Ok(format!("c{index} COLLATE \"default\"")),
         pg_sys::C_COLLATION_OID => Ok(format!("c{index} COLLATE \"C\"")),
         _ => Err(Unsupported::new("collecting text in this collation")),
+    }
+}
+
+/// Returns the order of the input of `call`. Each clause has the index of its entry in `call.args`.
+pub(super) fn list_sort_clauses(call: pg_sys::Aggref) -> Vec<(usize, pg_sys::SortGroupClause)> {
+    let clauses = if call.aggdistinct.is_null() {
+        call.aggorder
+    } else {
+        call.aggdistinct
+    };
+    // SAFETY: Both lists hold sort clauses, which refer to the arguments.
+    unsafe {
+        let find_entry = |clause: Pointer<pg_sys::SortGroupClause>| {
+            let entry = &*pg_sys::get_sortgroupclause_tle(clause.as_ptr(), call.args);
+            (entry.resno as usize - 1, clause.read())
+        };
+        read_list(clauses).into_iter().map(find_entry).collect()
     }
 }
 
@@ -157,18 +174,18 @@ impl Translator {
                 "{name} without ORDER BY or DISTINCT"
             )));
         }
+        if let Some(parts) = self.translate_sorted_collection(call, nodes)? {
+            return Ok(parts);
+        }
         let columns = nodes
             .iter()
             .enumerate()
             .map(|(index, &node)| format_column(index, node))
             .collect::<Result<Vec<_>, _>>()?;
-        let format_sort_key = |clause: pg_sys::SortGroupClause| {
-            let index = entries
-                .iter()
-                .position(|entry| entry.ressortgroupref == clause.tleSortGroupRef);
-            let index = index
-                .filter(|_| is_built_in(clause.sortop))
-                .ok_or_else(|| Unsupported::new("this order in an aggregate"))?;
+        let format_sort_key = |(index, clause): (usize, pg_sys::SortGroupClause)| {
+            if !is_built_in(clause.sortop) {
+                return Err(Unsupported::new("this order in an aggregate"));
+            }
             // SAFETY: The function returns a C string.
             let operator = unsafe { read_c_string(pg_sys::get_opname(clause.sortop)) };
             let null_position = if clause.nulls_first { "FIRST" } else { "LAST" };
@@ -177,15 +194,12 @@ impl Translator {
                 columns[index]
             ))
         };
-        let (quantifier, clauses) = match call.aggdistinct.is_null() {
-            true => ("", call.aggorder),
-            false => ("DISTINCT", call.aggdistinct),
+        let quantifier = if call.aggdistinct.is_null() {
+            ""
+        } else {
+            "DISTINCT"
         };
-        // SAFETY: Both lists hold sort clauses.
-        let clauses = unsafe { read_list::<pg_sys::SortGroupClause>(clauses) };
-        let sort_keys = clauses
-            .iter()
-            .map(|clause| format_sort_key(clause.read()))
+        let sort_keys = (list_sort_clauses(call).into_iter().map(format_sort_key))
             .collect::<Result<Vec<_>, _>>()?;
         let inputs: String = (0..nodes.len())
             .map(|index| format!(", unnest(${}) AS c{index}", index + 2))

@@ -265,13 +265,6 @@ pub fn has_impure_call(node: Expr) -> bool {
     node.contains(is_call) && !is_pure_expression(node)
 }
 
-/// Returns whether all evaluations of the run-time constant `node` in one statement are equal.
-pub fn is_repeatable_constant(node: Expr) -> bool {
-    let reads_setting =
-        |node| find_function(node).is_some_and(|oid| SETTING_FUNCTIONS.contains(&oid.to_u32()));
-    !has_impure_call(node) && !node.contains(reads_setting)
-}
-
 /// Returns whether `node` is a call of a function that is not built in.
 pub fn is_user_function_call(node: Expr) -> bool {
     extern "C-unwind" fn is_user_function(oid: Oid, _context: *mut std::ffi::c_void) -> bool {
@@ -450,7 +443,16 @@ impl Translator {
         let mut function =
             describe_function(encode_expression(tree), &types, node.get_base_type())?;
         function.has_unbounded_result = find_function(node).is_some_and(has_unbounded_result);
-        function.fast_path = find_function(node).and_then(find_fast_path);
+        function.fast_path = match (node.get_tag(), &types[..], node.get_base_type()) {
+            (
+                NodeTag::T_CoerceViaIO,
+                [pg_sys::TEXTOID | pg_sys::VARCHAROID],
+                pg_sys::INT2OID | pg_sys::INT4OID | pg_sys::INT8OID | pg_sys::NUMERICOID,
+            ) if tree.list_children()[0].get_tag() == NodeTag::T_Param => {
+                Some(FastPath::ParseNumber)
+            }
+            _ => find_function(node).and_then(find_fast_path),
+        };
         // Without the time, the plan of a conversion to text stays the same for the aggregate cache.
         let is_conversion_to_text =
             node.get_base_type() == pg_sys::TEXTOID && node.get_tag() != NodeTag::T_JsonExpr;

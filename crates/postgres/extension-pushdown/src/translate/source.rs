@@ -2,11 +2,10 @@
 
 use std::mem::take;
 
-use lakeshared_plan::{Expression, JoinKind, Plan};
+use lakeshared_plan::{ErrorFunction, Expression, JoinKind, Plan};
 use pgrx::pg_sys::{self, AttrNumber};
 
 use super::comparison::{Operand, unify_operand_types};
-use super::constants::build_row_count;
 use super::expression::get_expression_type;
 use super::padded_text::{build_length_error, get_padded_length};
 use super::partial_aggregation::PARTIAL_RANGE_INDEX;
@@ -59,7 +58,6 @@ impl Translator {
             None => self.translate_filtered_input(source, required_columns)?,
         };
         self.is_unreached = was_unreached;
-        self.record_probe(|| build_row_count(plan.clone()));
         Ok(plan)
     }
 
@@ -72,7 +70,7 @@ impl Translator {
         let required_columns = add_columns(required_columns, &predicates);
         let plan = match &source.input {
             Input::Table(table) => {
-                return self.translate_table(table, &predicates, required_columns);
+                return self.translate_table(table, &source.predicates, required_columns);
             }
             Input::Subquery(subquery) => self.translate_subquery(subquery, required_columns)?,
             Input::Local(input) => self.translate_local_input(input, &required_columns),
@@ -82,13 +80,32 @@ impl Translator {
             },
             Input::Elements(_) => return Err(Unsupported::new("this join with unnest")),
         };
-        Ok(build_filter(plan, self.translate_expressions(&predicates)?))
+        // A column of a join or a subquery can have the error of the expression that computes it.
+        Ok(build_filter(
+            plan,
+            self.translate_predicates(&source.predicates, |_| true)?,
+        ))
+    }
+
+    /// No other condition may test a row for which a policy fails, since that row can be hidden.
+    fn translate_predicates(
+        &mut self,
+        conditions: &[Condition],
+        can_fail: impl Fn(&Expression) -> bool,
+    ) -> Result<Vec<Expression>, Unsupported> {
+        let mut predicates = self.translate_expressions(&list_clauses(conditions))?;
+        for (predicate, condition) in predicates.iter_mut().zip(conditions) {
+            if condition.is_policy && can_fail(predicate) {
+                *predicate = ErrorFunction::Require.build_call(vec![predicate.clone()]);
+            }
+        }
+        Ok(predicates)
     }
 
     fn translate_table(
         &mut self,
         table: &TableSource,
-        clauses: &[Expr],
+        conditions: &[Condition],
         mut columns: Vec<ColumnId>,
     ) -> Result<Plan, Unsupported> {
         columns.retain(|column| column.range_index == table.range_index);
@@ -98,11 +115,11 @@ impl Translator {
             .map(|column| column.attribute_number)
             .collect();
         self.input_columns = columns;
-        let predicates = self.translate_expressions(clauses)?;
+        let predicates = self.translate_predicates(conditions, Expression::can_fail)?;
         // The planner discards the plan, so it does not open the tables.
         let leaf_oids = match self.is_planning() {
             true => Vec::new(),
-            false => self.prune_partitions(table, clauses),
+            false => self.prune_partitions(table, &list_clauses(conditions)),
         };
         let scans = (leaf_oids.iter())
             .map(|&leaf_oid| Plan::Scan(describe_table_scan(table, leaf_oid, &attribute_numbers)));

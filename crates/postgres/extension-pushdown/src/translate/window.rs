@@ -13,7 +13,6 @@ use pgrx::pg_sys::{self, NodeTag, Oid, WindowFunc};
 
 use super::aggregate::AggregateScope;
 use super::aggregate::normalize_key;
-use super::constants::build_row_count;
 use super::expression::{build_boolean, get_expression_type};
 use super::function::build_function_error;
 use super::source::build_filter;
@@ -87,7 +86,6 @@ impl Translator {
             self.translate_window(window, &later_nodes, &mut columns)?;
             let (operator, results) = self.translate_window(window, &later_nodes, &mut columns)?;
             plan = plan.add_projection(columns.inputs);
-            self.record_probe(|| build_row_count(plan.clone()));
             self.input_columns.clear();
             self.group_outputs = results;
             plan = build_filter(

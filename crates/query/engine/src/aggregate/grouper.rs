@@ -21,7 +21,7 @@ use super::representatives::Representatives;
 use super::wide_keys::WideKeyNumbering;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
-use crate::keys::{DictionaryCache, KeyEncoder, KeyTable};
+use crate::keys::{DictionaryCache, KeyEncoder, KeyTable, has_distinct_entries, split_uuids};
 
 /// Real groups start at 1. Unselected rows go to this one, so that kernels need no mask.
 pub const DISCARD_GROUP: u32 = 0;
@@ -67,6 +67,8 @@ impl GroupIds {
 
 pub struct Grouper {
     encoders: Vec<(KeyEncoder, DictionaryCache, Option<WideKeyNumbering>)>,
+    /// The indexes of the `uuid` keys that are their own two words, because few seemed to repeat.
+    split_uuid_indexes: Vec<usize>,
     table: GroupTable,
     representatives: Vec<Representatives>,
     dense_array: Option<DenseArray>,
@@ -120,6 +122,9 @@ impl Grouper {
             |&data_type| (KeyEncoder::new(data_type), DictionaryCache::default(), None);
         Grouper {
             encoders: key_types.iter().map(create_encoder).collect(),
+            split_uuid_indexes: (0..key_types.len())
+                .filter(|&index| key_types[index] == DataType::Uuid)
+                .collect(),
             table,
             representatives: (key_types.iter().enumerate())
                 .filter(|&(_, &data_type)| has_representations(data_type))
@@ -133,6 +138,9 @@ impl Grouper {
     /// Avoids growing the hash table up to `group_count` groups.
     pub fn reserve(&mut self, group_count: usize) {
         self.table.keys.reserve(group_count);
+        if let [(encoder, ..)] = &mut self.encoders[..] {
+            encoder.reserve(group_count);
+        }
     }
 
     /// Returns the number of groups, including `DISCARD_GROUP`.
@@ -191,7 +199,17 @@ impl Grouper {
         selection: &Bitmap,
     ) -> Result<GroupIds> {
         let mut words = Vec::with_capacity(keys.len());
-        for ((encoder, cache, numbering), key) in self.encoders.iter_mut().zip(keys) {
+        if self.table.keys.get_len() == 0 {
+            (self.split_uuid_indexes)
+                .retain(|&index| has_distinct_entries(&keys[index].get_vector()));
+        }
+        for (index, ((encoder, cache, numbering), key)) in
+            self.encoders.iter_mut().zip(keys).enumerate()
+        {
+            if self.split_uuid_indexes.contains(&index) {
+                words.extend(split_uuids(&key.get_vector()));
+                continue;
+            }
             // The meaning of the words cannot change once a group exists.
             if key.as_wide().is_some() && self.table.keys.get_len() == 0 {
                 numbering.get_or_insert_default();

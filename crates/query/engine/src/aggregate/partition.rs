@@ -128,7 +128,7 @@ impl Partitioner {
         }
         for column in &mut chunk.columns {
             yield_if_due();
-            *column = Arc::new(column.permute(&order));
+            *column = Arc::new(column.permute_with_datums(&order));
         }
         Ok(PartitionedChunk { chunk, starts })
     }

@@ -5,6 +5,7 @@ use lakeshared_expression::scalar::{ExpressionCompiler, Predicate, Scalar, list_
 use lakeshared_expression::value::{is_comparable, is_integer};
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, DataType, Expression, FoldFunction,
+    ScalarFunction,
 };
 
 use crate::Result;
@@ -124,9 +125,12 @@ impl AggregationPlan {
         let mut partial_groupings = vec![Grouping::compile(input_types, None, keys, &plain_calls)?];
         let mut distinct_groupings = Vec::new();
         for (&(argument, filter), aggregates) in pair_inputs.iter().zip(&pair_aggregates) {
-            let pair_keys = [keys, std::slice::from_ref(argument)].concat();
+            let (operand, argument) = split_distinct_argument(argument, keys.len());
+            let pair_keys = [keys, &[operand]].concat();
             let grouping = Grouping::compile(input_types, filter, &pair_keys, &[])?;
-            distinct_groupings.push(Grouping::compile_distinct(&grouping, aggregates)?);
+            distinct_groupings.push(Grouping::compile_distinct(
+                &grouping, &argument, aggregates,
+            )?);
             partial_groupings.push(grouping);
         }
         Ok(AggregationPlan {
@@ -143,10 +147,13 @@ impl AggregationPlan {
 }
 
 impl Grouping {
-    /// Compiles `functions` of the last key of `pairs`, grouped by the other keys.
-    fn compile_distinct(pairs: &Grouping, functions: &[Function]) -> Result<Grouping> {
-        let columns = list_columns(0..pairs.keys.len());
-        let (argument, keys) = columns.split_last().expect("a pair has an argument");
+    /// Compiles `functions` of `argument`, grouped by all keys of `pairs` but the last.
+    fn compile_distinct(
+        pairs: &Grouping,
+        argument: &Expression,
+        functions: &[Function],
+    ) -> Result<Grouping> {
+        let keys = &list_columns(0..pairs.keys.len() - 1);
         let create_call = |&function| Call {
             function,
             argument: Some(argument),
@@ -333,6 +340,29 @@ fn resolve_function(
         function,
         function.get_result_type(argument_type.unwrap_or(DataType::Int8)),
     ))
+}
+
+/// Returns the operand whose distinct values count, and `argument` over that operand as `column_index`.
+fn split_distinct_argument(argument: &Expression, column_index: usize) -> (Expression, Expression) {
+    let Expression::Call {
+        function: function @ ScalarFunction::EncodeRow(_),
+        arguments,
+    } = argument
+    else {
+        return (argument.clone(), Expression::Column(column_index));
+    };
+    let replace_operand = |node: &Expression| match node {
+        Expression::Constant { .. } => node.clone(),
+        Expression::Call { function, .. } if *node != arguments[0] => {
+            Expression::from_call(function.clone(), vec![Expression::Column(column_index)])
+        }
+        _ => Expression::Column(column_index),
+    };
+    let new_arguments = arguments.iter().map(replace_operand).collect();
+    (
+        arguments[0].clone(),
+        Expression::from_call(function.clone(), new_arguments),
+    )
 }
 
 fn is_square(expression: &Expression, base: &Expression) -> bool {

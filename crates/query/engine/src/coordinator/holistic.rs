@@ -121,9 +121,8 @@ impl Coordinator<'_> {
         let groups = input
             .clone()
             .add_aggregation(keys.to_vec(), plain_calls.collect());
-        // The window over bitmaps finds the least representation of only one key.
-        let key_types = types[..keys.len()].iter();
-        let needs_keys = key_types.filter(|&&key| has_representations(key)).count() > 1;
+        // The window over bitmaps does not find the least representation of a key.
+        let needs_keys = types[..keys.len()].iter().copied().any(has_representations);
         if parts.is_empty() || !plain_indexes.is_empty() || needs_keys {
             parts.push((groups.clone(), plain_indexes));
         }

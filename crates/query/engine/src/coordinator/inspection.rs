@@ -40,21 +40,10 @@ pub fn list_columns(indexes: impl IntoIterator<Item = usize>) -> Vec<Expression>
     indexes.into_iter().map(Expression::Column).collect()
 }
 
-/// Tells whether evaluating `plan` again costs less than storing its rows.
-fn is_cheap_to_repeat(plan: &Plan) -> bool {
-    match plan {
-        Plan::Scan(_) | Plan::Intermediate { .. } | Plan::Shared(_) => true,
-        Plan::Append(_) | Plan::Filter { .. } | Plan::Project { .. } => {
-            plan.list_inputs().into_iter().all(is_cheap_to_repeat)
-        }
-        _ => false,
-    }
-}
-
 impl Coordinator<'_> {
     /// Returns a plan with the rows of `plan` that several stages can read.
     pub fn share_input(&mut self, plan: &Plan, used_columns: &[bool]) -> Result<Plan> {
-        if is_cheap_to_repeat(plan) {
+        if plan.is_cheap_to_repeat() {
             return Ok(plan.clone());
         }
         let rows = self.materialize_plan(plan, used_columns)?;

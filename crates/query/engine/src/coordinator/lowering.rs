@@ -3,7 +3,9 @@
 use std::rc::Rc;
 
 use lakeshared_expression::error::create_invalid_plan_error;
-use lakeshared_plan::{DataType, Expression, Plan};
+use lakeshared_plan::{
+    Aggregate, AggregateFunction, DataType, Expression, FoldFunction, Plan, ScanError,
+};
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
 use lakeshared_types::Datum;
@@ -132,7 +134,8 @@ impl<'a> Coordinator<'a> {
                 input,
                 keys,
                 aggregates,
-            } => self.run_aggregation(input, keys, aggregates)?,
+            } => (self.run_aggregation(input, keys, aggregates))
+                .map_err(|error| refuse_large_collection(error, aggregates))?,
             &Plan::TopN {
                 ref input,
                 ref keys,
@@ -241,9 +244,20 @@ impl<'a> Coordinator<'a> {
                 }
             })?;
         }
-        let parts = vec![Part::from_chunk(rows.take_rows()?, 0)];
+        let parts = vec![Part::from_chunk(rows.take_sorted_rows()?, 0)];
         Ok(Rc::new(Relation { types, parts }))
     }
+}
+
+/// The rows that one group collects cannot spill, as they can in PostgreSQL.
+fn refuse_large_collection(error: ScanError, aggregates: &[Aggregate]) -> ScanError {
+    let function = AggregateFunction::Fold(FoldFunction::Concatenate);
+    if lakeshared_scheduler::is_memory_limit_error(&error)
+        && aggregates.iter().any(|call| call.function == function)
+    {
+        return ScanError::Refused("the values of a group exceed the query's memory".to_owned());
+    }
+    error
 }
 
 fn encode_values(types: &[DataType], rows: &[Vec<Datum>]) -> Relation {

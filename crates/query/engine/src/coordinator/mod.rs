@@ -3,6 +3,7 @@
 //! Aggregations, top-N and build sides end a stage. The coordinator sees the exact size of each
 //! stage's output before it chooses how to distribute the next one, so it needs no estimates.
 
+mod address_order;
 mod aggregation;
 pub mod dispatch;
 mod distinct;
@@ -28,6 +29,7 @@ use lakeshared_scheduler::ExecutionContext;
 
 use self::lowering::Coordinator;
 pub use self::runner::{FragmentRunner, StageLimits, Task, TaskNode};
+use self::sort::SortedOutput;
 use self::stage::Branch;
 use self::trace::TracingRunner;
 use crate::fragment::Mode;
@@ -55,24 +57,16 @@ pub fn execute_query(
         estimated_row_count,
     } = plan
     {
-        return coordinator.send_sorted_rows(input, keys, *estimated_row_count, &mut |chunk| {
-            send_chunk(chunk, sink)
-        });
+        let (types, sink) = (&types, &mut |chunk: &_| send_chunk(chunk, sink));
+        let output = &mut SortedOutput { types, keys, sink };
+        return coordinator.send_sorted_rows(input, *estimated_row_count, output);
     }
     let branches = coordinator.lower_plan(plan, &all_columns)?;
     let (mut scans, others): (Vec<_>, Vec<_>) =
         branches.into_iter().partition(Branch::reads_shards);
     let rows = coordinator.materialize_branches(others, &types, &all_columns)?;
     let rows = coordinator.copy_to_coordinator(&rows)?;
-    coordinator.copy_builds_to_coordinator(&mut scans)?;
-    for branch in &scans {
-        let refusal_risk = CompiledPlan::compile(&branch.plan)?.refusal_risk;
-        let mut check = branch.clone();
-        if refusal_risk == RefusalRisk::None {
-            check.builds.clear();
-        }
-        coordinator.run_branch(&check, Mode::Check(refusal_risk), 0, &mut |_| Ok(()))?;
-    }
+    coordinator.prepare_streams(&mut scans)?;
     let mut send_output = |output: FragmentOutput| {
         let chunk = output.part.get_chunk()?;
         chunk.check_types(&types)?;
@@ -82,4 +76,20 @@ pub fn execute_query(
         coordinator.run_branch(branch, Mode::Execute, usize::MAX, &mut send_output)?;
     }
     coordinator.copy_parts(&rows, usize::MAX, &mut send_output)
+}
+
+impl Coordinator<'_> {
+    /// Ensures that `scans` need no other node's rows, and refuse no value, after their first row.
+    fn prepare_streams(&mut self, scans: &mut [Branch]) -> Result<()> {
+        self.copy_builds_to_coordinator(scans)?;
+        for branch in scans {
+            let refusal_risk = CompiledPlan::compile(&branch.plan)?.refusal_risk;
+            let mut check = branch.clone();
+            if refusal_risk == RefusalRisk::None {
+                check.builds.clear();
+            }
+            self.run_branch(&check, Mode::Check(refusal_risk), 0, &mut |_| Ok(()))?;
+        }
+        Ok(())
+    }
 }

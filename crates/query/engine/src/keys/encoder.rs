@@ -104,6 +104,13 @@ impl KeyEncoder {
         })
     }
 
+    /// Avoids growing the index of text values up to `value_count` values.
+    pub fn reserve(&mut self, value_count: usize) {
+        if self.data_type == DataType::Text {
+            self.interner.reserve(value_count);
+        }
+    }
+
     pub fn get_content_bytes(&self) -> usize {
         self.content_bytes
     }
@@ -128,10 +135,35 @@ fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     if data_type == DataType::Numeric {
         return Ok(Rc::new(hash_numerics(vector, &rows)?).replace_nulls_with_zero());
     }
+    if data_type == DataType::Uuid {
+        let [high, low] = split_uuids(vector);
+        let hashes = mix_words(&mix_words(&vec![0; rows.len()], &high.values), &low.values);
+        let words = Vector::from_words(
+            bytemuck::cast_slice(&hashes).to_vec(),
+            vector.validity.clone(),
+        );
+        return Ok(Rc::new(words).replace_nulls_with_zero());
+    }
     let hash_bytes =
         |bytes: Cow<'_, [u8]>| Some(FixedState::default().hash_one(&*bytes) as u32 as usize);
     let cache = &mut DictionaryCache::default();
     Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
+}
+
+/// Returns the two words of each `uuid`.
+pub fn split_uuids(vector: &Vector) -> [Rc<Vector>; 2] {
+    let pairs = map_values(&vector.values, |entry| {
+        match vector.interpretation.get_value(entry) {
+            Value::Bytes(bytes) => bytemuck::try_pod_read_unaligned(bytes).unwrap_or([0_i64; 2]),
+            _ => [0; 2],
+        }
+    });
+    [0, 1].map(|index| {
+        Rc::new(Vector::from_words(
+            map_values(&pairs, move |pair| pair[index]),
+            vector.validity.clone(),
+        ))
+    })
 }
 
 /// A numeric that fits the `Scaled` interpretation gives its mantissa at `MAX_SCALE`, modulo 2^64.
@@ -217,13 +249,21 @@ fn encode_vector(
     };
     let words = match &vector.interpretation {
         Interpretation::Datums(dictionary)
-            if data_type != DataType::Numeric && dictionary.len() <= MAX_CACHED_DICTIONARY_LEN =>
+            if data_type != DataType::Numeric
+                && dictionary.len() <= MAX_CACHED_DICTIONARY_LEN
+                && !has_distinct_entries(vector) =>
         {
             cache.encode_rows(dictionary, vector, active, encode_row)?
         }
         _ => vector.try_map_words(active, |row, _| encode_row(row))?,
     };
     Ok(Rc::new(words))
+}
+
+/// Returns true if each row has its own datum, as in a column without a dictionary.
+pub fn has_distinct_entries(vector: &Vector) -> bool {
+    const MIN_ROW_COUNT: usize = 256;
+    vector.values.len() >= MIN_ROW_COUNT && vector.values.is_sorted_by(|left, right| left < right)
 }
 
 fn encode_numeric(

@@ -5,5 +5,5 @@ mod encoder;
 mod table;
 
 pub use digest::shorten_key;
-pub use encoder::{DictionaryCache, KeyEncoder, hash_keys};
+pub use encoder::{DictionaryCache, KeyEncoder, has_distinct_entries, hash_keys, split_uuids};
 pub use table::KeyTable;

@@ -33,7 +33,9 @@ impl TableSource for NodeSource<'_> {
             columns: scan
                 .columns
                 .iter()
-                .map(|column| Arc::clone(&morsel.columns[column.attribute_index]))
+                // The last column serves as the address.
+                .map(|column| column.attribute_index.min(morsel.columns.len() - 1))
+                .map(|index| Arc::clone(&morsel.columns[index]))
                 .collect(),
             visibility: morsel.visibility.clone(),
         };

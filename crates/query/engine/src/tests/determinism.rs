@@ -7,7 +7,7 @@ use lakeshared_plan::DataType::{self, Float8, Int4, OpaqueBytes, Text};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
     Aggregate, ArithmeticOperator, Frame, FrameBound, OrderFunction, Plan, RankKind, RankLimit,
-    ScalarFunction, SortKey, SortOrder, Window, WindowFunction,
+    ScalarFunction, ScanColumn, SortKey, SortOrder, Window, WindowFunction,
 };
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
@@ -17,7 +17,10 @@ use rand::{Rng, SeedableRng};
 use super::builders::encode_text;
 use super::exchange_cluster::ExchangeCluster;
 use super::harness::*;
-use crate::StageLimits;
+use super::reference::interpret_plan;
+use super::staged_generator::StagedGenerator;
+use super::stages::{format_rows, sort_rows};
+use crate::{StageLimits, break_ties_by_identity};
 
 /// An integer, and then a numeric, a float, a padded text and an interval with equal values.
 const TYPES: [DataType; 5] = [Int4, DataType::Numeric, Float8, Text, OpaqueBytes];
@@ -185,5 +188,42 @@ fn ties_of_windows_are_deterministic() {
             limit,
             ..Window::default()
         }));
+    }
+}
+
+#[test]
+fn a_sort_without_keys_gives_any_plan_one_order() {
+    for seed in 0..400 {
+        let mut generator = StagedGenerator::new(seed);
+        let input = generator.generate_plan(seed as usize % 4);
+        let expected = interpret_plan(&input, &generator.rows).unwrap();
+        let mut tables = generator.tables.clone();
+        for (morsel, block) in tables.iter_mut().flatten().zip(0..) {
+            let offsets = (1..=morsel.row_count as u16).rev();
+            let addresses = offsets.map(|offset| ScanColumn::encode_address(block * 99, offset));
+            let addresses =
+                lakeshared_columnar::Column::from_integers(&Vec::from_iter(addresses), None, None);
+            morsel.columns.push(addresses.into());
+        }
+        let results = [(1, 1), (3, 1000)].map(|(node_count, estimated_row_count)| {
+            tables.iter_mut().for_each(|morsels| morsels.reverse());
+            let plan = break_ties_by_identity(Plan::Sort {
+                input: Box::new(input.clone()),
+                keys: Vec::new(),
+                estimated_row_count,
+            });
+            let mut rows = run_plan(&plan.unwrap(), &tables, node_count).unwrap();
+            rows.iter_mut()
+                .for_each(|row| row.truncate(input.count_columns()));
+            rows
+        });
+        let types = &list_output_types(&input);
+        assert_eq!(
+            sort_rows(types, results[0].clone()),
+            sort_rows(types, expected),
+            "seed {seed}"
+        );
+        let [first, second] = results.map(|rows| format_rows(types, rows));
+        assert_eq!(first, second, "seed {seed}");
     }
 }

@@ -7,6 +7,7 @@ mod cluster;
 mod comparisons;
 mod determinism;
 mod dispatch;
+mod error_masks;
 mod exchange_cluster;
 mod generator;
 pub mod harness;

@@ -57,7 +57,7 @@ impl Runs {
 }
 
 /// Tells whether the order of peers can affect the output. A window without functions is a sort.
-fn depends_on_peer_order(window: &Window, types: &[DataType]) -> bool {
+pub fn depends_on_peer_order(window: &Window, types: &[DataType]) -> bool {
     let is_row_offset = |bound| matches!(bound, FrameBound::Rows(_));
     let is_dependent = |function: &WindowFunction| match *function {
         WindowFunction::Rank(kind) => kind == RankKind::RowNumber,
@@ -91,6 +91,16 @@ pub fn sort_peers(
 ) -> Result<()> {
     let mut key_columns = window.partition_columns.clone();
     key_columns.extend(window.sort_keys.iter().map(|key| key.column_index));
+    // The weight of a value must not affect which of equal values comes first.
+    key_columns.extend(
+        window
+            .functions
+            .iter()
+            .filter_map(|function| match *function {
+                WindowFunction::Percentile { weight_column, .. } => weight_column,
+                _ => None,
+            }),
+    );
     let mut tie_columns = list_tie_columns(types, &key_columns);
     tie_columns.retain(|index| {
         !key_columns.contains(index)

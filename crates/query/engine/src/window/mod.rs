@@ -21,8 +21,8 @@ use lakeshared_expression::scalar::{ExpressionCompiler, Scalar};
 use lakeshared_plan::{DataType, Expression, Plan, ScanError, Window};
 use lakeshared_scheduler::{ExecutionContext, map_items};
 
-use self::functions::evaluate_window;
-pub use self::functions::list_window_types;
+pub use self::frames::depends_on_peer_order;
+pub use self::functions::{evaluate_window, list_window_types};
 pub use self::ranges::split_ranges;
 pub use self::rank_filter::RankFilter;
 use self::slices::split_into_slices;

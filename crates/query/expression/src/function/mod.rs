@@ -1,6 +1,7 @@
 //! Scalar functions that are evaluated in a vector pass, once for each distinct input, or row by row.
 
 mod array_builder;
+mod collection;
 mod interval_total;
 mod jsonb;
 mod memo;
@@ -21,8 +22,8 @@ use std::sync::atomic::AtomicUsize;
 use lakeshared_collation::check_locale;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
 use lakeshared_plan::{
-    DataType, IntervalTotalFunction, NumberFunction, ScalarFunction, SortOrder, TextFunction,
-    TimeFunction,
+    DataType, ErrorFunction, FastPath, IntervalTotalFunction, NumberFunction, ScalarFunction,
+    SortOrder, TextFunction, TimeFunction,
 };
 
 pub(crate) use self::memo::Memo;
@@ -64,6 +65,12 @@ impl Call {
         let result_type = match function {
             ScalarFunction::Greatest | ScalarFunction::Least => (types.first().copied())
                 .filter(|&first| is_comparable(first) && types.iter().all(|&other| other == first)),
+            ScalarFunction::Error(function) => match (function, types) {
+                (ErrorFunction::Catch, [_]) => Some(DataType::Text),
+                (ErrorFunction::Try | ErrorFunction::Require, &[data_type])
+                | (ErrorFunction::Raise, &[data_type, DataType::Text]) => Some(data_type),
+                _ => None,
+            },
             ScalarFunction::Number(function) => number::get_result_type(*function, types),
             ScalarFunction::Text(function) => {
                 text_state = TextState::new(function)?;
@@ -75,6 +82,7 @@ impl Call {
             }
             ScalarFunction::Position(function) => position::get_result_type(function, types),
             ScalarFunction::BuildArray(_) => (!types.is_empty()).then_some(DataType::OpaqueBytes),
+            ScalarFunction::Collect(collection) => collection::get_result_type(collection, types),
             ScalarFunction::Jsonb(function) => jsonb::get_result_type(*function, types),
             ScalarFunction::Order(function, order) => {
                 if let SortOrder::Text {
@@ -143,9 +151,6 @@ impl Call {
     /// Tells whether the function can refuse a value that is not a TOAST pointer.
     pub fn can_refuse_inline_value(&self) -> bool {
         match self.function {
-            ScalarFunction::Number(NumberFunction::Convert(_)) => {
-                self.argument_types == [DataType::Text]
-            }
             ScalarFunction::Postgres(ref function) => function.has_unbounded_result,
             ScalarFunction::Jsonb(function) => jsonb::can_refuse(function),
             ScalarFunction::Text(TextFunction::Replace)
@@ -223,13 +228,21 @@ impl Call {
 
     fn evaluate_each_row(&self, arguments: &[Rc<Vector>], rows: &Bitmap) -> Result<Vector> {
         if let ScalarFunction::Postgres(function) = &self.function {
-            return postgres::evaluate_rows(
-                function,
-                &self.request_row_count,
-                &self.varying_indexes,
-                arguments,
-                rows,
-            );
+            let send_rows = |rows: &Bitmap| {
+                postgres::evaluate_rows(
+                    function,
+                    &self.request_row_count,
+                    &self.varying_indexes,
+                    arguments,
+                    rows,
+                )
+            };
+            return match (function.fast_path, arguments) {
+                (Some(FastPath::ParseNumber), [texts]) => {
+                    postgres::parse_numbers(texts, self.result_type, rows, send_rows)
+                }
+                _ => send_rows(rows),
+            };
         } else if let ScalarFunction::Text(function) = &self.function
             && let Some(results) =
                 text::apply_to_rows(function, &self.text_state, &arguments[0], rows)?
@@ -265,6 +278,7 @@ impl Call {
             }
             ScalarFunction::Position(_) => Err(create_invalid_plan_error("a position of one row")),
             ScalarFunction::BuildArray(shape) => array_builder::push_array(shape, values, output),
+            ScalarFunction::Collect(collection) => collection::apply(collection, values[0], output),
             ScalarFunction::Jsonb(function) => jsonb::apply(*function, values, output),
             ScalarFunction::Order(function, order) => {
                 order::apply(*function, order, values, output)
@@ -273,6 +287,8 @@ impl Call {
                 interval_total::apply(*function, values, output)
             }
             ScalarFunction::Postgres(_)
+            | ScalarFunction::Error(_)
+            | ScalarFunction::MissingValue { .. }
             | ScalarFunction::EncodeRow(_)
             | ScalarFunction::EncodePoint => {
                 Err(create_invalid_plan_error("the function takes only vectors"))
@@ -281,10 +297,6 @@ impl Call {
                 order::find_enum_entry(labels, get_word(values[0])?)
                     .map(|label| push_varlena(label.as_bytes(), output))
             }
-            ScalarFunction::MissingValue { index, .. } => Err(crate::error::create_sql_error(
-                lakeshared_plan::MISSING_VALUE_SQLSTATE,
-                index.to_string(),
-            )),
         }
     }
 

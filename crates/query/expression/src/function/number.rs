@@ -36,12 +36,10 @@ pub fn get_result_type(function: NumberFunction, types: &[DataType]) -> Option<D
         | (FloatAverage, [Float8, Int8]) => Some(Float8),
         (FloatTotal(target), [DataType::OpaqueBytes]) => is_float(target).then_some(target),
         (RegressionArray, [DataType::OpaqueBytes]) => Some(DataType::OpaqueBytes),
-        (Convert(target), &[source]) => [(source, target), (target, source)]
-            .iter()
-            .any(|&(one, other)| {
-                (is_float(one) && is_number(other)) || (one == Text && is_exact(other))
-            })
-            .then_some(target),
+        (Convert(Text), &[source]) => is_exact(source).then_some(Text),
+        (Convert(target), &[source]) => ([source, target].into_iter().all(is_number)
+            && (is_float(source) || is_float(target)))
+        .then_some(target),
         _ => None,
     }
 }
@@ -188,7 +186,6 @@ fn convert_value(
     output: &mut ColumnBuilder,
 ) -> Result<()> {
     match (source, target) {
-        (Text, _) => return parse_number(&get_payload(value)?, target, output),
         (DataType::Numeric, Text) => {
             push_varlena(Numeric::from_value(value)?.to_string().as_bytes(), output)
         }
@@ -217,21 +214,24 @@ fn convert_value(
     Ok(())
 }
 
-fn parse_number(text: &[u8], target: DataType, output: &mut ColumnBuilder) -> Result<()> {
-    let text = str::from_utf8(text).unwrap_or_default();
-    let create_refusal =
-        || ScanError::Refused("a cast needs text that is a plain decimal number".into());
+/// Appends NULL unless `value` is a plain decimal number that fits `target`.
+pub fn parse_plain_number(
+    value: Value<'_>,
+    target: DataType,
+    output: &mut ColumnBuilder,
+) -> Result<()> {
+    let payload = get_payload(value)?;
+    let text = str::from_utf8(&payload).unwrap_or_default();
     if target == DataType::Numeric {
-        return Numeric::parse_decimal(text)
-            .ok_or_else(create_refusal)?
-            .append_to(output);
+        match Numeric::parse_decimal(text) {
+            Some(numeric) => numeric.append_to(output)?,
+            None => output.push_null(),
+        }
+        return Ok(());
     }
     let bounds = get_type_bounds(target);
-    let integer = text
-        .parse()
-        .ok()
-        .filter(|integer| (bounds.min..=bounds.max).contains(integer));
-    output.push_word(integer.ok_or_else(create_refusal)?);
+    let integer = (text.parse().ok()).filter(|integer| (bounds.min..=bounds.max).contains(integer));
+    output.push_value(integer.map_or(Value::Null, Value::Word));
     Ok(())
 }
 

@@ -85,6 +85,32 @@ pub fn evaluate_rows(
     ))
 }
 
+/// `send_rows` has PostgreSQL convert the rows that are no plain decimal numbers.
+pub fn parse_numbers(
+    texts: &Vector,
+    target: DataType,
+    rows: &Bitmap,
+    send_rows: impl FnOnce(&Bitmap) -> Result<Vector>,
+) -> Result<Vector> {
+    let numbers = Vector::try_from_rows(target, rows, |row, builder| {
+        super::number::parse_plain_number(texts.get_value(row), target, builder)
+    })?;
+    let other_rows = crate::kernels::subtract_rows(rows, &numbers.get_valid_rows(rows));
+    if !other_rows.has_ones() {
+        return Ok(numbers);
+    }
+    let other_numbers = send_rows(&other_rows)?;
+    Vector::try_from_rows(target, rows, |row, builder| {
+        let source = if other_rows.get(row) {
+            &other_numbers
+        } else {
+            &numbers
+        };
+        builder.push_value(source.get_value(row));
+        Ok(())
+    })
+}
+
 fn build_request<'a>(
     function: &'a PostgresFunction,
     varying_indexes: &[usize],

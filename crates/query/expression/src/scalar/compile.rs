@@ -3,9 +3,10 @@
 use std::cell::Cell;
 
 use lakeshared_columnar::{StorageClass, Value};
+use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::{
-    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Expression, NumberFunction,
-    ScalarFunction, TimeFunction, TimeZone,
+    ArithmeticOperator, ComparisonOperator, DataType, DateUnit, ErrorFunction, Expression,
+    MISSING_VALUE_SQLSTATE, NumberFunction, ScalarFunction, TimeFunction, TimeZone,
 };
 use lakeshared_types::Datum;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::conditional::{Conditional, share_constant_dictionary};
 use super::datetime::DateFunction;
 use super::decimal_call::DecimalFunction;
+use super::decimal_table::{DecimalTable, is_costly_decimal};
 use super::like::LikePattern;
 use super::rounding::Rounding;
 use super::time_zone::ZoneRules;
@@ -43,6 +45,10 @@ pub struct ExpressionCompiler<'a> {
     depth: Cell<usize>,
     /// The number of compiled operations that cost much more than a table lookup.
     expensive_count: Cell<usize>,
+    /// A memo would hide rows from these calls, which report all rows that have an error.
+    raise_count: Cell<usize>,
+    /// Whether an enclosing expression gets a table, which covers its parts.
+    is_inside_table: Cell<bool>,
 }
 
 impl ExpressionCompiler<'_> {
@@ -52,6 +58,8 @@ impl ExpressionCompiler<'_> {
             refusal_risk: Cell::default(),
             depth: Cell::new(0),
             expensive_count: Cell::new(0),
+            raise_count: Cell::new(0),
+            is_inside_table: Cell::new(false),
         }
     }
 
@@ -86,25 +94,33 @@ impl ExpressionCompiler<'_> {
     }
 
     pub fn compile_scalar(&self, expression: &Expression) -> Result<Scalar> {
-        let expensive_count = self.expensive_count.get();
-        let scalar = self.descend(|| self.compile_scalar_node(expression))?;
+        let (expensive_count, raise_count) = (self.expensive_count.get(), self.raise_count.get());
+        let column_index = find_only_column(expression);
+        let is_table_candidate =
+            column_index.is_some() && !self.is_inside_table.get() && is_costly_decimal(expression);
+        self.is_inside_table
+            .update(|is_inside| is_inside ^ is_table_candidate);
+        let scalar = self.descend(|| self.compile_scalar_node(expression));
+        self.is_inside_table
+            .update(|is_inside| is_inside ^ is_table_candidate);
+        let scalar = scalar?;
         let has_special_consumers =
             scalar.is_likely_wide() || matches!(scalar.kind, ScalarKind::DateTrunc { .. });
-        if self.expensive_count.get() == expensive_count || has_special_consumers {
-            return Ok(scalar);
-        }
-        let mut column_indexes = Vec::new();
-        expression.visit_columns(&mut |index| column_indexes.push(index));
-        column_indexes.dedup();
-        let [column_index] = column_indexes[..] else {
+        let is_memoized = self.expensive_count.get() > expensive_count && !has_special_consumers;
+        let Some(column_index) = column_index.filter(|_| {
+            (is_memoized || is_table_candidate) && self.raise_count.get() == raise_count
+        }) else {
             return Ok(scalar);
         };
         Ok(Scalar {
             data_type: scalar.data_type,
-            kind: ScalarKind::Memoized {
-                column_index,
-                operand: Box::new(scalar),
-                memo: Memo::default(),
+            kind: match is_memoized {
+                true => ScalarKind::Memoized {
+                    column_index,
+                    operand: Box::new(scalar),
+                    memo: Memo::default(),
+                },
+                false => ScalarKind::Tabulated(DecimalTable::new(scalar, column_index)),
             },
         })
     }
@@ -250,12 +266,8 @@ impl ExpressionCompiler<'_> {
                     .iter()
                     .try_for_each(|value| check_datum(operand.data_type, value))?;
                 if values.is_empty() {
-                    // An empty list gives false even for NULL, after evaluating the operand.
-                    let constant_false = Predicate::Or(Vec::new());
-                    return Ok(Predicate::And(vec![
-                        Predicate::IsNull(operand),
-                        constant_false,
-                    ]));
+                    // An empty list gives false even for NULL.
+                    return Ok(Predicate::Or(Vec::new()));
                 }
                 let test = ValueTest::from_list(operand.data_type, values)?;
                 Predicate::Test { operand, test }
@@ -384,8 +396,32 @@ impl ExpressionCompiler<'_> {
         function: &ScalarFunction,
         arguments: &[Expression],
     ) -> Result<(DataType, ScalarKind)> {
+        if let &ScalarFunction::MissingValue { index, data_type } = function {
+            let mut error = Vec::new();
+            append_packed(
+                &mut error,
+                format!("{MISSING_VALUE_SQLSTATE}{index}").as_bytes(),
+            );
+            let error = Expression::Constant {
+                data_type: DataType::Text,
+                value: Datum::Bytes(error),
+            };
+            let function = ScalarFunction::Error(ErrorFunction::Raise);
+            return self.compile_call(&function, &[Expression::from_null(data_type), error]);
+        }
         let mut arguments = self.compile_scalars(arguments)?;
         let mut call = Box::new(Call::new(function, list_types(&arguments))?);
+        if let &ScalarFunction::Error(function) = function {
+            (self.raise_count)
+                .update(|count| count + usize::from(function == ErrorFunction::Raise));
+            return Ok((
+                call.result_type,
+                ScalarKind::ErrorCall {
+                    function,
+                    arguments,
+                },
+            ));
+        }
         if let Some(function) = coarsen_time_argument(function, &mut arguments) {
             *call = Call::new(&function, list_types(&arguments))?;
         }
@@ -459,6 +495,13 @@ impl ExpressionCompiler<'_> {
             DateFunction::new(unit, time_zone.clone()),
         ))
     }
+}
+
+fn find_only_column(expression: &Expression) -> Option<usize> {
+    let mut column_indexes = Vec::new();
+    expression.visit_columns(&mut |index| column_indexes.push(index));
+    column_indexes.dedup();
+    column_indexes.pop().filter(|_| column_indexes.is_empty())
 }
 
 fn build_negation(operand: Box<Scalar>) -> ScalarKind {

@@ -32,6 +32,7 @@ impl Scalar {
                     right,
                 } => *operator == Divide || left.is_likely_wide() || right.is_likely_wide(),
                 ScalarKind::Abs(operand) => operand.is_likely_wide(),
+                ScalarKind::Tabulated(table) => table.operand.is_likely_wide(),
                 ScalarKind::Conditional(conditional) => {
                     conditional.list_results().any(Scalar::is_likely_wide)
                 }
@@ -46,6 +47,12 @@ impl Scalar {
     /// Returns the dividend of a `Numeric` expression's last divisions by constants, and the mantissas
     /// and scales of those constants.
     pub fn split_constant_divisors(&self) -> (&Scalar, Vec<(i64, u16)>) {
+        if let ScalarKind::Tabulated(table) = &self.kind {
+            let parts = Some(table.operand.split_constant_divisors());
+            return parts
+                .filter(|(_, divisors)| !divisors.is_empty())
+                .unwrap_or((self, Vec::new()));
+        }
         if let ScalarKind::Arithmetic {
             operator: Divide,
             left,
@@ -101,6 +108,8 @@ impl Scalar {
             ScalarKind::Conditional(conditional) => {
                 conditional::evaluate_decimals(conditional, batch, active)
             }
+            ScalarKind::Tabulated(table) => (table.look_up_rows(batch))
+                .map_or_else(|| table.operand.evaluate_decimals(batch, active), Ok),
             ScalarKind::Round { operand, rounding } => rounding.evaluate(operand, batch, active),
             ScalarKind::Abs(operand) => operand
                 .evaluate_decimals(batch, active)

@@ -11,19 +11,21 @@ mod conditional;
 pub mod datetime;
 mod decimal;
 mod decimal_call;
+mod decimal_table;
 mod formula;
 mod like;
 mod linear;
 mod operand;
 mod predicate;
 mod rounding;
+mod row_errors;
 mod time_zone;
 mod value_test;
 
 use std::rc::Rc;
 
 use lakeshared_columnar::Bitmap;
-use lakeshared_plan::{ArithmeticOperator, DataType};
+use lakeshared_plan::{ArithmeticOperator, DataType, ErrorFunction};
 
 pub use arithmetic::apply_to_floats;
 pub use compile::{ExpressionCompiler, RefusalRisk, check_compatible};
@@ -38,6 +40,7 @@ use crate::vector::Vector;
 use conditional::Conditional;
 use datetime::DateFunction;
 use decimal_call::DecimalFunction;
+use decimal_table::DecimalTable;
 use rounding::Rounding;
 
 /// An expression that yields a vector.
@@ -97,6 +100,11 @@ enum ScalarKind {
         call: Box<Call>,
         arguments: Vec<Scalar>,
     },
+    Tabulated(DecimalTable),
+    ErrorCall {
+        function: ErrorFunction,
+        arguments: Vec<Scalar>,
+    },
     DecimalCall {
         function: DecimalFunction,
         call: Box<Call>,
@@ -151,6 +159,7 @@ impl Scalar {
             ScalarKind::Conditional(_)
             | ScalarKind::Round { .. }
             | ScalarKind::Abs(_)
+            | ScalarKind::Tabulated(_)
             | ScalarKind::DecimalCall { .. }
             | ScalarKind::FloatToDecimal(_) => {
                 return self.evaluate_decimals(batch, active)?.into_vector(active);
@@ -217,6 +226,10 @@ impl Scalar {
                     None => return call.evaluate(&[subtraction.evaluate(&times, active)?], active),
                 }
             }
+            ScalarKind::ErrorCall {
+                function,
+                arguments,
+            } => return row_errors::evaluate_function(*function, arguments, batch, active),
             ScalarKind::Call { call, arguments } => {
                 let arguments: Vec<_> = arguments.iter().map(evaluate).collect::<Result<_>>()?;
                 return call.evaluate(&arguments, active);

@@ -10,6 +10,7 @@ use super::Scalar;
 use super::decimal::{compare_decimals, compare_wide};
 use super::formula::{Formula, compare_formulas};
 use super::operand::{CodeSlice, Operand};
+use super::row_errors::{list_errors, raise_errors, suppress_row_error};
 use super::value_test::ValueTest;
 use crate::Result;
 use crate::batch::Batch;
@@ -129,14 +130,15 @@ impl Predicate {
                 ];
                 compare_formulas(*operator, formulas, active)
             }
-            Predicate::And(operands) => evaluate_conjunction(operands, active, |operand, rows| {
-                operand.evaluate(batch, rows)
-            }),
+            Predicate::And(operands) => {
+                evaluate_conjunction(operands, batch, active, Predicate::evaluate)
+            }
             Predicate::Or(operands) => {
-                let evaluate_negation = |operand: &Predicate, rows: &Bitmap| {
-                    Ok(operand.evaluate(batch, rows)?.negate(rows))
-                };
-                Ok(evaluate_conjunction(operands, active, evaluate_negation)?.negate(active))
+                let truth =
+                    evaluate_conjunction(operands, batch, active, |operand, batch, rows| {
+                        Ok(operand.evaluate(batch, rows)?.negate(rows))
+                    });
+                Ok(truth?.negate(active))
             }
             Predicate::Not(operand) => Ok(operand.evaluate(batch, active)?.negate(active)),
             Predicate::IsNull(operand) => {
@@ -178,12 +180,13 @@ impl Predicate {
 
 /// Narrows the selection of `batch` to the rows that satisfy all `predicates`.
 pub fn apply_predicates(predicates: &[Predicate], batch: &mut Batch<'_>) -> Result<()> {
-    for predicate in predicates {
-        if !batch.selection.has_ones() {
-            break;
-        }
-        batch.selection = predicate.evaluate(batch, &batch.selection)?.true_rows;
-    }
+    let truth = evaluate_conjunction(predicates, batch, &batch.selection, |test, batch, rows| {
+        Ok(Truth {
+            null_rows: None,
+            ..test.evaluate(batch, rows)?
+        })
+    });
+    batch.selection = truth?.true_rows;
     Ok(())
 }
 
@@ -204,29 +207,56 @@ pub fn list_outcomes(operator: ComparisonOperator) -> [bool; 3] {
         .map(|ordering| is_satisfied(operator, ordering))
 }
 
-/// A row stays active for later operands until one of them is false.
+/// A row stays active for later operands until one of them is false, which also wins over an error.
 fn evaluate_conjunction(
     operands: &[Predicate],
+    batch: &Batch<'_>,
     active: &Bitmap,
-    evaluate: impl Fn(&Predicate, &Bitmap) -> Result<Truth>,
+    evaluate: impl Fn(&Predicate, &Batch<'_>, &Bitmap) -> Result<Truth>,
 ) -> Result<Truth> {
-    let mut undecided_rows = active.clone();
-    let mut true_rows = active.clone();
+    let (mut undecided_rows, mut null_rows) = (active.clone(), None::<Bitmap>);
+    let mut remove_false_rows = |rows: &mut Bitmap, truth: Truth| {
+        *rows = truth.true_rows;
+        if let Some(new_rows) = truth.null_rows {
+            rows.unite(&new_rows);
+            null_rows
+                .get_or_insert_with(|| new_rows.clone())
+                .unite(&new_rows);
+        }
+    };
+    let (mut failed_operands, mut errors) = (Vec::new(), Vec::new());
     for operand in operands {
         if !undecided_rows.has_ones() {
             break;
         }
-        let truth = evaluate(operand, &undecided_rows)?;
-        true_rows.intersect(&truth.true_rows);
-        undecided_rows = truth.true_rows;
-        if let Some(null_rows) = &truth.null_rows {
-            undecided_rows.unite(null_rows);
+        match suppress_row_error(evaluate(operand, batch, &undecided_rows))? {
+            Some(truth) => remove_false_rows(&mut undecided_rows, truth),
+            None => failed_operands.push(operand),
         }
     }
-    undecided_rows.subtract(&true_rows);
+    for operand in &failed_operands {
+        let evaluate = |batch: &Batch<'_>, rows: &Bitmap| evaluate(operand, batch, rows);
+        let mut rows = undecided_rows.clone();
+        // No other operand can exclude a row of the only one that failed.
+        if failed_operands.len() > 1 {
+            errors.extend(list_errors(batch, &mut rows, evaluate)?);
+        }
+        if rows.has_ones() {
+            let truth = evaluate(batch, &rows)?;
+            undecided_rows.subtract(&rows);
+            remove_false_rows(&mut rows, truth);
+            undecided_rows.unite(&rows);
+        }
+    }
+    errors.retain(|&(row, _)| undecided_rows.get(row as usize));
+    raise_errors(batch, errors)?;
+    if let Some(null_rows) = &mut null_rows {
+        null_rows.intersect(&undecided_rows);
+        undecided_rows.subtract(null_rows);
+    }
     Ok(Truth {
-        true_rows,
-        null_rows: Some(undecided_rows).filter(Bitmap::has_ones),
+        true_rows: undecided_rows,
+        null_rows: null_rows.filter(Bitmap::has_ones),
     })
 }
 

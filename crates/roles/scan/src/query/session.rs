@@ -235,8 +235,9 @@ impl Session {
             if !silent_peers.is_empty() {
                 self.send_response(&ScanResponse::SilentPeers(silent_peers))?;
             }
+            let plan = lakeshared_engine::break_ties_by_identity(query.plan.clone())?;
             let mut cluster = QueryCluster::new(server, query, control);
-            coordinate_query(&query.plan, &mut cluster, &context, &mut send_batch)
+            coordinate_query(&plan, &mut cluster, &context, &mut send_batch)
         });
         result.map_or_else(ScanResponse::Failed, ScanResponse::Done)
     }

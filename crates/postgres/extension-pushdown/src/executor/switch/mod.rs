@@ -27,7 +27,7 @@ pub use self::invalidation::{
     get_invalidation_count, hash_parser_settings, record_planning_invalidations,
 };
 use self::row_buffer::RowBuffer;
-use super::rescans::{SCAN_COUNT, choose_rescan_strategies, has_caller_snapshot};
+use super::row_order::{SCAN_COUNT, has_caller_snapshot, relax_row_order};
 use super::snapshot::get_scan_lsn;
 use crate::nodes::{Pointer, read_list};
 use crate::planner::{find_attached_query, plan_on_scan_nodes};
@@ -69,12 +69,6 @@ thread_local! {
     /// A value that an error leaves behind is harmless: its executor never runs again, and any later
     /// executor with checkpoints replaces it first. A nested trial also ends the enclosing one.
     static TRIAL: Cell<Option<Trial>> = const { Cell::new(None) };
-    static TABLE_QUERY_COUNT: Cell<u64> = const { Cell::new(0) };
-}
-
-/// Returns how many executors this process has started for statements with a relation.
-pub fn get_table_query_count() -> u64 {
-    TABLE_QUERY_COUNT.get()
 }
 
 pub fn install_executor_hooks() {
@@ -112,13 +106,10 @@ unsafe extern "C-unwind" fn start_executor(execution: *mut QueryDesc, flags: c_i
         if has_attached_query(Pointer::new(execution)) {
             run_guarded(|| invalidation::track_plan(Pointer::new(execution)));
         }
-        if !(*(*execution).plannedstmt).relationOids.is_null() {
-            TABLE_QUERY_COUNT.set(get_table_query_count() + 1);
-        }
         let earlier_scan_count = SCAN_COUNT.get();
         hook.unwrap_or(unguarded::standard_ExecutorStart)(execution, flags);
         if SCAN_COUNT.get() != earlier_scan_count {
-            run_guarded(|| choose_rescan_strategies(Pointer::new(execution)));
+            run_guarded(|| relax_row_order(Pointer::new(execution)));
         }
         if has_attached_query(Pointer::new(execution)) {
             // A portal keeps the descriptor, so it must outlive the first executor state.
@@ -194,7 +185,7 @@ unsafe fn prepare_trial(execution: Pointer<QueryDesc>) -> bool {
             && (*execution.read().estate).es_top_eflags & rewind_flags == 0
             && PLAN_SWITCH_DELAY_MILLIS.get() >= 0
             // A call that switches plans could choose other rows than one that does not.
-            && !(has_caller_snapshot(execution) && run_guarded(|| choose_rescan_strategies(execution)))
+            && !(has_caller_snapshot(execution) && run_guarded(|| relax_row_order(execution)))
             && run_guarded(|| {
                 checkpoints::add_checkpoints(Pointer::new(execution.read().planstate))
             })

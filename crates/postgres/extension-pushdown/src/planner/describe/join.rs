@@ -18,6 +18,9 @@ use crate::planner::{LocalOrigin, Rel, Root};
 use crate::source::{Condition, Input, Source, is_subset};
 use crate::translate::{Unsupported, check_join_key};
 
+/// With more, a join needs every equality that PostgreSQL would hash.
+const MAX_TESTED_PAIRS_PER_ROW: f64 = 10.0;
+
 /// One way to build a join relation.
 #[derive(Clone, Copy)]
 pub struct JoinInputs {
@@ -148,6 +151,11 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
         return Err(Unsupported::new("a join condition that is never true"));
     }
     let has_key = conditions.iter().any(is_key);
+    let key_selectivity: f64 = (conditions.iter().filter(|condition| is_key(condition)))
+        .map(|condition| condition.selectivity)
+        .product();
+    let has_selective_key =
+        has_key && key_selectivity * inputs.inner_rel.read().rows <= MAX_TESTED_PAIRS_PER_ROW;
     let can_raise_error = conditions.iter().any(|condition| condition.can_raise_error);
     // An anti join that was a left join can still output the build side's columns, as NULL.
     // SAFETY: Every relation has a target, which lists expressions.
@@ -171,8 +179,8 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
     {
         return Err(residual.reason.clone());
     }
-    if !has_key {
-        // Testing all pairs of rows would be far slower than PostgreSQL's hash join.
+    if !has_selective_key {
+        // Testing all pairs with equal keys would be far slower than PostgreSQL's hash join.
         (restrictions.iter())
             .filter(|restriction| {
                 restriction.read().can_join

@@ -44,12 +44,6 @@ pub fn describe_lateral_join(
         inputs.kind
     };
     let mut join = subquery.build_join_at(kind, &[], inner_rel.read().relid as i32)?;
-    // The join reads rows that no outer row selects.
-    if join.build.list_branches()[0].can_raise_error {
-        return Err(Unsupported::new(
-            "a lateral subquery that can raise an error",
-        ));
-    }
     if let Input::Subquery(source) = &mut join.build.input {
         Rc::make_mut(source).alias = get_alias(root, inner_rel);
     }

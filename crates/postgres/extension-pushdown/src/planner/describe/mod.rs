@@ -13,7 +13,6 @@ mod local;
 mod outer_values;
 mod placeholder;
 mod query;
-mod repeatability;
 mod representation;
 mod set_operation;
 mod subplan;
@@ -38,10 +37,7 @@ pub use self::query::{
     check_input_order, describe_query_source, describe_sort_clauses, describe_top_n,
     describe_windows, list_init_plan_parameters,
 };
-pub use self::repeatability::{
-    OrderDependence, classify_aggregate, classify_fragment, classify_grouping_and_windows,
-    classify_top_n, has_unique_order, is_repeatable, is_unique_order,
-};
+pub use self::subplan::get_subplan_root;
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
 pub use self::subquery::build_subquery_source;
 pub use self::table::{describe_table, find_queried_table, is_user_table};

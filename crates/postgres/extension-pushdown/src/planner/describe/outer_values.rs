@@ -9,7 +9,6 @@ use pgrx::pg_sys::{self, Oid};
 use super::correlation::Subquery;
 use super::{
     allocate_range_index, build_condition, build_subquery_source, estimate_distinct_count,
-    is_repeatable,
 };
 use crate::fragment::{Fragment, Grouping};
 use crate::node_builders::{build_comparison, build_var};
@@ -128,7 +127,7 @@ fn build_distinct_values(
         column_names: (1..=values.len())
             .map(|number| format!("value{number}"))
             .collect(),
-        branches: vec![check_fragment(fragment).ok().filter(is_repeatable)?],
+        branches: vec![check_fragment(fragment).ok()?],
     };
     Some(build_subquery_source(subquery, row_count))
 }

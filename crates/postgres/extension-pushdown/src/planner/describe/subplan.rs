@@ -112,7 +112,7 @@ pub fn lower_subplans(
         expression,
         can_raise_error: false,
     };
-    let mut replacements = Vec::new();
+    let (mut replacements, mut has_fallible_input) = (Vec::new(), false);
     // An uncorrelated subquery that reads a CTE of `source` would compute it again in its own scan.
     let ctes = lowered.source.list_shared_ctes();
     let count_references = |source: &Source| {
@@ -147,10 +147,10 @@ pub fn lower_subplans(
                 }
             }
             Ok(step) => {
-                lowered.can_raise_error |=
+                has_fallible_input |=
                     count_fallible_inputs(&step.source) > count_fallible_inputs(&lowered.source);
                 lowered.source = step.source;
-                lowered.can_raise_error |= step.can_raise_error;
+                lowered.can_raise_error |= step.can_raise_error || has_fallible_input;
                 replacements.push((node, step.expression));
             }
             Err(reason) if is_subplan(node) => return Err(reason),
@@ -160,17 +160,17 @@ pub fn lower_subplans(
     if replacements.is_empty() {
         return Ok(lowered);
     }
-    // A join evaluates its conditions also for the rows that would not reach the subquery.
-    if lowered.can_raise_error && expression.contains(skips_operands) {
+    // PostgreSQL computes a local input even if no row reaches its subquery.
+    if has_fallible_input && expression.contains(skips_operands) {
         return Err(Unsupported::new(
-            "a conditional subquery whose outer reference can raise an error",
+            "a conditional subquery with an input from PostgreSQL that can raise an error",
         ));
     }
     lowered.expression = expression.substitute(&replacements);
     Ok(lowered)
 }
 
-/// PostgreSQL computes a local input before the scan, so no row path can decide about its error.
+/// PostgreSQL computes a local input before the scan, so scan nodes cannot mask its error.
 fn count_fallible_inputs(source: &Source) -> usize {
     list_local_origins(source)
         .filter(|origin| origin.can_raise_error)
@@ -300,12 +300,6 @@ fn lower_lookup(subquery: Subquery, source: Source) -> Result<Lowered, Unsupport
         ));
     }
     let join = subquery.build_join(JoinKind::Left, &[])?;
-    // The join reads rows that no outer row selects.
-    if join.build.list_branches()[0].can_raise_error {
-        return Err(Unsupported::new(
-            "a scalar subquery that can raise an error",
-        ));
-    }
     let expression = join.columns[0];
     Ok(join.attach(source, expression))
 }

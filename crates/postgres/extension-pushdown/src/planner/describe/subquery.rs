@@ -10,14 +10,16 @@ use super::local::{list_column_names, list_local_origins};
 use super::query::{describe_query_clauses, describe_query_source, finish_query};
 use super::subplan::{SubplanScope, get_subplan_root};
 use super::table::{get_alias, list_children};
-use super::{Description, describe_input, get_range_entry, is_repeatable};
+use super::{Description, describe_input, get_range_entry};
+use crate::executor::SCAN_METHODS;
 use crate::fragment::{Fragment, SharedCte};
 use crate::nodes::{Pointer, read_expressions, read_integers, read_list};
+use crate::order_sensitivity::is_fragment_order_sensitive;
 use crate::planner::join_order::{estimate_fragment_cost, optimize_fragment};
-use crate::planner::volatility::reject_volatile_functions;
-use crate::planner::{Rel, Root};
+use crate::planner::volatility::{has_volatile_subplan, reject_volatile_functions};
+use crate::planner::{Rel, Root, list_enclosing_levels};
 use crate::source::{Input, Source, SubquerySource};
-use crate::translate::{Unsupported, is_repeatable_constant};
+use crate::translate::Unsupported;
 
 /// `row_count` is the estimated number of rows of all branches.
 pub fn build_subquery_source(subquery: SubquerySource, row_count: f64) -> Source {
@@ -124,13 +126,49 @@ fn describe_cte(root: Root, rel: Rel) -> Result<Fragment, Unsupported> {
     // `cterefcount`, which the parser sets before the planner inlines other CTEs.
     let has_repeatable_inputs = list_local_origins(&fragment.source)
         .all(|origin| origin.is_repeatable)
-        && (fragment.runtime_constants.iter().copied()).all(is_repeatable_constant);
-    match has_repeatable_inputs && is_repeatable(&fragment) {
+        && (fragment.runtime_constants.is_empty() || !may_change_settings(root));
+    match has_repeatable_inputs
+        && (runs_on_scan_nodes(root, plan_id) || !is_fragment_order_sensitive(&fragment))
+    {
         true => Ok(fragment),
         false => Err(Unsupported::new(
             "a materialized CTE whose rows can differ between evaluations",
         )),
     }
+}
+
+/// Returns whether the statement has a volatile function, such as `set_config`.
+fn may_change_settings(root: Root) -> bool {
+    // SAFETY: `parse` is the query of a level.
+    let is_volatile =
+        |level: Root| unsafe { pg_sys::contain_volatile_functions(level.read().parse.cast()) };
+    has_volatile_subplan(root) || list_enclosing_levels(root).any(is_volatile)
+}
+
+/// Returns whether scan nodes make all choices of the subplan, which a CTE's other references read.
+fn runs_on_scan_nodes(root: Root, plan_id: i32) -> bool {
+    use pg_sys::NodeTag::{T_CustomScan, T_Limit, T_Result, T_Sort, T_SubqueryScan};
+    // SAFETY: The list has each subplan. The tag identifies the type of a node.
+    unsafe {
+        let mut plan: *mut pg_sys::Plan =
+            pg_sys::list_nth((*root.read().glob).subplans, plan_id - 1).cast();
+        let mut limit_count = 0;
+        while let Some(node) = plan.as_ref() {
+            limit_count += usize::from(node.type_ == T_Limit);
+            plan = match node.type_ {
+                T_Limit | T_Result | T_Sort => node.lefttree,
+                T_SubqueryScan => (*plan.cast::<pg_sys::SubqueryScan>()).subplan,
+                T_CustomScan => {
+                    let scan = &*plan.cast::<pg_sys::CustomScan>();
+                    return std::ptr::eq(scan.methods, &SCAN_METHODS.0)
+                        && limit_count
+                            <= usize::from(Fragment::decode(scan.custom_private).top_n.is_some());
+                }
+                _ => break,
+            };
+        }
+    }
+    false
 }
 
 fn describe_union_branches(root: Root, rel: Rel) -> Result<Vec<Fragment>, Unsupported> {

@@ -12,9 +12,7 @@ use super::cost::{Estimate, Matching, estimate_join};
 use crate::fragment::Fragment;
 use crate::node_builders::{build_comparison, build_var};
 use crate::nodes::Expr;
-use crate::planner::describe::{
-    allocate_range_index, build_condition, build_subquery_source, is_repeatable,
-};
+use crate::planner::describe::{allocate_range_index, build_condition, build_subquery_source};
 use crate::source::{Condition, Input, Source, SubquerySource, is_subset};
 
 /// Bounds the growth of the plan.
@@ -170,7 +168,7 @@ fn build_reducer(reducer: &Source, keys: &[&Key]) -> Option<(Source, Vec<Conditi
         column_names: (1..=keys.len())
             .map(|number| format!("key{number}"))
             .collect(),
-        branches: vec![is_repeatable(&fragment).then_some(fragment)?],
+        branches: vec![fragment],
     };
     Some((
         build_subquery_source(subquery, reducer.row_count),

@@ -14,12 +14,8 @@ impl<'a> Scope<'a> {
     }
 
     pub fn satisfies_all(&self, predicates: &[Expression]) -> Result<bool> {
-        for predicate in predicates {
-            if self.evaluate(predicate)?.1 != Datum::Word(1) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let test_row = |predicate| Ok(encode_bool(self.evaluate(predicate)?.1 == Datum::Word(1)));
+        Ok(combine_truths(false, predicates.iter().map(test_row))?.1 == Datum::Word(1))
     }
 
     pub fn evaluate_all(&self, expressions: &[Expression]) -> Result<Vec<Typed>> {
@@ -85,6 +81,9 @@ impl<'a> Scope<'a> {
                 DataType::Bool,
                 encode_bool(self.evaluate(operand)?.1 == Datum::Null),
             )),
+            Expression::InList { values, .. } if values.is_empty() => {
+                Ok((DataType::Bool, encode_bool(false)))
+            }
             Expression::InList { operand, values } => {
                 let operand = self.evaluate(operand)?;
                 let test = |value: &Datum| {
@@ -214,15 +213,17 @@ fn combine_truths(
     decisive_value: bool,
     truths: impl Iterator<Item = Result<Datum>>,
 ) -> Result<Typed> {
-    let mut result = encode_bool(!decisive_value);
+    let mut result = Ok(encode_bool(!decisive_value));
     for truth in truths {
-        match truth? {
-            Datum::Null => result = Datum::Null,
-            truth if truth == encode_bool(decisive_value) => return Ok((DataType::Bool, truth)),
+        match truth {
+            Ok(truth) if truth == encode_bool(decisive_value) => {
+                return Ok((DataType::Bool, truth));
+            }
+            Ok(Datum::Null) | Err(_) => result = result.and(truth),
             _ => {}
         }
     }
-    Ok((DataType::Bool, result))
+    Ok((DataType::Bool, result?))
 }
 
 pub fn compare_typed((data_type, left): &Typed, (_, right): &Typed) -> Ordering {

@@ -1,4 +1,4 @@
-"""A subquery that chooses among rows makes the same choice each time a statement evaluates it."""
+"""At one LSN, each evaluation of a query makes the same choices among rows, on scan nodes."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -63,6 +63,11 @@ def list_job_scans(connection, sql):
     return [scan for scan in scans if "jobs" in scan["Relations"] and scan["Actual Loops"]]
 
 
+def assert_columnar(connection, sql):
+    scans = list_job_scans(connection, sql)
+    assert scans and not any("Row Path Reason" in scan for scan in scans)
+
+
 def count_job_blocks(connection, sql):
     """Runs `sql`, rolls it back, and returns how many pages of `jobs` it has read."""
     count_sql = "SELECT pg_stat_get_xact_blocks_fetched('jobs'::regclass)"
@@ -74,7 +79,7 @@ def count_job_blocks(connection, sql):
 
 
 @pytest.mark.parametrize("name", ["limit", "residual_filter", "window", "aggregate"])
-def test_a_lateral_subquery_replays_its_uncorrelated_input(columnar, name):
+def test_a_lateral_subquery_repeats_its_uncorrelated_input(columnar, name):
     columnar.execute("SET enable_material = off; SET enable_memoize = off")
     sql = f"""SELECT count(*) FROM requests r, LATERAL (
         SELECT FROM ({SELECTIONS[name].format("true")}) batch WHERE batch.id = r.id OFFSET 0) s"""
@@ -147,10 +152,8 @@ def test_all_grouping_sets_use_the_same_rows(columnar, name):
 def test_the_recheck_after_a_concurrent_update_uses_the_same_rows(cluster, columnar, name):
     columnar.execute("CREATE TABLE IF NOT EXISTS tickets AS TABLE orders")
     sql = f"DELETE FROM tickets WHERE id NOT IN ({SELECTIONS[name].format('true')})"
-    # Two requests for a plain LIMIT often return the same rows, so the counts alone prove little.
     with columnar.transaction(force_rollback=True):
-        scan = list_job_scans(columnar, sql)[-1]
-    assert "chooses among rows" in scan["Row Path Reason"]
+        assert_columnar(columnar, sql)
     blockers_sql = f"SELECT unnest(pg_blocking_pids({columnar.info.backend_pid}))"
     with ThreadPoolExecutor() as executor, cluster.connect() as other:
         for _ in range(10):
@@ -266,7 +269,7 @@ def test_all_references_to_a_query_get_the_same_rows(columnar, source, name):
         LANGUAGE sql AS 'TABLE batch'""")
     sql = "SELECT count(id) FROM " + source.format(selection)
     assert_count(columnar, sql, 30)
-    assert all("Row Path Reason" in scan for scan in list_job_scans(columnar, sql))
+    assert_columnar(columnar, sql)
 
 
 def test_all_uses_of_a_column_with_a_correlated_subquery_get_the_same_row(columnar):
@@ -275,7 +278,7 @@ def test_all_uses_of_a_column_with_a_correlated_subquery_get_the_same_row(column
         FROM orders o WHERE id + 0 <= 4000) s WHERE job_id > 0"""
     rows = columnar.execute(sql).fetchall()
     assert len(rows) == 2 and all(first_id == second_id for first_id, second_id in rows)
-    assert all("Row Path Reason" in scan for scan in list_job_scans(columnar, sql))
+    assert_columnar(columnar, sql)
 
 
 def test_a_data_modifying_cte_gets_the_rows_that_its_statement_returns(columnar):
@@ -444,40 +447,7 @@ def test_an_indirectly_called_function_gets_the_rows_of_its_statement(columnar, 
         columnar.execute(f"PREPARE statement AS {sql}")
         with columnar.transaction(force_rollback=True):
             assert columnar.execute("EXECUTE statement").rowcount == 3
-        # Scan nodes can return the rows of pages by chance.
-        scans = list_job_scans(columnar, sql)
-        assert scans and all("chooses among" in scan.get("Row Path Reason", "") for scan in scans)
-
-
-@pytest.mark.parametrize(
-    ("definition", "sql"),
-    [
-        ("CREATE DOMAIN positive AS int CHECK (VALUE > 0)", "SELECT id::positive FROM chosen"),
-        ("CREATE TYPE state AS ENUM ('new')", "SELECT id, 'new'::state FROM chosen"),
-        ("CREATE TABLE claims (id chosen_id)", "SELECT * FROM chosen LEFT JOIN claims USING (id)"),
-        (
-            PARTITIONS_SQL.format("id")
-            + """ALTER TABLE claims ADD PRIMARY KEY (id), ADD number serial, ADD note text,
-                    ADD FOREIGN KEY (id) REFERENCES orders;
-                CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql
-                    AS 'BEGIN RETURN NEW; END';
-                CREATE TRIGGER kept BEFORE INSERT ON leaf FOR EACH ROW
-                    EXECUTE FUNCTION keep_row()""",
-            INSERT_SQL,
-        ),
-        (
-            """CREATE TABLE batches (id int PRIMARY KEY CHECK (check_choice(id) > 0));
-                CREATE TABLE claims (id int, batch_id int REFERENCES batches)""",
-            INSERT_SQL,
-        ),
-    ],
-    ids=["domain", "enum", "domain_column", "partitions", "referenced_table"],
-)
-def test_a_statement_without_an_indirect_call_chooses_on_scan_nodes(columnar, definition, sql):
-    with columnar.transaction(force_rollback=True):
-        columnar.execute(INDIRECT_CALL_SQL + definition)
-        scans = list_job_scans(columnar, sql)
-        assert scans and not any("Row Path Reason" in scan for scan in scans)
+        assert_columnar(columnar, sql)
 
 
 def test_a_check_option_accepts_the_rows_that_its_view_has_chosen(columnar):
@@ -504,13 +474,44 @@ def test_all_actions_of_a_rule_get_the_same_rows(columnar, actions):
         assert_count(columnar, "SELECT sum(id) FROM (TABLE claims UNION ALL TABLE changes) s", 0)
 
 
-def test_a_repeated_choice_uses_no_parallel_workers(columnar):
-    columnar.execute("""SET lakeshared.columnar = auto; SET max_parallel_workers_per_gather = 2;
-        SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0""")
-    selection = SELECTIONS["top_n"].format("true")
-    sql = f"EXPLAIN ANALYZE SELECT ARRAY({selection}) = ARRAY({selection})"
-    plan = str(columnar.execute(sql).fetchall())
-    assert plan.count("Workers Launched: 0") == 2, plan
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "SELECT {} FROM jobs ORDER BY priority LIMIT 30",
+        "SELECT DISTINCT ON (priority) {} FROM jobs ORDER BY priority, queue",
+        "SELECT {} FROM jobs JOIN orders USING (id) ORDER BY priority LIMIT 30",
+        "SELECT {} FROM (SELECT id % 999 AS id, min(queue) FROM jobs GROUP BY 1) s"
+        " ORDER BY min LIMIT 9",
+    ],
+    ids=["top_n", "distinct_on", "join", "groups"],
+)
+def test_the_choice_does_not_depend_on_the_columns_that_are_read(columnar, definition):
+    columnar.execute("CREATE TEMPORARY VIEW pairs AS " + definition.format("id, -id AS negation"))
+    sql = "SELECT (SELECT sum(id) FROM pairs) + (SELECT sum(negation) FROM pairs)"
+    assert_count(columnar, sql, 0)
+    assert_columnar(columnar, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT md5(string_agg(id::text, ',')) FROM jobs",
+        "SELECT id FROM jobs WHERE priority = 7 OFFSET 150 LIMIT 20",
+        "SELECT ARRAY(SELECT id FROM jobs WHERE id + 0 NOT BETWEEN 9 AND 300000 LIMIT 90000)",
+    ],
+)
+def test_an_operator_above_a_scan_sees_the_order_of_the_pages(cluster, columnar, sql):
+    with cluster.connect(columnar="off") as pages:
+        pages.execute("""SET max_parallel_workers_per_gather = 0; SET synchronize_seqscans = off;
+            SET enable_indexonlyscan = off""")
+        assert columnar.execute(sql).fetchall() == pages.execute(sql).fetchall()
+    assert_columnar(columnar, sql)
+
+
+def test_pages_of_a_top_n_with_ties_have_each_row_once(columnar):
+    sql = "SELECT id FROM jobs ORDER BY priority LIMIT 40 OFFSET {}"
+    ids = [id for offset in range(0, 200, 40) for (id,) in columnar.execute(sql.format(offset))]
+    assert sorted(ids) == list(range(2000, JOB_COUNT + 1, 2000))
 
 
 @pytest.mark.parametrize(
@@ -574,8 +575,9 @@ def test_the_order_of_rows_does_not_choose_among_equal_values(columnar, values):
             "SELECT min(value), max(value), any_value(value) FROM samples",
             "SELECT array_agg(DISTINCT value), array_agg(value ORDER BY value) FROM samples",
             "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY value) FROM samples",
-            "SELECT DISTINCT ON (value) value FROM samples",
             "TABLE samples INTERSECT TABLE samples",
+            """SELECT array_agg(value ORDER BY value)
+                FROM (TABLE samples INTERSECT ALL TABLE samples) shared""",
         ]
         text_sql = "SELECT ROW(q.*)::text FROM ({}) q"
         results.append([sorted(columnar.execute(text_sql.format(sql))) for sql in queries])

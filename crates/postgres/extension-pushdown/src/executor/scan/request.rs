@@ -1,0 +1,362 @@
+//! Sends the query of a scan, and again after an error that another plan or a further value can avoid.
+
+use std::cell::Cell;
+
+use lakeshared_plan::{
+    MISSING_VALUE_SQLSTATE, MaskScope, Plan, Query, RowConsumer, ScanError, UNMASKABLE_SQLSTATE,
+    mask_errors,
+};
+use lakeshared_types::Lsn;
+use pgrx::{PgMemoryContexts, pg_sys};
+
+use super::{ColumnarScan, Phase};
+use crate::client::{RemoteScan, ScanEvent};
+use crate::executor::activity::count_table_reads;
+use crate::executor::constants::RuntimeConstant;
+use crate::executor::hidden_rows::may_test_toasted_value;
+use crate::executor::raise_scan_error;
+use crate::executor::row_stream::RowStream;
+use crate::fragment::Fragment;
+use crate::order_sensitivity::is_fragment_order_sensitive;
+use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE};
+use crate::source::Source;
+use crate::translate::{ConstantValue, Translation, Unsupported, translate_fragment};
+
+/// After this many starts, a false condition without columns selects the row path, which tests it
+/// without a request. That choice is final, so a few outer rows do not justify it.
+const MAX_UNGATED_START_COUNT: u64 = 16;
+/// The rows that an ordered scan computes first, for a cursor and for a consumer of all rows.
+const CURSOR_ROW_COUNT: usize = 1 << 10;
+const BULK_ROW_COUNT: usize = 1 << 16;
+const DATA_EXCEPTION_CLASS: &str = "22";
+const OVERFLOW_SQLSTATES: [&str; 2] = ["22003", "22008"];
+
+thread_local! {
+    /// The start time of the last statement that found the scan nodes unavailable. Its other scans,
+    /// including those inside row paths, do not wait for the same timeout again.
+    static UNAVAILABLE_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
+    /// The last result of `identify_choice` for a scan that scan nodes answered.
+    static LAST_CHOICE: Cell<Option<(pg_sys::TimestampTz, Lsn)>> = const { Cell::new(None) };
+}
+
+/// What PostgreSQL must compute before the next attempt to send the query.
+#[derive(Clone, Copy)]
+pub enum Prerequisite {
+    Constant { index: usize },
+    LocalInputs,
+}
+
+/// What the requests since the start of a scan have shown.
+#[derive(Default)]
+pub struct Attempts {
+    /// The error of the last request, if it came after the first row.
+    pub late_error: Option<ScanError>,
+    pub returned_row_count: u64,
+    /// A constant that the last request lacked.
+    pub missing_index: Option<usize>,
+    masks_all_operators: bool,
+}
+
+impl ColumnarScan {
+    /// Sends the query, selects the row path, or prepares another attempt.
+    pub(super) fn attempt_scan(&mut self) -> Option<Prerequisite> {
+        let result = match self.attempts.late_error.take() {
+            Some(error) => Err(error),
+            None => self.send_query(),
+        };
+        let result = (result.or_else(|error| self.prepare_retry(error)))
+            .and_then(|next| next.map_or(Ok(None), |next| self.omit_unreached_input(next)));
+        result.unwrap_or_else(|error| {
+            self.handle_failure(error);
+            None
+        })
+    }
+
+    /// Returns `error` if another attempt would also fail.
+    fn prepare_retry(&mut self, error: ScanError) -> Result<Option<Prerequisite>, ScanError> {
+        let ScanError::Sql { sqlstate, message } = unwrap_policy_error(error.clone()) else {
+            return Err(error);
+        };
+        let reached_index = (sqlstate == MISSING_VALUE_SQLSTATE).then(|| {
+            message
+                .parse::<usize>()
+                .expect("the message is a constant's index")
+        });
+        let missing_index =
+            reached_index.filter(|&index| self.runtime_constants[index].is_missing());
+        // With a missing value, the row of any other error may not exist.
+        if let Some(index) = missing_index.or(self.attempts.missing_index) {
+            return Ok(Some(Prerequisite::Constant { index }));
+        }
+        let is_final = error.to_row_error().is_none()
+            || self.has_barrier_view()
+            || self.attempts.returned_row_count > 0
+            || std::mem::replace(&mut self.attempts.masks_all_operators, true);
+        match reached_index {
+            _ if !is_final => Ok(None),
+            // Evaluating a failed constant again raises its error.
+            Some(index) => Ok(Some(Prerequisite::Constant { index })),
+            None => Err(error),
+        }
+    }
+
+    fn handle_failure(&mut self, error: ScanError) {
+        let is_internal = matches!(&error, ScanError::Sql { sqlstate, .. } if self.may_be_internal_error(sqlstate));
+        let can_reveal_hidden_row = self.lsn.is_ok()
+            && self.has_hidden_rows()
+            && (is_internal || self.has_barrier_view() || error.to_row_error().is_none());
+        match error {
+            error if self.attempts.returned_row_count > 0 => raise_row_error(error),
+            // The message, and in `require` mode the failure itself, can depend on a hidden row.
+            ScanError::Refused(_) | ScanError::Sql { .. } if can_reveal_hidden_row => {
+                let reason = "scan nodes refused or failed, possibly for a hidden row".to_owned();
+                self.phase = Phase::RowPath { reason };
+            }
+            ScanError::Sql { message, .. } if is_internal => {
+                let reason = format!("a scan node raised an error: {message}");
+                self.phase = Phase::RowPath { reason };
+            }
+            ScanError::Refused(reason) => self.use_row_path(reason),
+            // Pages could contradict a choice that scan nodes have made for the same statement.
+            ScanError::Unavailable(reason)
+                if MODE.get() != ColumnarMode::Require
+                    && (self.identify_choice()).is_none_or(|id| LAST_CHOICE.get() != Some(id)) =>
+            {
+                UNAVAILABLE_STATEMENT_TIME.set(get_statement_time());
+                self.use_row_path(reason);
+            }
+            error => raise_row_error(error),
+        }
+    }
+
+    /// Returns whether PostgreSQL can lack this error for the same rows. Aggregates and window frames
+    /// have intermediate values that can overflow, and a function process has its own resources.
+    fn may_be_internal_error(&self, sqlstate: &str) -> bool {
+        fn combines_rows(fragment: &Fragment) -> bool {
+            fragment.grouping.is_some()
+                || !fragment.windows.is_empty()
+                || fragment
+                    .source
+                    .list_branches()
+                    .into_iter()
+                    .any(combines_rows)
+        }
+        !sqlstate.starts_with(DATA_EXCEPTION_CLASS)
+            || (OVERFLOW_SQLSTATES.contains(&sqlstate) && combines_rows(&self.fragment))
+    }
+
+    /// Identifies the statement, if the row path can give another valid result than scan nodes.
+    fn identify_choice(&self) -> Option<(pg_sys::TimestampTz, Lsn)> {
+        (self.is_order_visible || is_fragment_order_sensitive(&self.fragment))
+            .then_some((get_statement_time(), *self.lsn.as_ref().ok()?))
+    }
+
+    /// PostgreSQL tests a condition without columns before it reads the inputs of its join. Returns
+    /// the index of the first one that is not known to be true, if it can guard a subquery or user
+    /// code, or if it saves a request for each outer row.
+    fn find_unpassed_gate(&self) -> Option<usize> {
+        if self.start_count < MAX_UNGATED_START_COUNT
+            && !(self.runtime_constants.iter()).any(RuntimeConstant::is_missing)
+            && !self.local_inputs.has_pending_subplans()
+        {
+            return None;
+        }
+        let constants = &self.fragment.runtime_constants;
+        (self
+            .join_guards
+            .list_reached_parts(&self.fragment.source, Source::list_conditions)
+            .iter())
+        .filter_map(|condition| constants.iter().position(|&node| node == condition.clause))
+        .find(|&index| {
+            let value = self.runtime_constants[index].value;
+            !matches!(value, ConstantValue::Known(Some(datum)) if datum.value() != 0)
+        })
+    }
+
+    /// Returns `None` if `prerequisite` is in a join input whose other input is empty.
+    fn omit_unreached_input(
+        &mut self,
+        prerequisite: Prerequisite,
+    ) -> Result<Option<Prerequisite>, ScanError> {
+        let is_fallible = |input: &Source| match prerequisite {
+            Prerequisite::Constant { index } => {
+                input.has_constant(self.fragment.runtime_constants[index])
+            }
+            Prerequisite::LocalInputs => {
+                (input.list_local_inputs().iter()).any(|input| input.needs_guard)
+            }
+        };
+        let (source, mut guards) = (&self.fragment.source, std::mem::take(&mut self.join_guards));
+        let has_empty_guard =
+            guards.find_empty_guard(source, is_fallible, |guard| self.is_known_empty(guard))?;
+        (self.local_inputs)
+            .retain_subplans(&guards.list_reached_parts(source, Source::list_local_inputs));
+        self.join_guards = guards;
+        Ok((!has_empty_guard).then_some(prerequisite))
+    }
+
+    /// Asks the scan nodes for a row of `source`, unless that has a prerequisite itself.
+    fn is_known_empty(&self, source: Source) -> Result<bool, ScanError> {
+        // The answer must not reveal a hidden row.
+        if self.has_hidden_rows()
+            || (self.local_inputs.has_pending_subplans() && !source.list_local_inputs().is_empty())
+        {
+            return Ok(false);
+        }
+        let fragment = Fragment {
+            runtime_constants: self.fragment.runtime_constants.clone(),
+            ..Fragment::new(source, Vec::new())
+        };
+        let (Ok(Translation::Complete { plan, .. }), &Ok(lsn)) =
+            (self.translate_fragment(&fragment), &self.lsn)
+        else {
+            return Ok(false);
+        };
+        match start_remote_scan(lsn, plan) {
+            Ok((_, event)) => Ok(matches!(event, ScanEvent::Done(_))),
+            // The join can skip the rows that cause these.
+            Err(ScanError::Sql { .. } | ScanError::Refused(_) | ScanError::Overloaded(_)) => {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// `fragment` must have the run-time constants of the scan's own fragment.
+    fn translate_fragment(&self, fragment: &Fragment) -> Result<Translation, Unsupported> {
+        let values = self.runtime_constants.iter().map(|constant| constant.value);
+        let (rows, unreached_inputs) =
+            (&self.local_inputs.rows, &self.join_guards.unreached_inputs);
+        // SAFETY: These are the values of the fragment's constants, and the context is the node's.
+        unsafe {
+            let context = self.node.read().ss.ps.ps_ExprContext;
+            let mut row_memory = PgMemoryContexts::For((*context).ecxt_per_tuple_memory);
+            row_memory.switch_to(|_| {
+                translate_fragment(
+                    fragment,
+                    values.collect(),
+                    rows.clone(),
+                    unreached_inputs.clone(),
+                )
+            })
+        }
+    }
+
+    fn send_query(&mut self) -> Result<Option<Prerequisite>, ScanError> {
+        if MODE.get() != ColumnarMode::Require
+            && UNAVAILABLE_STATEMENT_TIME.get() == get_statement_time()
+        {
+            return Err(ScanError::Unavailable(
+                "the scan nodes are unavailable".to_owned(),
+            ));
+        }
+        let lsn = self.lsn.clone().map_err(ScanError::Refused)?;
+        let mut row_path_reason = None;
+        if self.has_barrier_view() && may_test_toasted_value(&self.fragment.source) {
+            row_path_reason = Some("a condition may read a hidden value in a TOAST table");
+        } else if let Some(index) = self.find_unpassed_gate() {
+            if self.runtime_constants[index].is_missing() {
+                return Ok(Some(Prerequisite::Constant { index }));
+            }
+            row_path_reason = Some("a condition without columns is not true");
+        }
+        if let Some(reason) = row_path_reason.filter(|_| self.attempts.returned_row_count == 0) {
+            let reason = reason.to_owned();
+            self.phase = Phase::RowPath { reason };
+            return Ok(None);
+        } else if self.local_inputs.has_pending_subplans() {
+            return Ok(Some(Prerequisite::LocalInputs));
+        }
+        let translation = self.translate_fragment(&self.fragment);
+        match translation.map_err(|reason| ScanError::Refused(reason.to_string()))? {
+            Translation::ValueRequired { index } => Ok(Some(Prerequisite::Constant { index })),
+            Translation::Complete {
+                plan,
+                missing_index,
+            } => {
+                self.attempts.missing_index = missing_index;
+                self.start_stream(lsn, plan).map(|()| None)
+            }
+        }
+    }
+
+    fn start_stream(&mut self, lsn: Lsn, mut plan: Plan) -> Result<(), ScanError> {
+        let (attempts, fragment) = (&self.attempts, &self.fragment);
+        let consumer = RowConsumer {
+            has_filter: !self.node.read().ss.ps.qual.is_null(),
+            can_stop_early: fragment.tuple_fraction > 0.0,
+        };
+        // A later attempt can skip the returned rows only if it has the same order.
+        let may_resume = attempts.returned_row_count > 0
+            || (attempts.missing_index.is_some() && plan.is_streaming());
+        let scope = match attempts.masks_all_operators {
+            true => Some(MaskScope::AllOperators),
+            // With a mask, a condition of the user could test a row for which the view's own fails.
+            false => (plan.is_streaming() && !self.has_barrier_view())
+                .then_some(MaskScope::StreamingOperators),
+        };
+        let mut error_column = None;
+        if let Some(scope) = scope {
+            let masked = mask_errors(&plan, scope, consumer);
+            error_column = masked.has_error_column.then(|| plan.count_columns());
+            plan = masked.plan;
+        }
+        let needs_order = self.is_order_visible
+            || may_resume
+            || (error_column.is_some() && consumer.can_stop_early);
+        if needs_order && !matches!(plan, Plan::Sort { .. } | Plan::TopN { .. }) {
+            plan = Plan::Sort {
+                input: Box::new(plan),
+                keys: Vec::new(),
+                estimated_row_count: match fragment.tuple_fraction {
+                    row_count @ 1.0.. => row_count as usize,
+                    _ if consumer.can_stop_early => CURSOR_ROW_COUNT,
+                    _ => BULK_ROW_COUNT,
+                },
+            };
+        }
+        let (remote_scan, event) = start_remote_scan(lsn, plan)?;
+        let stream = RowStream::new(
+            remote_scan,
+            event,
+            error_column,
+            attempts.returned_row_count,
+        );
+        self.phase = Phase::Streaming(Box::new(stream));
+        LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
+        count_table_reads(
+            &fragment.source,
+            (attempts.returned_row_count == 0).into(),
+            0,
+        );
+        Ok(())
+    }
+}
+
+fn get_statement_time() -> pg_sys::TimestampTz {
+    // SAFETY: The function reads a global variable.
+    unsafe { pg_sys::GetCurrentStatementStartTimestamp() }
+}
+
+fn unwrap_policy_error(error: ScanError) -> ScanError {
+    match error {
+        ScanError::Sql { sqlstate, message } if sqlstate == UNMASKABLE_SQLSTATE => {
+            ScanError::from_row_error(message.as_bytes())
+        }
+        error => error,
+    }
+}
+
+fn raise_row_error(error: ScanError) -> ! {
+    raise_scan_error(unwrap_policy_error(error))
+}
+
+fn start_remote_scan(lsn: Lsn, plan: Plan) -> Result<(RemoteScan, ScanEvent), ScanError> {
+    RemoteScan::start(Query {
+        origin: crate::origin::create_origin(),
+        text: crate::origin::get_query_text(),
+        lsn,
+        plan,
+        uses_aggregate_cache: AGGREGATE_CACHE.get(),
+    })
+}

@@ -1,0 +1,186 @@
+//! Operators that combine rows. The error of an input passes to each result that depends on it.
+
+use super::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error};
+use super::{Exclusion, MaskScope, build_absent_error};
+use crate::AggregateFunction::Min;
+use crate::Expression::{self, Column};
+use crate::{Aggregate, DataType, Frame, FrameBound, Plan, SortKey, Window, WindowFunction};
+
+impl MaskScope {
+    /// A key that fails belongs to no group, so it always raises its error.
+    pub(super) fn mask_aggregation(
+        self,
+        input: &Plan,
+        keys: &[Expression],
+        aggregates: &[Aggregate],
+        exclusion: Exclusion,
+    ) -> MaskedRows {
+        let rows = self.mask_plan(input, choose_input_exclusion(exclusion));
+        let (keys, mut calls) = (rows.read_all(keys), aggregates.to_vec());
+        let column_count = keys.len() + calls.len();
+        let (mut error_calls, mut value_errors) = (Vec::new(), vec![None; keys.len()]);
+        let mut add_minimum = |argument| {
+            let call = Aggregate::new(Min, Some(argument));
+            let index = error_calls.iter().position(|other| *other == call);
+            error_calls.extend(index.is_none().then_some(call));
+            Column(column_count + index.unwrap_or(error_calls.len() - 1))
+        };
+        for call in &mut calls {
+            list_operands(call).for_each(|operand| *operand = rows.read(operand));
+            let mut error = None;
+            if exclusion == Exclusion::Join {
+                error = coalesce_errors([rows.row_error.clone(), catch_call_error(call)]);
+                list_operands(call).for_each(|operand| *operand = ignore_error(operand));
+            }
+            value_errors.push(error.map(&mut add_minimum));
+        }
+        // A group exists if any of its rows does.
+        let row_error = (rows.row_error.filter(|_| !keys.is_empty())).map(|error| {
+            let has_only_errors = add_minimum(error.clone().test_not_null());
+            add_minimum(error).guard_with(has_only_errors, build_absent_error())
+        });
+        MaskedRows {
+            plan: (rows.plan).add_aggregation(keys, [calls, error_calls].concat()),
+            values: (0..column_count).map(Column).collect(),
+            value_errors,
+            row_error,
+        }
+    }
+
+    pub(super) fn mask_window(
+        self,
+        input: &Plan,
+        window: &Window,
+        exclusion: Exclusion,
+    ) -> MaskedRows {
+        let mut rows = self.mask_plan(input, choose_input_exclusion(exclusion));
+        let mut window = window.clone();
+        if exclusion != Exclusion::Join || !rows.has_errors() {
+            return MaskedRows::new(rows.raise_value_errors().add_window(window));
+        }
+        for &index in &window.partition_columns {
+            rows.values[index] = rows.read(&Column(index));
+            rows.value_errors[index] = None;
+        }
+        let mut rows = rows.project_columns();
+        let has_only_ranks =
+            (window.functions.iter()).all(|function| matches!(function, WindowFunction::Rank(_)));
+        let key_columns = window.sort_keys.iter().map(|key| key.column_index);
+        let columns = key_columns.chain(window.functions.iter().flat_map(list_function_columns));
+        let errors = columns.map(|index| rows.value_errors[index].clone());
+        let input_error = coalesce_errors([rows.row_error.clone()].into_iter().chain(errors));
+        let mut frame = Frame::PARTITION;
+        if has_only_ranks {
+            sort_errors_first(&mut rows, &mut window.sort_keys);
+            frame = Frame::end_at(FrameBound::Rows(0));
+        }
+        let (has_limit, result_count) = (window.limit.is_some(), window.functions.len());
+        let partition_columns = window.partition_columns.clone();
+        let (mut rows, error) = add_window(rows, window, input_error, frame);
+        let end = rows.plan.count_columns() - usize::from(error.is_some());
+        rows.values.extend((end - result_count..end).map(Column));
+        rows.value_errors.resize(rows.values.len(), error.clone());
+        if has_limit {
+            rows.add_row_error(error);
+            spread_row_error(&mut rows, &partition_columns);
+        }
+        rows
+    }
+
+    /// A row that may not exist matters only if it is among the first rows.
+    pub(super) fn mask_top_n(
+        self,
+        input: &Plan,
+        keys: &[SortKey],
+        row_count: usize,
+        exclusion: Exclusion,
+    ) -> MaskedRows {
+        let rows = self.mask_plan(input, exclusion.max(Exclusion::FilterOrLimit));
+        let add_top_n = |input, keys| Plan::TopN {
+            input: Box::new(input),
+            keys,
+            row_count,
+        };
+        if !rows.has_errors() {
+            return MaskedRows::new(add_top_n(rows.raise_value_errors(), keys.to_vec()));
+        }
+        let (mut rows, mut keys) = (rows.project_columns(), keys.to_vec());
+        let key_error = sort_errors_first(&mut rows, &mut keys);
+        rows.add_row_error(key_error);
+        spread_row_error(&mut rows, &[]);
+        rows.add_operator(|input| add_top_n(input, keys))
+    }
+}
+
+/// A selected row that does not exist stands for the unknown row that replaces it.
+fn spread_row_error(rows: &mut MaskedRows, known_columns: &[usize]) {
+    for (index, error) in rows.value_errors.iter_mut().enumerate() {
+        if !known_columns.contains(&index) {
+            *error = coalesce_errors([rows.row_error.clone(), error.take()]);
+        }
+    }
+}
+
+fn choose_input_exclusion(exclusion: Exclusion) -> Exclusion {
+    match exclusion {
+        Exclusion::Join => Exclusion::Join,
+        _ => Exclusion::None,
+    }
+}
+
+fn list_operands(call: &mut Aggregate) -> impl Iterator<Item = &mut Expression> {
+    call.filter.iter_mut().chain(&mut call.argument)
+}
+
+fn catch_call_error(call: &Aggregate) -> Option<Expression> {
+    match (call.argument.clone(), call.filter.clone()) {
+        (Some(argument), Some(filter)) => {
+            let null = Expression::from_null(DataType::Bool);
+            catch_error(&argument.test_not_null().guard_with(filter, null))
+        }
+        (argument, filter) => catch_error(&argument.or(filter)?),
+    }
+}
+
+fn list_function_columns(function: &WindowFunction) -> Vec<usize> {
+    let (column, frame) = match *function {
+        WindowFunction::Value { column, frame, .. } => (Some(column), frame),
+        WindowFunction::Aggregate { column, frame, .. } => (column, frame),
+        // Only the engine creates the other functions that have columns.
+        _ => return Vec::new(),
+    };
+    let limit_columns = [frame.start, frame.end].map(|bound| match bound {
+        FrameBound::Value(column) => Some(column),
+        _ => None,
+    });
+    limit_columns.into_iter().flatten().chain(column).collect()
+}
+
+/// A row with an unknown key can precede any other. Returns the error of the keys.
+fn sort_errors_first(rows: &mut MaskedRows, keys: &mut Vec<SortKey>) -> Option<Expression> {
+    let error =
+        coalesce_errors((keys.iter()).map(|key| rows.value_errors[key.column_index].clone()))?;
+    keys.insert(0, SortKey::new(rows.plan.count_columns(), true));
+    rows.append_column(error.clone().test_not_null());
+    Some(error)
+}
+
+/// Also returns the last column, which has one `input_error` of each row's `frame`.
+fn add_window(
+    mut rows: MaskedRows,
+    mut window: Window,
+    input_error: Option<Expression>,
+    frame: Frame,
+) -> (MaskedRows, Option<Expression>) {
+    let column = input_error.and_then(|error| rows.append_column(error).as_column());
+    window
+        .functions
+        .extend(column.map(|_| WindowFunction::Aggregate {
+            function: Min,
+            column,
+            frame,
+        }));
+    let rows = rows.add_operator(|input| input.add_window(window));
+    let error = column.map(|_| Column(rows.plan.count_columns() - 1));
+    (rows, error)
+}

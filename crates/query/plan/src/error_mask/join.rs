@@ -1,0 +1,326 @@
+//! Joins. A pair whose condition fails may be a match, and a key that fails may match any row.
+
+use super::rows::{MaskedRows, catch_error, coalesce_errors, ignore_error, pass_on_error};
+use super::{Exclusion, MaskScope, build_absent_error};
+use crate::AggregateFunction::Min;
+use crate::Expression::{self, Column};
+use crate::JoinKind::{self, *};
+use crate::{Aggregate, Plan};
+
+/// One input of a join.
+#[derive(Clone)]
+struct Side {
+    rows: MaskedRows,
+    /// Over the output of `rows.plan`.
+    keys: Vec<Expression>,
+}
+
+impl MaskScope {
+    pub(super) fn mask_join(self, plan: &Plan, exclusion: Exclusion) -> MaskedRows {
+        let Plan::HashJoin {
+            kind,
+            probe,
+            build,
+            keys,
+            conditions,
+        } = plan
+        else {
+            unreachable!("the caller passes a join")
+        };
+        let (probe_keys, build_keys): (Vec<_>, Vec<_>) = keys.iter().cloned().unzip();
+        let is_unique = match kind.is_streaming() {
+            true => build.is_unique_key(&build_keys),
+            false => probe.is_unique_key(&probe_keys),
+        };
+        let probe = Side::new(self.mask_plan(probe, Exclusion::Join), &probe_keys);
+        let build_rows = match self {
+            MaskScope::StreamingOperators => MaskedRows::new(Plan::clone(build)),
+            MaskScope::AllOperators => self.mask_plan(build, Exclusion::Join),
+        };
+        let build = Side::new(build_rows, &build_keys);
+        // Without keys, a masked condition would prevent the index of a range join.
+        let raises_errors = self == MaskScope::StreamingOperators
+            && (keys.is_empty()
+                || (exclusion == Exclusion::None
+                    && matches!(kind, Inner | Left | Right)
+                    && probe.rows.row_error.is_none()));
+        let searched_side = if kind.is_streaming() { &build } else { &probe };
+        let has_known_matches = searched_side.rows.row_error.is_none()
+            && (raises_errors || !can_match_fail(&probe, &build, conditions));
+        match kind {
+            Full => {
+                let [probe, build] = [probe, build].map(|side| Side {
+                    rows: side.rows.raise_row_error(),
+                    ..side
+                });
+                join_sides(Full, probe, &build, |pairs| pairs.read_all(conditions))
+            }
+            _ if has_known_matches => {
+                join_sides(*kind, probe, &build, |pairs| pairs.read_all(conditions))
+            }
+            Right | RightSemi | RightAnti => {
+                self.mask_swapped_join(*kind, probe, build, conditions, is_unique)
+            }
+            _ => self.mask_matches(*kind, probe, build, conditions, is_unique),
+        }
+    }
+
+    fn mask_swapped_join(
+        self,
+        kind: JoinKind,
+        probe: Side,
+        build: Side,
+        conditions: &[Expression],
+        is_unique: bool,
+    ) -> MaskedRows {
+        let [probe_width, build_width] = [&probe, &build].map(|side| side.rows.values.len());
+        let swap_column = |index| Column((index + build_width) % (probe_width + build_width));
+        let conditions = conditions.iter().cloned();
+        let conditions = Vec::from_iter(conditions.map(|node| node.replace_columns(&swap_column)));
+        let swapped_kind = match kind {
+            RightSemi => Semi,
+            RightAnti => Anti,
+            _ => Left,
+        };
+        let mut rows = self.mask_matches(swapped_kind, build, probe, &conditions, is_unique);
+        rows.values.rotate_left(build_width);
+        rows.value_errors.rotate_left(build_width);
+        rows
+    }
+
+    /// With `is_unique`, a probe row has at most one match.
+    fn mask_matches(
+        self,
+        kind: JoinKind,
+        mut probe: Side,
+        mut build: Side,
+        conditions: &[Expression],
+        is_unique: bool,
+    ) -> MaskedRows {
+        let key_error = self.catch_key_errors(kind, &mut probe, &mut build);
+        if !matches!(kind, Inner | Left) {
+            return mask_existence_test(kind, probe, build, conditions, key_error);
+        }
+        let pair_kind = if key_error.is_some() { Left } else { kind };
+        let probe_width = probe.rows.values.len();
+        let (mut rows, is_match, pair_error) =
+            join_possible_pairs(pair_kind, probe, build, conditions, |_| Vec::new());
+        if let (Inner, Some(error)) = (kind, key_error.clone()) {
+            let is_kept = Expression::Or(vec![is_match, error.test_not_null()]);
+            rows.plan = rows.plan.add_filter(vec![is_kept]);
+        }
+        let error = coalesce_errors([key_error.clone(), pair_error]);
+        // If a pair of a left join is no match, its probe row can get NULL values instead.
+        let build_error = if kind == Left { &error } else { &key_error };
+        for value_error in &mut rows.value_errors[probe_width..] {
+            *value_error = coalesce_errors([build_error.clone(), value_error.take()]);
+        }
+        rows.add_row_error(error.filter(|_| kind == Inner || !is_unique));
+        rows
+    }
+
+    /// Replaces the keys that fail by NULL. Returns the error of each probe row that then can lack
+    /// a match.
+    fn catch_key_errors(
+        self,
+        kind: JoinKind,
+        probe: &mut Side,
+        build: &mut Side,
+    ) -> Option<Expression> {
+        let [mut error, mut build_error] = [&mut *probe, &mut *build].map(|side| {
+            let error = coalesce_errors(side.keys.iter().map(catch_error));
+            side.keys = side.keys.iter().map(ignore_error).collect();
+            error
+        });
+        if kind == NullAwareMark {
+            build_error = coalesce_errors([build.rows.row_error.clone(), build_error]);
+        }
+        if self == MaskScope::AllOperators && (error.is_some() || build_error.is_some()) {
+            let arguments = [
+                Expression::from_boolean(true),
+                build_error.unwrap_or_else(build_absent_error),
+            ];
+            let calls = arguments.map(|argument| Aggregate::new(Min, Some(argument)));
+            let summary = build
+                .rows
+                .plan
+                .clone()
+                .add_aggregation(Vec::new(), calls.into());
+            let [has_rows, build_error] =
+                [0, 1].map(|offset| Column(probe.rows.plan.count_columns() + offset));
+            probe.rows.plan = Plan::HashJoin {
+                kind: Inner,
+                probe: Box::new(probe.rows.plan.clone()),
+                build: Box::new(summary),
+                keys: Vec::new(),
+                conditions: Vec::new(),
+            };
+            let probe_error = error.map(|error| error.guard_with(has_rows, build_absent_error()));
+            error = coalesce_errors([probe_error, Some(build_error)]);
+        }
+        error.map(|error| probe.rows.append_column(error))
+    }
+}
+
+impl Side {
+    fn new(rows: MaskedRows, keys: &[Expression]) -> Side {
+        let keys = rows.read_all(keys);
+        Side { rows, keys }
+    }
+
+    fn add_filter(mut self, predicate: Expression) -> Side {
+        self.rows.plan = self.rows.plan.add_filter(vec![predicate]);
+        self
+    }
+}
+
+/// Returns the expressions for a pair of rows, with the plan of `probe`.
+fn pair_rows(mut probe: MaskedRows, build: &MaskedRows) -> MaskedRows {
+    let offset = probe.plan.count_columns();
+    let shift = |node: &Expression| {
+        node.clone()
+            .replace_columns(&|index| Column(index + offset))
+    };
+    probe.values.extend(build.values.iter().map(shift));
+    let errors = build.value_errors.iter();
+    (probe.value_errors).extend(errors.map(|error| error.as_ref().map(shift)));
+    probe.add_row_error(build.row_error.as_ref().map(shift));
+    probe
+}
+
+fn can_match_fail(probe: &Side, build: &Side, conditions: &[Expression]) -> bool {
+    let conditions = pair_rows(probe.rows.clone(), &build.rows).read_all(conditions);
+    (conditions.iter().chain(&probe.keys).chain(&build.keys)).any(Expression::can_fail)
+}
+
+/// Passes on the errors of the inputs whose columns the join outputs.
+fn join_sides(
+    kind: JoinKind,
+    probe: Side,
+    build: &Side,
+    list_conditions: impl FnOnce(&MaskedRows) -> Vec<Expression>,
+) -> MaskedRows {
+    let pairs = pair_rows(probe.rows.clone(), &build.rows);
+    let plan = Plan::HashJoin {
+        kind,
+        probe: Box::new(probe.rows.plan.clone()),
+        build: Box::new(build.rows.plan.clone()),
+        keys: probe.keys.into_iter().zip(build.keys.clone()).collect(),
+        conditions: list_conditions(&pairs),
+    };
+    let mut rows = match kind {
+        Inner | Left | Right | Full | InnerFirstMark => pairs,
+        Semi | Anti | Mark | NullAwareMark => probe.rows,
+        RightSemi | RightAnti => build.rows.clone(),
+    };
+    if matches!(kind, Mark | NullAwareMark | InnerFirstMark) {
+        rows.values.push(Column(plan.count_columns() - 1));
+        rows.value_errors.push(None);
+    }
+    MaskedRows { plan, ..rows }
+}
+
+/// Returns the pairs that may match with the row error of `probe`, a column that is NULL in the other
+/// rows of a left join, and the error that makes a match uncertain. `list_further_conditions` gets
+/// that error.
+fn join_possible_pairs(
+    kind: JoinKind,
+    mut probe: Side,
+    mut build: Side,
+    conditions: &[Expression],
+    list_further_conditions: impl FnOnce(Option<Expression>) -> Vec<Expression>,
+) -> (MaskedRows, Expression, Option<Expression>) {
+    let (probe_error, mut pair_error) = (probe.rows.row_error.take(), None);
+    build.rows.append_column(Expression::from_boolean(true));
+    let mut rows = join_sides(kind, probe, &build, |pairs| {
+        let conditions = pairs.read_all(conditions);
+        let errors = conditions.iter().map(catch_error);
+        pair_error = coalesce_errors([pairs.row_error.clone()].into_iter().chain(errors));
+        let tests = conditions.iter().map(pass_on_error);
+        tests
+            .chain(list_further_conditions(pair_error.clone()))
+            .collect()
+    });
+    rows.row_error = probe_error;
+    let is_match = Column(rows.plan.count_columns() - 1);
+    let pair_error = pair_error
+        .map(|error| rows.append_column(error.guard_with(is_match.clone(), build_absent_error())));
+    (rows, is_match, pair_error)
+}
+
+/// A first join finds the certain matches, which win over all errors. A second one finds the others.
+fn mask_existence_test(
+    kind: JoinKind,
+    probe: Side,
+    build: Side,
+    conditions: &[Expression],
+    key_error: Option<Expression>,
+) -> MaskedRows {
+    let can_condition_fail = can_match_fail(&probe, &build, conditions);
+    let certain_rows = match build.rows.row_error.clone() {
+        Some(error) => build
+            .clone()
+            .add_filter(Expression::IsNull(Box::new(error))),
+        None => build.clone(),
+    };
+    let mark_kind = if kind == NullAwareMark { kind } else { Mark };
+    let (keys, probe_width) = (probe.keys.clone(), probe.rows.values.len());
+    let rows = join_sides(mark_kind, probe, &certain_rows, |pairs| {
+        pairs.read_all(conditions)
+    });
+    let mut probe = Side { rows, keys };
+    let mark = probe.rows.values.remove(probe_width);
+    probe.rows.value_errors.truncate(probe_width);
+    let is_unmatched = Expression::Not(Box::new(mark.clone()));
+    let (mut rows, pair_error) = match build.rows.row_error.clone() {
+        _ if kind == NullAwareMark => (probe.rows, None),
+        None if !can_condition_fail => (probe.rows, None),
+        Some(error) if conditions.is_empty() => join_errors_by_key(probe, build, error),
+        _ => {
+            let (mut rows, _, error) =
+                join_possible_pairs(Left, probe, build, conditions, |error| {
+                    let has_error = error.map(Expression::test_not_null);
+                    has_error
+                        .into_iter()
+                        .chain([is_unmatched.clone()])
+                        .collect()
+                });
+            // The join repeats a probe row for each of its errors.
+            rows.add_row_error(error.clone());
+            (rows, error)
+        }
+    };
+    rows.values.truncate(probe_width);
+    rows.value_errors.truncate(probe_width);
+    let error = coalesce_errors([key_error, pair_error])
+        .map(|error| rows.append_column(build_absent_error().guard_with(mark.clone(), error)));
+    let is_kept = match kind {
+        Anti => is_unmatched,
+        Semi => {
+            let has_error = error.clone().map(Expression::test_not_null);
+            Expression::Or(has_error.into_iter().chain([mark]).collect())
+        }
+        _ => {
+            rows.values.push(mark);
+            rows.value_errors.push(error);
+            return rows;
+        }
+    };
+    rows.add_row_error(error);
+    rows.add_operator(|input| input.add_filter(vec![is_kept]))
+}
+
+/// Returns the probe rows, and one `error` of the build rows with their keys.
+fn join_errors_by_key(
+    probe: Side,
+    build: Side,
+    error: Expression,
+) -> (MaskedRows, Option<Expression>) {
+    let Side { rows, keys } = build.add_filter(error.clone().test_not_null());
+    let key_columns = Vec::from_iter((0..keys.len()).map(Column));
+    let errors = (rows.plan).add_aggregation(keys, vec![Aggregate::new(Min, Some(error))]);
+    let errors = Side::new(MaskedRows::new(errors), &key_columns);
+    let mut rows = join_sides(Left, probe, &errors, |_| Vec::new());
+    let error = rows.values.pop();
+    (rows, error)
+}
