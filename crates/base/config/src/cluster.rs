@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::credentials::LogIdCell;
 use crate::topology::TopologyCell;
 use crate::{
-    LogSettings, ObjectStoreConfig, RepairSettings, ScanSettings, StorageSettings,
+    LogSettings, ObjectStoreConfig, ProxySettings, RepairSettings, ScanSettings, StorageSettings,
     TestStoreSettings, WriterSettings,
 };
 
@@ -61,6 +61,7 @@ pub enum Role {
     Scan,
     Writer,
     Reader,
+    Proxy,
 }
 
 impl Role {
@@ -73,6 +74,7 @@ impl Role {
             Role::Scan => 7430,
             Role::Writer => 5432,
             Role::Reader => 5434,
+            Role::Proxy => 6432,
         }
     }
 
@@ -87,7 +89,11 @@ impl Role {
 
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(["store", "log", "storage", "scan", "writer", "reader"][*self as usize])
+        formatter.pad(
+            [
+                "store", "log", "storage", "scan", "writer", "reader", "proxy",
+            ][*self as usize],
+        )
     }
 }
 
@@ -112,6 +118,8 @@ pub struct NodeConfig {
     pub metrics_address: Option<String>,
     /// Nodes with the same zone can fail together.
     pub zone: Option<String>,
+    /// The `host:port` at which a proxy serves the readers. `address` serves the writer.
+    pub reader_address: Option<String>,
 }
 
 /// Returns the host, without the brackets of an IPv6 address, and the port of `host:port`.
@@ -153,6 +161,8 @@ pub struct ClusterConfig {
     pub writer: WriterSettings,
     #[serde(default)]
     pub repair: RepairSettings,
+    #[serde(default)]
+    pub proxy: ProxySettings,
     /// The nodes with which the cluster is created. Later, a file needs only its own host's.
     #[serde(default)]
     pub nodes: Vec<NodeConfig>,
@@ -182,6 +192,7 @@ impl ClusterConfig {
             scan: ScanSettings::default(),
             writer: WriterSettings::default(),
             repair: RepairSettings::default(),
+            proxy: ProxySettings::default(),
             nodes: Vec::new(),
             topology: TopologyCell::default(),
             log_id: LogIdCell::default(),

@@ -79,10 +79,18 @@ fn validate_nodes(nodes: &[NodeConfig]) -> Result<(), String> {
         if let Some(zone) = &node.zone {
             validate_name("a node's zone", zone)?;
         }
+        if node.reader_address.is_some() != (node.role == Role::Proxy) {
+            return Err(format!(
+                "{name} must have a reader_address if and only if it is a proxy"
+            ));
+        }
         if nodes[..index].iter().any(|other| other.name == *name) {
             return Err(format!("two nodes are named {name:?}"));
         }
-        for address in std::iter::once(&node.address).chain(&node.metrics_address) {
+        for address in std::iter::once(&node.address)
+            .chain(&node.metrics_address)
+            .chain(&node.reader_address)
+        {
             let Some(endpoint) = split_address(address) else {
                 return Err(format!(
                     "the address {address:?} of {name} must be HOST:PORT or [IPV6]:PORT"

@@ -27,6 +27,13 @@ use crate::{NetError, NodeCredentials, Service};
 /// Encrypting in pieces keeps the ciphertext in the CPU cache, and bounds the time of the lock.
 const ENCRYPTION_CHUNK_BYTES: usize = 128 << 10;
 
+/// Disables the delay of small writes, and lets the socket notice a failed host.
+pub fn configure_socket(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&KEEPALIVE)
+}
+
 /// The two halves are public so that they can move to different threads.
 pub struct Connection {
     pub sender: Sender,
@@ -87,8 +94,7 @@ impl Connection {
         service: Service,
         credentials: &NodeCredentials,
     ) -> Result<Connection, NetError> {
-        stream.set_nodelay(true)?;
-        SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+        configure_socket(&stream)?;
         let tls = negotiate_server_tls(&stream, &credentials.secret)?;
         let mut connection = Connection::new(Arc::new(stream), tls)?;
         run_server_handshake(&mut connection, service, credentials)?;

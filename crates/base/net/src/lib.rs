@@ -17,7 +17,7 @@ mod tls;
 mod tool_login;
 
 pub use certificate::{CertificateAuthority, Identity};
-pub use connection::{Connection, Receiver, Sender};
+pub use connection::{Connection, Receiver, Sender, configure_socket};
 pub use connector::Connector;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
 pub use lakeshared_types::{NodeCredentials, Service};

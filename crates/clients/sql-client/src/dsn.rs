@@ -17,6 +17,19 @@ pub fn build_reader_dsn(config: &ClusterConfig) -> String {
     }
 }
 
+/// Returns a connection string that reaches the servers of `role` through any proxy, if there is one.
+pub fn build_proxy_dsn(config: &ClusterConfig, role: Role) -> Option<String> {
+    let mut proxies = config.list_known_nodes(Role::Proxy);
+    for proxy in proxies.iter_mut().filter(|_| role == Role::Reader) {
+        proxy.address = proxy.reader_address.take()?;
+    }
+    match proxies.len() {
+        0 => None,
+        1 => Some(build_dsn(config, &proxies)),
+        _ => Some(build_dsn(config, &proxies) + " load_balance_hosts=random"),
+    }
+}
+
 pub fn build_node_dsn(config: &ClusterConfig, node: &NodeConfig) -> String {
     build_dsn(config, std::slice::from_ref(node))
 }

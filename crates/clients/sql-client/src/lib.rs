@@ -16,7 +16,9 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 pub use crate::client::Client;
-pub use crate::dsn::{build_node_dsn, build_reader_dsn, build_writer_dsn, quote_dsn_value};
+pub use crate::dsn::{
+    build_node_dsn, build_proxy_dsn, build_reader_dsn, build_writer_dsn, quote_dsn_value,
+};
 
 /// Returns the snapshot's LSN as text, also in a database without the extension.
 pub const SELECT_SNAPSHOT_LSN: &str = "SELECT current_setting('lakeshared.snapshot_lsn')";
@@ -106,7 +108,7 @@ impl SqlError {
 }
 
 /// Trusts the cluster's authority, and the system's if the servers have their own certificate.
-pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, NetError> {
+pub fn build_tls_config(config: &ClusterConfig) -> Result<rustls::ClientConfig, NetError> {
     let mut roots = CertificateAuthority::derive(&config.cluster_secret.0)?.build_root_store()?;
     if config.writer.postgres.contains_key("ssl_cert_file") {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
@@ -115,7 +117,11 @@ pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, 
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots)
         .with_no_client_auth();
-    Ok(MakeRustlsConnect::new(tls_config))
+    Ok(tls_config)
+}
+
+pub fn build_tls_connector(config: &ClusterConfig) -> Result<MakeRustlsConnect, NetError> {
+    build_tls_config(config).map(MakeRustlsConnect::new)
 }
 
 fn is_database_missing<T>(login_result: &Result<T, postgres::Error>) -> bool {
@@ -220,6 +226,24 @@ pub fn connect_to_writer(config: &ClusterConfig) -> Result<Client, SqlError> {
 
 pub fn connect_to_node(config: &ClusterConfig, node: &NodeConfig) -> Result<Client, SqlError> {
     connect_to_any_node(config, &[node], "postgres", DatabaseSelector::Any)
+}
+
+/// Returns a client for asynchronous code, and the future that performs its I/O.
+pub async fn open_async_client(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+) -> Result<
+    (
+        tokio_postgres::Client,
+        impl Future<Output = Result<(), postgres::Error>> + use<>,
+    ),
+    SqlError,
+> {
+    let mut login = LoginOptions::new(config, node, "postgres", DatabaseSelector::Any)?;
+    login.options.options(format!(
+        "{SESSION_OPTIONS} --search_path=pg_catalog,pg_temp"
+    ));
+    Ok(login.open_connection().await?)
 }
 
 /// Like [`query_node`], on the first writer that answers. A rejection precedes other errors.

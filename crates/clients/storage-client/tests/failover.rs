@@ -101,6 +101,7 @@ fn build_config(addresses: &[String]) -> ClusterConfig {
             address: address.clone(),
             metrics_address: None,
             zone: None,
+            reader_address: None,
         });
     }
     config

@@ -4,6 +4,7 @@ mod branch_setup;
 mod function_owner;
 mod health;
 mod json_log;
+mod session_state;
 mod snapshot_setting;
 mod status;
 mod tool_sessions;
@@ -33,6 +34,7 @@ pub extern "C-unwind" fn _PG_init() {
     tool_sessions::install_hooks(&node.config);
     transaction_status::install_hook(node);
     health::define_setting(node);
+    session_state::define_setting();
     snapshot_setting::define_setting();
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);

@@ -5,6 +5,7 @@ mod clean_stop;
 mod data_directory;
 mod initdb;
 mod lease_driver;
+mod proxy_drain;
 mod saved_files;
 mod server;
 mod settings;

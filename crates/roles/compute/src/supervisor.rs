@@ -24,6 +24,7 @@ use crate::data_directory::{
     CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_topology,
 };
 use crate::lease_driver::{HeldTerm, LeaseDriver};
+use crate::proxy_drain::wait_for_proxies;
 use crate::server::Server;
 use crate::settings::{LIBRARIES_SETTING, Settings, build_library_list};
 use lakeshared_installation::{Installation, run_to_completion};
@@ -161,6 +162,11 @@ impl Supervisor<'_> {
             term.enter_phase(Phase::Stopping);
             term.leadership.delay_log_node_stops()
         });
+        if exit_status.is_none()
+            && let Err(error) = wait_for_proxies(self.node, &self.data_directory)
+        {
+            tracing::warn!("stopping while proxies can still have clients here: {error:#}");
+        }
         if let Some(term) = stopping_term
             && let Err(error) = self.stop_cleanly(&mut server, &term.leadership)
         {

@@ -24,6 +24,9 @@ pub struct InitArguments {
     /// [default port: 5434]
     #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
     reader: Vec<String>,
+    /// A proxy serves the readers on a third port. [default port: 6432]
+    #[arg(long, value_name = "HOSTS", value_delimiter = ',')]
+    proxy: Vec<String>,
     /// 3 or 5 hosts. [default port: 7410]
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = true)]
     log: Vec<String>,
@@ -76,6 +79,7 @@ impl InitArguments {
             (Role::Store, self.test_store.as_slice()),
             (Role::Writer, &self.writer),
             (Role::Reader, &self.reader),
+            (Role::Proxy, &self.proxy),
             (Role::Log, &self.log),
             (Role::Storage, &self.storage),
             (Role::Scan, &self.scan),
@@ -107,12 +111,20 @@ pub fn build_node(role: Role, name: String, text: &str) -> anyhow::Result<NodeCo
         Some((_, port)) => (&text[..text.rfind(':').unwrap_or_default()], port),
         None => (text, role.get_default_port()),
     };
-    let metrics_port = port.checked_add(1).context("no port follows 65535")?;
+    let build_address = |offset| {
+        anyhow::Ok(format!(
+            "{host}:{}",
+            port.checked_add(offset).context("no port follows 65535")?
+        ))
+    };
     Ok(NodeConfig {
         name,
         role,
-        address: format!("{host}:{port}"),
-        metrics_address: Some(format!("{host}:{metrics_port}")),
+        address: build_address(0)?,
+        metrics_address: Some(build_address(1)?),
+        reader_address: (role == Role::Proxy)
+            .then(|| build_address(2))
+            .transpose()?,
         zone,
     })
 }

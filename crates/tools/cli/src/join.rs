@@ -13,7 +13,7 @@ use crate::init::build_node;
 use crate::node::{ProcessOptions, run_configured_node};
 use crate::store_options::{CREDENTIAL_VARIABLES, StoreOptions};
 
-const ROLE_NAMES: [&str; 5] = ["writer", "reader", "log", "storage", "scan"];
+const ROLE_NAMES: [&str; 6] = ["writer", "reader", "proxy", "log", "storage", "scan"];
 /// A longer host name is shortened in the node's name.
 const MAX_HOST_NAME_BYTES: usize = 40;
 
@@ -29,7 +29,8 @@ pub struct JoinArguments {
     /// Nodes with the same zone can fail together.
     #[arg(long)]
     zone: Option<String>,
-    /// Where other nodes reach this one. The next port serves metrics.
+    /// Where other nodes reach this one. The next port serves metrics, and a proxy's third one
+    /// the readers.
     /// [default: the host's name and the role's port]
     #[arg(long, value_name = "HOST[:PORT]")]
     address: Option<String>,

@@ -88,6 +88,7 @@ pub fn run_configured_node(
             delay_stop_signals(&node.config, move || fetch_store_dependency(&config))?;
             lakeshared_test_store::run_node(&node)
         }
+        Role::Proxy => lakeshared_proxy::run_node(&node),
         Role::Log => lakeshared_log::run_node(&node),
         Role::Storage => lakeshared_storage::run_node(&node),
         Role::Scan => lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory),
@@ -99,8 +100,11 @@ pub fn run_configured_node(
 
 fn override_listen_host(node: &mut NodeContext, ip_address: IpAddr) {
     let entry = (node.config.nodes.iter_mut()).find(|entry| entry.name == node.name);
-    let metrics_address = entry.and_then(|entry| entry.metrics_address.as_mut());
-    for address in std::iter::once(&mut node.address).chain(metrics_address) {
+    let other_addresses = entry
+        .into_iter()
+        .flat_map(|entry| [&mut entry.metrics_address, &mut entry.reader_address])
+        .flatten();
+    for address in std::iter::once(&mut node.address).chain(other_addresses) {
         if let Some((_, port)) = split_address(address) {
             *address = SocketAddr::new(ip_address, port).to_string();
         }

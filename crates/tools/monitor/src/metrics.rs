@@ -66,7 +66,7 @@ pub(crate) fn format_metrics(report: &NodeReport, data_directory: &Path) -> anyh
         NodeState::Shards(shards) => add_storage_samples(&samples, shards)?,
         NodeState::Scan(scan) => add_scan_samples(&samples, scan)?,
         NodeState::Server(server) => add_server_samples(&samples, server)?,
-        NodeState::Standby | NodeState::Store | NodeState::Error(_) => {}
+        NodeState::Standby | NodeState::Store | NodeState::Proxy | NodeState::Error(_) => {}
     }
     Ok(TextEncoder::new().encode_to_string(&samples.0.gather())?)
 }

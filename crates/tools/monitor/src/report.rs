@@ -74,7 +74,9 @@ impl NodeReport {
                 (None, applied_lsns.min(), None)
             }
             NodeState::Server(server) => (None, Some(server.visible_lsn), None),
-            NodeState::Standby | NodeState::Store | NodeState::Error(_) => (None, None, None),
+            NodeState::Standby | NodeState::Store | NodeState::Proxy | NodeState::Error(_) => {
+                (None, None, None)
+            }
         };
         let compute_lag = |lsn: Option<Lsn>| Some(committed_lsn?.bytes_since(lsn?));
         NodeReport {

@@ -18,6 +18,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Answers as long as the node's process runs.
 pub(crate) const LIVENESS_PATH: &str = "/live";
 
+/// The first packet of a PostgreSQL client that asks for TLS.
+const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+
 const SERVER_STATUS_QUERY: &str = "
     SELECT json_build_object(
         'visible_lsn', current_setting('lakeshared.snapshot_lsn')::pg_lsn - '0/0',
@@ -56,6 +59,7 @@ pub enum NodeState {
     /// A writer candidate that runs no PostgreSQL server.
     Standby,
     Store,
+    Proxy,
     Error(String),
 }
 
@@ -67,6 +71,9 @@ pub(crate) fn fetch_node_state(config: &ClusterConfig, node: &NodeConfig) -> Nod
         Role::Storage => fetch_shard_statuses(config, node).map(NodeState::Shards),
         Role::Scan => fetch_scan_status(config, node).map(NodeState::Scan),
         Role::Writer | Role::Reader => fetch_server_state(config, node),
+        Role::Proxy => {
+            check_response(&node.address, &TLS_REQUEST, b"S", "a proxy").map(|()| NodeState::Proxy)
+        }
         Role::Store => check_http_response(&node.address, "/").map(|()| NodeState::Store),
     };
     state.unwrap_or_else(|error| NodeState::Error(format!("{error:#}")))
@@ -110,21 +117,27 @@ fn fetch_server_state(config: &ClusterConfig, node: &NodeConfig) -> anyhow::Resu
 
 /// Succeeds on a response with any status code. A paused process also accepts connections.
 fn check_http_response(address: &str, path: &str) -> anyhow::Result<()> {
-    const RESPONSE_PREFIX: &[u8; 5] = b"HTTP/";
+    let request = format!("HEAD {path} HTTP/1.0\r\n\r\n");
+    check_response(address, request.as_bytes(), b"HTTP/", "an HTTP server")
+}
+
+fn check_response(
+    address: &str,
+    request: &[u8],
+    expected_prefix: &[u8],
+    description: &str,
+) -> anyhow::Result<()> {
     let request_prefix = || {
         let socket_address = address.to_socket_addrs()?.next();
         let socket_address = socket_address.context("the host has no address")?;
         let mut stream = TcpStream::connect_timeout(&socket_address, REQUEST_TIMEOUT)?;
         stream.set_read_timeout(Some(REQUEST_TIMEOUT))?;
-        stream.write_all(format!("HEAD {path} HTTP/1.0\r\n\r\n").as_bytes())?;
-        let mut prefix = [0; RESPONSE_PREFIX.len()];
+        stream.write_all(request)?;
+        let mut prefix = vec![0; expected_prefix.len()];
         stream.read_exact(&mut prefix)?;
         anyhow::Ok(prefix)
     };
     let prefix = request_prefix().with_context(|| format!("no response from {address}"))?;
-    ensure!(
-        &prefix == RESPONSE_PREFIX,
-        "{address} is not an HTTP server"
-    );
+    ensure!(prefix == expected_prefix, "{address} is not {description}");
     Ok(())
 }

@@ -271,6 +271,7 @@ fn build_node(role: Role, index: usize) -> NodeConfig {
         role,
         address: String::new(),
         metrics_address: None,
+        reader_address: None,
         zone: Some(ZONES[index % ZONES.len()].to_owned()),
     }
 }

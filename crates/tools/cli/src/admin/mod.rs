@@ -11,7 +11,7 @@ use lakeshared_config::{ClusterConfig, Role};
 use lakeshared_membership::{ChangeTimeouts, load_topology, load_topology_within};
 use lakeshared_net::CertificateAuthority;
 use lakeshared_sql_client::{
-    SELECT_SNAPSHOT_LSN, build_reader_dsn, build_writer_dsn, connect_to_writer,
+    SELECT_SNAPSHOT_LSN, build_proxy_dsn, build_reader_dsn, build_writer_dsn, connect_to_writer,
 };
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::Lsn;
@@ -68,6 +68,9 @@ pub enum AdminCommand {
         /// Print that of the readers instead of the writer's.
         #[arg(long)]
         reader: bool,
+        /// Print one that connects through the proxies.
+        #[arg(long)]
+        proxy: bool,
     },
     /// Print the certificate with which SQL clients can verify the servers.
     CaCertificate {
@@ -133,7 +136,17 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             let work_directory = tempfile::tempdir().context("cannot create a directory")?;
             cluster::create_cluster(&config.load()?, &Origin::Empty, work_directory.path())
         }
-        AdminCommand::Dsn { config, reader } => {
+        AdminCommand::Dsn {
+            config,
+            reader,
+            proxy: true,
+        } => {
+            let role = if reader { Role::Reader } else { Role::Writer };
+            let dsn =
+                build_proxy_dsn(&config.load_with_members()?, role).context("no proxy is known")?;
+            Ok(writeln!(stdout(), "{dsn}")?)
+        }
+        AdminCommand::Dsn { config, reader, .. } => {
             let build_dsn = if reader {
                 build_reader_dsn
             } else {

@@ -37,6 +37,9 @@ pub struct UpOptions {
     /// Read-only PostgreSQL nodes. They can be added to a running cluster. [default: 1]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=64))]
     readers: Option<u16>,
+    /// Nodes that give clients fixed addresses, and share server connections. [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=8))]
+    proxies: Option<u16>,
     /// Writers that take over when the active one fails. [default: 0]
     #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(0..=8))]
     standby_writers: Option<u16>,
@@ -202,6 +205,7 @@ impl UpOptions {
             (Role::Storage, self.storage_nodes, 2),
             (Role::Scan, self.scan_nodes, 2),
             (Role::Reader, self.readers, 1),
+            (Role::Proxy, self.proxies, 0),
         ] {
             let previous_nodes = config.list_nodes(role);
             let unchanged_count = if config.nodes.is_empty() {
@@ -244,19 +248,30 @@ fn allocate_node(
     others: &[&[NodeConfig]],
 ) -> anyhow::Result<NodeConfig> {
     let used_addresses: Vec<&String> = (others.iter().copied().flatten())
-        .flat_map(|node| std::iter::once(&node.address).chain(&node.metrics_address))
+        .flat_map(|node| {
+            std::iter::once(&node.address)
+                .chain(&node.metrics_address)
+                .chain(&node.reader_address)
+        })
         .collect();
-    let [address, metrics_address] = (base_port..u16::MAX)
+    let mut free_pairs = (base_port..u16::MAX)
         .step_by(2)
         .map(|port| [port, port + 1].map(|port| format!("127.0.0.1:{port}")))
-        .find(|pair| !pair.iter().any(|address| used_addresses.contains(&address)))
-        .context("--base-port leaves too few ports below 65536")?;
+        .filter(|pair| !pair.iter().any(|address| used_addresses.contains(&address)));
+    let mut take_pair = || {
+        free_pairs
+            .next()
+            .context("--base-port leaves too few ports below 65536")
+    };
+    let [address, metrics_address] = take_pair()?;
+    let reader_pair = (role == Role::Proxy).then(take_pair).transpose()?;
     Ok(NodeConfig {
         name,
         role,
         address,
         metrics_address: Some(metrics_address),
         zone: None,
+        reader_address: reader_pair.map(|[address, _]| address),
     })
 }
 

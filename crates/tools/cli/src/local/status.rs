@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use lakeshared_config::Role;
-use lakeshared_sql_client::{build_reader_dsn, build_writer_dsn};
+use lakeshared_sql_client::{build_proxy_dsn, build_reader_dsn, build_writer_dsn};
 use serde::Serialize;
 
 use super::directory::ClusterDirectory;
@@ -14,6 +14,8 @@ use super::process::find_process;
 struct ClusterStatus {
     writer_dsn: String,
     reader_dsn: String,
+    proxy_writer_dsn: Option<String>,
+    proxy_reader_dsn: Option<String>,
     nodes: Vec<NodeStatus>,
 }
 
@@ -43,6 +45,8 @@ pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Resu
     let status = ClusterStatus {
         writer_dsn: build_writer_dsn(&config),
         reader_dsn: build_reader_dsn(&config),
+        proxy_writer_dsn: build_proxy_dsn(&config, Role::Writer),
+        proxy_reader_dsn: build_proxy_dsn(&config, Role::Reader),
         nodes,
     };
 
@@ -66,6 +70,10 @@ pub fn print_status(directory: &ClusterDirectory, is_json: bool) -> anyhow::Resu
     writeln!(output, "\nWriter: psql \"{}\"", status.writer_dsn)?;
     if status.reader_dsn != status.writer_dsn {
         writeln!(output, "Reader: psql \"{}\"", status.reader_dsn)?;
+    }
+    if let Some((writer_dsn, reader_dsn)) = status.proxy_writer_dsn.zip(status.proxy_reader_dsn) {
+        writeln!(output, "Writer through a proxy: psql \"{writer_dsn}\"")?;
+        writeln!(output, "Reader through a proxy: psql \"{reader_dsn}\"")?;
     }
     Ok(())
 }

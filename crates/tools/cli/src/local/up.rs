@@ -155,6 +155,7 @@ impl Launcher<'_> {
             Role::Scan,
             Role::Writer,
             Role::Reader,
+            Role::Proxy,
         ])?;
         self.wait_for_listeners()?;
         self.wait_for_writer()?;

@@ -134,3 +134,18 @@ pub fn build_shard_batch_seeds() -> Seeds {
     })?;
     Ok(seeds.into_iter().step_by(200).collect())
 }
+
+pub fn build_proxy_seeds() -> Seeds {
+    let encode_message = |text: &str| {
+        let (message_type, body) = text.as_bytes().split_at(1);
+        [message_type, &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+    };
+    let sessions = [
+        "puser\0clerk\0\0|pSCRAM-SHA-256\0\0\0\0\x09n,,n=,r=a",
+        "P\0SELECT\0\0\0|B\0name\0|DSname\0|S|1|T\0\x01a\x00123456789012345678|G|c|ZI",
+        "QDEALLOCATE name\0|CDISCARD ALL\0",
+    ];
+    Ok(sessions
+        .map(|texts| texts.split('|').flat_map(encode_message).collect())
+        .into())
+}

@@ -26,6 +26,7 @@ macro_rules! list_targets {
 pub static TARGETS: &[Target] = list_targets! {
     "handshake_frames": messages::parse_frames, messages::build_frame_seeds;
     "node_messages": messages::parse_message, messages::build_message_seeds;
+    "proxy_messages": lakeshared_proxy::parse_client_input, messages::build_proxy_seeds;
     "shard_batch": messages::parse_shard_batch, messages::build_shard_batch_seeds;
     "scan_request": plans::parse_request, plans::build_request_seeds;
     "column": plans::parse_column, plans::build_column_seeds;

@@ -85,6 +85,7 @@ impl Cluster {
         self.config.nodes.push(NodeConfig {
             metrics_address: None,
             zone: None,
+            reader_address: None,
             name: format!("{role}{index}"),
             role,
             address,

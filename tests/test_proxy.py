@@ -1,0 +1,250 @@
+"""Clients of a proxy share few server connections, and keep their sessions through a switchover."""
+
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+
+import psycopg
+import pytest
+from psycopg import errors
+from psycopg.conninfo import conninfo_to_dict
+
+from harness.cluster import run_program, wait_until
+from harness.transfers import create_accounts, read_transfer_count, run_load
+from harness.writer import pause_processes
+
+POOL_SIZE = 3
+SESSION_STATE = """SELECT current_user, nullif(current_setting('app.tenant', true), ''),
+    current_setting('search_path'), current_setting('client_encoding')"""
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    cluster = start_module_cluster(
+        "--proxies=1",
+        "--readers=2",
+        "--standby-writers=1",
+        f"--config=proxy.max_server_connections={POOL_SIZE}",
+        "--config=proxy.drain_timeout=2m",
+        "--config=proxy.wait_timeout=5m",
+    )
+    cluster.query("CREATE ROLE clerk LOGIN PASSWORD 'sécret'; CREATE ROLE auditor ROLE clerk")
+    with cluster.connect() as connection:
+        create_accounts(connection)
+    return cluster
+
+
+@pytest.fixture
+def connect(cluster):
+    status = cluster.get_status()
+    with ExitStack() as stack:
+
+        def connect(role="writer", **parameters):
+            connection = psycopg.connect(status[f"proxy_{role}_dsn"], autocommit=True, **parameters)
+            return stack.enter_context(closing(connection))
+
+        yield connect
+
+
+def get_pid(connection):
+    return connection.execute("SELECT pg_backend_pid()").fetchone()[0]
+
+
+def query_every_backend(connect, query="SELECT"):
+    """Takes all server connections at once. Returns the row of `query` by process ID."""
+    with ExitStack() as stack:
+        rows = {}
+        for _ in range(POOL_SIZE):
+            connection = stack.enter_context(closing(connect()))
+            connection.execute("BEGIN")
+            rows[get_pid(connection)] = connection.execute(query).fetchone()
+        return rows
+
+
+def get_server_name(cluster, connection):
+    [(port,)] = connection.execute("SHOW port")
+    return next(node.name for node in cluster.list_nodes() if node.address.endswith(f":{port}"))
+
+
+def test_login_needs_the_current_password_and_privileges(cluster, connect, tmp_path):
+    (tmp_path / "ca.crt").write_text(cluster.run_admin_command("ca-certificate"))
+    cluster.query("CREATE ROLE temporary LOGIN PASSWORD 'first'")
+    log_in = partial(connect, user="temporary", password="first")
+    log_in(sslmode="verify-full", sslrootcert=tmp_path / "ca.crt", channel_binding="require")
+    for change, expected_text in [
+        ("VALID UNTIL '2000-01-01'", "password authentication failed"),
+        ("NOLOGIN", "password authentication failed"),
+        ("PASSWORD 'second'", "password authentication failed"),
+    ]:
+        # These leave server connections that the next login could use.
+        for _ in range(POOL_SIZE):
+            log_in(sslmode="disable")
+        cluster.query(f"ALTER ROLE temporary {change}")
+        with pytest.raises(psycopg.OperationalError, match=expected_text):
+            log_in()
+        cluster.query("ALTER ROLE temporary LOGIN VALID UNTIL 'infinity'")
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        connect(user="nobody'; --")
+    with pytest.raises(psycopg.OperationalError, match='database "missing" does not exist'):
+        connect(dbname="missing")
+
+
+@pytest.mark.parametrize("role", ["writer", "reader"])
+def test_settings_and_role_follow_their_client_and_reach_no_other(connect, role):
+    log_in = partial(connect, role, user="clerk", password="sécret")
+    session = log_in()
+    initial_state = session.execute(SESSION_STATE).fetchone()
+    session.execute("SET client_encoding = LATIN1")
+    session.execute("""SET ROLE auditor; SET app.tenant = 'd''é'; SET search_path = "a, b", c""")
+    pid = get_pid(session)
+    other_sessions = []
+    for _ in range(POOL_SIZE * (2 if role == "reader" else 1)):
+        other_sessions.append(log_in())
+        other_sessions[-1].execute("BEGIN")
+        assert other_sessions[-1].execute(SESSION_STATE).fetchone() == initial_state
+    assert pid in map(get_pid, other_sessions)
+    for other in other_sessions:
+        other.execute("SET app.tenant = 'other'; COMMIT")
+    assert session.execute(SESSION_STATE).fetchone() == ("auditor", "d'é", '"a, b", c', "LATIN1")
+
+
+def test_prepared_statements_follow_their_client(cluster, connect):
+    cluster.query("CREATE TABLE rates AS SELECT 7 AS rate")
+    session = connect().pgconn
+    session.prepare(b"rate", b"SELECT rate FROM rates WHERE rate > $1")
+    session.prepare(b"", b"SELECT 'unnamed'")
+    query_every_backend(connect)
+    assert session.exec_prepared(b"", []).get_value(0, 0) == b"unnamed"
+    assert session.exec_prepared(b"rate", [b"1"]).get_value(0, 0) == b"7"
+    counts = query_every_backend(connect, "SELECT count(*) FROM pg_prepared_statements")
+    assert set(counts.values()) == {(0,)}
+    cluster.query("ALTER TABLE rates ALTER rate TYPE real")
+    session.send_query_prepared(b"rate", [b"1"])
+    assert b"result type has changed" in session.get_result().error_message
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TEMP TABLE notes ()",
+        "SELECT pg_advisory_lock(1)",
+        "LISTEN payments",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT 1",
+        "PREPARE one AS SELECT 1",
+        "SET log_statement = ddl",
+    ],
+)
+def test_session_with_state_that_cannot_move_keeps_its_connection(connect, statement):
+    session = connect()
+    session.execute(statement)
+    pid = get_pid(session)
+    assert pid not in [get_pid(connect()) for _ in range(2 * POOL_SIZE)]
+    assert get_pid(session) == pid
+
+
+def test_cancellation_reaches_only_its_client(cluster, connect):
+    idle_session, pids = connect(), set()
+    sessions = [connect() for _ in range(POOL_SIZE)]
+    for session in sessions:
+        session.execute("BEGIN")
+        pids.add(get_pid(session))
+    with ThreadPoolExecutor(POOL_SIZE) as pool, cluster.connect() as blocker:
+        blocker.execute("SELECT pg_advisory_lock(2)")
+        statement = "SELECT pg_advisory_xact_lock_shared(2)"
+        requests = [pool.submit(session.execute, statement) for session in sessions]
+        list_waiters = "SELECT pid FROM pg_locks WHERE NOT granted"
+        wait_until(lambda: {pid for (pid,) in blocker.execute(list_waiters)} == pids, "all wait")
+        idle_session.cancel_safe()
+        sessions[-1].cancel_safe()
+        assert isinstance(requests[-1].exception(), errors.QueryCanceled)
+        blocker.execute("SELECT pg_advisory_unlock(2)")
+        assert [request.exception() for request in requests[:-1]] == [None] * (POOL_SIZE - 1)
+
+
+def test_large_messages_copy_and_pipelines_pass(connect):
+    session, text = connect(), "x" * 5_000_000
+    assert session.execute("SELECT %s::text", [text]).fetchone() == (text,)
+    session.execute("CREATE TABLE numbers (value int)")
+    with (
+        pytest.raises(errors.InvalidTextRepresentation),
+        session.cursor().copy("COPY numbers FROM STDIN") as copy,
+    ):
+        copy.write("x\n" * 100_000)
+    with session.cursor().copy("COPY numbers FROM STDIN") as copy:
+        copy.write("1\n" * 100_000)
+    session.cursor().executemany("SELECT %s::text", [[text[:10_000]]] * 2000)
+    query_every_backend(connect)
+    assert session.execute("SELECT sum(value) FROM numbers").fetchone() == (100_000,)
+
+
+def test_many_clients_share_few_connections(cluster, tmp_path):
+    script = """
+        SELECT coalesce(nullif(current_setting('app.client', true), ''), :client_id::text)
+            AS value \\gset
+        SELECT 1 / (:value::int = :client_id::int)::int,
+            set_config('app.client', :client_id::text, false);
+        SELECT 1 / (current_setting('app.client') = :client_id::text)::int;"""
+    (tmp_path / "script.sql").write_text(script)
+    options = ["--client=200", "--transactions=3", "--protocol=prepared", "--no-vacuum"]
+    dsn = cluster.get_status()["proxy_writer_dsn"]
+    output = run_program("pgbench", *options, f"--file={tmp_path}/script.sql", dsn)
+    assert "actually processed: 600/600" in output
+
+
+@pytest.mark.parametrize(
+    ("packet", "expected_text"),
+    [
+        (struct.pack("!II", 1 << 30, 3 << 16), b""),
+        (struct.pack("!II", 12, 3 << 16) + b"user", b"invalid startup packet layout"),
+        (struct.pack("!II", 9, 3 << 16) + b"\0", b"no user name"),
+        (struct.pack("!II", 8, 2 << 16), b"protocol version"),
+    ],
+)
+def test_malformed_startup_packet_ends_only_its_connection(cluster, connect, packet, expected_text):
+    port = conninfo_to_dict(cluster.get_status()["proxy_writer_dsn"])["port"]
+    response = b""
+    with (
+        socket.create_connection(("127.0.0.1", port), 60) as client,
+        suppress(ConnectionResetError),
+    ):
+        client.sendall(packet)
+        response = client.makefile("rb").read()
+    assert expected_text in response
+    assert connect().execute("SELECT 1").fetchone() == (1,)
+
+
+def test_readers_are_balanced(cluster, connect):
+    def has_both_readers():
+        with closing(connect("reader")) as first, closing(connect("reader")) as second:
+            return {get_server_name(cluster, session) for session in (first, second)} == {
+                "reader1",
+                "reader2",
+            }
+
+    wait_until(has_both_readers, "two clients get different readers")
+
+
+def test_planned_stops_fail_no_transaction(cluster, connect):
+    session = connect()
+    session.execute("SET app.tenant = 'kept'")
+    with run_load(connect, partial(connect, "reader")) as load:
+        for name in (get_server_name(cluster, session), "reader1"):
+            cluster.run_local_command("stop", name)
+            load.wait_for_progress()
+    assert session.execute("SHOW app.tenant").fetchone() == ("kept",)
+    cluster.start()
+
+
+def test_crash_of_the_writer_ends_its_sessions_and_repeats_no_commit(cluster, connect):
+    session = connect()
+    transfer_count = read_transfer_count(session, "off")
+    session.execute("BEGIN; UPDATE account SET change_count = change_count + 2 WHERE id = 1")
+    name = get_server_name(cluster, session)
+    with ThreadPoolExecutor(1) as pool, pause_processes([get_pid(session)]):
+        commit = pool.submit(session.execute, "COMMIT")
+        cluster.kill_nodes(name)
+        assert isinstance(commit.exception(), psycopg.OperationalError)
+    assert read_transfer_count(connect(), "off") == transfer_count
+    cluster.start()
