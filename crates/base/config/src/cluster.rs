@@ -142,6 +142,8 @@ pub struct ClusterConfig {
     pub cluster_id: String,
     /// Authenticates and encrypts connections between nodes.
     pub cluster_secret: Secret,
+    /// The next or the previous secret during a rotation. Only outgoing connections use it.
+    pub alternate_cluster_secret: Option<Secret>,
     /// How much history the object store keeps.
     #[serde(with = "humantime_serde")]
     pub retention: Duration,
@@ -179,6 +181,7 @@ impl ClusterConfig {
             format_version: CONFIG_FORMAT_VERSION,
             cluster_id: format!("{:016x}", rand::random::<u64>()),
             cluster_secret,
+            alternate_cluster_secret: None,
             retention: Duration::from_hours(7 * 24),
             log_format: LogFormat::default(),
             shard_map: ShardMap {

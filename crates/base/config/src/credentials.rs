@@ -17,9 +17,19 @@ impl PartialEq for LogIdCell {
 }
 
 impl ClusterConfig {
+    /// Returns the secrets that another node can have, this node's own first.
+    pub fn list_secrets(&self) -> impl Iterator<Item = &str> {
+        let secrets = std::iter::once(&self.cluster_secret).chain(&self.alternate_cluster_secret);
+        secrets.map(|secret| secret.0.as_str())
+    }
+
     pub fn get_credentials(&self) -> NodeCredentials {
         NodeCredentials {
             secret: self.cluster_secret.0.clone().into(),
+            alternate_secret: self
+                .alternate_cluster_secret
+                .clone()
+                .map(|secret| secret.0.into()),
             log_id: self.log_id.0.get().copied(),
         }
     }

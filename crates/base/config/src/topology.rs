@@ -20,6 +20,9 @@ pub struct Topology {
     pub format_version: u32,
     pub placement: Arc<Placement>,
     pub members: Vec<Member>,
+    /// The published settings as TOML, if they are authentic. PostgreSQL's processes do not get them.
+    #[serde(skip)]
+    pub published_settings: Option<String>,
 }
 
 /// PostgreSQL's processes have no thread to poll the object store, so the launcher polls for them
@@ -77,6 +80,7 @@ impl ClusterConfig {
                 format_version: FORMAT_VERSION,
                 placement: Arc::new(Placement::build_initial(self)),
                 members: Vec::new(),
+                published_settings: None,
             })
         })
     }

@@ -15,6 +15,7 @@ const SERVICE: Service = Service {
 };
 const CREDENTIALS: NodeCredentials = NodeCredentials {
     secret: Cow::Borrowed("benchmark"),
+    alternate_secret: None,
     log_id: Some(1),
 };
 

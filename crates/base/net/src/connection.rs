@@ -82,8 +82,21 @@ impl Connection {
         stream.write_all(preamble)?;
         let mut handshake = ClientHandshake::start(stream, service, credentials, timeout)?;
         loop {
-            if let Some(connection) = handshake.poll_connection()? {
-                return Ok(connection);
+            match handshake.poll_connection().transpose() {
+                Some(Err(NetError::WrongSecret))
+                    if let Some(credentials) = credentials.build_alternate() =>
+                {
+                    drop(handshake);
+                    return Connection::connect_with_preamble(
+                        address,
+                        preamble,
+                        service,
+                        &credentials,
+                        timeout,
+                    );
+                }
+                Some(result) => return result,
+                None => {}
             }
         }
     }

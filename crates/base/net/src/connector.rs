@@ -10,7 +10,7 @@ use socket2::{Domain, Socket, Type};
 use crate::handshake::ClientHandshake;
 use crate::{Connection, NetError, NodeCredentials, Service};
 
-/// Yields an attempt on each IP address of a host.
+/// Yields an attempt on each IP address of a host, with each secret.
 type Attempts = Box<dyn Iterator<Item = Result<ClientHandshake, NetError>> + Send>;
 
 /// Connects and authenticates without blocking, except to resolve the host's name.
@@ -27,11 +27,17 @@ impl Connector {
         credentials: &NodeCredentials,
         timeout: Duration,
     ) -> Result<Connector, NetError> {
-        let credentials = credentials.clone();
-        let start_attempt = move |address| {
-            ClientHandshake::start(open_stream(address)?, service, &credentials, timeout)
+        let all_credentials = [Some(credentials.clone()), credentials.build_alternate()];
+        let start_attempts = move |address| {
+            all_credentials
+                .clone()
+                .into_iter()
+                .flatten()
+                .map(move |credentials| {
+                    ClientHandshake::start(open_stream(address)?, service, &credentials, timeout)
+                })
         };
-        let mut attempts: Attempts = Box::new(address.to_socket_addrs()?.map(start_attempt));
+        let mut attempts: Attempts = Box::new(address.to_socket_addrs()?.flat_map(start_attempts));
         let error = io::Error::other(format!("{address} has no IP address"));
         Ok(Connector {
             handshake: start_next_attempt(&mut attempts, error.into())?,

@@ -60,10 +60,6 @@ fn compute_proof(secret: &str, side: &str, server: Nonce, client: Nonce) -> blak
     blake3::keyed_hash(&key, &[side.as_bytes(), &server, &client].concat())
 }
 
-pub(crate) fn build_secret_error() -> NetError {
-    NetError::Handshake("the peer has a different cluster_secret".to_owned())
-}
-
 fn build_version_error(service: Service, peer_name: &str, peer_version: u32) -> NetError {
     NetError::Handshake(format!(
         "expected protocol {} version {} to {}, but the peer speaks {peer_name} version {peer_version}",
@@ -186,7 +182,7 @@ impl ClientHandshake {
                             let name = self.service.name;
                             return Err(build_version_error(self.service, name, min_version));
                         }
-                        Some(_) => return Err(build_secret_error()),
+                        Some(_) => return Err(NetError::WrongSecret),
                         None => break ClientStep::Proof(connection, expected_proof),
                     }
                     self.stream.set_read_timeout(None)?;
@@ -266,7 +262,7 @@ pub(crate) fn run_server_handshake(
     let proof = compute_proof(secret, "server", nonce, client.nonce).into();
     if !is_valid {
         connection.sender.send(&ServerProof::WrongSecret)?;
-        return Err(build_secret_error());
+        return Err(NetError::WrongSecret);
     }
     let (min_version, version) = (service.min_version, client.protocol_version);
     if !(min_version..=service.version).contains(&version) {

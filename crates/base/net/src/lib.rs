@@ -44,6 +44,8 @@ pub enum NetError {
     Encoding(#[from] postcard::Error),
     #[error("handshake failed: {0}")]
     Handshake(String),
+    #[error("handshake failed: the peer has a different cluster_secret")]
+    WrongSecret,
     #[error("TLS failed: {0}")]
     Tls(#[from] rustls::Error),
     #[error("cannot issue a certificate: {0}")]

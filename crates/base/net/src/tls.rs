@@ -17,7 +17,6 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection};
 
 use crate::frame::FrameDecoder;
-use crate::handshake::build_secret_error;
 use crate::{CertificateAuthority, NetError};
 
 /// The first byte of a TLS client's first record.
@@ -127,7 +126,7 @@ impl TlsHandshake {
             // The alert only improves the peer's message.
             let _ = self.0.write_tls(&mut stream);
             return Err(match error {
-                rustls::Error::InvalidCertificate(_) => build_secret_error(),
+                rustls::Error::InvalidCertificate(_) => NetError::WrongSecret,
                 error => error.into(),
             });
         }

@@ -14,10 +14,12 @@ const PLAINTEXT_HOST: &str = "127.0.0.1";
 const TLS_HOST: &str = "127.0.0.2";
 const CREDENTIALS: NodeCredentials = NodeCredentials {
     secret: Cow::Borrowed("right"),
+    alternate_secret: None,
     log_id: Some(1),
 };
 const WRONG_SECRET: NodeCredentials = NodeCredentials {
     secret: Cow::Borrowed("wrong"),
+    alternate_secret: None,
     log_id: Some(1),
 };
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -87,6 +89,22 @@ fn server_requires_matching_secret_and_version() {
             ..ECHO
         };
         assert!(get_error(newer_service, &CREDENTIALS).contains("echo version 1"));
+    }
+}
+
+#[test]
+fn client_falls_back_to_its_alternate_secret() {
+    let credentials = &NodeCredentials {
+        alternate_secret: Some(CREDENTIALS.secret),
+        ..WRONG_SECRET
+    };
+    for address in [PLAINTEXT_HOST, TLS_HOST].map(start_echo_server) {
+        Connection::connect(&address, ECHO, credentials, TIMEOUT).unwrap();
+        let mut connector =
+            lakeshared_net::Connector::start(&address, ECHO, credentials, TIMEOUT).unwrap();
+        while connector.poll_connection().unwrap().is_none() {
+            std::thread::yield_now();
+        }
     }
 }
 

@@ -19,6 +19,7 @@ const SERVICE: Service = Service {
 };
 const CREDENTIALS: NodeCredentials = NodeCredentials {
     secret: Cow::Borrowed("secret"),
+    alternate_secret: None,
     log_id: Some(1),
 };
 const TIMEOUT: Duration = Duration::from_secs(60);

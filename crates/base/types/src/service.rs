@@ -19,7 +19,20 @@ pub struct Service {
 #[derive(Clone)]
 pub struct NodeCredentials {
     pub secret: Cow<'static, str>,
+    /// During a rotation, a client tries this one if the server does not have `secret`.
+    pub alternate_secret: Option<Cow<'static, str>>,
     /// Identifies one creation of a cluster. It is `None` only in a command that has not read the
     /// object store, and then matches every ID.
     pub log_id: Option<u64>,
+}
+
+impl NodeCredentials {
+    /// Returns the credentials for a client's second attempt.
+    pub fn build_alternate(&self) -> Option<NodeCredentials> {
+        Some(NodeCredentials {
+            secret: self.alternate_secret.clone()?,
+            alternate_secret: None,
+            log_id: self.log_id,
+        })
+    }
 }

@@ -109,7 +109,14 @@ impl SqlError {
 
 /// Trusts the cluster's authority, and the system's if the servers have their own certificate.
 pub fn build_tls_config(config: &ClusterConfig) -> Result<rustls::ClientConfig, NetError> {
-    let mut roots = CertificateAuthority::derive(&config.cluster_secret.0)?.build_root_store()?;
+    let mut roots = rustls::RootCertStore::empty();
+    for secret in config.list_secrets() {
+        roots.extend(
+            CertificateAuthority::derive(secret)?
+                .build_root_store()?
+                .roots,
+        );
+    }
     if config.writer.postgres.contains_key("ssl_cert_file") {
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     }
@@ -130,6 +137,7 @@ fn is_database_missing<T>(login_result: &Result<T, postgres::Error>) -> bool {
 
 struct LoginOptions {
     options: tokio_postgres::Config,
+    alternate_password: Option<String>,
     connector: MakeRustlsConnect,
 }
 
@@ -148,7 +156,12 @@ impl LoginOptions {
         options.options(SESSION_OPTIONS);
         options.keepalives_idle(KEEPALIVE_IDLE_TIME);
         let connector = build_tls_connector(config)?;
-        Ok(LoginOptions { options, connector })
+        let alternate_password = config.list_secrets().nth(1).map(derive_tool_password);
+        Ok(LoginOptions {
+            options,
+            alternate_password,
+            connector,
+        })
     }
 
     /// Returns the client, and the future that performs its I/O.
@@ -161,10 +174,21 @@ impl LoginOptions {
         ),
         postgres::Error,
     > {
-        let mut result = self.options.connect(self.connector.clone()).await;
+        let mut options = self.options.clone();
+        let mut result = options.connect(self.connector.clone()).await;
+        if let Some(password) = &self.alternate_password
+            && result
+                .as_ref()
+                .is_err_and(|error| error.code() == Some(&SqlState::INVALID_PASSWORD))
+        {
+            result = options
+                .password(password)
+                .connect(self.connector.clone())
+                .await;
+        }
         for _ in 1..LOGIN_ATTEMPT_COUNT {
             if is_database_missing(&result) {
-                result = self.options.connect(self.connector.clone()).await;
+                result = options.connect(self.connector.clone()).await;
             }
         }
         result

@@ -16,6 +16,7 @@ use lakeshared_types::{Fork, Lsn, PAGE_SIZE, PageId, RelationId, ShardId};
 
 const CREDENTIALS: NodeCredentials = NodeCredentials {
     secret: Cow::Borrowed("secret"),
+    alternate_secret: None,
     log_id: Some(1),
 };
 

@@ -31,7 +31,7 @@ struct ExportedSnapshot {
 
 impl ExportedSnapshot {
     /// The code also covers the cluster and the current database.
-    fn format_suffix(&self) -> String {
+    fn format_suffix(&self, secret: &str) -> String {
         let config = &get_shared().node.config;
         let flag = u8::from(self.is_earlier);
         let address = hex::encode_upper(&self.address);
@@ -42,8 +42,7 @@ impl ExportedSnapshot {
         // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
         let database = unsafe { pg_sys::MyDatabaseId }.to_u32();
         let message = format!("{}-{database}{fields}", config.cluster_id);
-        let secret = config.cluster_secret.0.as_bytes();
-        let key = blake3::derive_key("lakeshared exported snapshot 1", secret);
+        let key = blake3::derive_key("lakeshared exported snapshot 1", secret.as_bytes());
         let code = blake3::keyed_hash(&key, message.as_bytes()).to_hex();
         format!("{fields}-{}", code[..32].to_uppercase())
     }
@@ -61,13 +60,21 @@ impl ExportedSnapshot {
             address: String::from_utf8(hex::decode(fields.next()?).ok()?).ok()?,
         };
         // Hashes are compared in constant time.
-        let expected_hash = blake3::hash(snapshot.format_suffix().as_bytes());
-        (blake3::hash(suffix.as_bytes()) == expected_hash).then_some(snapshot)
+        let is_valid = |secret| {
+            blake3::hash(snapshot.format_suffix(secret).as_bytes())
+                == blake3::hash(suffix.as_bytes())
+        };
+        get_shared()
+            .node
+            .config
+            .list_secrets()
+            .any(is_valid)
+            .then_some(snapshot)
     }
 
     /// Raises an error unless the exporter confirms that the transaction of `name` is open.
     fn check_exporter(&self, name: &str) {
-        let readers = get_shared().node.config.list_nodes(Role::Reader);
+        let readers = get_shared().node.config.list_known_nodes(Role::Reader);
         let addresses = match self.address.is_empty() {
             true => readers.iter().map(|reader| &reader.address).collect(),
             false => vec![&self.address],
@@ -100,7 +107,7 @@ pub(crate) unsafe extern "C-unwind" fn extend_snapshot_path(buffer: *mut c_char,
         lsn: Lsn(lsn),
         is_earlier: privileges::is_selected_lsn(Lsn(lsn)),
     };
-    let suffix = snapshot.format_suffix() + "\0";
+    let suffix = snapshot.format_suffix(&get_shared().node.config.cluster_secret.0) + "\0";
     // SAFETY: the path is relative to the data directory, and far shorter than `MAXPGPATH`.
     unsafe { libc::strcat(buffer, suffix.as_ptr().cast()) };
 }

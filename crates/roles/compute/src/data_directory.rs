@@ -90,6 +90,10 @@ pub(crate) fn write_topology(path: &Path, topology: &Topology) -> anyhow::Result
     replace_file(path, NodeContext::TOPOLOGY_NAME, &text, 0o644)
 }
 
+pub(crate) fn replace_settings_file(path: &Path, settings: &Settings) -> anyhow::Result<()> {
+    replace_file(path, "postgresql.conf", &settings.file_contents, 0o644)
+}
+
 fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(text.as_bytes())?;

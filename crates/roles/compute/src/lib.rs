@@ -6,6 +6,7 @@ mod data_directory;
 mod initdb;
 mod lease_driver;
 mod proxy_drain;
+mod published_settings;
 mod saved_files;
 mod server;
 mod settings;

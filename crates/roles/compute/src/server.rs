@@ -34,6 +34,10 @@ impl Server {
         self.send_signal(Signal::SIGINT)
     }
 
+    pub(crate) fn request_reload(&mut self) -> io::Result<()> {
+        self.send_signal(Signal::SIGHUP)
+    }
+
     /// A starting postmaster blocks all other signals. [`Server::stop`] must follow.
     pub(crate) fn kill_postmaster(&mut self) -> io::Result<()> {
         self.postmaster.kill()

@@ -1,7 +1,7 @@
 //! A node's life cycle: campaign if it is a writer, build a data directory, run PostgreSQL, and
 //! start over.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
@@ -21,12 +21,14 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use crate::access_rules::ImportedAccessRules;
 use crate::clean_stop;
 use crate::data_directory::{
-    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, write_configuration, write_topology,
+    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, replace_settings_file,
+    write_configuration, write_topology,
 };
 use crate::lease_driver::{HeldTerm, LeaseDriver};
 use crate::proxy_drain::wait_for_proxies;
+use crate::published_settings::CurrentSettings;
 use crate::server::Server;
-use crate::settings::{LIBRARIES_SETTING, Settings, build_library_list};
+use crate::settings::{LIBRARIES_SETTING, build_library_list};
 use lakeshared_installation::{Installation, run_to_completion};
 
 const READER_ARGUMENTS: [&str; 3] = [
@@ -62,7 +64,7 @@ pub fn run_node(
     let supervisor = Supervisor {
         node,
         installation: Installation::locate(&node.data_directory)?,
-        settings: Settings::build(&node.address, &node.config.writer.postgres, access_rules)?,
+        settings: CurrentSettings::new(node, access_rules)?.into(),
         data_directory: node.data_directory.join("pgdata"),
         lease_driver: (node.role == Role::Writer).then(start_driver).transpose()?,
         disk_probe,
@@ -91,7 +93,7 @@ enum Outcome {
 struct Supervisor<'a> {
     node: &'a NodeContext,
     installation: Installation,
-    settings: Settings,
+    settings: RefCell<CurrentSettings<'a>>,
     data_directory: PathBuf,
     disk_probe: Arc<DiskProbe>,
     /// A reader has none.
@@ -136,8 +138,17 @@ impl Supervisor<'_> {
         let mut start_lsn = leadership
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
+        let mut settings_sequence_number = 0;
         let exit_status = self.wait_until(|| {
             self.forward_topology(&mut topology);
+            // SIGHUP would end a postmaster that has not installed its handlers yet.
+            if settings_sequence_number != topology.sequence_number && self.has_postmaster_started()
+            {
+                settings_sequence_number = topology.sequence_number;
+                if let Err(error) = self.reload_settings(&mut server, &topology) {
+                    tracing::error!("cannot apply the published settings: {error:#}");
+                }
+            }
             if let Some(lsn) =
                 start_lsn.take_if(|_| clean_stop::has_extended_log(&self.data_directory))
             {
@@ -188,10 +199,8 @@ impl Supervisor<'_> {
             && status.code().is_some()
             && start_time.elapsed() < MAX_FAILED_START_TIME;
         (self.failed_start_count).update(|count| if is_failed_start { count + 1 } else { 0 });
-        // The postmaster writes this file once it has loaded its libraries and opened its port.
         ensure!(
-            self.data_directory.join("postmaster.opts").exists()
-                && self.failed_start_count.get() < MAX_FAILED_START_COUNT,
+            self.has_postmaster_started() && self.failed_start_count.get() < MAX_FAILED_START_COUNT,
             "PostgreSQL could not start ({status}); its message is above. If a value from ALTER SYSTEM \
              is the cause, add the setting's name to writer.ignored_system_settings"
         );
@@ -288,6 +297,20 @@ impl Supervisor<'_> {
         clean_stop::save_local_files(config, leadership, path, deadline)
     }
 
+    /// Returns whether the postmaster has loaded its libraries and opened its port.
+    fn has_postmaster_started(&self) -> bool {
+        self.data_directory.join("postmaster.opts").exists()
+    }
+
+    fn reload_settings(&self, server: &mut Server, topology: &Topology) -> anyhow::Result<()> {
+        let mut current = self.settings.borrow_mut();
+        if current.apply_changes(topology)? {
+            replace_settings_file(&self.data_directory, &current.settings)?;
+            server.request_reload()?;
+        }
+        Ok(())
+    }
+
     /// Replaces PostgreSQL's copy of the topology if it is outdated.
     fn forward_topology(&self, written_topology: &mut Arc<Topology>) {
         let topology = self.node.config.get_topology();
@@ -358,9 +381,13 @@ impl Supervisor<'_> {
 
     /// Runs before the election, so that a standby reports a wrong setting at once.
     fn prepare_configuration(&self) -> anyhow::Result<()> {
-        write_configuration(&self.data_directory, self.node, &self.settings)
-            .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
-            .with_context(|| format!("cannot create {}", self.data_directory.display()))?;
+        write_configuration(
+            &self.data_directory,
+            self.node,
+            &self.settings.borrow().settings,
+        )
+        .and_then(|()| Ok(self.installation.transfer_ownership(&self.data_directory)?))
+        .with_context(|| format!("cannot create {}", self.data_directory.display()))?;
         let mut command = self
             .installation
             .build_command("postgres", &self.data_directory);
@@ -394,7 +421,7 @@ impl Supervisor<'_> {
         let mut command = self
             .installation
             .build_command("postgres", &self.data_directory);
-        command.args(&self.settings.arguments);
+        command.args(&self.settings.borrow().settings.arguments);
         command.args(self.build_libraries_argument()?);
         command.envs(context.build_environment(&access_path.join(CLUSTER_CONFIG_NAME)));
         match leadership {

@@ -191,6 +191,7 @@ mod tests {
 
     const CREDENTIALS: NodeCredentials = NodeCredentials {
         secret: std::borrow::Cow::Borrowed("secret"),
+        alternate_secret: None,
         log_id: Some(1),
     };
 

@@ -173,6 +173,11 @@ pub(crate) fn apply_record(config: &ClusterConfig, record: &Versioned<ClusterRec
         format_version: record.value.format_version,
         placement: record.value.placement.clone().into(),
         members: record.value.members.clone(),
+        published_settings: record
+            .value
+            .settings
+            .as_ref()
+            .and_then(|settings| Some(settings.verify_text(config).ok()?.to_owned())),
     });
 }
 

@@ -95,8 +95,16 @@ pub fn build_shared_settings(config: &ClusterConfig) -> anyhow::Result<SharedSet
     // It is meant for one election.
     config.log.trust_unverified_nodes = false;
     let mut document = remove_defaults(&config)?;
-    document
-        .retain(|key, _| !["cluster_secret", "object_store", "test_store", "nodes"].contains(&key));
+    document.retain(|key, _| {
+        ![
+            "cluster_secret",
+            "alternate_cluster_secret",
+            "object_store",
+            "test_store",
+            "nodes",
+        ]
+        .contains(&key)
+    });
     Ok(SharedSettings::new(
         toml::to_string(&document)?,
         &config.cluster_secret,

@@ -21,7 +21,7 @@ const MAX_HOST_NAME_BYTES: usize = 40;
 pub struct JoinArguments {
     #[command(flatten)]
     store: StoreOptions,
-    /// A file that holds only the cluster_secret.
+    /// A file that holds the cluster_secret, and during a rotation the alternate one on a second line.
     #[arg(long, value_name = "FILE")]
     secret_file: PathBuf,
     #[arg(long, value_parser = PossibleValuesParser::new(ROLE_NAMES).try_map(|name| toml::Value::from(name).try_into::<Role>()))]
@@ -94,13 +94,23 @@ impl JoinArguments {
         let path = &self.secret_file;
         let text = std::fs::read_to_string(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        let secret = Secret(text.trim_start_matches('\u{feff}').trim().to_owned());
+        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+        let mut secrets = lines
+            .filter(|line| !line.is_empty())
+            .map(|line| Secret(line.to_owned()));
+        let secret = secrets.next().unwrap_or_default();
         let mut local = ClusterConfig::new(secret, self.store.build_config()?);
         let is_copied = |_: &_| !local.object_store.use_environment_credentials;
         for name in CREDENTIAL_VARIABLES.into_iter().filter(is_copied) {
             // SAFETY: no other thread exists yet. PostgreSQL's programs must not inherit the variable.
             unsafe { std::env::remove_var(name) };
         }
+        local.alternate_cluster_secret = secrets.next();
+        ensure!(
+            secrets.next().is_none(),
+            "{} has more than two lines",
+            path.display()
+        );
         local.nodes.push(node.clone());
         let local = apply_overrides(local, &self.config_overrides)?;
         let record = use_bucket(&local, |bucket| {
@@ -111,9 +121,17 @@ impl JoinArguments {
         let settings = settings.context(
             "the cluster has no settings for joining nodes; run `lakeshared publish-config`",
         )?;
-        let mut document: toml::Table = settings.verify_text(&local.cluster_secret)?.parse()?;
+        let mut document: toml::Table = settings.verify_text(&local)?.parse()?;
         let mut local_document = toml::Table::try_from(&local)?;
-        local_document.retain(|key, _| ["cluster_secret", "object_store", "nodes"].contains(&key));
+        local_document.retain(|key, _| {
+            [
+                "cluster_secret",
+                "alternate_cluster_secret",
+                "object_store",
+                "nodes",
+            ]
+            .contains(&key)
+        });
         document.extend(local_document);
         let config = document
             .try_into()

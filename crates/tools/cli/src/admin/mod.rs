@@ -88,7 +88,8 @@ pub enum AdminCommand {
         #[command(flatten)]
         timeouts: ChangeTimeouts,
     },
-    /// Store the settings of the configuration for the nodes that `join` starts.
+    /// Store the settings of the configuration for the nodes that `join` starts. Running writers
+    /// and readers reload the PostgreSQL settings that change.
     PublishConfig {
         #[command(flatten)]
         config: ConfigFile,
@@ -161,8 +162,14 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
             Ok(writeln!(stdout(), "{}", build_dsn(&config))?)
         }
         AdminCommand::CaCertificate { config } => {
-            let authority = CertificateAuthority::derive(&config.load()?.cluster_secret.0)?;
-            Ok(write!(stdout(), "{}", authority.encode_pem())?)
+            for secret in config.load()?.list_secrets() {
+                write!(
+                    stdout(),
+                    "{}",
+                    CertificateAuthority::derive(secret)?.encode_pem()
+                )?;
+            }
+            Ok(())
         }
         AdminCommand::AddNodes(change) => {
             lakeshared_membership::add_nodes(&change.config.load()?, &change.names, change.timeouts)
@@ -175,7 +182,11 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::Rebalance { config, timeouts } => {
             lakeshared_membership::rebalance_shards(&config.load()?, timeouts)
         }
-        AdminCommand::PublishConfig { config } => publish_config(&config.load()?, &[]),
+        AdminCommand::PublishConfig { config } => {
+            let (config, work_directory) = (config.load()?, tempfile::tempdir()?);
+            lakeshared_compute::check_settings(&config.writer.postgres, work_directory.path())?;
+            publish_config(&config, &[])
+        }
         AdminCommand::FinalizeUpgrade { config } => {
             lakeshared_membership::finalize_upgrade(&config.load()?)
         }
