@@ -110,6 +110,17 @@ def test_settings_and_role_follow_their_client_and_reach_no_other(connect, role)
     assert session.execute(SESSION_STATE).fetchone() == ("auditor", "d'é", '"a, b", c', "LATIN1")
 
 
+def test_login_trigger_applies_to_every_client(cluster, connect):
+    cluster.query("CREATE DATABASE triggered")
+    connect(dbname="triggered").execute(
+        """CREATE FUNCTION set_tenant() RETURNS event_trigger LANGUAGE plpgsql
+        AS 'BEGIN SET app.tenant = restricted; END';
+        CREATE EVENT TRIGGER set_tenant ON login EXECUTE FUNCTION set_tenant()"""
+    )
+    for session in [connect(dbname="triggered") for _ in range(2 * POOL_SIZE)]:
+        assert session.execute("SHOW app.tenant").fetchone() == ("restricted",)
+
+
 def test_prepared_statements_follow_their_client(cluster, connect):
     cluster.query("CREATE TABLE rates AS SELECT 7 AS rate")
     session = connect().pgconn

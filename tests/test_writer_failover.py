@@ -215,7 +215,7 @@ def test_writer_without_storage_is_replaced_only_by_a_standby_that_has_storage(s
         )
         insert_when_available(cluster, 1)
         session = stack.enter_context(closing(cluster.connect()))
-        session.execute("SELECT true")
+        session.execute("SELECT true; SHOW lakeshared.health_problem")
         stack.enter_context(
             run_node_behind_proxies(cluster, "writer2", storage_names, standby_faults)
         )
@@ -228,6 +228,10 @@ def test_writer_without_storage_is_replaced_only_by_a_standby_that_has_storage(s
         # A writer with a ready standby would resign after 5 s.
         time.sleep(7)
         assert session.execute("SELECT true").fetchone() == (True,)
+        wait_until(
+            lambda: "no storage" in session.execute("SHOW lakeshared.health_problem").fetchone()[0],
+            "writer1 is degraded",
+        )
         standby_faults.is_blocked = False
         wait_until(
             lambda: "a standby is ready" in cluster.read_log("writer1")[log_length:],

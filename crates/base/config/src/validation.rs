@@ -18,9 +18,12 @@ impl ClusterConfig {
             ));
         }
         validate_name("cluster_id", &self.cluster_id)?;
-        if self.cluster_secret.0.len() < MIN_SECRET_BYTES {
+        if self
+            .list_secrets()
+            .any(|secret| secret.len() < MIN_SECRET_BYTES)
+        {
             return Err(format!(
-                "cluster_secret must have at least {MIN_SECRET_BYTES} random characters"
+                "each cluster_secret must have at least {MIN_SECRET_BYTES} random characters"
             ));
         }
         if !(1..=1024).contains(&self.shard_map.shard_count) {

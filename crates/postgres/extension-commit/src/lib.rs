@@ -43,7 +43,7 @@ use pgrx::prelude::*;
 
 use crate::ffi::CommitHooks;
 pub use crate::lease::{is_log_stalled, read_leased_visible_lsn, wait_for_lease};
-pub use crate::limits::is_write_limit_reached;
+pub use crate::limits::{is_shard_unreachable, is_write_limit_reached};
 use crate::shared::Shared;
 pub use crate::snapshot::get_active_snapshot_lsn;
 

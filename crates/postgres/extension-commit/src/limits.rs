@@ -13,6 +13,8 @@ use crate::local_disk::LocalDisk;
 use crate::shared::{Shared, get_shared};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// At least 5 s.
+const MAX_FAILED_POLL_COUNT: u32 = 200;
 
 /// A shard that does not answer keeps its last position, so its lag grows.
 struct ShardProgress {
@@ -104,10 +106,19 @@ pub fn is_write_limit_reached() -> bool {
     insert_lsn > get_shared().positions.write_limit_lsn.load(Relaxed)
 }
 
+pub fn is_shard_unreachable() -> bool {
+    get_shared().positions.lacks_storage.load(Relaxed)
+}
+
 fn monitor_storage(config: &ClusterConfig, shards: &[ShardProgress]) -> ! {
     let mut monitor = ProgressMonitor::new(config);
+    let mut failed_poll_count = 0u32;
     loop {
         monitor.poll_nodes();
+        let has_failed = monitor.list_best_progress().count() < shards.len();
+        failed_poll_count = failed_poll_count.saturating_add(1) * u32::from(has_failed);
+        (get_shared().positions.lacks_storage)
+            .store(failed_poll_count > MAX_FAILED_POLL_COUNT, Relaxed);
         for best in monitor.list_best_progress() {
             let Some(progress) = shards.get(usize::from(best.shard.0)) else {
                 continue;

@@ -42,6 +42,8 @@ pub(crate) struct Positions {
     pub(crate) lease_expiry: Padded<AtomicU64>,
     /// Set while a majority renews the lease but has long accepted no WAL.
     pub(crate) is_log_stalled: Padded<AtomicBool>,
+    /// Set while some shard has had no follower that answers for several seconds.
+    pub(crate) lacks_storage: AtomicBool,
     /// Set once this writer has completed the descriptor upgrade.
     pub(crate) has_logged_descriptors: AtomicBool,
     /// Bulk transactions wait once their WAL passes this LSN.

@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char};
 use std::sync::OnceLock;
 
 use lakeshared_config::{NodeContext, Role, is_disk_full};
-use lakeshared_extension_commit::{is_log_stalled, is_write_limit_reached};
+use lakeshared_extension_commit::{is_log_stalled, is_shard_unreachable, is_write_limit_reached};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 static NODE: OnceLock<&'static NodeContext> = OnceLock::new();
@@ -38,6 +38,8 @@ extern "C-unwind" fn show_problem() -> *const c_char {
         c"writes wait because storage is too far behind or the log's disks are full".as_ptr()
     } else if node.role == Role::Writer && is_log_stalled() {
         c"no majority of log nodes accepts new WAL, or a commit is stalled".as_ptr()
+    } else if node.role == Role::Writer && is_shard_unreachable() {
+        c"the writer reaches no storage node of some shard".as_ptr()
     } else {
         c"".as_ptr()
     }

@@ -28,12 +28,15 @@ const GSS_REQUEST_CODE: u32 = 80_877_104;
 /// Bounds each step for which the proxy waits on an unauthenticated client.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The second column describes what a server checks or applies only at a login.
+/// The second column describes what a server checks or applies only at a login. A login trigger makes
+/// it unique, because `DISCARD ALL` would undo the trigger's settings.
 const ROLE_QUERY: &str = "
     SELECT rolpassword, concat(
         role.oid, rolsuper, (SELECT array_agg(setconfig::text ORDER BY setdatabase, setrole)
             FROM pg_db_role_setting WHERE setrole IN (0, role.oid)),
-        (SELECT datallowconn AND has_database_privilege(role.oid, oid, 'CONNECT') FROM pg_database WHERE datname = $2::name))
+        (SELECT (datallowconn AND has_database_privilege(role.oid, oid, 'CONNECT'),
+                CASE WHEN dathasloginevt THEN gen_random_uuid() END)
+            FROM pg_database WHERE datname = $2::name))
     FROM pg_authid role
     WHERE rolname = $1::name AND rolcanlogin AND coalesce(rolvaliduntil > now(), true)";
 
