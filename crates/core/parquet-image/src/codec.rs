@@ -79,12 +79,12 @@ impl Codec {
 
     /// Checks the parameters of a deserialized codec.
     pub fn is_valid(self) -> bool {
-        let (precision, scale, max_precision) = match self {
-            Codec::Decimal { precision, scale } => (precision, scale, MAX_NARROW_PRECISION),
-            Codec::WideDecimal { precision, scale } => (precision, scale, MAX_WIDE_PRECISION),
-            _ => return true,
-        };
-        (scale.max(1)..=max_precision).contains(&precision)
+        match self {
+            Codec::Decimal { precision, scale } | Codec::WideDecimal { precision, scale } => {
+                select_numeric_codec((i32::from(precision) << 16 | i32::from(scale)) + 4) == self
+            }
+            _ => true,
+        }
     }
 
     pub fn get_physical_type(self) -> PhysicalType {

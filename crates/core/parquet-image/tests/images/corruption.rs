@@ -4,7 +4,7 @@ use lakeshared_parquet_image::{ImageError, ImageReader, encode_image};
 use parquet::file::metadata::{ParquetMetaDataReader, ParquetMetaDataWriter};
 use rand::prelude::*;
 
-use crate::fuzzing::{finish_file, read_all_columns, split_footer_length};
+use crate::fuzzing::{decode_unverified_parts, finish_file, read_all_columns, split_footer_length};
 use crate::generator::*;
 
 #[test]
@@ -88,4 +88,36 @@ fn oversized_row_group_is_refused() {
     let reader = ImageReader::open(finish_file(content, footer_length).unwrap().into()).unwrap();
     let error = reader.decode_pages().unwrap_err();
     assert!(error.to_string().contains("a row group has"), "{error}");
+}
+
+#[test]
+fn mutated_summaries_and_parts_cause_no_panic() {
+    let mut outcome_counts = [0, 0];
+    for seed in 0..40 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let table = generate_table(random, 2);
+        let image = encode_and_open(&table.descriptor, &table.pages).0;
+        for _ in 0..500 {
+            let mut inputs = [
+                &image.summary[..],
+                &image.content[..image.index_range.start],
+            ]
+            .map(Vec::from);
+            for _ in 0..random.random_range(1..4) {
+                let byte = inputs
+                    .choose_mut(random)
+                    .unwrap()
+                    .choose_mut(random)
+                    .unwrap();
+                *byte = random.random::<u8>() >> random.random_range(0..8);
+            }
+            let [summary, content] = inputs;
+            let result = decode_unverified_parts(&table.descriptor.columns, summary, &content);
+            outcome_counts[usize::from(result.is_ok())] += 1;
+        }
+    }
+    assert!(
+        outcome_counts.iter().all(|&count| count > 1000),
+        "{outcome_counts:?}"
+    );
 }

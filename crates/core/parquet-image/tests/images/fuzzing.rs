@@ -1,7 +1,7 @@
 //! Shared by the mutation tests and the fuzz target.
 
 use lakeshared_columnar::Column;
-use lakeshared_parquet_image::{ImageError, ImageReader, SummarizedImage};
+use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, ImageSummary, SummarizedImage};
 use lakeshared_types::ColumnDescriptor;
 
 /// Returns one column for each row group.
@@ -25,6 +25,30 @@ pub fn read_all_columns(reader: &ImageReader) -> bool {
         image.read_rows().is_ok()
             && columns.all(|(index, column)| decode_column(&image, index, column).is_ok())
     })
+}
+
+/// Decodes the first row group from parts of `content` whose checksums are not verified.
+pub fn decode_unverified_parts(
+    columns: &[ColumnDescriptor],
+    summary: Vec<u8>,
+    content: &[u8],
+) -> Result<(), ImageError> {
+    let summary = ImageSummary::parse(summary.into())?;
+    let get_part = |part: ImagePart| {
+        let range = part.get_range();
+        let content = content.get(range.start as usize..range.end as usize);
+        content.unwrap_or_default().to_vec()
+    };
+    if summary.get_row_groups().is_empty() {
+        return Ok(());
+    }
+    for (index, descriptor) in columns.iter().enumerate() {
+        let column = summary.open_column(index, descriptor)?;
+        column.get_statistics(Some(0));
+        let contents = column.list_parts().map(|part| get_part(part).into());
+        column.decode_row_group(0, &Vec::from_iter(contents))?;
+    }
+    (summary.decode_rows(0, &get_part(summary.get_row_index_part()))).map(drop)
 }
 
 /// Returns `file` up to the end of its footer, and the footer's length.

@@ -126,3 +126,51 @@ fn tuples_of_an_aborted_add_column_are_tolerated() {
         .unwrap();
     assert_eq!(read_values(&image, 1, &new_columns[1]), [None, None]);
 }
+
+/// Generated tables have overflow values in most columns, which bypass the fast decoder.
+#[test]
+fn plain_columns_round_trip_at_each_bit_width_and_null_fraction() {
+    let columns =
+        [(INT8, 8), (INT4, 4), (TEXT, -1)].map(|(oid, length)| build_column(oid, length, -1));
+    let descriptor = build_descriptor(columns.to_vec());
+    for bit_width in 0..=64_u32 {
+        let random = &mut StdRng::seed_from_u64(bit_width.into());
+        let null_fraction = [0.0, 0.005, 0.5, 0.99, 0.0][bit_width as usize % 5];
+        let dead_fraction = [0.0, 0.1][bit_width as usize % 2];
+        let mut live_rows = Vec::new();
+        let mut generate_tuple = |offset| {
+            let number = random.random::<u64>().unbounded_shr(64 - bit_width);
+            let text = pack_varlena((number % 1500).to_string().as_bytes());
+            let values = [
+                number.to_le_bytes().to_vec(),
+                number.to_le_bytes()[..4].to_vec(),
+                text,
+            ];
+            let values = Vec::from(
+                values.map(|value| (!random.random_bool(null_fraction)).then_some(value)),
+            );
+            let xmin = if random.random_bool(dead_fraction) {
+                ABORTED
+            } else {
+                COMMITTED
+            };
+            live_rows.extend((xmin == COMMITTED).then(|| values.clone()));
+            (
+                offset,
+                build_tuple(&columns, build_header(xmin, Xid::INVALID, 0), &values),
+            )
+        };
+        let pages = Vec::from_iter(
+            (0..50).map(|_| build_page(&Vec::from_iter((1..=101).map(&mut generate_tuple)))),
+        );
+        let image = encode_and_open(&descriptor, &pages).1.unwrap();
+        for (index, column) in columns.iter().enumerate() {
+            let expected = live_rows.iter().map(|values| &values[index]);
+            assert!(
+                read_values(&image, index, column).iter().eq(expected),
+                "{bit_width} bits, column {index}"
+            );
+            check_statistics(&image, index, column);
+        }
+    }
+}

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 const BLOCK_BYTES: u64 = 4096;
 const MAX_PROTECTED_PERCENT: u64 = 75;
+const DOWNLOAD_TIMES_PER_ENTRY: usize = 4;
 
 /// A hash of a part's object name and position. Objects never change, so it identifies the content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,12 +57,26 @@ struct Index {
     /// In the order of their last reads.
     protected_keys: BTreeMap<usize, PartKey>,
     read_count: usize,
+    /// `read_count` at the last download of recent parts, evicted ones included.
+    download_times: HashMap<PartKey, usize>,
     eviction_count: u64,
     total_bytes: u64,
     protected_bytes: u64,
 }
 
 impl Index {
+    /// Protects a part that was downloaded twice while a protected one went unread. So a new working
+    /// set replaces an old one, even if it exceeds the space for probation.
+    fn add_download(&mut self, key: PartKey, byte_count: u64) {
+        if self.download_times.len() > DOWNLOAD_TIMES_PER_ENTRY * self.entries.len() {
+            self.download_times.clear();
+        }
+        let previous_time = self.download_times.insert(key, self.read_count);
+        let times = self.protected_keys.keys().next().zip(previous_time);
+        let is_protected = times.is_some_and(|(&oldest_read_time, time)| oldest_read_time < time);
+        self.insert_entry(key, byte_count, is_protected);
+    }
+
     fn insert_entry(&mut self, key: PartKey, byte_count: u64, is_protected: bool) {
         self.remove_entry(key);
         let position = if is_protected {
@@ -198,7 +213,7 @@ impl DiskCache {
         File::create(self.get_path(key))
             .and_then(|file| write_with_writeback(&Arc::new(file), 0, content))
             .inspect_err(|_| self.delete_file(key))?;
-        self.index.lock().insert_entry(key, byte_count, false);
+        self.index.lock().add_download(key, byte_count);
         Ok(())
     }
 
@@ -242,10 +257,12 @@ mod tests {
                 },
             );
             let is_hit = index.entries.contains_key(&key);
-            if !is_hit {
+            if is_hit {
+                index.set_protection(key, true);
+            } else {
                 index.evict_entries(CAPACITY - 1);
+                index.add_download(key, 1);
             }
-            index.insert_entry(key, 1, is_hit);
             assert!(index.total_bytes <= CAPACITY);
             is_hit
         };

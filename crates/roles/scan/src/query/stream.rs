@@ -260,3 +260,70 @@ impl fmt::Debug for DeferredSegment {
         write!(formatter, "deferred segment {}", self.index)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::{ColumnSource, ColumnStore, StoreLimits};
+
+    const READ_BYTES: usize = 1024;
+    const WINDOW_READ_COUNT: usize = 8;
+    const SEGMENT_COUNT: usize = 1000;
+
+    struct UnfinishedReads(Arc<ColumnStore>);
+
+    impl ColumnSource for UnfinishedReads {
+        fn request_columns(&self, _: &[usize]) -> SegmentReads {
+            vec![vec![self.0.create_read(Tier::Bucket, READ_BYTES)]]
+        }
+
+        fn decode_column(&self, _: usize, _: &[Bytes]) -> Result<Column, LoadError> {
+            unreachable!("no read finishes")
+        }
+    }
+
+    /// Returns the number of reads, and the most that were held at once.
+    fn take_segments(indexes: impl Iterator<Item = usize>) -> (usize, usize) {
+        let directory = tempfile::tempdir().unwrap();
+        let limits = StoreLimits {
+            memory_bytes: READ_BYTES * WINDOW_READ_COUNT * MEMORY_DIVISOR,
+            disk_bytes: 0,
+            thread_count: 1,
+        };
+        let store = ColumnStore::open(directory.path(), limits).unwrap();
+        let (stream, mut max_bytes) = (ColumnStream::new(Duration::ZERO), 0);
+        for _ in 0..SEGMENT_COUNT {
+            let source = Box::new(UnfinishedReads(store.clone()));
+            stream.add_segment(StreamSegment {
+                group: ColumnGroup::new(&store, Some(source), std::iter::empty()),
+                columns: vec![None],
+                missing_indexes: vec![0],
+            });
+        }
+        for index in indexes {
+            assert_eq!(stream.window.lock().take_reads(index).concat().len(), 1);
+            max_bytes = max_bytes.max(store.get_read_bytes());
+        }
+        (
+            stream.get_tier_bytes().bucket as usize / READ_BYTES,
+            max_bytes / READ_BYTES,
+        )
+    }
+
+    #[test]
+    fn reads_ahead_are_bounded_in_any_order_of_segments() {
+        assert_eq!(
+            take_segments(0..SEGMENT_COUNT),
+            (SEGMENT_COUNT, WINDOW_READ_COUNT)
+        );
+        assert_eq!(
+            take_segments((0..SEGMENT_COUNT).map(|index| index ^ 7)).0,
+            SEGMENT_COUNT
+        );
+        for step in [3, 70, 300, SEGMENT_COUNT - 1] {
+            let (_, held_count) =
+                take_segments((0..2000).map(|index| index * step % SEGMENT_COUNT));
+            assert!(held_count < 80, "step {step}: {held_count}");
+        }
+    }
+}

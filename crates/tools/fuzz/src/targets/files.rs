@@ -16,8 +16,8 @@ use lakeshared_log::fuzzing::{read_history, read_segment};
 use lakeshared_log_client::LogRecord;
 use lakeshared_membership::ClusterRecord;
 use lakeshared_parquet_image::{
-    EncodedImage, ImagePart, ImageReader, ImageSource, ImageSummary, PageIndex,
-    TransactionResolver, TransactionStatus, encode_image,
+    EncodedImage, ImagePart, ImageReader, ImageSource, PageIndex, TransactionResolver,
+    TransactionStatus, encode_image,
 };
 use lakeshared_storage::fuzzing::check_storage_state;
 use lakeshared_types::{ColumnDescriptor, Datum, Generation, Lsn, PAGE_SIZE, ShardId, Xid};
@@ -27,7 +27,9 @@ use crate::fixture::{
     decode_manifest, decode_record, get_file, list_files, list_manifests, reencode_record,
 };
 use crate::input::{append_checksum, join_input, split_input, strip_checksum};
-use crate::parquet_files::{finish_file, read_all_columns, split_footer_length};
+use crate::parquet_files::{
+    decode_unverified_parts, finish_file, read_all_columns, split_footer_length,
+};
 
 const MAX_SEED_BYTES: usize = 16 << 10;
 
@@ -170,30 +172,13 @@ pub fn build_page_index_seeds() -> Seeds {
 
 /// The input is the reader's columns, the summary and the file. Parts are not verified.
 pub fn parse_image_summary(input: &[u8]) -> Result<()> {
-    let ((columns, summary), content): ((Vec<ColumnDescriptor>, Vec<u8>), _) = split_input(input)?;
-    let summary = ImageSummary::parse(summary.into())?;
-    let get_part = |part: ImagePart| {
-        let range = part.get_range();
-        let content = content.get(range.start as usize..range.end as usize);
-        Ok(content.context("a part exceeds the file")?.to_vec().into())
-    };
-    for row_group in 0..summary.get_row_groups().len().min(2) {
-        for (index, descriptor) in columns.iter().enumerate() {
-            let is_word = matches!(descriptor.layout.length, 1 | 2 | 4 | 8);
-            let is_valid =
-                descriptor.layout.is_by_value == is_word && descriptor.missing_value == Datum::Null;
-            ensure!(
-                is_valid,
-                "descriptors are validated before they reach an image"
-            );
-            let column = summary.open_column(index, descriptor)?;
-            column.get_statistics(Some(row_group));
-            let contents: Result<Vec<_>> = column.list_parts().map(get_part).collect();
-            column.decode_row_group(row_group, &contents?)?;
-        }
-        summary.decode_rows(row_group, &get_part(summary.get_row_index_part())?)?;
+    let ((mut columns, summary), content): ((Vec<ColumnDescriptor>, _), _) = split_input(input)?;
+    for column in &mut columns {
+        let is_word = matches!(column.layout.length, 1 | 2 | 4 | 8);
+        ensure!(is_word || !column.layout.is_by_value, "a layout is invalid");
+        column.missing_value = Datum::Null;
     }
-    Ok(())
+    Ok(decode_unverified_parts(&columns, summary, content)?)
 }
 
 pub fn build_image_summary_seeds() -> Seeds {
