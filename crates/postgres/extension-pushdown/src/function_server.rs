@@ -12,7 +12,8 @@ use pgrx::pg_sys::{Datum, Oid};
 use pgrx::prelude::*;
 
 use crate::executor::rows::{DecodedBatch, OutputLayout};
-use crate::nodes::read_c_string;
+use crate::node_builders::find_set_call;
+use crate::nodes::{Expr, read_c_string};
 
 /// A response ends after this time or size, so that the scan node can preempt its query.
 const TIME_SLICE: Duration = Duration::from_millis(2);
@@ -143,6 +144,45 @@ unsafe fn append_result(column: &mut DatumColumn, layout: OutputLayout, value: O
     column.end_offsets.push(column.data.len() as u32);
 }
 
+/// Returns the array of a function's rows. It stops when that exceeds `MAX_RESULT_BYTES`, for which the
+/// caller refuses the request.
+///
+/// # Safety
+/// `state` must belong to `context`, whose row memory must be the current memory context.
+unsafe fn collect_set(
+    state: *mut pg_sys::SetExprState,
+    context: *mut pg_sys::ExprContext,
+) -> Datum {
+    // SAFETY: This is the loop of `ExecProjectSRF`. The arguments and the array outlive it.
+    unsafe {
+        let (type_oid, memory) = (
+            pg_sys::exprType((*state).expr.cast()),
+            (*context).ecxt_per_tuple_memory,
+        );
+        let (array, mut byte_count) = (pg_sys::initArrayResult(type_oid, memory, false), 0);
+        while byte_count <= MAX_RESULT_BYTES {
+            let (mut is_null, mut status) = (false, pg_sys::ExprDoneCond::ExprEndResult);
+            let value = pg_sys::ExecMakeFunctionResultSet(
+                state,
+                context,
+                memory,
+                &mut is_null,
+                &mut status,
+            );
+            if status == pg_sys::ExprDoneCond::ExprEndResult {
+                break;
+            }
+            pg_sys::accumArrayResult(array, value, is_null, type_oid, memory);
+            byte_count += match usize::try_from((*array).typlen) {
+                _ if is_null => 0,
+                Ok(length) => length,
+                Err(_) => pgrx::varsize_any(value.cast_mut_ptr()),
+            };
+        }
+        pg_sys::makeArrayResult(array, memory)
+    }
+}
+
 /// # Safety
 /// `tree` must be an expression whose parameters have `type_oids`, the types of `arguments`.
 unsafe fn evaluate_expression(
@@ -164,9 +204,12 @@ unsafe fn evaluate_expression(
         let node = pg_sys::stringToNode(tree.as_ptr());
         pg_sys::fix_opfuncids(node.cast());
         let layout = get_layout(pg_sys::exprType(node.cast()));
-        let (state, context) = (
-            pg_sys::ExecInitExpr(node.cast(), ptr::null_mut()),
-            pg_sys::CreateStandaloneExprContext(),
+        let context = pg_sys::CreateStandaloneExprContext();
+        let set_state = find_set_call(Expr::new(node))
+            .map(|call| pg_sys::ExecInitFunctionResultSet(call.as_ptr(), context, ptr::null_mut()));
+        let state = set_state.map_or_else(
+            || pg_sys::ExecInitExpr(node.cast(), ptr::null_mut()),
+            |_| ptr::null_mut(),
         );
         let parameters = parameters.as_mut_ptr();
         (*context).ecxt_param_exec_vals = parameters;
@@ -182,9 +225,12 @@ unsafe fn evaluate_expression(
                     ) = (values[0], null_flags[0]);
                 }
                 let mut is_null = false;
-                let value = (*state)
-                    .evalfunc
-                    .map(|evaluate| evaluate(state, context, &mut is_null));
+                let value = match set_state {
+                    Some(set_state) => Some(collect_set(set_state, context)),
+                    None => (*state)
+                        .evalfunc
+                        .map(|evaluate| evaluate(state, context, &mut is_null)),
+                };
                 append_result(&mut results, layout, value.filter(|_| !is_null));
                 MemoryContextReset(row_memory);
                 row_count += 1;

@@ -118,6 +118,36 @@ pub fn find_labeled_key(node: Expr) -> Option<Expr> {
         .then(|| unsafe { Expr::new(label.phexpr) })
 }
 
+/// Returns a node that stands for the array of the rows of `call`, if their type has an array type. It is
+/// a call of a set-returning function without `funcretset`, which PostgreSQL never creates.
+pub fn build_array_call(call: pg_sys::FuncExpr) -> Option<Expr> {
+    // SAFETY: The function looks the type up in the system cache.
+    let funcresulttype = unsafe { pg_sys::get_array_type(call.funcresulttype) };
+    (call.funcretset && funcresulttype != Oid::INVALID).then(|| {
+        allocate_expression(pg_sys::FuncExpr {
+            funcresulttype,
+            funcretset: false,
+            ..call
+        })
+    })
+}
+
+/// Returns the original call, if `node` is a result of [`build_array_call`].
+pub fn find_set_call(node: Expr) -> Option<Expr> {
+    let call = node.downcast::<pg_sys::FuncExpr>()?;
+    // SAFETY: The functions read the system cache.
+    unsafe {
+        (!call.funcretset && pg_sys::get_func_retset(call.funcid)).then(|| {
+            let funcresulttype = pg_sys::get_element_type(call.funcresulttype);
+            allocate_expression(pg_sys::FuncExpr {
+                funcresulttype,
+                funcretset: true,
+                ..call
+            })
+        })
+    }
+}
+
 /// Returns `COALESCE(count, 0)` for an `int8`.
 pub fn build_count_or_zero(count: Expr) -> Expr {
     // SAFETY: `int8` is passed by value.

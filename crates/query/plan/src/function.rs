@@ -23,6 +23,9 @@ pub enum ScalarFunction {
     /// An array of the arguments, which can be NULL.
     BuildArray(crate::ArrayShape),
     Collect(crate::Collection),
+    /// The array of the rows of `generate_series`, for integers, or for timestamps in this zone.
+    Series(Option<TimeZone>),
+    Row(RowFunction),
     Jsonb(JsonbFunction),
     Order(OrderFunction, SortOrder),
     IntervalTotal(IntervalTotalFunction),
@@ -55,6 +58,7 @@ impl ScalarFunction {
                 | ScalarFunction::Least
                 | ScalarFunction::EncodeRow(_)
                 | ScalarFunction::BuildArray(_)
+                | ScalarFunction::Row(RowFunction::EncodeKey | RowFunction::BuildRecord(_))
         )
     }
 }
@@ -75,7 +79,8 @@ pub enum IntervalTotalFunction {
     Months,
     Days,
     Microseconds,
-    /// The largest fraction of its range that a field of the interval uses, as `Float8`.
+    /// The largest fraction of its range that a field of the interval uses, as an `Int8` count of
+    /// 2^-40, rounded up.
     Magnitude,
     /// The final function, from the sums of the four above and, for `avg`, the count. It refuses the
     /// query if PostgreSQL's sum is infinite or could overflow.
@@ -152,6 +157,8 @@ pub enum TimeFunction {
     SubtractDays,
     /// Of two dates, or of two timestamps of one type.
     Subtract,
+    /// `age` of two timestamps of one type.
+    Age,
     AddInterval,
     SubtractInterval,
     /// The `Numeric` by which intervals are compared.
@@ -178,6 +185,10 @@ pub enum JsonbFunction {
     GetPath,
     /// `#>>`, with the arguments of `GetPath`.
     GetPathText,
+    /// The array of the rows of `jsonb_array_elements`.
+    ListElements,
+    /// The array of the rows of `jsonb_array_elements_text`.
+    ListTexts,
     /// `?`.
     HasKey,
     /// `@>`.
@@ -215,4 +226,24 @@ pub enum SortOrder {
     /// Of `Int4` OIDs, with each label's OID and rank, ascending by OID.
     Enum(Vec<(u32, u32)>),
     Interval,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RowFunction {
+    /// Returns `Text` that is the same for two rows exactly if their arguments are not distinct.
+    EncodeKey,
+    /// The composite value of the arguments, which can be NULL.
+    BuildRecord(RecordShape),
+    /// The `tid` of an `Int8` tuple address.
+    BuildTupleId,
+    /// The `Text` of a `Uuid`.
+    FormatUuid,
+}
+
+/// A composite type, with its dropped columns.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RecordShape {
+    pub type_oid: u32,
+    pub type_modifier: i32,
+    pub layouts: Vec<lakeshared_types::ColumnLayout>,
 }

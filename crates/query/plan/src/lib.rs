@@ -29,8 +29,8 @@ pub use expression::{
 };
 pub use function::{
     IntervalTotalFunction, JsonbFunction, LetterCase, Locale, LocaleProvider,
-    MISSING_VALUE_SQLSTATE, NumberFunction, OrderFunction, ScalarFunction, SortOrder, TextFunction,
-    TimeFunction,
+    MISSING_VALUE_SQLSTATE, NumberFunction, OrderFunction, RecordShape, RowFunction,
+    ScalarFunction, SortOrder, TextFunction, TimeFunction,
 };
 pub use operator::{
     Aggregate, AggregateFunction, FoldFunction, JoinKind, Plan, ScanColumn, SortKey, TableScan,

@@ -2,7 +2,7 @@
 
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, Expression,
-    IntervalTotalFunction, NumberFunction, Plan, ScalarFunction,
+    IntervalTotalFunction, NumberFunction, Plan, RowFunction, ScalarFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
@@ -390,6 +390,24 @@ impl Translator {
         Ok(order.decode_key(result))
     }
 
+    /// If `argument` of `count` is a row, returns a value that has the same count and needs no tuple.
+    fn translate_counted_row(&mut self, argument: Expr) -> Result<Option<Operand>, Unsupported> {
+        if argument.get_tag() != pg_sys::NodeTag::T_RowExpr {
+            return Ok(None);
+        }
+        let mut keys = Vec::new();
+        // SAFETY: The tag was tested, and a row lists expressions.
+        for field in unsafe { read_expressions((*argument.as_ptr::<pg_sys::RowExpr>()).args) } {
+            check_groupable(field, field.get_collation())?;
+            let operand = self.translate_operand(field)?;
+            keys.push(normalize_key(field, &operand)?.unwrap_or(operand.expression));
+        }
+        Ok(Some(Operand {
+            expression: build_call(ScalarFunction::Row(RowFunction::EncodeKey), keys),
+            data_type: DataType::Text,
+        }))
+    }
+
     /// `add_percentile` returns the result for the bits of one fraction.
     fn translate_fractions(
         &mut self,
@@ -428,6 +446,11 @@ impl Translator {
         let Some(argument) = argument else {
             return Ok(None);
         };
+        if let AggregateKind::Direct(AggregateFunction::Count) = kind
+            && let Some(operand) = self.translate_counted_row(argument)?
+        {
+            return Ok(Some((operand, ValueOrder(None))));
+        }
         let mut operand = self.translate_operand(argument)?;
         // SAFETY: `aggdistinct` lists sort clauses.
         for clause in unsafe { read_list::<pg_sys::SortGroupClause>(call.aggdistinct) } {

@@ -3,7 +3,8 @@
 use std::ffi::CStr;
 
 use lakeshared_plan::{
-    DataType, Expression, JsonbFunction, NumberFunction, ScalarFunction, TextFunction, TimeFunction,
+    DataType, Expression, JsonbFunction, NumberFunction, RowFunction, ScalarFunction, TextFunction,
+    TimeFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
@@ -64,6 +65,7 @@ pub fn get_scalar_function(function_oid: Oid, result_type: DataType) -> Option<S
         F_BTRIM_TEXT | F_BTRIM_TEXT_TEXT => trim(true, true),
         F_LTRIM_TEXT | F_LTRIM_TEXT_TEXT => trim(true, false),
         F_RTRIM_TEXT | F_RTRIM_TEXT_TEXT | F_TEXT_BPCHAR => trim(false, true),
+        F_AGE_TIMESTAMP_TIMESTAMP | F_AGE_TIMESTAMPTZ_TIMESTAMPTZ => Time(TimeFunction::Age, None),
         F_DATE_PLI => Time(TimeFunction::AddDays, None),
         F_DATE_MII => Time(TimeFunction::SubtractDays, None),
         F_DATE_MI | F_TIMESTAMP_MI | F_TIMESTAMPTZ_MI => Time(TimeFunction::Subtract, None),
@@ -75,6 +77,15 @@ pub fn get_scalar_function(function_oid: Oid, result_type: DataType) -> Option<S
         }
         F_JSONB_OBJECT_FIELD | F_JSONB_ARRAY_ELEMENT => Jsonb(JsonbFunction::Get),
         F_JSONB_OBJECT_FIELD_TEXT | F_JSONB_ARRAY_ELEMENT_TEXT => Jsonb(JsonbFunction::GetText),
+        // These occur only as results of `build_array_call`.
+        F_GENERATE_SERIES_INT4_INT4
+        | F_GENERATE_SERIES_INT4_INT4_INT4
+        | F_GENERATE_SERIES_INT8_INT8
+        | F_GENERATE_SERIES_INT8_INT8_INT8
+        | F_GENERATE_SERIES_TIMESTAMP_TIMESTAMP_INTERVAL
+        | F_GENERATE_SERIES_TIMESTAMPTZ_TIMESTAMPTZ_INTERVAL => ScalarFunction::Series(None),
+        F_JSONB_ARRAY_ELEMENTS => Jsonb(JsonbFunction::ListElements),
+        F_JSONB_ARRAY_ELEMENTS_TEXT => Jsonb(JsonbFunction::ListTexts),
         F_JSONB_EXISTS => Jsonb(JsonbFunction::HasKey),
         F_JSONB_CONTAINS => Jsonb(JsonbFunction::Contains),
         _ => return None,
@@ -96,6 +107,8 @@ impl Translator {
             function,
             ScalarFunction::Number(_)
                 | ScalarFunction::Time(..)
+                | ScalarFunction::Series(_)
+                | ScalarFunction::Jsonb(JsonbFunction::ListElements | JsonbFunction::ListTexts)
                 | ScalarFunction::Text(SplitPart | Substring)
         );
         match &mut function {
@@ -106,7 +119,9 @@ impl Translator {
                 }
             }
             ScalarFunction::Time(TimeFunction::Subtract | TimeFunction::Epoch, _) => {}
-            ScalarFunction::Time(_, time_zone) if data_type == DataType::TimestampTz => {
+            ScalarFunction::Time(_, time_zone) | ScalarFunction::Series(time_zone)
+                if data_type == DataType::TimestampTz =>
+            {
                 *time_zone = Some(get_session_time_zone()?);
             }
             ScalarFunction::Time(TimeFunction::AddInterval | TimeFunction::SubtractInterval, _) => {
@@ -153,6 +168,10 @@ impl Translator {
         // SAFETY: The argument is an expression.
         let operand = unsafe { Expr::new(cast.arg) };
         match (operand.get_base_type(), cast.resulttype) {
+            (pg_sys::UUIDOID, TEXTOID | VARCHAROID) => Ok(build_call(
+                ScalarFunction::Row(RowFunction::FormatUuid),
+                vec![self.translate_expression(operand)?],
+            )),
             (INT2OID | INT4OID | INT8OID | NUMERICOID, TEXTOID | VARCHAROID) => {
                 let function = NumberFunction::Convert(get_expression_type(node));
                 self.translate_call(ScalarFunction::Number(function), &[operand], Oid::INVALID)

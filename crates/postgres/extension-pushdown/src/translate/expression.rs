@@ -100,6 +100,9 @@ impl Translator {
         } else if let Some(operation) = node.downcast() {
             self.translate_operator(operation, node)
         } else if let Some(call) = node.downcast::<pg_sys::FuncExpr>() {
+            if call.funcretset {
+                return Err(Unsupported::new("set-returning functions"));
+            }
             // SAFETY: The arguments of a function are expressions.
             let arguments = unsafe { read_expressions(call.args) };
             self.translate_function(call.funcid, &arguments, call.inputcollid, node)

@@ -2,7 +2,9 @@
 
 use std::mem::take;
 
-use lakeshared_plan::{Aggregate, AggregateFunction, DataType, Expression, Plan, ScalarFunction};
+use lakeshared_plan::{
+    Aggregate, AggregateFunction, DataType, Expression, Plan, RowFunction, ScalarFunction,
+};
 
 use super::expression::{build_boolean, build_null, build_word, get_expression_type};
 use super::partial_aggregation::{
@@ -150,6 +152,18 @@ impl Translator {
         else {
             unreachable!("translate_aggregation returns an aggregation")
         };
+        // Different UUIDs have different texts, so only one for each group is formatted.
+        for (key, (_, output)) in keys.iter_mut().zip(&mut self.group_outputs) {
+            if let Expression::Call {
+                function: function @ ScalarFunction::Row(RowFunction::FormatUuid),
+                arguments,
+            } = key
+                && grouping.sets.is_empty()
+            {
+                *output = Expression::from_call(function.clone(), vec![output.clone()]);
+                *key = arguments.remove(0);
+            }
+        }
         for (&key, value) in grouping.dependent_keys.iter().zip(dependent_values) {
             self.group_outputs
                 .push((key, Expression::Column(keys.len() + aggregates.len())));

@@ -15,6 +15,7 @@ use super::allowlist::get_data_type;
 use super::call::build_call;
 use super::locale::get_database_locale;
 use super::{Translator, Unsupported};
+use crate::node_builders::find_set_call;
 use crate::nodes::{Expr, Pointer, read_c_string, read_cells};
 
 /// The settings on which the results of built-in functions depend, even of immutable ones.
@@ -107,6 +108,7 @@ const STABLE_NAME_PREFIXES: &[&str] = &[
     "date",
     "extract",
     "format",
+    "generate_series",
     "in_range",
     "interval_pl_",
     "json_build_",
@@ -157,17 +159,15 @@ pub(super) fn is_varlena_type(type_oid: Oid) -> bool {
 
 fn is_portable_function(oid: Oid) -> bool {
     // SAFETY: The functions read the system cache.
-    let (name, volatility, returns_set) = unsafe {
+    let (name, volatility) = unsafe {
         (
             read_c_string(pg_sys::get_func_name(oid)),
             pg_sys::func_volatile(oid) as u8,
-            pg_sys::get_func_retset(oid),
         )
     };
     let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix));
     let uses_client_encoding = name.ends_with("send") && has_prefix(&["json", "ts", "xml"]);
     is_built_in(oid)
-        && !returns_set
         && !uses_client_encoding
         && match volatility {
             // `pg_walfile_name` and others describe the server, although they are immutable.
@@ -196,7 +196,9 @@ fn is_portable_node(node: Expr) -> bool {
         let is_portable_operator =
             |oid| is_built_in(oid) && is_portable_function(pg_sys::get_opcode(oid));
         let is_portable = match node.get_tag() {
-            T_FuncExpr => find_function(node).is_some_and(is_portable_function),
+            T_FuncExpr => node
+                .downcast::<pg_sys::FuncExpr>()
+                .is_some_and(|call| !call.funcretset && is_portable_function(call.funcid)),
             T_OpExpr | T_DistinctExpr | T_NullIfExpr => {
                 is_portable_operator((*node.as_ptr::<pg_sys::OpExpr>()).opno)
             }
@@ -442,7 +444,8 @@ impl Translator {
         let tree = node.substitute(&nodes.into_iter().zip(parameters).collect::<Vec<_>>());
         let mut function =
             describe_function(encode_expression(tree), &types, node.get_base_type())?;
-        function.has_unbounded_result = find_function(node).is_some_and(has_unbounded_result);
+        function.has_unbounded_result =
+            find_set_call(node).is_some() || find_function(node).is_some_and(has_unbounded_result);
         function.fast_path = match (node.get_tag(), &types[..], node.get_base_type()) {
             (
                 NodeTag::T_CoerceViaIO,

@@ -8,8 +8,8 @@ use lakeshared_plan::AggregateFunction::{
 };
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
-    Aggregate, ComparisonOperator, DataType, Plan, RankKind, RankLimit, SortKey, Window,
-    WindowFunction,
+    Aggregate, ComparisonOperator, DataType, Plan, RankKind, RankLimit, RowFunction,
+    ScalarFunction, SortKey, Window, WindowFunction,
 };
 use std::rc::Rc;
 
@@ -26,7 +26,20 @@ pub fn is_holistic(aggregate: &Aggregate) -> bool {
     matches!(
         aggregate.function,
         Percentile { .. } | Mode { .. } | DenseDistinctCount
-    )
+    ) || find_counted_fields(aggregate).is_some()
+}
+
+/// Returns the fields, if `aggregate` counts distinct rows. Grouping by them is faster than encoding them.
+fn find_counted_fields(aggregate: &Aggregate) -> Option<&[Expression]> {
+    match &aggregate.argument {
+        Some(Expression::Call {
+            function: ScalarFunction::Row(RowFunction::EncodeKey),
+            arguments,
+        }) if aggregate.function == Count && aggregate.is_distinct && !arguments.is_empty() => {
+            Some(arguments)
+        }
+        _ => None,
+    }
 }
 
 /// Returns a window that keeps the first row of each group of its first `key_count` columns.
@@ -132,7 +145,16 @@ impl Coordinator<'_> {
                 filter_input(input, first),
                 first.argument.as_ref().expect("the plan was compiled"),
             );
-            if let Mode { is_descending } = first.function {
+            if let Some(fields) = find_counted_fields(first) {
+                let counts = rows
+                    .add_aggregation([keys, fields].concat(), Vec::new())
+                    .add_aggregation(
+                        list_columns(0..keys.len()),
+                        vec![Aggregate::new(Count, None)],
+                    );
+                parts.push((counts, vec![indexes.remove(0)]));
+                continue;
+            } else if let Mode { is_descending } = first.function {
                 parts.push((
                     build_mode(rows, keys, value, is_descending),
                     vec![indexes.remove(0)],
@@ -247,7 +269,7 @@ fn join_results(mut parts: Vec<PartialPlan>, types: &[DataType], aggregates: &[A
         .checked_sub(key_count)
         .map(|index| aggregates[index].function)
     {
-        Some(DenseDistinctCount) => Expression::Coalesce(vec![
+        Some(Count | DenseDistinctCount) => Expression::Coalesce(vec![
             Column(index),
             Expression::from_word(DataType::Int8, 0),
         ]),

@@ -3,6 +3,7 @@
 use lakeshared_columnar::{ColumnBuilder, Value};
 use lakeshared_pgformat::varlena::append_long;
 use lakeshared_plan::ArrayShape;
+use lakeshared_types::ColumnLayout;
 
 use crate::Result;
 use crate::value::get_payload;
@@ -52,4 +53,19 @@ pub fn push_array(
     append_long(&mut datum, &array[VARLENA_HEADER_BYTES..]);
     output.push_datum_bytes(&datum);
     Ok(())
+}
+
+/// Appends an array for `unnest` only, which has no element type. `length` is 4 or 8 for words, and
+/// -1 for varlenas.
+pub fn push_list(length: i16, elements: &[Value<'_>], output: &mut ColumnBuilder) -> Result<()> {
+    let shape = ArrayShape {
+        element_type_oid: 0,
+        element_layout: ColumnLayout {
+            length,
+            alignment: length.max(4) as u8,
+            is_by_value: length > 0,
+        },
+        dimensions: vec![(elements.len() as i32, 1)],
+    };
+    push_array(&shape, elements, output)
 }

@@ -1,7 +1,7 @@
 //! `sum` and `avg` of intervals, from the sums of their fields.
 
-use lakeshared_columnar::{ColumnBuilder, Value};
-use lakeshared_plan::DataType::{self, Float8, Int8, OpaqueBytes};
+use lakeshared_columnar::{Bitmap, Value};
+use lakeshared_plan::DataType::{self, Int8, OpaqueBytes};
 use lakeshared_plan::IntervalTotalFunction::{self, *};
 use lakeshared_plan::ScanError;
 
@@ -10,59 +10,63 @@ use super::time::{DAYS_PER_MONTH, Interval};
 use crate::Result;
 use crate::numeric::Numeric;
 use crate::scalar::calendar::SECONDS_PER_DAY;
-use crate::value::{decode_float, encode_float};
+use crate::vector::Vector;
 
-/// Below 1, no partial sum overflows in any order of the rows. The margin covers rounding.
-const MAX_MAGNITUDE_SUM: f64 = 0.99;
+/// The magnitude of an interval with a field at its limit. Integers let a moving window frame reuse
+/// partial sums.
+const FULL_MAGNITUDE: i64 = 1 << 40;
 
 pub fn get_result_type(function: IntervalTotalFunction, types: &[DataType]) -> Option<DataType> {
     const NUMERIC: DataType = DataType::Numeric;
     match (function, types) {
-        (Months | Days | Microseconds, [OpaqueBytes]) => Some(Int8),
-        (Magnitude, [OpaqueBytes]) => Some(Float8),
-        (Finish, [NUMERIC, NUMERIC, NUMERIC, Float8])
-        | (Finish, [NUMERIC, NUMERIC, NUMERIC, Float8, Int8]) => Some(OpaqueBytes),
+        (Months | Days | Microseconds | Magnitude, [OpaqueBytes]) => Some(Int8),
+        (Finish, [NUMERIC, NUMERIC, NUMERIC, NUMERIC])
+        | (Finish, [NUMERIC, NUMERIC, NUMERIC, NUMERIC, Int8]) => Some(OpaqueBytes),
         _ => None,
     }
 }
 
-pub fn apply(
+/// Returns `None` for `Finish`.
+pub fn apply_to_rows(
     function: IntervalTotalFunction,
-    values: &[Value<'_>],
-    output: &mut ColumnBuilder,
-) -> Result<()> {
-    if function == Finish {
-        finish_total(values)?.append_to(output);
-        return Ok(());
-    }
-    let Interval {
-        micros,
-        days,
-        months,
-    } = Interval::from_value(values[0])?;
-    output.push_word(match function {
-        Months => months.into(),
-        Days => days.into(),
-        Microseconds => micros,
-        _ => {
-            let calendar_count = f64::from(months.unsigned_abs().max(days.unsigned_abs()));
-            let time_fraction = (micros as f64 / i64::MAX as f64).abs();
-            encode_float(
-                Float8,
-                time_fraction.max(calendar_count / f64::from(i32::MAX)),
-            )
-        }
-    });
-    Ok(())
+    intervals: &Vector,
+    rows: &Bitmap,
+) -> Result<Option<Vector>> {
+    let extract_part = |row, _| {
+        let Interval {
+            micros,
+            days,
+            months,
+        } = Interval::from_value(intervals.get_value(row))?;
+        Ok(match function {
+            Months => months.into(),
+            Days => days.into(),
+            Microseconds => micros,
+            _ => {
+                let calendar_count = i64::from(months.unsigned_abs().max(days.unsigned_abs()));
+                let time_magnitude = micros
+                    .unsigned_abs()
+                    .div_ceil((1 << 63) / FULL_MAGNITUDE as u64);
+                (calendar_count * (FULL_MAGNITUDE >> 31)).max(time_magnitude as i64)
+            }
+        })
+    };
+    (function != Finish)
+        .then(|| intervals.try_map_words(rows, extract_part))
+        .transpose()
 }
 
-fn finish_total(values: &[Value<'_>]) -> Result<Interval> {
-    if decode_float(Float8, get_word(values[3])?) > MAX_MAGNITUDE_SUM {
+pub fn finish_total(values: &[Value<'_>]) -> Result<Interval> {
+    let get_sum = |index: usize| match values[index].to_scaled() {
+        Some((sum, 0)) => Ok(sum),
+        _ => Numeric::from_value(values[index])?.to_integer(Int8),
+    };
+    // Below this, no input is infinite, and no partial sum overflows in any order of the rows.
+    if !get_sum(3).is_ok_and(|magnitude| magnitude < FULL_MAGNITUDE / 100 * 99) {
         return Err(ScanError::Refused(
             "a sum of intervals is infinite or can overflow".into(),
         ));
     }
-    let get_sum = |index: usize| Numeric::from_value(values[index])?.to_integer(Int8);
     let sum = Interval {
         months: get_sum(0)? as i32,
         days: get_sum(1)? as i32,

@@ -1,18 +1,21 @@
 //! Access to `jsonb` values in their stored format.
 //!
 //! A container is a header, an entry for each child, and the children's data. An object lists its
-//! keys and then its values. A top-level scalar is an array of one element with a flag.
+//! keys, ordered by length and bytes, and then its values.
+//! A top-level scalar is an array of one element with a flag.
 
+use std::cmp::Ordering;
 use std::io::Write;
 
 use lakeshared_columnar::{ColumnBuilder, Value};
+use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Bool, Int4, OpaqueBytes, Text};
 use lakeshared_plan::JsonbFunction::{self, *};
 use lakeshared_plan::ScanError;
 
-use super::push_varlena;
+use super::array_builder::push_list;
 use crate::Result;
-use crate::error::{check_depth, create_invalid_data_error};
+use crate::error::{check_depth, create_invalid_data_error, create_sql_error};
 use crate::numeric::Numeric;
 use crate::value::get_payload;
 
@@ -30,7 +33,7 @@ const KIND_TRUE: u32 = 0x3000_0000;
 const KIND_NULL: u32 = 0x4000_0000;
 const KIND_CONTAINER: u32 = 0x5000_0000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 struct Child<'a> {
     kind: u32,
     data: &'a [u8],
@@ -38,9 +41,8 @@ struct Child<'a> {
 
 struct Container<'a> {
     header: u32,
-    /// Empty for an array.
-    keys: Vec<Child<'a>>,
-    values: Vec<Child<'a>>,
+    entries: &'a [[u8; 4]],
+    data: &'a [u8],
 }
 
 pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<DataType> {
@@ -56,6 +58,7 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
                 Text
             })
         }
+        (ListElements | ListTexts, [OpaqueBytes]) => Some(OpaqueBytes),
         (HasKey, [OpaqueBytes, Text]) | (Contains, [OpaqueBytes, OpaqueBytes]) => Some(Bool),
         _ => None,
     }
@@ -63,7 +66,7 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
 
 /// The recursive functions refuse a value that is nested too deeply.
 pub fn can_refuse(function: JsonbFunction) -> bool {
-    matches!(function, GetText | GetPathText | Contains)
+    matches!(function, GetText | GetPathText | ListTexts | Contains)
 }
 
 pub fn apply(
@@ -73,44 +76,24 @@ pub fn apply(
 ) -> Result<()> {
     let payload = get_payload(values[0])?;
     let root = Container::parse(&payload)?;
-    let child = match values[1] {
-        _ if matches!(function, GetPath | GetPathText) => root.follow_path(&values[1..])?,
-        Value::Word(index) => root.get_element(index),
-        value => {
+    let child = match (function, values.get(1)) {
+        (_, None) => return root.push_elements(function == ListTexts, output),
+        (GetPath | GetPathText, _) => root.follow_path(&values[1..])?,
+        (_, Some(&Value::Word(index))) => root.get_element(index)?,
+        (HasKey | Contains, Some(&value)) => {
             let argument = get_payload(value)?;
-            let key = Child {
-                kind: KIND_STRING,
-                data: &argument,
-            };
-            let is_true = match function {
-                Contains => Some(root.contains(&Container::parse(&argument)?, 0)?),
-                HasKey if root.is_object() => Some(root.keys.contains(&key)),
-                HasKey => Some(root.values.contains(&key)),
-                _ => None,
-            };
-            if let Some(is_true) = is_true {
-                output.push_word(is_true.into());
-                return Ok(());
-            }
-            root.get_field(key)
+            output.push_word(i64::from(match function {
+                HasKey => root.has_key(&argument)?,
+                _ => root.contains(&Container::parse(&argument)?, 0)?,
+            }));
+            return Ok(());
         }
+        (_, Some(&key)) => root.get_field(&get_payload(key)?)?,
     };
-    let returns_text = matches!(function, GetText | GetPathText);
-    match (returns_text, child.map(|child| (child.kind, child))) {
-        (_, None) | (true, Some((KIND_NULL, _))) => output.push_null(),
-        (true, Some((KIND_STRING, child))) | (false, Some((KIND_CONTAINER, child))) => {
-            push_varlena(child.data, output);
-        }
-        (true, Some((_, child))) => {
-            let mut text = Vec::new();
-            child.append_text(&mut text, 0)?;
-            push_varlena(&text, output);
-        }
-        (_, Some((kind, Child { data, .. }))) => {
-            let header = (HEADER_ARRAY | HEADER_SCALAR | 1).to_le_bytes();
-            let entry = (ENTRY_HAS_END_OFFSET | kind | data.len() as u32).to_le_bytes();
-            push_varlena(&[&header, &entry, data].concat(), output);
-        }
+    let encode_child = |child: Child<'_>| child.to_datum(matches!(function, GetText | GetPathText));
+    match child.map_or(Ok(None), encode_child)? {
+        Some(datum) => output.push_datum_bytes(&datum),
+        None => output.push_null(),
     }
     Ok(())
 }
@@ -120,38 +103,18 @@ fn create_format_error() -> ScanError {
 }
 
 impl<'a> Container<'a> {
+    /// Takes constant time.
     fn parse(bytes: &'a [u8]) -> Result<Container<'a>> {
         let (&header, rest) = bytes.split_first_chunk().ok_or_else(create_format_error)?;
         let header = u32::from_le_bytes(header);
-        let value_count = (header & SIZE_MASK) as usize;
-        let key_count = if header & HEADER_OBJECT == 0 {
-            0
-        } else {
-            value_count
-        };
-        let parts = rest.split_at_checked(4 * (key_count + value_count));
-        let (entries, data) = parts.ok_or_else(create_format_error)?;
-        let mut end = 0usize;
-        let read_child = |&entry: &[u8; 4]| {
-            let entry = u32::from_le_bytes(entry);
-            let (kind, size) = (entry & ENTRY_KIND_MASK, (entry & SIZE_MASK) as usize);
-            let start = match kind {
-                KIND_NUMERIC | KIND_CONTAINER => end.next_multiple_of(4),
-                _ => end,
-            };
-            end = if entry & ENTRY_HAS_END_OFFSET == 0 {
-                end + size
-            } else {
-                size
-            };
-            let data = data.get(start..end).ok_or_else(create_format_error)?;
-            Ok(Child { kind, data })
-        };
-        let mut children = entries.as_chunks().0.iter().map(read_child);
+        let entry_count = ((header & SIZE_MASK) as usize) << u32::from(header & HEADER_OBJECT != 0);
+        let (entries, data) = rest
+            .split_at_checked(4 * entry_count)
+            .ok_or_else(create_format_error)?;
         Ok(Container {
             header,
-            keys: children.by_ref().take(key_count).collect::<Result<_>>()?,
-            values: children.collect::<Result<_>>()?,
+            entries: entries.as_chunks().0,
+            data,
         })
     }
 
@@ -159,23 +122,128 @@ impl<'a> Container<'a> {
         self.header & HEADER_OBJECT != 0
     }
 
-    fn get_field(&self, key: Child<'_>) -> Option<Child<'a>> {
-        let index = self.keys.iter().position(|other| other.data == key.data)?;
-        Some(self.values[index])
+    fn count_keys(&self) -> usize {
+        if self.is_object() {
+            self.entries.len() / 2
+        } else {
+            0
+        }
     }
 
-    fn get_element(&self, index: i64) -> Option<Child<'a>> {
-        let index = if index < 0 {
-            index + self.values.len() as i64
-        } else {
-            index
-        };
-        let element = self.values.get(usize::try_from(index).ok()?);
-        element.copied().filter(|_| !self.is_object())
+    /// Returns the children from `first_index` on. Every 32nd entry has an end offset.
+    fn list_children(
+        &self,
+        first_index: usize,
+    ) -> impl Iterator<Item = Result<Child<'a>>> + use<'a> {
+        let ((earlier_entries, entries), data) = (self.entries.split_at(first_index), self.data);
+        let mut end = 0usize;
+        for entry in earlier_entries
+            .iter()
+            .rev()
+            .copied()
+            .map(u32::from_le_bytes)
+        {
+            end += (entry & SIZE_MASK) as usize;
+            if entry & ENTRY_HAS_END_OFFSET != 0 {
+                break;
+            }
+        }
+        entries
+            .iter()
+            .copied()
+            .map(u32::from_le_bytes)
+            .map(move |entry| {
+                let (kind, size) = (entry & ENTRY_KIND_MASK, (entry & SIZE_MASK) as usize);
+                let start = match kind {
+                    KIND_NUMERIC | KIND_CONTAINER => end.next_multiple_of(4),
+                    _ => end,
+                };
+                end = if entry & ENTRY_HAS_END_OFFSET == 0 {
+                    end + size
+                } else {
+                    size
+                };
+                let data = data.get(start..end).ok_or_else(create_format_error)?;
+                Ok(Child { kind, data })
+            })
+    }
+
+    fn get_child(&self, index: usize) -> Result<Child<'a>> {
+        self.list_children(index)
+            .next()
+            .ok_or_else(create_format_error)?
+    }
+
+    /// Returns each value, with its key in an object.
+    fn list_members(&self) -> impl Iterator<Item = Result<(Option<Child<'a>>, Child<'a>)>> {
+        let mut keys = self.list_children(0).take(self.count_keys());
+        self.list_children(self.count_keys())
+            .map(move |value| Ok((keys.next().transpose()?, value?)))
+    }
+
+    fn get_field(&self, key: &[u8]) -> Result<Option<Child<'a>>> {
+        let mut indexes = 0..self.count_keys();
+        while !indexes.is_empty() {
+            let index = indexes.start.midpoint(indexes.end);
+            let other = self.get_child(index)?.data;
+            match (other.len(), other).cmp(&(key.len(), key)) {
+                Ordering::Equal => return self.get_child(self.count_keys() + index).map(Some),
+                Ordering::Less => indexes.start = index + 1,
+                Ordering::Greater => indexes.end = index,
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_element(&self, index: i64) -> Result<Option<Child<'a>>> {
+        let count = self.entries.len() as i64;
+        let index = if index < 0 { index + count } else { index };
+        let is_present = !self.is_object() && (0..count).contains(&index);
+        is_present
+            .then(|| self.get_child(index as usize))
+            .transpose()
+    }
+
+    fn has_element(&self, is_match: impl Fn(Child<'a>) -> Result<bool>) -> Result<bool> {
+        for element in self.list_children(0) {
+            if is_match(element?)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_key(&self, key: &[u8]) -> Result<bool> {
+        match self.is_object() {
+            true => Ok(self.get_field(key)?.is_some()),
+            false => self.has_element(|child| Ok(child.kind == KIND_STRING && child.data == key)),
+        }
+    }
+
+    fn push_elements(&self, returns_text: bool, output: &mut ColumnBuilder) -> Result<()> {
+        if self.header & (HEADER_SCALAR | HEADER_OBJECT) != 0 {
+            let kind = if self.is_object() {
+                "an object"
+            } else {
+                "a scalar"
+            };
+            return Err(create_sql_error(
+                "22023",
+                format!("cannot extract elements from {kind}"),
+            ));
+        }
+        let datums = self
+            .list_children(0)
+            .map(|child| child?.to_datum(returns_text));
+        let datums = datums.collect::<Result<Vec<_>>>()?;
+        let elements = datums
+            .iter()
+            .map(|datum| datum.as_deref().map_or(Value::Null, Value::Bytes));
+        push_list(-1, &Vec::from_iter(elements), output)
     }
 
     fn follow_path(&self, path: &[Value<'_>]) -> Result<Option<Child<'a>>> {
-        let mut child = self.follow_step(&get_payload(path[0])?);
+        let mut child = self.follow_step(&get_payload(path[0])?)?;
         for &step in &path[1..] {
             let Some(Child {
                 kind: KIND_CONTAINER,
@@ -184,25 +252,23 @@ impl<'a> Container<'a> {
             else {
                 return Ok(None);
             };
-            child = Container::parse(data)?.follow_step(&get_payload(step)?);
+            child = Container::parse(data)?.follow_step(&get_payload(step)?)?;
         }
         Ok(child)
     }
 
     /// In an array, `step` is an index as C's `strtol` reads it.
-    fn follow_step(&self, step: &[u8]) -> Option<Child<'a>> {
+    fn follow_step(&self, step: &[u8]) -> Result<Option<Child<'a>>> {
         if self.header & HEADER_SCALAR != 0 {
-            return None;
+            return Ok(None);
+        } else if self.is_object() {
+            return self.get_field(step);
         }
-        if self.is_object() {
-            return self.get_field(Child {
-                kind: KIND_STRING,
-                data: step,
-            });
-        }
-        let step = str::from_utf8(step).ok()?;
+        let step = str::from_utf8(step).unwrap_or_default();
         let digits = step.trim_start_matches([' ', '\t', '\n', '\x0b', '\x0c', '\r']);
-        self.get_element(digits.parse().ok()?)
+        digits
+            .parse()
+            .map_or(Ok(None), |index| self.get_element(index))
     }
 
     fn contains(&self, other: &Container<'_>, depth: usize) -> Result<bool> {
@@ -211,17 +277,16 @@ impl<'a> Container<'a> {
         {
             return Ok(false);
         }
-        for (index, value) in other.values.iter().enumerate() {
-            let field = other.keys.get(index).map(|&key| self.get_field(key));
-            let candidates = field.as_ref().map_or(&self.values[..], Option::as_slice);
-            let mut matches = candidates
-                .iter()
-                .map(|candidate| candidate.contains(value, depth));
-            if matches
-                .find(|is_match| *is_match != Ok(false))
-                .transpose()?
-                .is_none()
-            {
+        for member in other.list_members() {
+            let (key, value) = member?;
+            let contains_value = |candidate: Child<'_>| candidate.contains(&value, depth);
+            let is_contained = match key {
+                Some(key) => self
+                    .get_field(key.data)?
+                    .map_or(Ok(false), contains_value)?,
+                None => self.has_element(contains_value)?,
+            };
+            if !is_contained {
                 return Ok(false);
             }
         }
@@ -230,6 +295,27 @@ impl<'a> Container<'a> {
 }
 
 impl Child<'_> {
+    /// Returns a `text` or a `jsonb` datum, or `None` for NULL.
+    fn to_datum(self, returns_text: bool) -> Result<Option<Vec<u8>>> {
+        let Child { kind, data } = self;
+        let mut datum = Vec::with_capacity(data.len() + 12);
+        match (returns_text, kind) {
+            (true, KIND_NULL) => return Ok(None),
+            (true, KIND_STRING) | (false, KIND_CONTAINER) => append_packed(&mut datum, data),
+            (true, _) => {
+                let mut text = Vec::new();
+                self.append_text(&mut text, 0)?;
+                append_packed(&mut datum, &text);
+            }
+            (false, _) => {
+                let header = (HEADER_ARRAY | HEADER_SCALAR | 1).to_le_bytes();
+                let entry = (ENTRY_HAS_END_OFFSET | kind | data.len() as u32).to_le_bytes();
+                append_packed(&mut datum, &[&header, &entry, data].concat());
+            }
+        }
+        Ok(Some(datum))
+    }
+
     fn to_numeric(self) -> Result<Numeric> {
         Numeric::from_value(Value::Bytes(self.data))
     }
@@ -257,11 +343,12 @@ impl Child<'_> {
                 let container = Container::parse(self.data)?;
                 let brackets = if container.is_object() { b"{}" } else { b"[]" };
                 text.push(brackets[0]);
-                for (index, value) in container.values.iter().enumerate() {
+                for (index, member) in container.list_members().enumerate() {
+                    let (key, value) = member?;
                     if index > 0 {
                         text.extend(b", ");
                     }
-                    if let Some(key) = container.keys.get(index) {
+                    if let Some(key) = key {
                         append_quoted(key.data, text);
                         text.extend(b": ");
                     }

@@ -9,6 +9,8 @@ mod number;
 mod order;
 mod position;
 mod postgres;
+mod row;
+mod series;
 mod text;
 mod time;
 mod time_format;
@@ -22,8 +24,8 @@ use std::sync::atomic::AtomicUsize;
 use lakeshared_collation::check_locale;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
 use lakeshared_plan::{
-    DataType, ErrorFunction, FastPath, IntervalTotalFunction, NumberFunction, ScalarFunction,
-    SortOrder, TextFunction, TimeFunction,
+    DataType, ErrorFunction, FastPath, IntervalTotalFunction, NumberFunction, RowFunction,
+    ScalarFunction, SortOrder, TextFunction, TimeFunction,
 };
 
 pub(crate) use self::memo::Memo;
@@ -83,6 +85,11 @@ impl Call {
             ScalarFunction::Position(function) => position::get_result_type(function, types),
             ScalarFunction::BuildArray(_) => (!types.is_empty()).then_some(DataType::OpaqueBytes),
             ScalarFunction::Collect(collection) => collection::get_result_type(collection, types),
+            ScalarFunction::Series(zone) => {
+                time_zone.clone_from(zone);
+                series::get_result_type(types)
+            }
+            ScalarFunction::Row(function) => row::get_result_type(function, types),
             ScalarFunction::Jsonb(function) => jsonb::get_result_type(*function, types),
             ScalarFunction::Order(function, order) => {
                 if let SortOrder::Text {
@@ -144,7 +151,9 @@ impl Call {
     pub fn reads_varlena(&self) -> bool {
         matches!(
             self.function,
-            ScalarFunction::Jsonb(_) | ScalarFunction::Postgres(_)
+            ScalarFunction::Jsonb(_)
+                | ScalarFunction::Postgres(_)
+                | ScalarFunction::Row(RowFunction::BuildRecord(_))
         ) || self.argument_types.iter().copied().any(is_varlena)
     }
 
@@ -154,6 +163,7 @@ impl Call {
             ScalarFunction::Postgres(ref function) => function.has_unbounded_result,
             ScalarFunction::Jsonb(function) => jsonb::can_refuse(function),
             ScalarFunction::Text(TextFunction::Replace)
+            | ScalarFunction::Series(_)
             | ScalarFunction::IntervalTotal(IntervalTotalFunction::Finish) => true,
             _ => false,
         }
@@ -187,6 +197,20 @@ impl Call {
             ) if self.varying_indexes == [0] => {
                 vectorized::shift_times(*function, &self.time_zone, arguments)
             }
+            ScalarFunction::Time(TimeFunction::Age, _) => {
+                vectorized::build_intervals(arguments, &rows, |end, start| {
+                    time::compute_age(end, start, &self.time_zone)
+                })
+            }
+            ScalarFunction::IntervalTotal(function) => {
+                interval_total::apply_to_rows(*function, &arguments[0], &rows)?
+            }
+            ScalarFunction::Row(function) => Some(row::apply_to_rows(
+                function,
+                &self.argument_types,
+                arguments,
+                &rows,
+            )?),
             ScalarFunction::Time(function, _) => {
                 vectorized::apply_to_times(*function, self.argument_types[0], arguments, &rows)
             }
@@ -279,14 +303,16 @@ impl Call {
             ScalarFunction::Position(_) => Err(create_invalid_plan_error("a position of one row")),
             ScalarFunction::BuildArray(shape) => array_builder::push_array(shape, values, output),
             ScalarFunction::Collect(collection) => collection::apply(collection, values[0], output),
+            ScalarFunction::Series(_) => series::apply(types[0], &self.time_zone, values, output),
             ScalarFunction::Jsonb(function) => jsonb::apply(*function, values, output),
             ScalarFunction::Order(function, order) => {
                 order::apply(*function, order, values, output)
             }
-            ScalarFunction::IntervalTotal(function) => {
-                interval_total::apply(*function, values, output)
+            ScalarFunction::IntervalTotal(_) => {
+                interval_total::finish_total(values).map(|total| total.append_to(output))
             }
             ScalarFunction::Postgres(_)
+            | ScalarFunction::Row(_)
             | ScalarFunction::Error(_)
             | ScalarFunction::MissingValue { .. }
             | ScalarFunction::EncodeRow(_)

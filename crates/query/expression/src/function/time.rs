@@ -11,7 +11,7 @@ use crate::Result;
 use crate::error::{create_datetime_overflow_error, create_invalid_data_error};
 use crate::numeric::Numeric;
 use crate::scalar::ZoneRules;
-use crate::scalar::calendar::{SECONDS_PER_DAY, add_months, truncate_day};
+use crate::scalar::calendar::{CivilDate, SECONDS_PER_DAY, add_months, truncate_day};
 use crate::scalar::datetime::{
     MICROS_PER_DAY, MICROS_PER_SECOND, MIN_DAY, create_timestamp, get_second, is_finite,
 };
@@ -105,7 +105,7 @@ pub fn get_result_type(function: TimeFunction, types: &[DataType]) -> Option<Dat
     match (function, types) {
         (AddDays | SubtractDays, [Date, Int4]) => Some(Date),
         (Subtract, [Date, Date]) => Some(Int4),
-        (Subtract, [Timestamp, Timestamp] | [TimestampTz, TimestampTz]) => Some(OpaqueBytes),
+        (Subtract | Age, [Timestamp, Timestamp] | [TimestampTz, TimestampTz]) => Some(OpaqueBytes),
         (AddInterval | SubtractInterval, [Timestamp | TimestampTz, OpaqueBytes]) => Some(types[0]),
         (Format, [Date | Timestamp | TimestampTz, DataType::Text]) => Some(DataType::Text),
         (IntervalSortKey | Epoch, [OpaqueBytes])
@@ -140,6 +140,7 @@ pub fn apply(
             output.push_word(subtract_dates(time, get_word(values[1])?)?)
         }
         Subtract => subtract_timestamps(time, get_word(values[1])?)?.append_to(output),
+        Age => compute_age(time, get_word(values[1])?, time_zone)?.append_to(output),
         AddInterval => output.push_word(add_interval(
             time,
             Interval::from_value(values[1])?,
@@ -214,8 +215,41 @@ pub fn subtract_timestamps(left: i64, right: i64) -> Result<Interval> {
     }
 }
 
+/// Subtracts the local fields. A negative number of days borrows the month of the earlier time.
+#[inline]
+pub fn compute_age(end: i64, start: i64, time_zone: &ZoneRules) -> Result<Interval> {
+    if !is_finite(Timestamp, end) || !is_finite(Timestamp, start) {
+        return subtract_timestamps(end, start);
+    }
+    let split_time = |time: i64| {
+        let local_time =
+            time + time_zone.find_offset(get_second(Timestamp, time)).0 * MICROS_PER_SECOND;
+        (
+            CivilDate::from_day(local_time.div_euclid(MICROS_PER_DAY)),
+            local_time.rem_euclid(MICROS_PER_DAY),
+        )
+    };
+    let (later, later_micros) = split_time(end.max(start));
+    let (earlier, earlier_micros) = split_time(end.min(start));
+    let micros = later_micros - earlier_micros;
+    let days = later.day - earlier.day - i64::from(micros < 0);
+    let months =
+        12 * (later.year - earlier.year) + later.month - earlier.month - i64::from(days < 0);
+    let days = if days < 0 {
+        days + earlier.count_days_of_month()
+    } else {
+        days
+    };
+    let sign = if end < start { -1 } else { 1 };
+    Ok(Interval {
+        micros: sign * micros.rem_euclid(MICROS_PER_DAY),
+        days: (sign * days) as i32,
+        months: (sign * months) as i32,
+    })
+}
+
 /// Adds the months and then the days in local time, and then the microseconds.
-fn add_interval(timestamp: i64, interval: Interval, time_zone: &ZoneRules) -> Result<i64> {
+pub fn add_interval(timestamp: i64, interval: Interval, time_zone: &ZoneRules) -> Result<i64> {
     let create_error = || create_datetime_overflow_error("timestamp out of range");
     match (timestamp, interval) {
         (i64::MIN, Interval::INFINITY) | (i64::MAX, Interval::NEGATIVE_INFINITY) => {

@@ -142,17 +142,7 @@ pub fn apply_to_times(
                 is_finite(Date, left) & is_finite(Date, right),
             )
         })?,
-        (Subtract, _) => {
-            let mut intervals = DatumList::default();
-            for row in rows.iter_ones() {
-                intervals.push(
-                    &subtract_timestamps(arguments[0].values[row], arguments[1].values[row])
-                        .ok()?
-                        .to_bytes(),
-                );
-            }
-            create_datum_vector(intervals, rows)
-        }
+        (Subtract, _) => build_intervals(arguments, rows, subtract_timestamps)?,
         (IntervalSortKey, _) => {
             map_intervals(&arguments[0], rows, Interval::get_sort_key)?.into_scaled(0, None)
         }
@@ -180,6 +170,23 @@ pub fn apply_to_times(
         }
         _ => return None,
     })
+}
+
+/// Applies `subtract` to two `times`.
+pub fn build_intervals(
+    times: &[Rc<Vector>],
+    rows: &Bitmap,
+    subtract: impl Fn(i64, i64) -> crate::Result<Interval>,
+) -> Option<Vector> {
+    let mut intervals = DatumList::default();
+    for row in rows.iter_ones() {
+        intervals.push(
+            &subtract(times[0].values[row], times[1].values[row])
+                .ok()?
+                .to_bytes(),
+        );
+    }
+    Some(create_datum_vector(intervals, rows))
 }
 
 /// Returns the epoch of the difference of two `times`, without building intervals.

@@ -21,6 +21,10 @@ pub struct CivilDate {
 }
 
 impl CivilDate {
+    pub fn count_days_of_month(self) -> i64 {
+        get_month_start(self.year, self.month + 1) - get_month_start(self.year, self.month)
+    }
+
     pub fn from_day(day: i64) -> CivilDate {
         // In quarter days, centuries and years have constant lengths.
         let quarter_days = 4 * (day - CYCLE_START_DAY) + 3;

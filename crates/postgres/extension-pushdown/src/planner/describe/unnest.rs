@@ -1,4 +1,4 @@
-//! `unnest` of an outer column in `FROM`.
+//! Set-returning functions of outer columns in `FROM`, as `unnest` of the array of their rows.
 //!
 //! It is a left join whose only "condition" is the array, so the join search keeps it after the
 //! relations that the array reads.
@@ -14,12 +14,13 @@ use super::local::list_column_names;
 use super::subplan::SubplanScope;
 use super::table::get_alias;
 use super::{Description, JoinInputs, build_condition, get_range_entry};
+use crate::node_builders::build_array_call;
 use crate::nodes::{Expr, read_expressions, read_list};
 use crate::planner::{Rel, Root};
 use crate::source::{ElementSource, Input, RelationNames, Source, is_subset};
 use crate::translate::Unsupported;
 
-/// Returns the array, if `rel` is a lateral call of `unnest` with scalar elements.
+/// Returns the array, if `rel` is a lateral call that returns a set of scalars.
 pub fn find_unnested_array(root: Root, rel: Rel) -> Option<Expr> {
     if rel.read().rtekind != RTEKind::RTE_FUNCTION || rel.read().lateral_relids.is_null() {
         return None;
@@ -32,10 +33,15 @@ pub fn find_unnested_array(root: Root, rel: Rel) -> Option<Expr> {
             return None;
         };
         let call = Expr::new(function.read().funcexpr).downcast::<pg_sys::FuncExpr>()?;
-        (call.funcid.to_u32() == pg_sys::F_UNNEST_ANYARRAY
-            && !pg_sys::type_is_rowtype(call.funcresulttype)
-            && pg_sys::get_typlen(call.funcresulttype) >= -1)
-            .then(|| read_expressions(call.args)[0])
+        match call.funcid.to_u32() {
+            _ if pg_sys::type_is_rowtype(call.funcresulttype)
+                || pg_sys::get_typlen(call.funcresulttype) < -1 =>
+            {
+                None
+            }
+            pg_sys::F_UNNEST_ANYARRAY => Some(read_expressions(call.args)[0]),
+            _ => build_array_call(call),
+        }
     }
 }
 
