@@ -246,11 +246,9 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
 @pytest.mark.parametrize(
     ("sql", "reason"),
     [
-        ("SELECT ctid FROM items", "system columns"),
-        ("SELECT id FROM items WHERE xmin::text <> ''", "system columns"),
-        ("SELECT items FROM items", "whole-row"),
+        ("SELECT xmax FROM items", "system column"),
+        ("SELECT id FROM items WHERE xmin::text <> ''", "system column"),
         ("SELECT id FROM items FOR UPDATE", "locked"),
-        ("UPDATE items SET id = 1", "target of UPDATE"),
         ("CREATE TEMP TABLE local_items (id int); SELECT * FROM local_items", "temporary"),
         ("CREATE UNLOGGED TABLE scratch (id int); SELECT * FROM scratch", "unlogged"),
         ("INSERT INTO items VALUES (0); SELECT count(*) FROM items", "written"),

@@ -84,6 +84,10 @@ pub struct Fragment {
     /// If there are any, the scan returns about `sorted_row_count` rows in this order.
     pub sort_clauses: Vec<SortClause>,
     pub sorted_row_count: f64,
+    /// Whether it belongs to the query level of an `UPDATE`, a `DELETE` or a `MERGE`.
+    pub is_modification_input: bool,
+    /// The range index and the OID of that statement's target, if `source` has it.
+    pub target: Option<(i32, Oid)>,
     /// The subexpressions that the executor evaluates before each scan. The plan node's
     /// `custom_exprs` lists their executable forms in the same order.
     pub runtime_constants: Vec<Expr>,
@@ -110,6 +114,8 @@ impl Fragment {
             top_n: None,
             sort_clauses: Vec::new(),
             sorted_row_count: 0.0,
+            is_modification_input: false,
+            target: None,
             windows: Vec::new(),
             default_outputs: Vec::new(),
             runtime_constants: Vec::new(),

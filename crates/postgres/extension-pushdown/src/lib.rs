@@ -14,6 +14,7 @@ mod node_builders;
 mod nodes;
 mod order_sensitivity;
 mod origin;
+mod own_writes;
 mod planner;
 mod routing;
 mod settings;
@@ -31,6 +32,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     client::configure_client(&node.config);
     executor::register_invalidation_callback();
     executor::install_executor_hooks();
+    own_writes::install_change_hook();
     explain::install_explain_hooks();
     planner::install_planner_hooks(&node.config);
 }

@@ -243,7 +243,7 @@ pub enum RowFunction {
 /// A composite type, with its dropped columns.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecordShape {
-    pub type_oid: u32,
-    pub type_modifier: i32,
+    /// The tuple header of any datum of the type, which identifies the type and its version.
+    pub header: Vec<u8>,
     pub layouts: Vec<lakeshared_types::ColumnLayout>,
 }

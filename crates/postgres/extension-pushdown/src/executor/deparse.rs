@@ -2,9 +2,12 @@
 
 use pgrx::pg_sys::{self, CustomScan, ExplainState, List, NodeTag, RTEKind, RangeTblEntry};
 
-use crate::node_builders::{build_name_list, build_var, copy_string, find_labeled_key};
+use crate::node_builders::{build_name_list, copy_string, find_labeled_key};
 use crate::nodes::{Expr, Pointer, read_c_string, read_cells};
 use crate::source::{Input, Source};
+use crate::translate::{
+    ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE, TUPLE_ID_ATTRIBUTE,
+};
 
 /// A fragment's range indexes are not those of the finished plan, and some of its subqueries are in
 /// no range table. So the context has the plan's range table, followed by the source's relations.
@@ -115,7 +118,22 @@ impl Deparser {
         let renumber_column = |node: Expr| {
             let var = node.downcast::<pg_sys::Var>()?;
             let &(_, index) = (self.range_indexes.iter()).find(|(index, _)| *index == var.varno)?;
-            Some((node, build_var(index, var.varattno as usize - 1, node)))
+            let number = match var.varattno {
+                ADDRESS_ATTRIBUTE => TUPLE_ID_ATTRIBUTE,
+                LEAF_INDEX_ATTRIBUTE => TABLE_OID_ATTRIBUTE,
+                number => number,
+            };
+            // SAFETY: The function allocates a variable.
+            Some((node, unsafe {
+                Expr::new(pg_sys::makeVar(
+                    index,
+                    number,
+                    var.vartype,
+                    var.vartypmod,
+                    var.varcollid,
+                    0,
+                ))
+            }))
         };
         let pairs: Vec<_> = (node.list_vars().into_iter())
             .filter_map(renumber_column)

@@ -295,3 +295,22 @@ pub unsafe fn name_set_operation_columns(plan: &CustomScan, fragment: &Fragment)
         }
     }
 }
+
+/// Makes the row identities among the scan columns of `plan` refer to the statement's target, since
+/// EXPLAIN cannot print the planner's own variables.
+///
+/// # Safety
+/// `plan` must be a finished ColumnarScan.
+pub unsafe fn name_row_identities(plan: &CustomScan) {
+    // SAFETY: The list holds target entries, and the tag identifies a variable.
+    unsafe {
+        for entry in crate::nodes::read_list::<pg_sys::TargetEntry>(plan.custom_scan_tlist) {
+            let column = entry.read().expr.cast::<pg_sys::Var>();
+            if (*column).xpr.type_ == pg_sys::NodeTag::T_Var && (*column).varno == pg_sys::ROWID_VAR
+            {
+                ((*column).varno, (*column).varattno) =
+                    ((*column).varnosyn as i32, (*column).varattnosyn);
+            }
+        }
+    }
+}

@@ -14,7 +14,15 @@ use crate::translate::{LocalRows, copy_constant};
 use crate::unguarded::{self, run_guarded};
 
 /// The limit for the local inputs of one scan, which are part of one message.
-const MAX_BYTE_COUNT: usize = 128 << 20;
+pub const MAX_LOCAL_BYTE_COUNT: usize = 128 << 20;
+
+pub fn count_row_bytes(row: &[Datum]) -> usize {
+    let get_size = |value: &Datum| match value {
+        Datum::Bytes(bytes) => size_of::<Datum>() + bytes.len(),
+        _ => size_of::<Datum>(),
+    };
+    row.iter().map(get_size).sum()
+}
 
 struct Subplan {
     id: i32,
@@ -113,13 +121,10 @@ impl LocalInputs {
                     .collect()
             })
         };
-        let get_size = |value: &Datum| match value {
-            Datum::Bytes(bytes) => size_of::<Datum>() + bytes.len(),
-            _ => size_of::<Datum>(),
-        };
-        self.byte_count += row.iter().map(get_size).sum::<usize>();
+        self.byte_count += count_row_bytes(&row);
         let rows = Rc::make_mut(&mut self.rows).entry(subplan.id).or_default();
         rows.push(row);
-        rows.len() <= MAX_LOCAL_INPUT_ROW_COUNT.get() as usize && self.byte_count <= MAX_BYTE_COUNT
+        rows.len() <= MAX_LOCAL_INPUT_ROW_COUNT.get() as usize
+            && self.byte_count <= MAX_LOCAL_BYTE_COUNT
     }
 }

@@ -13,7 +13,9 @@ mod row_stream;
 pub mod rows;
 mod scan;
 mod snapshot;
+mod spool;
 mod switch;
+mod target_pages;
 
 use std::ffi::{CStr, c_int};
 use std::fmt::Display;
@@ -26,6 +28,7 @@ use pgrx::pg_sys::{CustomScanState, Oid, ScanState, TupleTableSlot};
 use pgrx::prelude::*;
 
 pub use self::catalog::register_invalidation_callback;
+pub use self::local_input::{MAX_LOCAL_BYTE_COUNT, count_row_bytes};
 use self::scan::ColumnarScan;
 pub use self::switch::{
     get_invalidation_count, hash_parser_settings, install_executor_hooks,

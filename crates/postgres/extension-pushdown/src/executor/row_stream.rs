@@ -5,11 +5,22 @@ use lakeshared_plan::{DatumColumn, ResultBatch, ScanError};
 use pgrx::pg_sys::{self, TupleTableSlot};
 
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
+use super::spool::Spool;
+use super::target_pages::TargetPrefetcher;
 use crate::client::{RemoteScan, ScanEvent, ScanResult};
+use crate::fragment::Fragment;
+
+enum EventSource {
+    Remote {
+        remote_scan: Box<RemoteScan>,
+        first_event: Option<ScanEvent>,
+    },
+    Spool(Spool),
+}
 
 pub struct RowStream {
-    remote_scan: RemoteScan,
-    first_event: Option<ScanEvent>,
+    events: EventSource,
+    target_prefetcher: Option<TargetPrefetcher>,
     batch: DecodedBatch,
     next_row_index: usize,
     /// The index of the column with the error of each row.
@@ -23,22 +34,44 @@ impl RowStream {
     pub fn new(
         remote_scan: RemoteScan,
         first_event: ScanEvent,
+        fragment: &Fragment,
         error_column: Option<usize>,
         skipped_row_count: u64,
-    ) -> RowStream {
-        RowStream {
-            remote_scan,
-            first_event: Some(first_event),
+    ) -> Result<RowStream, ScanError> {
+        let events = match fragment.is_modification_input {
+            true => EventSource::Spool(Spool::receive_rows(remote_scan, first_event)?),
+            false => EventSource::Remote {
+                remote_scan: Box::new(remote_scan),
+                first_event: Some(first_event),
+            },
+        };
+        Ok(RowStream {
+            events,
+            target_prefetcher: TargetPrefetcher::new(fragment),
             batch: DecodedBatch::default(),
             next_row_index: 0,
             error_column,
             errors: DatumColumn::default(),
             skipped_row_count,
-        }
+        })
     }
 
     pub fn receive_event(&mut self) -> ScanResult {
-        (self.first_event.take()).map_or_else(|| self.remote_scan.receive_event(), Ok)
+        match &mut self.events {
+            EventSource::Remote {
+                remote_scan,
+                first_event,
+            } => first_event
+                .take()
+                .map_or_else(|| remote_scan.receive_event(), Ok),
+            EventSource::Spool(spool) => Ok(spool.read_event()),
+        }
+    }
+
+    pub fn close_spool(self) {
+        if let EventSource::Spool(mut spool) = self.events {
+            spool.close_file();
+        }
     }
 
     /// Returns the error of the row that was stored last.
@@ -76,6 +109,9 @@ impl RowStream {
     pub unsafe fn store_row(&mut self, slot: *mut TupleTableSlot, column_count: usize) -> bool {
         if self.next_row_index >= self.batch.get_row_count() {
             return false;
+        }
+        if let Some(prefetcher) = &mut self.target_prefetcher {
+            prefetcher.prefetch_pages(&self.batch, self.next_row_index);
         }
         let (values, null_flags) = self.batch.get_row(self.next_row_index, column_count);
         self.next_row_index += 1;

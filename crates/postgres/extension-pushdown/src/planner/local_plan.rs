@@ -11,6 +11,7 @@ use std::ptr::null_mut;
 use pgrx::pg_sys::ffi::pg_guard_ffi_boundary;
 use pgrx::pg_sys::{self, Cost, Oid, Param, Path, Plan, PlannerInfo, RelOptInfo, SubPlan};
 
+use super::modification::is_modification;
 use super::path::list_paths;
 use super::{Rel, Root, list_base_relations, list_enclosing_levels};
 use crate::nodes::{Pointer, read_cells, read_integers, read_list};
@@ -102,7 +103,9 @@ fn has_min_max_path(root: Root) -> bool {
 /// that it does not choose, and renumbers row marks and the levels that [`copy_level`] cannot reach.
 pub fn can_plan_twice(root: Root) -> bool {
     let is_changed_in_place = |level: Root| {
-        level.read().hasAlternativeSubPlans || has_row_marks(level) || has_min_max_path(level)
+        level.read().hasAlternativeSubPlans
+            || (has_row_marks(level) && !is_modification(level))
+            || has_min_max_path(level)
     };
     !contains_level(root, is_changed_in_place)
         && !list_enclosing_levels(root).any(|level| level.read().hasRecursion)
@@ -115,11 +118,11 @@ pub fn copy_init_plan_list(owner: Root) {
     unsafe { (*owner.as_ptr()).init_plans = pg_sys::list_copy(owner.read().init_plans) };
 }
 
-/// Finishing a plan renumbers its level's append relations in place, and does the same for each
+/// Finishing a plan renumbers its level's append relations and row marks in place, and those of each
 /// subquery in `FROM`. Returns a copy of `root` with which that changes nothing of the original.
 fn copy_level(root: Root) -> PlannerInfo {
     let mut level = root.read();
-    level.append_rel_list = null_mut();
+    (level.append_rel_list, level.rowMarks) = (null_mut(), null_mut());
     // SAFETY: The new array has the size of the old one, in which each relation is at its index.
     unsafe {
         let size = level.simple_rel_array_size as usize * size_of::<*mut RelOptInfo>();

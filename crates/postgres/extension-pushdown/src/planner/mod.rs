@@ -11,6 +11,7 @@ mod init_plans;
 mod join;
 mod join_order;
 mod local_plan;
+mod modification;
 mod partition_lookup;
 mod path;
 mod path_tree;

@@ -10,6 +10,7 @@ use super::describe::{Description, describe_relation, is_placeholder, replace_pl
 use super::harmless_queries::list_harmless_parameters;
 use super::join_order::{estimate_scan_cost, optimize_fragment};
 use super::local_plan::{copy_init_plan_list, create_local_plans, estimate_local_cost};
+use super::modification::{is_modification, order_target_rows, resolve_row_identity};
 use super::path_tree::{contains_custom_path, copy_path};
 use super::replan::{is_columnar_forced, is_row_plan_forced};
 use super::state::{read_state, update_state};
@@ -51,6 +52,8 @@ pub struct ScanSpecification {
     /// The estimated CPU time on scan nodes, in nanoseconds.
     pub remote_cost: f64,
     pub transferred_row_count: f64,
+    /// The cost of the pages from which the statement then reads the rows that it changes.
+    pub page_cost: Cost,
 }
 
 impl ScanSpecification {
@@ -69,6 +72,7 @@ impl ScanSpecification {
             scan_columns,
             residual_conditions: Vec::new(),
             transferred_row_count: row_count,
+            page_cost: 0.0,
         })
     }
 }
@@ -107,6 +111,12 @@ pub fn specify_description(
     specification.transferred_row_count =
         specification.fragment.source.row_count.max(rel.read().rows);
     specification.residual_conditions = residual_conditions;
+    specification.fragment.is_modification_input = is_modification(root);
+    specification.page_cost = order_target_rows(
+        root,
+        &mut specification.fragment,
+        specification.transferred_row_count,
+    );
     Ok(specification)
 }
 
@@ -278,6 +288,7 @@ fn estimate_costs(specification: &ScanSpecification, path: &Path) -> (Cost, Cost
         + target_cost.startup;
     let total_cost = startup_cost
         + remote_cost
+        + specification.page_cost
         + row_cost * specification.transferred_row_count
         + target_cost.per_tuple * path.rows;
     let is_streaming = matches!(fragment.source.input, Input::Table(_))
@@ -319,14 +330,22 @@ pub fn list_scan_outputs(
     columns: &[Expr],
 ) -> Result<Vec<Expr>, Unsupported> {
     (columns.iter())
-        .map(|&column| replace_placeholders(root, &[source], column))
+        .map(|&column| replace_placeholders(root, &[source], resolve_row_identity(root, column)))
         .collect()
 }
 
-fn build_scan_target_list(columns: &[Expr]) -> *mut List {
-    // SAFETY: The entries hold expressions.
-    build_list(columns.iter().zip(1..).map(|(column, number)| unsafe {
-        pg_sys::makeTargetEntry(column.copy_tree().as_ptr(), number, ptr::null_mut(), false)
+fn build_scan_target_list(root: Root, columns: &[Expr]) -> *mut List {
+    // SAFETY: The entry takes over a copy of an expression.
+    build_list(columns.iter().zip(1..).map(|(&column, number)| unsafe {
+        let copy = column.copy_tree();
+        // EXPLAIN names a row identity by these fields.
+        if let Some(var) = resolve_row_identity(root, column).downcast::<pg_sys::Var>()
+            && let copy = &mut *copy.as_ptr::<pg_sys::Var>()
+            && copy.varno == pg_sys::ROWID_VAR
+        {
+            (copy.varnosyn, copy.varattnosyn) = (var.varno as pg_sys::Index, var.varattno);
+        }
+        pg_sys::makeTargetEntry(copy.as_ptr(), number, ptr::null_mut(), false)
     }))
 }
 
@@ -387,7 +406,7 @@ unsafe extern "C-unwind" fn create_scan_plan(
         custom_plans: row_plans,
         custom_exprs: copy_expression_list(&fragment.runtime_constants),
         custom_private: fragment.encode(),
-        custom_scan_tlist: build_scan_target_list(&specification.scan_columns),
+        custom_scan_tlist: build_scan_target_list(root, &specification.scan_columns),
         methods: &SCAN_METHODS.0,
         ..pg_sys::CustomScan::default()
     };

@@ -33,8 +33,7 @@ pub fn adjust_page_paths(root: Root, rel: Rel, miss_cost_factor: f64) {
     // SAFETY: `rel` and its paths are planner structures, and `NBuffers` is fixed.
     unsafe {
         (*rel.as_ptr()).partial_pathlist = unordered_paths;
-        let hit_fraction = (f64::from(pg_sys::NBuffers) / root.read().total_table_pages).min(1.0);
-        let factor = hit_fraction + (1.0 - hit_fraction) * miss_cost_factor;
+        let factor = estimate_page_cost_factor(root, miss_cost_factor);
         for path in [rel.read().pathlist, unordered_paths]
             .into_iter()
             .flat_map(list_paths)
@@ -43,6 +42,14 @@ pub fn adjust_page_paths(root: Root, rel: Rel, miss_cost_factor: f64) {
             (*path.as_ptr()).total_cost *= factor;
         }
     }
+}
+
+/// Returns the mean cost of a page of `root`, if one that is not in buffers costs `miss_cost_factor`.
+pub fn estimate_page_cost_factor(root: Root, miss_cost_factor: f64) -> f64 {
+    // SAFETY: The variable is constant after start-up.
+    let hit_fraction =
+        (f64::from(unsafe { pg_sys::NBuffers }) / root.read().total_table_pages).min(1.0);
+    hit_fraction + (1.0 - hit_fraction) * miss_cost_factor
 }
 
 /// Estimates the fraction of the table `rel` that scan nodes read. They skip blocks of rows by the

@@ -113,6 +113,7 @@ fn specify_top_n(root: Root, input: &ScanSpecification) -> Result<ScanSpecificat
         residual_conditions: Vec::new(),
         remote_cost: input.remote_cost + input.transferred_row_count,
         transferred_row_count: input.transferred_row_count.min(limit),
+        page_cost: 0.0,
     })
 }
 

@@ -16,6 +16,7 @@ use super::ordering::ValueOrder;
 use super::padded_text::{get_padded_length, trim_padding};
 use super::percentile::{build_percentile_array, check_fraction};
 use super::postgres_aggregate::{AggregateParts, list_sort_clauses};
+use super::system_columns::find_presence_column;
 use super::top_n::check_sort_operator;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, insert_unique, read_expressions, read_list};
@@ -446,7 +447,18 @@ impl Translator {
         let Some(argument) = argument else {
             return Ok(None);
         };
-        if let AggregateKind::Direct(AggregateFunction::Count) = kind
+        if let Some(Ok(expression)) =
+            find_presence_column(call).map(|column| self.translate_column(column, DataType::Bool))
+        {
+            let data_type = DataType::Bool;
+            return Ok(Some((
+                Operand {
+                    expression,
+                    data_type,
+                },
+                ValueOrder(None),
+            )));
+        } else if let AggregateKind::Direct(AggregateFunction::Count) = kind
             && let Some(operand) = self.translate_counted_row(argument)?
         {
             return Ok(Some((operand, ValueOrder(None))));

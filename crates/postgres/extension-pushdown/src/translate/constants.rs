@@ -117,6 +117,7 @@ pub unsafe fn translate_fragment(
     runtime_values: Vec<ConstantValue>,
     local_rows: Rc<LocalRows>,
     unreached_inputs: Vec<*const Source>,
+    own_writes: crate::own_writes::OwnWrites,
 ) -> Result<Translation, Unsupported> {
     let mut translator = Translator {
         shared_ctes: super::SharedCtes::from_fragment(fragment),
@@ -124,6 +125,7 @@ pub unsafe fn translate_fragment(
         runtime_values: Some(runtime_values),
         local_rows,
         unreached_inputs,
+        own_writes,
         ..Translator::default()
     };
     let result = translator.translate_fragment(fragment, &fragment.outputs);

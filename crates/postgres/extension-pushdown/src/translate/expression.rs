@@ -141,18 +141,26 @@ impl Translator {
     }
 
     fn translate_var(&self, var: pg_sys::Var, node: Expr) -> Result<Expression, Unsupported> {
-        if var.varattno <= 0 {
-            return Err(Unsupported::new("system columns and whole-row references"));
-        }
         let column = ColumnId {
             range_index: var.varno,
             attribute_number: var.varattno,
         };
+        self.translate_column(column, get_expression_type(node))
+    }
+
+    pub(super) fn translate_column(
+        &self,
+        column: ColumnId,
+        data_type: DataType,
+    ) -> Result<Expression, Unsupported> {
         match self.input_columns.iter().position(|&other| other == column) {
             Some(index) => Ok(Expression::Column(index)),
-            None if self.null_range_indexes.contains(&var.varno) => {
-                Ok(build_null(get_expression_type(node)))
+            None if self.null_range_indexes.contains(&column.range_index) => {
+                Ok(build_null(data_type))
             }
+            None if column.attribute_number <= 0 => Err(Unsupported::new(
+                "this use of a system column or a whole row",
+            )),
             None => Err(Unsupported::new(
                 "a column of a semi join's inner side above the join",
             )),

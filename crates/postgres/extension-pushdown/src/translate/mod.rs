@@ -22,8 +22,10 @@ mod postgres_aggregate;
 mod postgres_function;
 mod pruning;
 mod regex;
+mod semi_join;
 mod shared_cte;
 mod source;
+mod system_columns;
 mod table;
 mod time_zone;
 mod top_n;
@@ -47,6 +49,10 @@ pub use self::postgres_function::{
 };
 use self::shared_cte::SharedCtes;
 pub use self::source::check_join_key;
+pub use self::system_columns::{
+    ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE, TUPLE_ID_ATTRIBUTE,
+};
+use self::system_columns::{WHOLE_ROW_ATTRIBUTE, find_presence_column};
 pub use self::table::{copy_constant, open_locked_relation};
 pub use self::top_n::{MAX_TOP_ROW_COUNT, check_sort_operator};
 pub use self::window::get_rank_kind;
@@ -90,6 +96,9 @@ struct Translator {
     is_unreached: bool,
     /// It is empty during planning.
     local_rows: std::rc::Rc<LocalRows>,
+    own_writes: crate::own_writes::OwnWrites,
+    /// The whole-row references of the query level whose source is being translated.
+    whole_rows: Vec<Expr>,
     /// The input columns of the operator whose expressions are being translated.
     input_columns: Vec<ColumnId>,
     /// Above an aggregation, its keys and aggregates, each with its value in the aggregation's rows.
@@ -121,13 +130,20 @@ impl Translator {
         fragment: &Fragment,
         outputs: &[Expr],
     ) -> Result<Plan, Unsupported> {
+        let is_whole_row = |node: Expr| {
+            node.downcast::<pg_sys::Var>()
+                .is_some_and(|var| var.varattno == WHOLE_ROW_ATTRIBUTE)
+        };
+        let row_expressions = fragment.list_row_expressions(outputs);
+        let whole_rows = row_expressions
+            .iter()
+            .flat_map(|node| node.find_all(is_whole_row));
+        let outer_whole_rows = std::mem::replace(&mut self.whole_rows, whole_rows.collect());
         let mut plan = match &fragment.grouping {
             Some(grouping) => self.translate_grouping(&fragment.source, grouping)?,
-            None => {
-                let required_columns = list_columns(&fragment.list_row_expressions(outputs));
-                self.translate_source(&fragment.source, &required_columns)?
-            }
+            None => self.translate_source(&fragment.source, &list_columns(&row_expressions))?,
         };
+        self.whole_rows = outer_whole_rows;
         let results: Vec<_> = (outputs.iter().copied().chain(fragment.list_sort_keys())).collect();
         plan = self.translate_windows(plan, &fragment.windows, &results)?;
         let mut expressions = self.translate_expressions(outputs)?;
@@ -160,15 +176,22 @@ impl Translator {
     }
 }
 
-/// Returns the user columns that `expressions` read.
+/// Returns the columns that `expressions` read.
 fn list_columns<'a>(expressions: impl IntoIterator<Item = &'a Expr>) -> Vec<ColumnId> {
     let mut columns = Vec::new();
     for expression in expressions {
         expression.walk(|node| {
-            if let Some(var) = node
-                .downcast::<pg_sys::Var>()
-                .filter(|var| var.varattno > 0)
+            if let Some(call) = node.downcast::<pg_sys::Aggref>()
+                && let Some(column) = find_presence_column(call)
             {
+                // SAFETY: The filter is an expression.
+                let filter =
+                    (!call.aggfilter.is_null()).then(|| unsafe { Expr::new(call.aggfilter) });
+                for column in list_columns(&filter).into_iter().chain([column]) {
+                    insert_unique(&mut columns, column);
+                }
+                return false;
+            } else if let Some(var) = node.downcast::<pg_sys::Var>() {
                 let column = ColumnId {
                     range_index: var.varno,
                     attribute_number: var.varattno,
@@ -187,6 +210,7 @@ pub fn check_predicate(predicate: Expr) -> Result<bool, Unsupported> {
         input_columns: list_columns([&predicate]),
         ..Translator::default()
     };
+    (translator.input_columns).retain(|column| column.attribute_number > 0);
     translator.translate_expression(predicate)?;
     Ok(translator.can_raise_error)
 }

@@ -2,13 +2,15 @@
 
 use std::mem::take;
 
-use lakeshared_plan::{ErrorFunction, Expression, JoinKind, Plan};
+use lakeshared_plan::{DataType, ErrorFunction, Expression, JoinKind, Plan};
 use pgrx::pg_sys::{self, AttrNumber};
 
 use super::comparison::{Operand, unify_operand_types};
-use super::expression::get_expression_type;
+use super::expression::{build_word, get_expression_type};
 use super::padded_text::{build_length_error, get_padded_length};
 use super::partial_aggregation::PARTIAL_RANGE_INDEX;
+use super::semi_join::join_first_matches;
+use super::system_columns::{ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE};
 use super::table::describe_table_scan;
 use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
 use crate::fragment::Fragment;
@@ -66,6 +68,9 @@ impl Translator {
         source: &Source,
         required_columns: &[ColumnId],
     ) -> Result<Plan, Unsupported> {
+        if let Some(plan) = self.translate_system_columns(source, required_columns)? {
+            return Ok(plan);
+        }
         let predicates = list_clauses(&source.predicates);
         let required_columns = add_columns(required_columns, &predicates);
         let plan = match &source.input {
@@ -109,6 +114,11 @@ impl Translator {
         mut columns: Vec<ColumnId>,
     ) -> Result<Plan, Unsupported> {
         columns.retain(|column| column.range_index == table.range_index);
+        let is_leaf_column = |column: &mut ColumnId| {
+            [TABLE_OID_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE].contains(&column.attribute_number)
+        };
+        let leaf_columns: Vec<_> = columns.extract_if(.., is_leaf_column).collect();
+        columns.retain(|column| matches!(column.attribute_number, 1.. | ADDRESS_ATTRIBUTE));
         // Scan nodes share equal subplans, so the order must not depend on the rest of the query.
         columns.sort_by_key(|column| column.attribute_number);
         let attribute_numbers: Vec<_> = (columns.iter())
@@ -121,17 +131,40 @@ impl Translator {
             true => Vec::new(),
             false => self.prune_partitions(table, &list_clauses(conditions)),
         };
-        let scans = (leaf_oids.iter())
-            .map(|&leaf_oid| Plan::Scan(describe_table_scan(table, leaf_oid, &attribute_numbers)));
         let encode_predicates =
             || postcard::to_stdvec(&predicates).expect("a plan is serializable");
-        if leaf_oids.len() > 1
-            && encode_predicates().len() * leaf_oids.len() > MAX_COPIED_PREDICATE_BYTES
-        {
-            return Ok(build_filter(build_append(scans.collect()), predicates));
+        let shares_filter = leaf_oids.len() > 1
+            && encode_predicates().len() * leaf_oids.len() > MAX_COPIED_PREDICATE_BYTES;
+        let (leaf_predicates, shared_predicates) =
+            predicates.split_at(if shares_filter { 0 } else { predicates.len() });
+        let mut inputs = Vec::new();
+        for (&leaf_oid, leaf_index) in leaf_oids.iter().zip(0..) {
+            let scan = describe_table_scan(table, leaf_oid, &attribute_numbers);
+            let input = (self.own_writes).plan_scan(leaf_oid, scan, |rows| {
+                build_filter(rows, leaf_predicates.to_vec())
+            })?;
+            let constants = leaf_columns
+                .iter()
+                .map(|column| match column.attribute_number {
+                    TABLE_OID_ATTRIBUTE => {
+                        build_word(DataType::OpaqueWord, leaf_oid.to_u32().into())
+                    }
+                    _ => build_word(DataType::Int8, leaf_index),
+                });
+            inputs.push(match leaf_columns.is_empty() {
+                true => input,
+                false => input.add_projection(
+                    (0..attribute_numbers.len())
+                        .map(Expression::Column)
+                        .chain(constants),
+                ),
+            });
         }
-        let inputs = scans.map(|scan| build_filter(scan, predicates.clone()));
-        Ok(build_append(inputs.collect()))
+        self.input_columns.extend(leaf_columns);
+        Ok(build_filter(
+            build_append(inputs),
+            shared_predicates.to_vec(),
+        ))
     }
 
     fn translate_local_input(
@@ -238,6 +271,7 @@ impl Translator {
                 None => other_clauses.push(condition.clause),
             }
         }
+        let output_columns = required_columns;
         let required_columns = add_columns(required_columns, &list_clauses(&join.conditions));
 
         let probe = self.translate_source(&join.probe, &required_columns)?;
@@ -254,6 +288,27 @@ impl Translator {
         let probe_column_count = probe_columns.len();
         self.input_columns.splice(0..0, probe_columns);
         let conditions = self.translate_expressions(&other_clauses)?;
+        let (probe_columns, build_columns) = self.input_columns.split_at(probe_column_count);
+        let inner_columns = match join.kind {
+            JoinKind::Semi => build_columns,
+            JoinKind::RightSemi => probe_columns,
+            _ => &[],
+        };
+        if conditions.is_empty()
+            && inner_columns
+                .iter()
+                .any(|column| column.attribute_number <= 0 && output_columns.contains(column))
+        {
+            let row_count = join.probe.row_count.min(join.build.row_count) as usize;
+            let column_counts = [probe_columns.len(), build_columns.len()];
+            return Ok(join_first_matches(
+                join.kind,
+                [probe, build],
+                column_counts,
+                keys,
+                row_count,
+            ));
+        }
         self.select_join_outputs(join, probe_column_count);
         let plan = Plan::HashJoin {
             kind: join.kind,

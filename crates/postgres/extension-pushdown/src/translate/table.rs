@@ -53,6 +53,9 @@ pub fn describe_table_scan(
     // SAFETY: The relation is open and locked.
     let table = unsafe { build_descriptor(relation.as_ptr(), to_relation_id(relation.rd_locator)) };
     let describe_column = |&parent_number: &AttrNumber| {
+        if parent_number == super::ADDRESS_ATTRIBUTE {
+            return ScanColumn::describe_address();
+        }
         let attribute_number =
             get_leaf_attribute_number(parent.relation_oid, leaf_oid, parent_number);
         let attribute_index = (attribute_number - 1) as usize;

@@ -9,7 +9,6 @@ use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Int8, OpaqueBytes, Text, Uuid};
 use lakeshared_plan::RowFunction::{self, *};
 use lakeshared_plan::{RecordShape, ScanColumn};
-use lakeshared_types::Xid;
 
 use super::{MAX_BATCH_RESULT_BYTES, check_result_size, create_datum_vector, get_word};
 use crate::Result;
@@ -106,8 +105,7 @@ fn append_key_field(data_type: DataType, value: Value<'_>, key: &mut Vec<u8>) ->
     Ok(())
 }
 
-/// A composite datum is a tuple without TOAST pointers. Its length, type modifier and type replace
-/// the transaction fields.
+/// A composite datum is a tuple without TOAST pointers. A varlena header replaces its `xmin`.
 fn form_record(shape: &RecordShape, values: &[Value<'_>], record: &mut Vec<u8>) -> Result<()> {
     let (mut data, mut ranges) = (Vec::new(), Vec::with_capacity(values.len()));
     for (&value, layout) in values.iter().zip(&shape.layouts) {
@@ -125,15 +123,7 @@ fn form_record(shape: &RecordShape, values: &[Value<'_>], record: &mut Vec<u8>) 
         .into_iter()
         .map(|range| Some(&data[range?]))
         .collect();
-    let header = TupleHeader {
-        xmax: Xid(shape.type_modifier as u32),
-        command_id: shape.type_oid,
-        ctid: TupleId {
-            block: u32::MAX,
-            offset: 0,
-        },
-        ..TupleHeader::default()
-    };
+    let header = TupleHeader::read(&shape.header).map_err(create_invalid_data_error)?;
     form_tuple(&header, &shape.layouts, &attributes, record).map_err(create_invalid_data_error)?;
     let length_header = (record.len() as u32) << 2;
     record[..size_of::<u32>()].copy_from_slice(&length_header.to_le_bytes());

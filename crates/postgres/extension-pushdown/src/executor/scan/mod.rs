@@ -71,6 +71,7 @@ impl ColumnarScan {
             );
             let fragment = Fragment::decode(plan.custom_private);
             super::explain::name_set_operation_columns(plan, &fragment);
+            super::explain::name_row_identities(plan);
             (*node.as_ptr()).custom_ps = pg_sys::lappend(ptr::null_mut(), row_plan.as_ptr().cast());
             let constants = pg_sys::ExecInitExprList(plan.custom_exprs, node.as_ptr().cast());
             let columns = PgTupleDesc::from_pg_unchecked(
@@ -85,7 +86,11 @@ impl ColumnarScan {
             let lsn = match Pointer::from_nullable((*executor).es_snapshot) {
                 Some(snapshot) => {
                     let tables = fragment.source.list_tables().into_iter();
-                    get_scan_lsn(tables.flat_map(|table| &table.leaf_oids).copied(), snapshot)
+                    get_scan_lsn(
+                        tables.flat_map(|table| &table.leaf_oids).copied(),
+                        snapshot,
+                        (*row_plan.read().plan).total_cost,
+                    )
                 }
                 None => Err("the query has no snapshot".to_owned()),
             };
@@ -94,6 +99,14 @@ impl ColumnarScan {
             let runtime_constants = (read_list(constants).into_iter())
                 .map(|state| RuntimeConstant::new(state, context, &fragment.harmless_parameter_ids))
                 .collect();
+            // Only PostgreSQL's own scan nodes return the rows that EvalPlanQual supplies.
+            let phase = match fragment.is_modification_input && !(*executor).es_epq_active.is_null()
+            {
+                true => Phase::RowPath {
+                    reason: "a concurrently changed row is rechecked".to_owned(),
+                },
+                false => Phase::NotStarted,
+            };
             ColumnarScan {
                 node,
                 attempts: Attempts::default(),
@@ -108,7 +121,7 @@ impl ColumnarScan {
                 output_layouts,
                 lsn,
                 checked_catalog_version: None,
-                phase: Phase::NotStarted,
+                phase,
                 statistics: None,
             }
         }
@@ -304,15 +317,21 @@ impl ColumnarScan {
                 pg_sys::UpdateChangedParamSet(self.row_plan.as_ptr(), changed_parameters)
             });
             if self.get_row_path_reason().is_none() {
-                run_guarded(|| self.phase = Phase::NotStarted);
+                run_guarded(|| self.leave_stream(Phase::NotStarted));
             } else if self.row_plan.read().chgParam.is_null() {
                 unguarded::ExecReScan(self.row_plan.as_ptr());
             }
         }
     }
 
+    fn leave_stream(&mut self, next_phase: Phase) {
+        if let Phase::Streaming(stream) = std::mem::replace(&mut self.phase, next_phase) {
+            stream.close_spool();
+        }
+    }
+
     pub fn end(&mut self) {
-        self.phase = Phase::Finished;
+        self.leave_stream(Phase::Finished);
         // SAFETY: The row plan is initialized, and this is its last use.
         unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
     }

@@ -17,7 +17,9 @@ use crate::executor::hidden_rows::may_test_toasted_value;
 use crate::executor::raise_scan_error;
 use crate::executor::row_stream::RowStream;
 use crate::fragment::Fragment;
+use crate::nodes::Pointer;
 use crate::order_sensitivity::is_fragment_order_sensitive;
+use crate::own_writes::OwnWrites;
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE};
 use crate::source::Source;
 use crate::translate::{ConstantValue, Translation, Unsupported, translate_fragment};
@@ -117,6 +119,10 @@ impl ColumnarScan {
                 self.phase = Phase::RowPath { reason };
             }
             ScanError::Refused(reason) => self.use_row_path(reason),
+            // The load of analysts must not fail the application's writes.
+            ScanError::Overloaded(reason) if self.fragment.is_modification_input => {
+                self.use_row_path(reason)
+            }
             // Pages could contradict a choice that scan nodes have made for the same statement.
             ScanError::Unavailable(reason)
                 if MODE.get() != ColumnarMode::Require
@@ -237,6 +243,7 @@ impl ColumnarScan {
                     values.collect(),
                     rows.clone(),
                     unreached_inputs.clone(),
+                    OwnWrites::new(Pointer::new((*self.node.read().ss.ps.state).es_snapshot)),
                 )
             })
         }
@@ -319,9 +326,10 @@ impl ColumnarScan {
         let stream = RowStream::new(
             remote_scan,
             event,
+            fragment,
             error_column,
             attempts.returned_row_count,
-        );
+        )?;
         self.phase = Phase::Streaming(Box::new(stream));
         LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
         count_table_reads(

@@ -285,8 +285,14 @@ fn can_use_scan_nodes(execution: Pointer<QueryDesc>) -> bool {
             });
         pg_sys::enable_seqscan
             && !pg_sys::IsInParallelMode()
-            && Pointer::from_nullable(execution.snapshot)
-                .is_some_and(|snapshot| get_scan_lsn(table_oids, snapshot).is_ok())
+            && Pointer::from_nullable(execution.snapshot).is_some_and(|snapshot| {
+                get_scan_lsn(
+                    table_oids,
+                    snapshot,
+                    (*(*execution.plannedstmt).planTree).total_cost,
+                )
+                .is_ok()
+            })
     }
 }
 

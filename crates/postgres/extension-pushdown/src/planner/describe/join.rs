@@ -77,6 +77,16 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
     }
     let probe = describe_join_input(root, inputs.outer_rel)?;
     if is_lateral_subquery(inputs.inner_rel) {
+        // SAFETY: Every relation has a target, which lists expressions.
+        let columns = unsafe { read_expressions((*inputs.inner_rel.read().reltarget).exprs) };
+        // As a join, the subquery has further columns, and can lack its only row.
+        if columns
+            .iter()
+            .filter_map(|node| node.downcast::<pg_sys::Var>())
+            .any(|var| var.varattno == 0)
+        {
+            return Err(Unsupported::new("the whole row of a lateral subquery"));
+        }
         return describe_lateral_join(root, rel, inputs, probe);
     } else if let Some(array) = find_unnested_array(root, inputs.inner_rel) {
         return describe_unnest(root, rel, inputs, probe, array);

@@ -41,9 +41,10 @@ pub use self::subplan::get_subplan_root;
 pub use self::subplan::{allocate_range_index, is_subplan, lower_expression};
 pub use self::subquery::build_subquery_source;
 pub use self::table::{describe_table, find_queried_table, is_user_table};
+pub use self::window::INT8_LESS_OPERATOR;
 use super::state::{read_state, update_state};
 use super::{Rel, Root};
-use crate::nodes::{Expr, Pointer};
+use crate::nodes::{Expr, Pointer, read_list};
 use crate::source::Source;
 use crate::translate::{Unsupported, check_relation_count};
 
@@ -89,17 +90,20 @@ pub fn describe_input(root: Root, rel: Rel) -> Result<Source, Unsupported> {
 
 fn build_description(root: Root, rel: Rel) -> Result<Description, Unsupported> {
     // SAFETY: The fields are planner structures.
-    let (is_target, is_empty) = unsafe {
+    let (locks_rows, conditions, is_empty) = unsafe {
         pg_sys::check_stack_depth();
         (
-            pg_sys::bms_is_member(rel.read().relid as i32, root.read().all_result_relids),
+            !(*root.read().parse).rowMarks.is_null(),
+            read_list(rel.read().baserestrictinfo),
             pg_sys::is_dummy_rel(rel.as_ptr()),
         )
     };
-    let construct = if is_target {
-        "the target of UPDATE, DELETE or MERGE"
-    } else if !root.read().rowMarks.is_null() {
-        "tables that are joined to locked or modified rows"
+    let names_cursor =
+        |condition| get_clause(condition).get_tag() == pg_sys::NodeTag::T_CurrentOfExpr;
+    let construct = if conditions.into_iter().any(names_cursor) {
+        "WHERE CURRENT OF"
+    } else if locks_rows {
+        "the tables of a locking SELECT"
     } else if !rel.read().lateral_relids.is_null() {
         "lateral references"
     } else if is_empty {
