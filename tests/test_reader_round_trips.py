@@ -82,3 +82,24 @@ def test_lookups_in_every_kind_of_index_return_the_writers_rows(cluster):
             for setting in ["on", "off"]:
                 connection.execute(f"SET enable_bitmapscan = {setting}")
                 assert connection.execute(sql).fetchall() == cluster.query(sql)
+
+
+@pytest.mark.parametrize("key", ["id", "md5(id::text)", "md5(id::text)::uuid"])
+def test_lookups_of_a_function_are_batched_across_the_rows_of_a_scan(cluster, key):
+    cluster.query(
+        f"""DROP TABLE IF EXISTS owners, fees;
+            CREATE TABLE owners AS SELECT {key} AS key FROM generate_series(1, 2000) id;
+            INSERT INTO owners VALUES (NULL);
+            CREATE TABLE fees WITH (fillfactor = 10) AS SELECT key, amount, repeat('x', 300)
+                FROM owners, generate_series(1, 3) amount ORDER BY md5(key::text || amount);
+            CREATE INDEX ON fees (key); ANALYZE owners, fees;
+            CREATE OR REPLACE FUNCTION sum_fees(anyelement) RETURNS int8 STABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN (SELECT sum(amount) FROM fees WHERE key = $1); END'"""
+    )
+    sql, round_trip_counts = "SELECT sum(sum_fees(key)) FROM owners", {}
+    for mode in ["off", "prefer"]:
+        with cluster.connect_to_reader(columnar=mode) as connection:
+            assert connection.execute(sql).fetchall() == [(12000,)]
+            evict_user_pages(connection)
+            round_trip_counts[mode] = count_round_trips(connection, sql)
+    assert 10 * round_trip_counts["prefer"] < round_trip_counts["off"]

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ffi::c_void;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use lakeshared_storage_client::{
@@ -85,6 +86,23 @@ pub unsafe fn read_pages(first_page: PageId, buffers: &[*mut Page]) {
         // SAFETY: the caller's guarantee.
         unsafe { (*buffer).copy_from_slice(&data) };
     }
+}
+
+/// The value that a query looks up in the first column of an index.
+#[derive(Clone, Copy)]
+pub struct LookupKey {
+    pub index_oid: pg_sys::Oid,
+    pub type_oid: pg_sys::Oid,
+    pub value: pg_sys::Datum,
+}
+
+pub static KEY_PREDICTOR: OnceLock<fn(LookupKey) -> Vec<pg_sys::Datum>> = OnceLock::new();
+
+/// Returns the values that later lookups in the same index will probably have.
+pub fn predict_lookup_keys(key: LookupKey) -> Vec<pg_sys::Datum> {
+    KEY_PREDICTOR
+        .get()
+        .map_or(Vec::new(), |predict| predict(key))
 }
 
 /// `blocks` must be ascending.

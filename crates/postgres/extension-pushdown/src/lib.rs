@@ -33,6 +33,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     executor::register_invalidation_callback();
     executor::install_executor_hooks();
     own_writes::install_change_hook();
+    lakeshared_extension_pages::read::KEY_PREDICTOR.get_or_init(|| executor::predict_lookup_keys);
     explain::install_explain_hooks();
     planner::install_planner_hooks(&node.config);
 }

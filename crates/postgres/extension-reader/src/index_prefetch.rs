@@ -3,8 +3,11 @@
 //! PostgreSQL probes the partitions of a table one after another, and waits for each page. This
 //! module only fills the buffers and the prefetch queue, so it cannot change a result.
 
+use std::cell::Cell;
 use std::ffi::c_void;
 
+use lakeshared_extension_pages::read::{LookupKey, predict_lookup_keys};
+use lakeshared_extension_pages::storage::get_next_round_trip;
 use lakeshared_pgformat::btree::{BtreePage, METAPAGE_BLOCK, read_root_block};
 use lakeshared_types::{BlockNumber, Page};
 use pgrx::pg_sys::{ForkNumber::MAIN_FORKNUM, NodeTag, PlanState, Relation, ScanKeyData};
@@ -43,6 +46,9 @@ pub(crate) unsafe fn prefetch_lookups(query: *mut pg_sys::QueryDesc) {
     // SAFETY: the caller's guarantee keeps the plan's relations open.
     unsafe {
         collect_lookups((*query).planstate, (&raw mut lookups).cast());
+        lookups
+            .iter()
+            .for_each(|lookup| prefetch_later_lookups(lookup));
         if let [lookup] = lookups.as_slice()
             && (lookup.table.is_null() || (*(*lookup.index).rd_index).indisunique)
         {
@@ -50,10 +56,96 @@ pub(crate) unsafe fn prefetch_lookups(query: *mut pg_sys::QueryDesc) {
         }
         let heap_page_count =
             MAX_HEAP_PAGES_PER_LOOKUP.min(MAX_HEAP_PAGE_COUNT / lookups.len().max(1));
+        descend_indexes(lookups, heap_page_count, &mut |table, block| {
+            pg_sys::PrefetchBuffer(table, MAIN_FORKNUM, block);
+        });
+    }
+}
+
+/// Reads the pages for the keys that later calls of the same function will probably look up. They go
+/// into buffers, because they can exceed the prefetch queue.
+///
+/// # Safety
+/// The relations of `lookup` must be open.
+unsafe fn prefetch_later_lookups(lookup: &Lookup) {
+    let (&Lookup { index, table, .. }, first_key) = (lookup, lookup.keys[0]);
+    // SAFETY: the relations are open, and the predicted keys have the type of the first one.
+    unsafe {
+        let type_oid = Some(first_key.sk_subtype).filter(|&oid| oid != pg_sys::InvalidOid);
+        let values = predict_lookup_keys(LookupKey {
+            index_oid: (*index).rd_id,
+            type_oid: type_oid.unwrap_or(*(*index).rd_opcintype),
+            value: first_key.sk_argument,
+        });
+        if values.is_empty() || !has_recent_miss() {
+            return;
+        }
+        let build_lookup = |sk_argument| {
+            let keys = [
+                &[ScanKeyData {
+                    sk_argument,
+                    ..first_key
+                }],
+                &lookup.keys[1..],
+            ]
+            .concat();
+            Lookup { index, table, keys }
+        };
+        let mut blocks = Vec::new();
+        descend_indexes(
+            values.into_iter().map(build_lookup).collect(),
+            MAX_HEAP_PAGES_PER_LOOKUP,
+            &mut |_, block| blocks.push(block),
+        );
+        blocks.sort_unstable();
+        blocks.dedup();
+        for blocks in blocks.chunks(MAX_HEAP_PAGE_COUNT) {
+            let is_requested = |&&block: &&BlockNumber| {
+                pg_sys::PrefetchBuffer(table, MAIN_FORKNUM, block).initiated_io
+            };
+            for &block in Vec::from_iter(blocks.iter().filter(is_requested)) {
+                pg_sys::ReleaseBuffer(pg_sys::ReadBuffer(table, block));
+            }
+        }
+    }
+}
+
+/// Returns whether this process has waited for storage during the last few predictions.
+fn has_recent_miss() -> bool {
+    const MAX_HIT_COUNT: u32 = 8;
+    thread_local! {
+        /// The next round trip, and the number of predictions that have seen it.
+        static HISTORY: Cell<(i32, u32)> = const { Cell::new((0, 0)) };
+    }
+    let (round_trip, (last_round_trip, hit_count)) = (get_next_round_trip(), HISTORY.get());
+    let hit_count = if round_trip == last_round_trip {
+        hit_count.saturating_add(1)
+    } else {
+        0
+    };
+    HISTORY.set((round_trip, hit_count));
+    hit_count < MAX_HIT_COUNT
+}
+
+/// Passes up to `heap_page_count` heap pages of each lookup to `visit_page`.
+///
+/// # Safety
+/// The relations of `lookups` must be open.
+unsafe fn descend_indexes(
+    lookups: Vec<Lookup>,
+    heap_page_count: usize,
+    visit_page: &mut dyn FnMut(Relation, BlockNumber),
+) {
+    // SAFETY: the caller keeps the relations open.
+    unsafe {
         let mut descents = Vec::from_iter(lookups.into_iter().map(|item| Descent::start(item)));
         let keys = Vec::from_iter(descents.iter().map(|descent| descent.key));
         for _ in 0..MAX_TREE_HEIGHT {
-            descents.retain_mut(|descent| descent.read_next_level(heap_page_count).is_some());
+            descents.retain_mut(|descent| {
+                descent
+                    .read_next_level(heap_page_count, visit_page)
+                    .is_some()
+            });
         }
         keys.into_iter().for_each(|key| pg_sys::pfree(key.cast()));
     }
@@ -170,8 +262,13 @@ impl Descent {
         }
     }
 
-    /// Reads the current page, and requests its child or its heap pages. Returns `None` at the end.
-    fn read_next_level(&mut self, heap_page_count: usize) -> Option<()> {
+    /// Reads the current page, and requests its child or visits its heap pages. Returns `None` at
+    /// the end.
+    fn read_next_level(
+        &mut self,
+        heap_page_count: usize,
+        visit_page: &mut dyn FnMut(Relation, BlockNumber),
+    ) -> Option<()> {
         let Lookup { index, table, .. } = self.lookup;
         // SAFETY: the relations are open. The page is read while it is pinned and locked, and its
         // links are valid at the snapshot that it was read for.
@@ -187,9 +284,9 @@ impl Descent {
                     Some(())
                 }
                 Link::Heap(blocks) => {
-                    for block in blocks {
-                        pg_sys::PrefetchBuffer(table, MAIN_FORKNUM, block);
-                    }
+                    blocks
+                        .into_iter()
+                        .for_each(|block| visit_page(table, block));
                     None
                 }
             }

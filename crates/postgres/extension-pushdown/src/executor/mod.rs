@@ -16,6 +16,7 @@ mod snapshot;
 mod spool;
 mod switch;
 mod target_pages;
+mod upcoming_rows;
 
 use std::ffi::{CStr, c_int};
 use std::fmt::Display;
@@ -34,6 +35,7 @@ pub use self::switch::{
     get_invalidation_count, hash_parser_settings, install_executor_hooks,
     record_planning_invalidations,
 };
+pub use self::upcoming_rows::predict_lookup_keys;
 use crate::nodes::{Pointer, SyncWrapper, get_relation_name, read_list};
 use crate::unguarded::{self, run_guarded};
 

@@ -1,5 +1,8 @@
 //! The rows that a scan node sends for one request.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use lakeshared_pgformat::varlena::Varlena;
 use lakeshared_plan::{DatumColumn, ResultBatch, ScanError};
 use pgrx::pg_sys::{self, TupleTableSlot};
@@ -7,6 +10,7 @@ use pgrx::pg_sys::{self, TupleTableSlot};
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::spool::Spool;
 use super::target_pages::TargetPrefetcher;
+use super::upcoming_rows::UpcomingRows;
 use crate::client::{RemoteScan, ScanEvent, ScanResult};
 use crate::fragment::Fragment;
 
@@ -21,8 +25,7 @@ enum EventSource {
 pub struct RowStream {
     events: EventSource,
     target_prefetcher: Option<TargetPrefetcher>,
-    batch: DecodedBatch,
-    next_row_index: usize,
+    rows: Rc<RefCell<UpcomingRows>>,
     /// The index of the column with the error of each row.
     error_column: Option<usize>,
     errors: DatumColumn,
@@ -48,8 +51,13 @@ impl RowStream {
         Ok(RowStream {
             events,
             target_prefetcher: TargetPrefetcher::new(fragment),
-            batch: DecodedBatch::default(),
-            next_row_index: 0,
+            rows: UpcomingRows::register_scan(
+                fragment
+                    .outputs
+                    .iter()
+                    .map(|node| node.get_base_type())
+                    .collect(),
+            ),
             error_column,
             errors: DatumColumn::default(),
             skipped_row_count,
@@ -76,8 +84,11 @@ impl RowStream {
 
     /// Returns the error of the row that was stored last.
     pub fn get_row_error(&self) -> Option<ScanError> {
-        let (&end, earlier_ends) =
-            (self.errors.end_offsets.get(..self.next_row_index)?).split_last()?;
+        let (&end, earlier_ends) = (self
+            .errors
+            .end_offsets
+            .get(..self.rows.borrow().next_row_index)?)
+        .split_last()?;
         let start = earlier_ends.last().map_or(0, |&end| end as usize);
         let text = self.errors.data.get(start..end as usize)?;
         let payload = Varlena::parse(text).ok()?.get_payload().ok()??;
@@ -89,15 +100,16 @@ impl RowStream {
         mut batch: ResultBatch,
         layouts: &[OutputLayout],
     ) -> Result<(), ScanError> {
-        self.next_row_index = batch.row_count.min(self.skipped_row_count as usize);
-        self.skipped_row_count -= self.next_row_index as u64;
+        let rows = &mut *self.rows.borrow_mut();
+        rows.start_at_row(batch.row_count.min(self.skipped_row_count as usize));
+        self.skipped_row_count -= rows.next_row_index as u64;
         let errors = (self.error_column).and_then(|index| batch.columns.get_mut(index));
         self.errors = errors.map(std::mem::take).unwrap_or_default();
         if batch.row_count == 0 {
-            self.batch = DecodedBatch::default();
+            rows.batch = DecodedBatch::default();
             return Ok(());
         }
-        (self.batch.decode(batch, layouts))
+        (rows.batch.decode(batch, layouts))
             .map_err(|MalformedBatch| ScanError::Internal("a result batch is malformed".to_owned()))
     }
 
@@ -107,14 +119,15 @@ impl RowStream {
     /// # Safety
     /// `slot` must be virtual, and have `column_count` columns.
     pub unsafe fn store_row(&mut self, slot: *mut TupleTableSlot, column_count: usize) -> bool {
-        if self.next_row_index >= self.batch.get_row_count() {
+        let rows = &mut *self.rows.borrow_mut();
+        if rows.next_row_index >= rows.batch.get_row_count() {
             return false;
         }
         if let Some(prefetcher) = &mut self.target_prefetcher {
-            prefetcher.prefetch_pages(&self.batch, self.next_row_index);
+            prefetcher.prefetch_pages(&rows.batch, rows.next_row_index);
         }
-        let (values, null_flags) = self.batch.get_row(self.next_row_index, column_count);
-        self.next_row_index += 1;
+        let (values, null_flags) = rows.batch.get_row(rows.next_row_index, column_count);
+        rows.next_row_index += 1;
         // SAFETY: The caller guarantees the slot.
         unsafe {
             // Without a projection, the parent node gets this slot and can materialize it.
