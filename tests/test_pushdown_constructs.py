@@ -54,6 +54,7 @@ QUERIES = [
     "SELECT count(DISTINCT (label, left(label, term), label::bpchar)) FILTER (WHERE id > 9)"
     " FROM items",
     "SELECT term, count(DISTINCT (label, ratio)) FILTER (WHERE term > 0) FROM items GROUP BY 1",
+    "SELECT term, sum(span), avg(span) FROM items GROUP BY 1",
     "SELECT count(DISTINCT (key, term)), count((term, label)) FROM items",
     "SELECT key::text, count(*) FROM items WHERE key::varchar LIKE '%-a%' GROUP BY 1",
     "SELECT key::text, count(*) FROM items GROUP BY ROLLUP (1)",

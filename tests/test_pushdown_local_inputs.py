@@ -46,7 +46,7 @@ QUERIES = {
     "not_in_with_null": f"{TOTALS} WHERE kind NOT IN (SELECT kind FROM chosen)",
     "catalog": f"{TOTALS} JOIN pg_type t ON t.typlen = o.kind",
     "user_filter": f"{TOTALS} JOIN kinds k USING (kind) WHERE is_odd(k.kind)",
-    "lateral_function": f"{TOTALS}, kinds k, generate_series(k.kind, tags[2]) t WHERE o.kind = t",
+    "lateral_function": f"{TOTALS}, kinds k, unnest(tags, tags) t (a, b) WHERE o.kind = a",
     "subquery": f"{TOTALS} JOIN (SELECT kind FROM (SELECT * FROM kinds ORDER BY 1 OFFSET 1) a"
     " WHERE is_odd(kind) AND kind < (SELECT max(kind) FROM kinds) ORDER BY 1 OFFSET 1) k"
     " USING (kind)",

@@ -195,6 +195,13 @@ def test_isolation_specifications_with_columnar_scans(start_cluster):
     with copy_suite(ISOLATION_DRIVER.parent) as directory:
         names = [path.stem for text in patterns for path in directory.glob(f"specs/{text}.spec")]
         differences = run_suite(cluster, ISOLATION_DRIVER, directory, names, names)
-    plan_pattern = re.compile(r"^([-+])(QUERY PLAN|explain_filter).*\n(\1.*\n)+?\1\(\d+ rows\)", re.M)
+    plan_pattern = re.compile(
+        r"^([-+])(QUERY PLAN|explain_filter).*\n(\1.*\n)+?\1\(\d+ rows\)", re.M
+    )
     for name, lines in differences.items():
-        assert plan_pattern.sub("", "\n".join(lines)).strip() == "", name
+        # Some queries read several tables without ORDER BY, so their rows may only move.
+        row_lines = plan_pattern.sub("", "\n".join(lines)).splitlines()
+        added_rows, removed_rows = (
+            sorted(line[1:] for line in row_lines if line.startswith(sign)) for sign in "+-"
+        )
+        assert added_rows == removed_rows, name

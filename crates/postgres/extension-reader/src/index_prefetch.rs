@@ -277,26 +277,23 @@ impl Descent {
             pg_sys::LockBuffer(buffer, pg_sys::BUFFER_LOCK_SHARE as i32);
             let link = self.search_page(&*pg_sys::BufferGetPage(buffer).cast(), heap_page_count);
             pg_sys::UnlockReleaseBuffer(buffer);
-            match link? {
-                Link::Child(block) => {
-                    self.block = block;
-                    pg_sys::PrefetchBuffer(index, MAIN_FORKNUM, block);
-                    Some(())
-                }
-                Link::Heap(blocks) => {
-                    blocks
-                        .into_iter()
-                        .for_each(|block| visit_page(table, block));
-                    None
-                }
-            }
+            let Links {
+                index_block,
+                heap_blocks,
+            } = link?;
+            heap_blocks
+                .into_iter()
+                .for_each(|block| visit_page(table, block));
+            self.block = index_block?;
+            pg_sys::PrefetchBuffer(index, MAIN_FORKNUM, self.block);
+            Some(())
         }
     }
 
     /// The scan itself reports a malformed page, and follows an unfinished split.
-    fn search_page(&self, page: &Page, heap_page_count: usize) -> Option<Link> {
+    fn search_page(&self, page: &Page, heap_page_count: usize) -> Option<Links> {
         if self.block == METAPAGE_BLOCK {
-            return read_root_block(page).ok()?.map(Link::Child);
+            return read_root_block(page).ok()?.map(Links::from_child);
         }
         // SAFETY: the offsets are those of the page's data items, and the function only reads.
         let compare_key = |offset| unsafe {
@@ -307,18 +304,38 @@ impl Descent {
         let (lower, others) =
             offsets.split_at(offsets.partition_point(|&offset| compare_key(offset) > 0));
         if !page.is_leaf() {
-            return page.get_child_block(*lower.last()?).ok().map(Link::Child);
+            return page
+                .get_child_block(*lower.last()?)
+                .ok()
+                .map(Links::from_child);
         }
         let matches = others
             .iter()
             .take_while(|&&offset| compare_key(offset) == 0);
         let ids = matches.flat_map(|&offset| page.list_heap_tuple_ids(offset).unwrap_or_default());
-        let blocks = ids.map(|id| id.block);
-        (!self.lookup.table.is_null()).then(|| Link::Heap(blocks.take(heap_page_count).collect()))
+        let heap_blocks = Vec::from_iter(ids.map(|id| id.block).take(heap_page_count));
+        // The first item of a page with a right sibling is its high key.
+        let index_block = (page.get_right_sibling()).filter(|_| {
+            !offsets.is_empty() && heap_blocks.len() < heap_page_count && compare_key(1) >= 0
+        });
+        (!self.lookup.table.is_null()).then_some(Links {
+            index_block,
+            heap_blocks,
+        })
     }
 }
 
-enum Link {
-    Child(BlockNumber),
-    Heap(Vec<BlockNumber>),
+struct Links {
+    /// A child, or the next leaf with the key.
+    index_block: Option<BlockNumber>,
+    heap_blocks: Vec<BlockNumber>,
+}
+
+impl Links {
+    fn from_child(block: BlockNumber) -> Links {
+        Links {
+            index_block: Some(block),
+            heap_blocks: Vec::new(),
+        }
+    }
 }

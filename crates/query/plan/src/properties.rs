@@ -132,7 +132,7 @@ impl Expression {
             Expression::Call { function, .. } => match function {
                 Error(ErrorFunction::Try | ErrorFunction::Catch) => return false,
                 Text(function) => *function == TextFunction::Substring,
-                Greatest | Least | Order(..) | EnumLabel(_) | EncodeRow(_) => false,
+                Greatest | Least | Order(..) | EnumLabel(_) | EncodeRow(_) | Row(_) => false,
                 _ => true,
             },
             Expression::Arithmetic { .. }

@@ -184,26 +184,13 @@ fn build_average(
 fn build_interval_total(
     is_average: bool,
     argument: Expression,
-    scope: AggregateScope,
     add_call: &mut AggregateSink<'_>,
 ) -> Expression {
     use IntervalTotalFunction::{Days, Finish, Magnitude, Microseconds, Months};
 
     let mut totals = Vec::from([Months, Days, Microseconds, Magnitude].map(|part| {
         let expression = build_call(ScalarFunction::IntervalTotal(part), vec![argument.clone()]);
-        let data_type = if part == Magnitude {
-            DataType::Float8
-        } else {
-            DataType::Int8
-        };
-        build_sum(
-            Operand {
-                expression,
-                data_type,
-            },
-            scope,
-            add_call,
-        )
+        add_call(AggregateFunction::Sum, Some(expression))
     }));
     if is_average {
         totals.push(add_call(AggregateFunction::Count, Some(argument)));
@@ -346,7 +333,7 @@ impl Translator {
                 add_call(function, Some(order.encode_key(argument.expression)))
             }
             AggregateKind::IntervalTotal { is_average } => {
-                build_interval_total(is_average, argument.expression, scope, &mut add_call)
+                build_interval_total(is_average, argument.expression, &mut add_call)
             }
             AggregateKind::Average => build_average(argument, scope, &mut add_call),
             AggregateKind::Variance { .. } if is_distinct => {
