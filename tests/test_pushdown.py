@@ -238,8 +238,8 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
         scan = assert_same_rows(columnar, pages, f"SELECT sum(price), max(id) FROM {source}")
         assert scan["Relations"] == expected_relations
     assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name COLLATE unicode ~ '(?=1)'")
-    with expect_require_error("written"), columnar.transaction():
-        columnar.execute("INSERT INTO parts VALUES (1, 7, 1, 'own')")
+    with expect_require_error("altered"), columnar.transaction():
+        columnar.execute("ALTER TABLE parts ADD weight int")
         columnar.execute("SELECT count(*) FROM parts")
 
 
@@ -248,10 +248,14 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
     [
         ("SELECT xmax FROM items", "system column"),
         ("SELECT id FROM items WHERE xmin::text <> ''", "system column"),
-        ("SELECT id FROM items FOR UPDATE", "locked"),
+        ("SELECT id FROM items FOR UPDATE", "locking"),
         ("CREATE TEMP TABLE local_items (id int); SELECT * FROM local_items", "temporary"),
         ("CREATE UNLOGGED TABLE scratch (id int); SELECT * FROM scratch", "unlogged"),
-        ("INSERT INTO items VALUES (0); SELECT count(*) FROM items", "written"),
+        (
+            "ALTER TABLE items ADD weight int; SELECT count(*) FROM items;"
+            " ALTER TABLE items DROP weight",
+            "altered",
+        ),
         ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT 1 FROM items", "SERIALIZABLE"),
     ],
 )
@@ -282,7 +286,7 @@ def test_one_cached_plan_sees_own_writes_and_returns_to_scan_nodes(columnar):
         with columnar.transaction(force_rollback=True):
             columnar.execute("DELETE FROM items WHERE id > 1")
             assert fetch_rows(columnar, "EXECUTE total") == [(1, Decimal("0.25"))]
-            assert "written" in get_row_path_reason(columnar, "EXECUTE total")
+            assert "writes" in get_row_path_reason(columnar, "EXECUTE total")
         assert fetch_rows(columnar, "EXECUTE total") == TOTAL
     assert get_row_path_reason(columnar, "EXECUTE total") is None
 
