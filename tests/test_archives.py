@@ -4,6 +4,7 @@ import json
 import re
 import subprocess
 import tomllib
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -222,6 +223,8 @@ def test_snapshot_and_branch_outlast_retention(start_cluster, tmp_path):
             psycopg.connect(branch.dsn, user=user, password=password)
     with pytest.raises(psycopg.Error, match="outside retention"):
         read_as_of(branch, start_lsn, totals)
+    [(oldest_lsn,)] = branch.query("SELECT oldest_lsn::text FROM lakeshared.history")
+    assert read_as_of(branch, oldest_lsn, totals) == [(5_000_000, 0)]
     branch.query("UPDATE loans SET balance = 0 WHERE id = 1")
     assert read_as_of(parent, "year-end", totals) == [(5_000_000, 10)]
     branch.stop()
@@ -278,8 +281,52 @@ def test_backup_and_branch_under_load(start_cluster, tmp_path):
         branch.stop()
         expected_count = read_transfer_count(connection, "off")
         source.run_admin_command("backup", f"--to={backup_path}")
+        with pytest.raises(RuntimeError, match="holds backups"):
+            run_program("lakeshared", "snapshot", "create", "lost", f"--config={backup_path}")
         source.kill_nodes(*(node.name for node in source.list_nodes()), empty_disks=True)
         restored = start_cluster(FAST_STORE, f"--restore={backup_path}")
     with restored.connect() as connection:
         assert read_transfer_count(connection, "require") == expected_count
     assert "No problem found" in restored.run_admin_command("verify")
+
+
+def test_new_auditor_reads_the_past_with_current_privileges(cluster, reader):
+    cluster.query(
+        """CREATE SCHEMA books; SET search_path = books;
+        CREATE TABLE granted AS SELECT generate_series(1, 9999) AS id;
+        CREATE TABLE hidden AS SELECT 1; CREATE TABLE filtered AS SELECT 1;
+        CREATE TABLE dropped AS SELECT 1; ALTER TABLE granted ENABLE ROW LEVEL SECURITY"""
+    )
+    lsn, _ = read_position(cluster)
+    cluster.query(
+        """SET search_path = books; CREATE ROLE auditor; DELETE FROM granted; DROP TABLE dropped;
+        ALTER TABLE granted DISABLE ROW LEVEL SECURITY;
+        ALTER TABLE filtered ENABLE ROW LEVEL SECURITY;
+        GRANT USAGE ON SCHEMA books TO auditor; GRANT SELECT ON granted, filtered TO auditor;
+        GRANT SET ON PARAMETER lakeshared.as_of TO auditor"""
+    )
+
+    def count_rows():
+        """Returns None for each table that is denied."""
+        counts = dict.fromkeys(["granted", "hidden", "filtered", "dropped"])
+        for table in counts:
+            with suppress(errors.InsufficientPrivilege):
+                query = f"SELECT count(*) FROM books.{table}"
+                [(counts[table],)] = reader.execute(query, prepare=True)
+        return list(counts.values())
+
+    reader.execute("SET debug_parallel_query = on; SET lakeshared.columnar = off; SET ROLE auditor")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'; SET lakeshared.current_privileges = on")
+    grant = "SET ON PARAMETER lakeshared.current_privileges"
+    assert count_rows() == [None] * 4
+    for execute, sql, expected in [
+        (cluster.query, f"GRANT {grant} TO auditor", [9999, None, None, None]),
+        (reader.execute, "SET lakeshared.current_privileges = off", [None] * 4),
+        (reader.execute, "SET lakeshared.current_privileges = on", [9999, None, None, None]),
+        (cluster.query, "REVOKE SELECT ON books.granted FROM auditor", [None] * 4),
+        (cluster.query, "GRANT pg_read_all_data TO auditor", [9999, 1, None, None]),
+        (cluster.query, "ALTER ROLE auditor BYPASSRLS", [9999, 1, 1, 1]),
+        (cluster.query, f"REVOKE {grant} FROM auditor", [None] * 4),
+    ]:
+        execute(sql)
+        assert count_rows() == expected, sql

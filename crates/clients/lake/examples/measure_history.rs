@@ -1,5 +1,5 @@
-//! Simulates the publications of one shard of a large cluster, and prints what its metadata costs
-//! as the history grows. The argument is the number of days.
+//! Simulates the publications of one shard, and prints what its metadata costs
+//! as the history grows. The arguments are the numbers of days, stripes and flushes a day.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,10 +13,7 @@ use lakeshared_lake::{
 use lakeshared_types::{Fork, Lsn, RelationId, ShardId, StripeId};
 
 const SHARD: ShardId = ShardId(0);
-/// 2 TB in 32 shards.
-const STRIPE_COUNT: u32 = 2048;
-const FLUSH_INTERVAL: Duration = Duration::from_secs(30);
-const FLUSHES_PER_DAY: u32 = 2880;
+const DAY: Duration = Duration::from_hours(24);
 const IMAGES_PER_FLUSH: usize = 4;
 
 /// The image has no object, and its statistics do not compress.
@@ -55,33 +52,41 @@ fn add_image(manifest: &mut Manifest, index: u32) {
 }
 
 fn main() -> Result<(), LakeError> {
-    let day_count: u32 = std::env::args()
-        .nth(1)
-        .map_or(35, |text| text.parse().expect("a number"));
+    let read_argument = |index, default: u32| {
+        std::env::args().nth(index).map_or(default, |text| {
+            text.parse().expect("the argument is a number")
+        })
+    };
+    let (day_count, stripe_count, flush_count) = (
+        read_argument(1, 35),
+        read_argument(2, 128),
+        read_argument(3, 288),
+    );
     let retention = Retention {
         window: Duration::from_mins(5),
-        history: FLUSH_INTERVAL * FLUSHES_PER_DAY * day_count,
+        history: DAY * day_count,
     };
     let (bucket, mut manifest) = (
         Bucket::create_in_memory()?,
         Manifest::new(SHARD, Lsn(1 << 40)),
     );
-    (0..STRIPE_COUNT).for_each(|index| add_image(&mut manifest, index));
+    (0..stripe_count).for_each(|index| add_image(&mut manifest, index));
     create_manifest(&bucket, &manifest)?;
     let mut owner = ShardOwner::acquire(&bucket, SHARD, "storage1")?;
     let (mut now, mut known_names) = (SystemTime::now(), HashSet::new());
     println!("day, bytes per publication, bytes of a whole manifest, segments, open, oldest LSN");
     for day in 1..=day_count {
         let (mut written_bytes, first_number) = (0, owner.get_sequence_number());
-        for _ in 0..FLUSHES_PER_DAY {
+        for _ in 0..flush_count {
             let (mut manifest, number) = (
                 Manifest::clone(owner.get_manifest()),
                 owner.get_sequence_number(),
             );
-            (now, manifest.covered_lsn) = (now + FLUSH_INTERVAL, manifest.covered_lsn + (1 << 29));
+            (now, manifest.covered_lsn) =
+                (now + DAY / flush_count, manifest.covered_lsn + (1 << 29));
             manifest.remove_superseded_images();
             for _ in 0..IMAGES_PER_FLUSH {
-                add_image(&mut manifest, rand::random_range(0..STRIPE_COUNT));
+                add_image(&mut manifest, rand::random_range(0..stripe_count));
             }
             owner.publish(&manifest)?;
             owner.publish_horizon(retention, now, Lsn::MAX)?;

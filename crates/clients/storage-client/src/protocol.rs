@@ -103,6 +103,11 @@ pub enum Request {
     /// Succeeds if the node can write to its data disk and to the object store.
     ProbeWrites,
     History(HistoryRequest),
+    /// Starts fetching the system state and the catalogs of `database` at a published LSN, and is answered at once.
+    PrefetchCatalogs {
+        lsn: Lsn,
+        database: Oid,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

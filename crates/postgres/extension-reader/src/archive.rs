@@ -6,18 +6,20 @@
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};
 
-use lakeshared_extension_pages::storage::{raise_read_error, try_call_shard};
+use lakeshared_extension_pages::storage::{raise_read_error, try_call_shard, use_client};
 use lakeshared_storage_client::{
     ClientError, HISTORY_SHARD, HistoryPoint, HistoryRequest, HistoryResponse, Request, Response,
     StorageError,
 };
 use lakeshared_types::{Lsn, Oid};
+use pgrx::pg_sys;
 
 use crate::view::report_expired_lsn;
 
 const SNAPSHOT_LIST_LIFETIME: Duration = Duration::from_secs(1);
 
 thread_local! {
+    static PREFETCHED_LSN: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
     /// The highest start of retention that a refusal has stated.
     static KNOWN_HORIZON: Cell<Lsn> = const { Cell::new(Lsn::INVALID) };
     /// The result of the last [`list_snapshots`], and its time.
@@ -56,6 +58,17 @@ fn send_request<T>(
 
 /// Prepares reads at `lsn`, or raises an error. Returns whether only a named snapshot keeps it.
 pub(crate) fn open_lsn(lsn: Lsn) -> bool {
+    if PREFETCHED_LSN.replace(lsn) != lsn {
+        // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
+        let database = unsafe { pg_sys::MyDatabaseId }.to_u32();
+        use_client(|client| {
+            for shard in client.get_shard_map().list_shards() {
+                let ticket =
+                    client.send_request(shard, Request::PrefetchCatalogs { lsn, database });
+                client.cancel_request(ticket);
+            }
+        });
+    }
     let result = send_request(HistoryRequest::OpenLsn { lsn }, |response| match response {
         HistoryResponse::OpenedLsn { is_snapshot } => Some(is_snapshot),
         _ => None,

@@ -17,7 +17,9 @@ use pgrx::prelude::*;
 use pgrx::{PgList, PgRelation, PgTupleDesc};
 
 use crate::unguarded::{self, run_guarded};
-use crate::{ffi, held_cursors, lookup_errors, temp_tables, toast, versions, view};
+use crate::{
+    current_privileges, ffi, held_cursors, lookup_errors, temp_tables, toast, versions, view,
+};
 
 const LOCK_MODE: pg_sys::LOCKMODE = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
 
@@ -453,7 +455,7 @@ unsafe extern "C-unwind" fn plan_query(
     mut options: c_int,
     parameters: pg_sys::ParamListInfo,
 ) -> *mut pg_sys::PlannedStmt {
-    if !temp_tables::can_use_parallel_workers() {
+    if !temp_tables::can_use_parallel_workers() || current_privileges::are_granted() {
         options &= !(pg_sys::CURSOR_OPT_PARALLEL_OK as c_int);
     }
     // SAFETY: the arguments are passed on unchanged. After an error, the abort pops the snapshot.

@@ -119,6 +119,8 @@ assert_layout!(BTScanInsertData = BTScanInsertData { flags = heapkeyspace, scant
 unsafe extern "C" {
     pub(crate) static mut temp_table_hooks: *const TempTableHooks;
     pub(crate) static mut reader_hooks: *const ReaderHooks;
+    pub(crate) static mut read_access_hook:
+        Option<extern "C" fn(pg_sys::Oid, pg_sys::Oid, pg_sys::Oid) -> bool>;
     pub(crate) static mut library_request_hook: Option<extern "C" fn(c_int)>;
 
     pub(crate) fn PostmasterIsAliveInternal() -> bool;

@@ -9,6 +9,7 @@ mod as_of;
 mod bound_portals;
 mod class_rows;
 mod commit_times;
+mod current_privileges;
 mod cursors;
 mod dump_checks;
 mod end_lsns;
@@ -81,6 +82,7 @@ pub fn install_hooks(node: &'static NodeContext) {
     smgr::install_hooks(node);
     statement::install_executor_hook();
     snapshot_exporter::install_hook();
+    current_privileges::install_hook();
     cursors::install_hooks();
     dump_checks::install_hooks();
     temp_tables::install_hooks();

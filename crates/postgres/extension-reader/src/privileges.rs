@@ -12,7 +12,7 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{Oid, SysCacheIdentifier};
 use pgrx::prelude::*;
 
-use crate::{settings, temp_tables, view};
+use crate::{current_privileges, settings, temp_tables, view};
 
 const ACCESS_FACTS_QUERY: &str = concat!(include_str!("access_facts.sql"), "\0");
 /// The catalog caches that decide whether a role is a superuser or may set a parameter.
@@ -89,8 +89,9 @@ pub(crate) fn move_to_earlier_view(lsn: Lsn, fresh_lsn: Lsn) {
     let is_approved = checked_lsn.is_some_and(|lsn| are_roles_equal(lsn, fresh_lsn));
     if !is_approved {
         view::move_view(fresh_lsn);
-        check_as_of_grant(approval.user);
+        check_parameter_grant(settings::AS_OF_NAME, approval.user);
     }
+    current_privileges::update_privileges(lsn, fresh_lsn);
     view::hold_earlier_history(lsn);
     if !is_approved && !view::has_database_at(lsn) {
         let message = format!("the current database did not exist at LSN {lsn}");
@@ -112,8 +113,8 @@ pub(crate) fn clear_selected_lsns() {
     SELECTED_LSNS.with_borrow_mut(HashSet::clear);
 }
 
-fn check_as_of_grant(user: Oid) {
-    let (name, mode) = (settings::AS_OF_NAME.as_ptr(), pg_sys::ACL_SET.into());
+pub(crate) fn check_parameter_grant(parameter: &CStr, user: Oid) {
+    let (name, mode) = (parameter.as_ptr(), pg_sys::ACL_SET.into());
     // SAFETY: the caller is in a transaction, and `name` is a C string.
     if unsafe { pg_sys::pg_parameter_aclcheck(name, user, mode) } != pg_sys::AclResult::ACLCHECK_OK
     {
@@ -121,7 +122,10 @@ fn check_as_of_grant(user: Oid) {
             ERROR,
             PgSqlErrorCode::ERRCODE_INSUFFICIENT_PRIVILEGE,
             "permission denied to read at an earlier LSN",
-            "The role needs GRANT SET ON PARAMETER lakeshared.as_of."
+            format!(
+                "The role needs GRANT SET ON PARAMETER {}.",
+                parameter.to_string_lossy()
+            )
         );
     }
 }

@@ -11,7 +11,9 @@ use crate::as_of::{AsOf, format_time};
 use crate::shared::find_shared;
 
 pub(crate) const AS_OF_NAME: &CStr = c"lakeshared.as_of";
+pub(crate) const CURRENT_PRIVILEGES_NAME: &CStr = c"lakeshared.current_privileges";
 
+static CURRENT_PRIVILEGES: GucSetting<bool> = GucSetting::<bool>::new(false);
 static AS_OF: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(Some(c""));
 static FRESHNESS_TIMEOUT_MILLIS: GucSetting<i32> = GucSetting::<i32>::new(10_000);
 static LAST_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
@@ -31,6 +33,14 @@ pub(crate) fn define_settings() {
             None,
         );
     }
+    GucRegistry::define_bool_guc(
+        CURRENT_PRIVILEGES_NAME,
+        c"Lets queries under lakeshared.as_of read what the role may read now.",
+        c"",
+        &CURRENT_PRIVILEGES,
+        GucContext::Userset,
+        GucFlags::DISALLOW_IN_FILE,
+    );
     GucRegistry::define_int_guc(
         c"lakeshared.freshness_timeout",
         c"Sets how long a statement on a reader waits for the writer's position and for replay.",
@@ -102,6 +112,10 @@ unsafe extern "C-unwind" fn check_as_of(
 
 pub(crate) fn get_as_of() -> Option<CString> {
     AS_OF.get().filter(|text| !text.is_empty())
+}
+
+pub(crate) fn uses_current_privileges() -> bool {
+    CURRENT_PRIVILEGES.get()
 }
 
 pub(crate) fn get_freshness_timeout() -> Duration {

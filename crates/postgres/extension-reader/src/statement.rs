@@ -16,7 +16,10 @@ use crate::held_cursors::HeldCursor;
 use crate::shared::get_shared;
 use crate::storage_wait::{find_leader_number, set_needs_freshness, wait_for_storage};
 use crate::unguarded::{self, run_guarded};
-use crate::{cursors, freshness, held_cursors, index_prefetch, privileges, settings, toast, view};
+use crate::{
+    current_privileges, cursors, freshness, held_cursors, index_prefetch, privileges, settings,
+    toast, view,
+};
 
 /// A new session waits this long for the handshakes that would otherwise delay its first lookup.
 const STORAGE_CONNECT_WAIT: Duration = Duration::from_millis(50);
@@ -274,6 +277,7 @@ pub(crate) extern "C-unwind" fn begin_procedure_transaction() {
 fn use_current_view(lsn: Lsn) {
     VIEW_AS_OF.set(None);
     IS_VIEW_EARLIER.set(false);
+    current_privileges::revoke_privileges();
     view::move_view(lsn);
     privileges::check_identity(lsn);
 }
@@ -360,6 +364,7 @@ pub(crate) fn use_imported_view(lsn: Lsn, is_earlier: bool) {
     VIEW_AS_OF.set(settings::get_as_of().filter(|_| resolve_as_of() == Some(lsn)));
     IS_VIEW_EARLIER.set(is_earlier);
     if !is_earlier {
+        current_privileges::revoke_privileges();
         view::hold_earlier_history(lsn);
         view::move_view(lsn);
     }

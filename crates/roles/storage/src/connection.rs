@@ -13,6 +13,7 @@ use lakeshared_storage_client::{
 };
 use parking_lot::Mutex;
 
+use crate::context::Prefetch;
 use crate::node::Node;
 use crate::read::PageRead;
 use crate::read_pool::{ReadResult, ReadTask};
@@ -39,8 +40,8 @@ impl ReadTask for PooledRead {
     fn record_miss(&self) {
         let (context, read) = (&self.shard.context, &self.read);
         context.remote_read_count.fetch_add(1, Ordering::Relaxed);
-        if read.blocks.len() >= MIN_BULK_PAGE_COUNT as usize && !read.is_archived() {
-            context.request_prefetch(read.stripe, read.lsn);
+        if read.blocks.len() >= MIN_BULK_PAGE_COUNT as usize {
+            context.request_prefetch(Prefetch::Stripe(read.stripe, read.lsn));
         }
     }
 }

@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, Sender};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, StorageSettings};
 use lakeshared_lake::{CoverageWatcher, LayoutLimits, ReadMode, Retention};
-use lakeshared_types::{Lsn, ShardId, ShardMap, StripeId};
+use lakeshared_types::{Lsn, Oid, ShardId, ShardMap, StripeId};
 use parking_lot::{Mutex, RwLock};
 
 use crate::base_backup::BaseBackups;
@@ -20,7 +20,15 @@ use crate::spill::SpillDirectory;
 pub(crate) const IO_CONCURRENCY: usize = 16;
 const PREFETCH_QUEUE_LENGTH: usize = 64;
 
-type Prefetch = (StripeId, Lsn);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Prefetch {
+    Stripe(StripeId, Lsn),
+    Catalogs {
+        shard: ShardId,
+        lsn: Lsn,
+        database: Oid,
+    },
+}
 
 pub(crate) struct Context {
     pub(crate) cluster_id: String,
@@ -39,7 +47,7 @@ pub(crate) struct Context {
     pub(crate) history: HistoryCache,
     pub(crate) caches: Caches,
     pub(crate) spill_directory: SpillDirectory,
-    /// The stripes that clients are about to scan, each with the LSN of the scan.
+    /// What clients are about to read.
     pub(crate) prefetch_queue: (Sender<Prefetch>, Receiver<Prefetch>),
     /// The number of clients' reads that have waited for the object store.
     pub(crate) remote_read_count: AtomicU64,
@@ -88,8 +96,8 @@ impl Context {
         }
     }
 
-    /// A full queue drops the request, and reads of the stripe then download what they need.
-    pub(crate) fn request_prefetch(&self, stripe: StripeId, lsn: Lsn) {
-        let _ = self.prefetch_queue.0.try_send((stripe, lsn));
+    /// A full queue drops the request, and reads then download what they need.
+    pub(crate) fn request_prefetch(&self, prefetch: Prefetch) {
+        let _ = self.prefetch_queue.0.try_send(prefetch);
     }
 }

@@ -7,15 +7,15 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_bucket::Bucket;
 use lakeshared_config::{ClusterConfig, NodeContext, Role};
-use lakeshared_lake::{ManifestWatcher, ReadMode, map_concurrently};
+use lakeshared_lake::{LakeError, ManifestWatcher, ReadMode, map_concurrently};
 use lakeshared_net::{bind_listener, serve_connections};
 use lakeshared_storage_client::{STORAGE_SERVICE, StorageError};
 use lakeshared_types::{Lsn, PageId, ShardId};
 use parking_lot::RwLock;
 
-use crate::cache::{Warmer, prefetch_stripe};
+use crate::cache::{Warmer, prefetch_catalogs, prefetch_stripe};
 use crate::connection::serve_client;
-use crate::context::Context;
+use crate::context::{Context, Prefetch};
 use crate::ingest::follow_log;
 use crate::maintenance::{
     Maintainer, MaintenanceTask, PeerManifests, run_maintenance, watch_peers,
@@ -213,11 +213,25 @@ impl Node {
     }
 
     fn prefetch_stripes(&self) {
-        for (stripe, lsn) in &self.context.prefetch_queue.1 {
-            if let Ok(shard) = self.get_shard(self.config.shard_map.get_shard(stripe))
-                && let Err(error) = prefetch_stripe(&shard, stripe, lsn)
+        for prefetch in &self.context.prefetch_queue.1 {
+            let result = match prefetch {
+                Prefetch::Stripe(stripe, lsn) => (self
+                    .get_shard(self.config.shard_map.get_shard(stripe)))
+                .map(|shard| prefetch_stripe(&shard, stripe, lsn)),
+                Prefetch::Catalogs {
+                    shard,
+                    lsn,
+                    database,
+                } => (self.get_shard(shard)).map(|shard| prefetch_catalogs(&shard, database, lsn)),
+            };
+            if let Ok(Err(error)) = result
+                && !matches!(
+                    error.downcast_ref(),
+                    Some(LakeError::OutsideRetention { .. })
+                )
+                && !error.is::<StorageError>()
             {
-                tracing::warn!(%stripe, %error, "cannot prefetch a stripe");
+                tracing::warn!(?prefetch, "cannot prefetch: {error:#}");
             }
         }
     }

@@ -15,6 +15,7 @@ use lakeshared_storage_client::{
 };
 use lakeshared_types::{Lsn, Oid, PAGE_SIZE, PageId};
 
+use crate::context::Prefetch;
 use crate::history::answer_history_request;
 use crate::maintenance::is_imaged_through;
 use crate::read::PageRead;
@@ -70,9 +71,18 @@ pub(crate) fn handle_request(shard: &Shard, request: &Request) -> Result<Respons
         }
         Request::PrefetchStripe { page } => {
             check_shard(shard, page)?;
+            let stripe = shard.context.shard_map.get_stripe(page);
             shard
                 .context
-                .request_prefetch(shard.context.shard_map.get_stripe(page), Lsn::MAX);
+                .request_prefetch(Prefetch::Stripe(stripe, Lsn::MAX));
+            Ok(Response::PrefetchAccepted)
+        }
+        Request::PrefetchCatalogs { lsn, database } => {
+            shard.context.request_prefetch(Prefetch::Catalogs {
+                shard: shard.id,
+                lsn,
+                database,
+            });
             Ok(Response::PrefetchAccepted)
         }
         Request::Progress => Ok(Response::Progress(vec![get_progress(shard)])),
@@ -274,7 +284,7 @@ fn copy_state(shard: &Shard, position: ReadPosition) -> Result<SystemState, Stor
     Ok(state)
 }
 
-fn request_flush(
+pub(crate) fn request_flush(
     shard: &Shard,
     mut lsn: Lsn,
     image_all_stripes: bool,

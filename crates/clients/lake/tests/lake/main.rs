@@ -1,5 +1,6 @@
 //! Tests of the public interface, on an in-memory bucket.
 
+mod archives;
 mod cache;
 mod fixture;
 mod gc;

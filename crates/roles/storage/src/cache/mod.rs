@@ -27,7 +27,7 @@ use quick_cache::sync::Cache;
 use crate::threads::Semaphore;
 use hydrated_image::HydratedImage;
 use plan::CachePlan;
-pub(crate) use warmer::{Warmer, prefetch_new_files, prefetch_stripe};
+pub(crate) use warmer::{Warmer, prefetch_catalogs, prefetch_new_files, prefetch_stripe};
 
 /// Each hydration holds a whole stripe in memory.
 const MAX_CONCURRENT_HYDRATIONS: usize = 4;

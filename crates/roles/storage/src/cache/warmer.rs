@@ -1,17 +1,19 @@
 //! Downloads the files that reads will need, before they need them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use lakeshared_lake::{CachePriority, FileRef, ImageEntry, LakeError, ReadMode, map_concurrently};
-use lakeshared_types::{Lsn, ShardId, StripeId};
+use lakeshared_types::{Fork, Lsn, Oid, ShardId, StripeId};
 
 use super::hydrated_image::HydratedImage;
 use super::plan::{CachePlan, Candidate, plan_cache};
 use super::{MAX_CONCURRENT_HYDRATIONS, can_hydrate};
 use crate::context::Context;
+use crate::history::{load_earlier_version, load_state_at};
 use crate::shard::Shard;
 use crate::threads::run_at_low_priority;
 use crate::version::Version;
@@ -27,6 +29,11 @@ const MAX_ROUND_HYDRATION_COUNT: usize = 16;
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// An idle warmer sleeps this many times as long as it plans.
 const IDLE_TIME_FACTOR: u32 = 20;
+/// Storage nodes cannot tell catalogs from indexes, so they prefetch the small relations up to a total.
+const MAX_CATALOG_BYTES: u64 = 2 << 20;
+const MAX_TOTAL_CATALOG_BYTES: u64 = 16 << 20;
+/// A prefetch downloads a gap of this size instead of sending another request.
+const MAX_PREFETCHED_GAP_BYTES: u64 = 1 << 20;
 
 /// Byte ranges by file, in the order in which the files were added.
 #[derive(Default)]
@@ -126,17 +133,92 @@ pub(crate) fn prefetch_new_files(context: &Context, old_version: &Version, versi
 }
 
 /// Caches what a scan of `stripe` at `lsn` reads, in space that nothing else needs.
-pub(crate) fn prefetch_stripe(shard: &Shard, stripe: StripeId, lsn: Lsn) -> Result<(), LakeError> {
-    let (context, version) = (&shard.context, shard.get_version());
-    let mut files = FileRanges::default();
-    let image = version.catalog.find_image(stripe, lsn);
-    files.add_ranges(image.map(|image| (&image.file, image.get_extent().get_range())));
-    let indexes = version.find_log_files(stripe, version.catalog.get_image_lsn(stripe, lsn), lsn);
-    for file in version.open_log_files(&context.caches, &indexes, context.get_download_mode())? {
-        files.add_ranges([(&file.get_entry().file, file.get_stripe_range(stripe))]);
-    }
-    files.download_ranges(context, CachePriority::Low);
+pub(crate) fn prefetch_stripe(shard: &Shard, stripe: StripeId, lsn: Lsn) -> anyhow::Result<()> {
+    let version = load_version(shard, lsn)?;
+    download_prefetch(
+        &shard.context,
+        list_stripe_ranges(&shard.context, &version, stripe, lsn)?,
+    );
     Ok(())
+}
+
+/// Caches what a session's first statement at `lsn` reads, which would take 60 downloads in turn.
+pub(crate) fn prefetch_catalogs(shard: &Shard, database: Oid, lsn: Lsn) -> anyhow::Result<()> {
+    let (context, version) = (&shard.context, load_version(shard, lsn)?);
+    let (manifest, mode) = (version.get_manifest(), context.get_download_mode());
+    version.open_log_files(
+        &context.caches,
+        &Vec::from_iter(0..manifest.log_files.len()),
+        mode,
+    )?;
+    let activities = manifest
+        .log_files
+        .iter()
+        .flat_map(|entry| entry.summary.list_activities());
+    let stripes: BTreeSet<StripeId> = (manifest.images.keys().copied())
+        .chain(activities.map(|(stripe, _)| stripe))
+        .filter(|stripe| stripe.index == 0 && stripe.fork.fork == Fork::Main)
+        .filter(|stripe| [0, database].contains(&stripe.fork.relation.database))
+        .filter(|stripe| !manifest.tables.contains_key(&stripe.fork.relation))
+        .collect();
+    let (mut all_ranges, mut free_bytes) = (Vec::new(), MAX_TOTAL_CATALOG_BYTES);
+    for stripe in stripes {
+        let ranges = list_stripe_ranges(context, &version, stripe, lsn)?;
+        let byte_count: u64 = ranges
+            .iter()
+            .map(|(_, range)| range.end - range.start)
+            .sum();
+        if byte_count <= MAX_CATALOG_BYTES.min(free_bytes) {
+            free_bytes -= byte_count;
+            all_ranges.extend(ranges);
+        }
+    }
+    download_prefetch(context, all_ranges);
+    load_state_at(context, lsn, mode).map(drop)
+}
+
+fn load_version(shard: &Shard, lsn: Lsn) -> anyhow::Result<Arc<Version>> {
+    let (context, version) = (&shard.context, shard.get_version());
+    match lsn < version.get_manifest().gc.history_floor {
+        true => load_earlier_version(
+            context,
+            version.get_manifest(),
+            lsn,
+            context.get_download_mode(),
+        ),
+        false => Ok(version),
+    }
+}
+
+fn list_stripe_ranges<'a>(
+    context: &Context,
+    version: &'a Version,
+    stripe: StripeId,
+    lsn: Lsn,
+) -> Result<Vec<FileRange<'a>>, LakeError> {
+    let image = version.catalog.find_image(stripe, lsn);
+    let indexes = version.find_log_files(stripe, version.catalog.get_image_lsn(stripe, lsn), lsn);
+    let files = version.open_log_files(&context.caches, &indexes, context.get_download_mode())?;
+    let image_range = image.map(|image| (&image.file, image.get_extent().get_range()));
+    let log_ranges = files
+        .iter()
+        .map(|file| (&file.get_entry().file, file.get_stripe_range(stripe)));
+    Ok(image_range.into_iter().chain(log_ranges).collect())
+}
+
+fn download_prefetch(context: &Context, mut ranges: Vec<FileRange<'_>>) {
+    ranges.sort_by_key(|(file, range)| (&file.name, range.start));
+    ranges.dedup_by(|(file, range), (previous_file, previous)| {
+        let is_near =
+            file == previous_file && range.start <= previous.end + MAX_PREFETCHED_GAP_BYTES;
+        if is_near {
+            previous.end = previous.end.max(range.end);
+        }
+        is_near
+    });
+    let mut files = FileRanges::default();
+    files.add_ranges(ranges);
+    files.download_ranges(context, CachePriority::Low);
 }
 
 struct StripeFiles<'a> {

@@ -8,6 +8,7 @@ mod visibility;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{ArchiveReader, LakeError, Manifest, ManifestWatcher, ReadMode};
@@ -37,8 +38,8 @@ pub(crate) struct HistoryCache {
     /// The most recently used is last.
     versions: Mutex<VecDeque<Arc<Version>>>,
     states: Cache<Lsn, Arc<SystemState>>,
-    /// Follows [`HISTORY_SHARD`] from its first use.
-    watcher: Mutex<Option<ManifestWatcher>>,
+    /// Follows [`HISTORY_SHARD`] from its first use. The time is that of the last poll.
+    watcher: Mutex<Option<(ManifestWatcher, Instant)>>,
 }
 
 impl HistoryCache {
@@ -96,7 +97,11 @@ pub(crate) fn load_state_at(
         return Ok(cache.states.get(&lsn).ok_or(LakeError::NotCached)?);
     }
     cache.states.get_or_insert_with(&lsn, || {
-        let current = poll_history_shard(context)?;
+        let known = (cache.watcher.lock().as_ref())
+            .filter(|(_, time)| time.elapsed() < context.retention.window / 4)
+            .map(|(watcher, _)| watcher.get_manifest().clone());
+        let known = known.filter(|manifest| lsn <= manifest.covered_lsn);
+        let current = known.map_or_else(|| poll_history_shard(context), Ok)?;
         if current.covered_lsn < lsn {
             let message = format!("shard {HISTORY_SHARD} has not published LSN {lsn}");
             return Err(StorageError::NotReady(message).into());
@@ -112,16 +117,12 @@ pub(crate) fn load_state_at(
 }
 
 fn poll_history_shard(context: &Context) -> Result<Arc<Manifest>, LakeError> {
-    let known_watcher = context.history.watcher.lock().clone();
+    let (known_watcher, poll_time) = (context.history.watcher.lock().clone(), Instant::now());
     let watcher = match known_watcher {
-        Some(mut watcher) => watcher.poll_manifest().map(|_| watcher)?,
+        Some((mut watcher, _)) => watcher.poll_manifest().map(|_| watcher)?,
         None => ManifestWatcher::open(&context.caches.bucket, HISTORY_SHARD)?,
     };
-    Ok(context
-        .history
-        .watcher
-        .lock()
-        .insert(watcher)
-        .get_manifest()
-        .clone())
+    let manifest = watcher.get_manifest().clone();
+    *context.history.watcher.lock() = Some((watcher, poll_time));
+    Ok(manifest)
 }

@@ -10,6 +10,7 @@ use super::position::{find_commit_after, find_last_commit_time};
 use super::{load_state_at, poll_history_shard};
 use crate::context::Context;
 use crate::creation::encode_timestamp;
+use crate::server::request_flush;
 use crate::shard::Shard;
 
 /// The history shard must have published the request's LSN.
@@ -37,19 +38,22 @@ pub(crate) fn answer_history_request(
         HistoryRequest::CommitAfter { timestamp, .. } => HistoryResponse::CommitStart(
             find_commit_after(context, &poll_history_shard(context)?, timestamp)?,
         ),
-        HistoryRequest::OldestPoint => HistoryResponse::Points(vec![find_oldest_point(context)?]),
+        HistoryRequest::OldestPoint => HistoryResponse::Points(vec![find_oldest_point(shard)?]),
         HistoryRequest::Snapshots => HistoryResponse::Points(list_snapshots(context)?),
     })
 }
 
-fn find_oldest_point(context: &Context) -> anyhow::Result<HistoryPoint> {
+fn find_oldest_point(shard: &Shard) -> anyhow::Result<HistoryPoint> {
+    let context = &*shard.context;
+    let min_lsn = shard.read_state(|state| state.get_min_client_lsn().min(state.get_lsn()));
+    request_flush(shard, min_lsn, false)?;
     let current = poll_history_shard(context)?;
     let shards: Vec<_> = context.shard_map.list_shards().collect();
     let roots = read_roots(&context.caches.bucket, &shards)?;
     let lsn = roots
         .iter()
         .map(|root| root.gc.retention_horizon)
-        .fold(Lsn::INVALID, Lsn::max);
+        .fold(min_lsn, Lsn::max);
     let manifest = context.history.archives.read_manifest_at(&current, lsn)?;
     Ok(HistoryPoint {
         name: None,

@@ -58,7 +58,7 @@ impl Simulation {
                 "the history before {lsn} expired early"
             );
         }
-        if log.checked_names == *names {
+        if log.checked_names == *names || self.config.retention != LONG_RETENTION {
             return Ok(());
         }
         log.checked_names.clone_from(names);

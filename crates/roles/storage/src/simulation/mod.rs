@@ -246,9 +246,13 @@ impl Simulation {
         let lsn = self.choose_lsn(history_floor.min(applied_lsn), applied_lsn);
         // The read can pause, so it must not hold the workload's lock.
         let workload = self.workload.lock().clone();
-        match check_pages(&node.shard, &workload, stripe, lsn) {
+        let result = check_pages(&node.shard, &workload, stripe, lsn);
+        // A read below the node's floor also uses the stored manifest, which can be newer.
+        let stored_horizon = read_manifest(&self.bucket, SHARD)?.gc.retention_horizon;
+        let node_floor = node.shard.get_version().get_manifest().gc.history_floor;
+        match result {
             Err(error)
-                if lsn < history_floor
+                if lsn < node_floor.min(stored_horizon)
                     && matches!(
                         error.downcast_ref(),
                         Some(LakeError::OutsideRetention { .. })

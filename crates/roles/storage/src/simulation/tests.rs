@@ -11,6 +11,7 @@ use super::store::Delivery;
 use super::*;
 use crate::cache::Warmer;
 use crate::catalog::Catalog;
+use crate::context::Prefetch;
 use crate::server::handle_request;
 use crate::shard::Shard;
 use crate::state_files::decode_chunk;
@@ -47,6 +48,8 @@ fn random_faults_lose_nothing() {
 fn random_faults_lose_no_archive_snapshot_or_backup() {
     let build_scenario = |seed| Scenario {
         has_archives: true,
+        // Commands add writes, and each pause at a write adds actions.
+        fault_probability: [0.005, 0.02][seed as usize % 2],
         ..build_random_scenario(seed)
     };
     run_scenarios(&Vec::from_iter(list_seeds(8).map(build_scenario))).unwrap();
@@ -321,7 +324,10 @@ fn invalid_page_requests_are_refused() {
     assert!(prefetch_stripe(offset_page(16)).is_err());
     assert_eq!(prefetch_stripe(page), Ok(Response::PrefetchAccepted));
     let prefetches = node.shard.context.prefetch_queue.1.try_iter();
-    assert_eq!(Vec::from_iter(prefetches), [(stripe, Lsn::MAX)]);
+    assert_eq!(
+        Vec::from_iter(prefetches),
+        [Prefetch::Stripe(stripe, Lsn::MAX)]
+    );
     let missing_fork = page.fork.relation.with_fork(Fork::Init);
     let error = get_error(missing_fork.with_block(page.block), 1, end_lsn);
     assert!(matches!(error, StorageError::MissingFork { .. }));

@@ -17,6 +17,7 @@ use crate::admin::ConfigFile;
 use crate::cluster::{RESTORED_RECORD_NAMES, check_empty};
 
 const RECORD_NAME: &str = "backup";
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -61,6 +62,7 @@ pub(super) fn run_command(arguments: &BackupArguments) -> anyhow::Result<()> {
         };
         if let Err(error) = result {
             eprintln!("warning: the backup failed: {error:#}");
+            std::thread::sleep(MIN_RETRY_DELAY);
         }
         std::thread::sleep(interval.saturating_sub(start_time.elapsed()));
     }

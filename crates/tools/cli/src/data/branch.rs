@@ -11,7 +11,7 @@ use lakeshared_storage::{HistorySource, InitialShards};
 
 use super::WorkDirectory;
 use super::restore::TargetOptions;
-use super::snapshot::{connect_to_bucket, parse_name, print_snapshot};
+use super::snapshot::{connect_to_bucket, connect_to_cluster_bucket, parse_name, print_snapshot};
 use crate::admin::ConfigFile;
 use crate::cluster::{Origin, create_cluster};
 
@@ -134,7 +134,7 @@ impl BranchOptions {
             "the branch's writer.superuser_password is not set"
         );
         let mut snapshots =
-            read_snapshots(&connect_to_bucket(parent).context("cannot read the parent")?)?;
+            read_snapshots(&connect_to_cluster_bucket(parent).context("cannot read the parent")?)?;
         Ok(PreparedBranch {
             options: self,
             parent,

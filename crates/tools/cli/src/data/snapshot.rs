@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use humantime::format_rfc3339_seconds;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
@@ -10,6 +10,7 @@ use lakeshared_lake::{LakeError, Snapshot, is_valid_snapshot_name, read_snapshot
 use lakeshared_membership::load_topology;
 
 use super::WorkDirectory;
+use super::backup::is_backup_bucket;
 use super::restore::TargetOptions;
 use crate::admin::ConfigFile;
 
@@ -62,6 +63,17 @@ pub(super) fn connect_to_bucket(config: &ClusterConfig) -> anyhow::Result<Bucket
     Ok(Bucket::connect(&config.object_store)?)
 }
 
+/// Refuses a bucket of backups, whose next backup would delete a snapshot.
+pub(super) fn connect_to_cluster_bucket(config: &ClusterConfig) -> anyhow::Result<Bucket> {
+    let bucket = connect_to_bucket(config)?;
+    ensure!(
+        !is_backup_bucket(&bucket)?,
+        "{} holds backups; restore one first",
+        config.object_store.format_location()
+    );
+    Ok(bucket)
+}
+
 pub(super) fn print_snapshot(name: &str, snapshot: &Snapshot) {
     let status = match snapshot.expiry_time {
         _ if !snapshot.is_readable(SystemTime::now()) => "\tincomplete".to_owned(),
@@ -86,7 +98,7 @@ pub(super) fn run_command(command: SnapshotCommand) -> anyhow::Result<()> {
             work_directory,
         } => {
             let (config, work_directory) = (config.load()?, work_directory.create()?);
-            let bucket = connect_to_bucket(&config)?;
+            let bucket = connect_to_cluster_bucket(&config)?;
             let source = target.open_source(&config, work_directory.path())?;
             for (other_name, snapshot) in read_snapshots(&bucket)? {
                 if snapshot.has_expired(now) || other_name == name && !snapshot.is_complete {

@@ -1,0 +1,124 @@
+//! `lakeshared.current_privileges`, which lets an earlier view read what the newest catalogs allow.
+
+use std::cell::{Cell, RefCell};
+use std::ptr::null_mut;
+
+use foldhash::HashSet;
+use lakeshared_types::Lsn;
+use pgrx::pg_sys::{AclResult, Oid};
+use pgrx::prelude::*;
+
+use crate::{ffi, privileges, settings, view};
+
+/// From `pg_authid_d.h`.
+const ROLE_PG_READ_ALL_DATA: u32 = 6181;
+
+/// What `user` may read in the catalogs of `lsn`.
+struct ReadAccess {
+    user: Oid,
+    lsn: Lsn,
+    /// This includes the objects that have been dropped.
+    can_read_all: bool,
+    /// The catalogs and OIDs of its schemas, and of the relations that it reads without restriction.
+    objects: HashSet<(Oid, Oid)>,
+}
+
+thread_local! {
+    static ACCESS: RefCell<Option<ReadAccess>> = const { RefCell::new(None) };
+    /// The view to which `ACCESS` applies.
+    static GRANTED_LSN: Cell<Option<Lsn>> = const { Cell::new(None) };
+}
+
+pub(crate) fn install_hook() {
+    // SAFETY: the postmaster has one thread, and has not forked yet.
+    unsafe { ffi::read_access_hook = Some(has_read_access) };
+}
+
+/// A parallel worker lacks these privileges.
+pub(crate) fn are_granted() -> bool {
+    GRANTED_LSN.get().is_some()
+}
+
+extern "C" fn has_read_access(catalog: Oid, object: Oid, role: Oid) -> bool {
+    GRANTED_LSN
+        .get()
+        .is_some_and(|lsn| lsn == view::get_view_lsn())
+        && ACCESS.with_borrow(|access| {
+            (access.as_ref().filter(|access| access.user == role)).is_some_and(|access| {
+                access.can_read_all || access.objects.contains(&(catalog, object))
+            })
+        })
+}
+
+/// Follows the setting for the view `lsn`, or raises an error. It can move the view.
+pub(crate) fn update_privileges(lsn: Lsn, fresh_lsn: Lsn) {
+    if !settings::uses_current_privileges() {
+        return revoke_privileges();
+    }
+    // SAFETY: the function reads the backend's own state.
+    let user = unsafe { pg_sys::GetUserId() };
+    let is_current = |access: &ReadAccess| {
+        access.user == user && view::are_catalogs_equal(access.lsn, fresh_lsn)
+    };
+    let access = ACCESS.take().filter(is_current).unwrap_or_else(|| {
+        revoke_privileges();
+        view::move_view(fresh_lsn);
+        privileges::check_parameter_grant(settings::CURRENT_PRIVILEGES_NAME, user);
+        read_access(user)
+    });
+    ACCESS.set(Some(ReadAccess {
+        lsn: fresh_lsn,
+        ..access
+    }));
+    set_granted_lsn(Some(lsn));
+}
+
+pub(crate) fn revoke_privileges() {
+    set_granted_lsn(None);
+}
+
+fn set_granted_lsn(lsn: Option<Lsn>) {
+    if GRANTED_LSN.replace(lsn) != lsn {
+        // SAFETY: the functions only mark the plans and the search path, which depend on access, as invalid.
+        unsafe {
+            pg_sys::ResetPlanCache();
+            pg_sys::CallSyscacheCallbacks(pg_sys::SysCacheIdentifier::AUTHOID as i32, 0);
+        }
+    }
+}
+
+fn read_access(user: Oid) -> ReadAccess {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let mut objects = HashSet::default();
+    // SAFETY: the caller is in a transaction, and the rows of both catalogs start with their OID.
+    unsafe {
+        for catalog in [pg_sys::NamespaceRelationId, pg_sys::RelationRelationId] {
+            let table = pg_sys::table_open(catalog, lock_mode);
+            let scan =
+                pg_sys::systable_beginscan(table, Oid::INVALID, false, null_mut(), 0, null_mut());
+            while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+                let oid = *pg_sys::heap_tuple_get_struct::<Oid>(row);
+                let is_readable = if catalog == pg_sys::NamespaceRelationId {
+                    pg_sys::object_aclcheck(catalog, oid, user, pg_sys::ACL_USAGE.into())
+                        == AclResult::ACLCHECK_OK
+                } else {
+                    pg_sys::pg_class_aclcheck(oid, user, pg_sys::ACL_SELECT.into())
+                        == AclResult::ACLCHECK_OK
+                        && pg_sys::check_enable_rls(oid, user, true)
+                            != pg_sys::CheckEnableRlsResult::RLS_ENABLED as i32
+                };
+                objects.extend(is_readable.then_some((catalog, oid)));
+            }
+            pg_sys::systable_endscan(scan);
+            pg_sys::table_close(table, lock_mode);
+        }
+        let can_read_all = pg_sys::has_privs_of_role(user, ROLE_PG_READ_ALL_DATA.into())
+            && pg_sys::has_bypassrls_privilege(user);
+        ReadAccess {
+            user,
+            lsn: view::get_view_lsn(),
+            can_read_all,
+            objects,
+        }
+    }
+}

@@ -1,0 +1,59 @@
+# Weeks of history, as archived manifests
+
+## Problem
+
+One `retention` governed three things: the WAL on log disks (1.6 TB a day each at peak), the history that a manifest lists, and
+the delay before a deletion. With 7 days, writes failed with `53000` after 200 MB on a small log, and each publication would have
+rewritten a list of every file of the week.
+
+## Where old entries go
+
+| Option | Verdict |
+|---|---|
+| One index of all files, partitioned by stripe and LSN | Every reader of a manifest would need a second, lazy lookup path. Not built |
+| The manifest keeps five minutes, and immutable copies of its root cover the rest | Chosen. An old LSN is read through an ordinary manifest, so page reads, restore, Iceberg, snapshots and branches share one path |
+
+Garbage collection needs no reference counts, because the archives that name a file are consecutive: an expiring archive releases
+what its successor lacks.
+
+The orphan sweep was the difficult part. It listed the whole shard every minute, and would have had to read every archive.
+Bounding it by modification time was rejected, because a copied bucket or a wrong clock would then delete history. A file's name
+now has the number of the first archive that can name it, so the bound is exact.
+
+## What a publication writes
+
+| Option | Verdict |
+|---|---|
+| Segments by key range | New images fall on random stripes, so each would rewrite a segment. Not built |
+| A chain of deltas, merged by size, with the newest inline in the root | Chosen. A small publication is still one request |
+
+`cargo run -p lakeshared-lake --example measure_history` simulates one shard with four new images in each flush, and no log files.
+The bytes include segments, archives and index pages.
+
+| Stripes, flushes a day | Day | Bytes for each publication | The whole manifest |
+|---|---|---|---|
+| 128, 288 | 1 | 11,647 | 64,452 |
+| | 7 | 11,748 | 65,794 |
+| | 35 | 11,836 | 65,735 |
+| 2,048, 2,880 | 1 | 12,988 | 968,930 |
+| | 3 | 12,964 | 971,118 |
+
+So archives alone keep the manifest constant (2% more after 35 days), and deltas alone divide the bytes of a large shard by 75.
+
+## Wrong turns
+
+- A reader's hold on an archived LSN first pinned the history floor, as any pin did. Continuous old reads would have made manifests
+  grow without limit. A pin now has a separate LSN for archives.
+- The first archive started at the history floor. The simulation showed that a command's pin can leave the floor one byte before a
+  record's end, which is no valid start of retention. Archives now start at the retention horizon.
+
+## Snapshots, branches and backups
+
+All three start from a manifest that is clipped to one LSN. Its last log file usually continues beyond that LSN, where a branch
+writes other WAL. Rewriting that file would make a branch's creation depend on the write rate, so the entry has its own end instead.
+
+A backup is a snapshot in another bucket. Copying each shard's manifest last was rejected: an interruption between two shards
+leaves no LSN that both cover.
+
+With a million rows and 30 to 100 ms for each request, on a busy machine (`python -m bench.history --rows 1000000`, two runs): a snapshot
+took 1.8 and 1.9 s, a local branch returned its first row after 6.1 and 6.6 s, and an incremental backup took 3.1 and 3.3 s.
