@@ -48,7 +48,7 @@ COLUMNAR_SETTINGS = {
 }
 
 # Each query returns an array of integers for each row. Those that start with `lane` and the lane's
-# last sequence number identify the snapshot. The aggregate cache applies to the two totals.
+# last sequence number identify the snapshot. The aggregate cache applies to all of them.
 SCAN_QUERIES = {
     "lanes": """SELECT ARRAY[lane, max(sequence), count(*), sum(token)]
                 FROM entries GROUP BY lane""",
@@ -131,7 +131,9 @@ def build_read(path: str, account_ids: list[int]) -> str:
     )
     statement = f"SELECT lakeshared.snapshot_lsn(), json_build_object({results})"
     preparation = REFRESH_TEMP_TABLE if path == TEMP_TABLE_PATH else ""
-    return build_path_settings(path) + preparation + statement
+    # Half of the reads scan the tables, which a cached aggregate would not.
+    cache_setting = f"SET lakeshared.aggregate_cache = {sum(account_ids) % 2 == 0};"
+    return build_path_settings(path) + cache_setting + preparation + statement
 
 
 def build_write(write: Write) -> str:

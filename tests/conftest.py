@@ -16,6 +16,8 @@ TEST_OPTIONS = [
     # A test with few shared buffers then reads every evicted page from storage.
     "--set=lakeshared.disk_cache_size=0",
 ]
+# These modules repeat aggregations in order to make scan nodes read their tables.
+UNCACHED_MODULE_PREFIXES = ("test_scan_", "test_distributed_", "test_long_scans", "test_value_")
 REPORTED_LOG_LINE_COUNT = 25
 
 running_clusters = []
@@ -29,11 +31,14 @@ def pytest_collection_modifyitems(items):
     )
 
 
-def provide_cluster_factory():
+def provide_cluster_factory(request):
+    base_options = TEST_OPTIONS.copy()
+    if request.path.name.startswith(UNCACHED_MODULE_PREFIXES):
+        base_options.append("--set=lakeshared.aggregate_cache=off")
     with ExitStack() as stack:
 
         def start_cluster(*options):
-            cluster = stack.enter_context(run_temporary_cluster(*TEST_OPTIONS, *options))
+            cluster = stack.enter_context(run_temporary_cluster(*base_options, *options))
             running_clusters.append(cluster)
             stack.callback(running_clusters.remove, cluster)
             return cluster
@@ -42,15 +47,15 @@ def provide_cluster_factory():
 
 
 @pytest.fixture
-def start_cluster():
+def start_cluster(request):
     """Returns a function from `local up` options to a cluster that lasts for the test."""
-    yield from provide_cluster_factory()
+    yield from provide_cluster_factory(request)
 
 
 @pytest.fixture(scope="module")
-def start_module_cluster():
+def start_module_cluster(request):
     """Like `start_cluster`, but the cluster lasts for the module."""
-    yield from provide_cluster_factory()
+    yield from provide_cluster_factory(request)
 
 
 @pytest.fixture(scope="module")

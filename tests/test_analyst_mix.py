@@ -14,7 +14,8 @@ from harness.cluster import REPOSITORY_ROOT
 @pytest.mark.parametrize(
     "options",
     [
-        "--loans=200000 --payments=100000 --check=duckdb",
+        "--loans=200000 --payments=100000 --check=duckdb --aggregate-cache=on --agent-rate=20"
+        " --agent-warm-up-seconds=0",
         "--loans=30000 --payments=300000 --partitioned --check=pages --mode=prefer --scan-nodes=3",
     ],
 )

@@ -13,9 +13,11 @@ from contextlib import ExitStack, closing
 from dataclasses import replace
 from pathlib import Path
 
+from bench.analyst_mix.agents import add_agent_options, run_agents
 from bench.analyst_mix.checking import AnswerSample
 from bench.analyst_mix.clients import connect_analyst, print_executions, run_analysts, time_query
 from bench.analyst_mix.queries import CLASS_WEIGHTS, Template, load_templates
+from bench.analyst_mix.repeats import measure_repeats
 from bench.analyst_mix.round_trips import measure_round_trips
 from bench.commits.cpu_placement import split_cpus
 from bench.commits.runs import format_transactions, group_by_interval, run_pgbench
@@ -85,6 +87,7 @@ def measure_analysts(
     wait_for_end: Callable[[], object],
 ) -> int:
     checks, is_done = Measurements(), threading.Event()
+    run_clients = run_agents if arguments.agent_rate else run_analysts
     with closing(AnswerSample(cluster, arguments)) as sample:
 
         def collect_sample() -> None:
@@ -94,7 +97,7 @@ def measure_analysts(
 
         with (
             ThreadPoolExecutor() as executor,
-            run_analysts(cluster, arguments, templates) as executions,
+            run_clients(cluster, arguments, templates) as executions,
         ):
             print(f"  started at {time.strftime('%T')}")
             checkers = [
@@ -171,6 +174,7 @@ SCENARIOS = {
     "writes": measure_writes,
     "mix": measure_mix,
     "phases": measure_phases,
+    "repeats": measure_repeats,
     "round-trips": measure_round_trips,
 }
 
@@ -179,6 +183,7 @@ def parse_arguments(templates: Sequence[Template]) -> tuple[argparse.Namespace, 
     parser = create_parser("python -m bench.analyst_mix", __doc__)
     add_ledger_options(parser, row_count=2_000_000, rate=2000)
     add_analyst_options(parser, list(CLASS_WEIGHTS))
+    add_agent_options(parser)
     add_option = parser.add_argument
     add_option("scenarios", nargs="+", choices=list(SCENARIOS), help="run in the given order")
     add_option("--data-dir", type=Path, help="keep a local cluster running here, and reuse it")
@@ -191,7 +196,8 @@ def parse_arguments(templates: Sequence[Template]) -> tuple[argparse.Namespace, 
     names = [template.name for template in templates]
     add_option("--templates", nargs="+", choices=names, metavar="NAME")
     add_option("--skip-held-out", action="store_true", help="for runs that guide tuning")
-    add_option("--runs", type=int, default=3, help="timed runs of each template in `alone`")
+    add_option("--runs", type=int, default=3, help="timed runs of each template")
+    add_option("--commits", type=int, default=400_000, help="before each run in `repeats`")
     add_option(
         "--check",
         choices=["pages", "duckdb", "none"],

@@ -14,7 +14,7 @@ use lakeshared_types::failover::{MAX_SILENCE, RESPONSE_TIMEOUT};
 use nix::poll::{PollFd, PollFlags, poll};
 use pgrx::prelude::*;
 
-use crate::routing::{self, ScanNode};
+use crate::routing::{self, Affinity, ScanNode};
 
 /// A node that has delivered rows, or that has no alternative, may be silent for this long.
 const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,11 +55,11 @@ fn get_cluster() -> &'static ClusterConfig {
 }
 
 /// Also closes the connections to nodes that have left the placement.
-fn list_nodes_to_try() -> Vec<ScanNode> {
+fn list_nodes_to_try(affinity: Option<Affinity>) -> Vec<ScanNode> {
     IDLE_CONNECTIONS.with_borrow_mut(|connections| {
         let is_connected =
             |node: &NodeConfig| connections.iter().any(|idle| idle.node.config == *node);
-        let nodes = routing::rank_nodes(get_cluster(), is_connected);
+        let nodes = routing::rank_nodes(get_cluster(), affinity, is_connected);
         connections.retain(|idle| nodes.iter().any(|node| node.config == idle.node.config));
         nodes
     })
@@ -114,7 +114,7 @@ fn send_request(
 /// Uses the wait for the response on `busy` for the handshakes that later queries would wait for.
 /// It abandons those that have not finished by then.
 fn connect_to_other_nodes(busy: &NodeConnection) {
-    let (mut nodes, start_time) = (list_nodes_to_try(), Instant::now());
+    let (mut nodes, start_time) = (list_nodes_to_try(None), Instant::now());
     IDLE_CONNECTIONS.with_borrow(|connections| {
         nodes.retain(|node| {
             let mut connections = connections.iter().chain([busy]);
@@ -165,7 +165,7 @@ impl NodeConnection {
             match (self.connection.receiver).poll_message(INTERRUPT_CHECK_INTERVAL)? {
                 Some(ScanResponse::Heartbeat) => silent_time = Duration::ZERO,
                 Some(ScanResponse::SilentPeers(names)) => {
-                    let mut nodes = list_nodes_to_try();
+                    let mut nodes = list_nodes_to_try(None);
                     nodes.retain(|node| names.contains(&node.config.name));
                     nodes
                         .iter()
@@ -204,7 +204,10 @@ impl RemoteScan {
     /// While another usable node remains, a node may decline and may be silent only briefly. So one
     /// that has hung or lost power delays few queries, and those by little.
     pub fn start(query: Query) -> Result<(RemoteScan, ScanEvent), ScanError> {
-        let (nodes, offer) = (list_nodes_to_try(), ScanRequest::Offer(query));
+        let (nodes, offer) = (
+            list_nodes_to_try(Affinity::from_query(&query)),
+            ScanRequest::Offer(query),
+        );
         for [node, next_node] in nodes.array_windows().take(MAX_OFFER_COUNT) {
             if next_node.get_health().is_avoided() {
                 break;
@@ -222,7 +225,7 @@ impl RemoteScan {
             unreachable!("the request is an offer");
         };
         let (request, mut failures) = (ScanRequest::Execute(query), Vec::new());
-        for node in &list_nodes_to_try() {
+        for node in &list_nodes_to_try(None) {
             check_for_interrupts!();
             match send_request(node, &request, LAST_RESORT_TIMEOUT) {
                 Ok((connection, ScanResponse::Isolated(error))) => {

@@ -1,5 +1,7 @@
 //! Chooses the scan node for a query, from what all backends of this server have observed.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, ScanPlacement};
 use lakeshared_extension_ffi::shared_memory::share_value;
+use lakeshared_plan::{Plan, Query};
 use lakeshared_types::failover::NodeHealth;
 use pgrx::prelude::*;
 
@@ -15,6 +18,8 @@ const NODE_SLOT_COUNT: usize = 256;
 const BACKEND_SLOT_COUNT: usize = 2048;
 /// A wait that is not renewed stops counting, because a backend can exit without unwinding.
 const WAIT_LIFETIME: Duration = Duration::from_secs(1);
+/// The node with a query's state can have a quarter and this many more queries than the least busy one.
+const AFFINITY_WAIT_MARGIN: usize = 2;
 
 struct RoutingTable {
     creation_time: Instant,
@@ -80,8 +85,11 @@ impl ScanNode {
 
 /// Returns the scan nodes by the number of queries that this server waits for on them or on their
 /// groups, with avoided nodes last. Ties go to nodes for which `is_connected` holds.
+///
+/// The first node in the order of `affinity` that is not much busier than the others precedes them.
 pub fn rank_nodes(
     config: &ClusterConfig,
+    affinity: Option<Affinity>,
     is_connected: impl Fn(&NodeConfig) -> bool,
 ) -> Vec<ScanNode> {
     let (table, placement) = (get_table(), config.get_placement());
@@ -111,5 +119,45 @@ pub fn rank_nodes(
             !is_connected(&node.config),
         )
     });
+    let is_usable = |node: &ScanNode| !node.get_health().is_avoided();
+    let wait_counts = Vec::from_iter(
+        nodes
+            .iter()
+            .take_while(|node| is_usable(node))
+            .map(|node| wait_counts[node.slot]),
+    );
+    let min_wait_count = wait_counts.iter().copied().min().unwrap_or(0);
+    let max_wait_count = min_wait_count + min_wait_count / 4 + AFFINITY_WAIT_MARGIN;
+    let preferred_index = affinity.and_then(|affinity| {
+        (0..wait_counts.len())
+            .filter(|&index| wait_counts[index] <= max_wait_count)
+            .max_by_key(|&index| hash_value((affinity, &nodes[index].config.name)))
+    });
+    if let Some(index) = preferred_index {
+        nodes[..=index].rotate_right(1);
+    }
     nodes
+}
+
+/// Sends similar aggregations to the same node, whose aggregate cache has their states.
+#[derive(Clone, Copy, Hash)]
+pub struct Affinity(u64);
+
+impl Affinity {
+    /// It depends only on the names of the scanned columns, not on parameters or partitions.
+    pub fn from_query(query: &Query) -> Option<Affinity> {
+        let has_aggregation =
+            (query.plan.list_operators()).any(|plan| matches!(plan, Plan::Aggregate { .. }));
+        (query.uses_aggregate_cache && has_aggregation).then(|| {
+            let columns = query.plan.list_scans().flat_map(|scan| &scan.columns);
+            Affinity(hash_value(BTreeSet::from_iter(
+                columns.map(|column| &column.descriptor.name),
+            )))
+        })
+    }
+}
+
+/// All servers compute the same result.
+fn hash_value(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }

@@ -27,10 +27,11 @@ pub static READER_PAGE_MISS_COST_FACTOR: GucSetting<f64> = GucSetting::<f64>::ne
 pub static SCAN_NODE_PARALLELISM: GucSetting<f64> = GucSetting::<f64>::new(4.0);
 pub static PLAN_SWITCH_DELAY_MILLIS: GucSetting<i32> = GucSetting::<i32>::new(10);
 pub static AGGREGATE_CACHE: GucSetting<bool> = GucSetting::<bool>::new(true);
+static LAST_SCAN_CPU_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
 static LAST_FRESHNESS_WAIT_MICROS: GucSetting<i32> = GucSetting::<i32>::new(0);
 
 thread_local! {
-    /// The start time of the statement that `LAST_FRESHNESS_WAIT_MICROS` describes.
+    /// The start time of the statement that the two settings above describe.
     static LAST_SCAN_STATEMENT_TIME: Cell<pg_sys::TimestampTz> = const { Cell::new(0) };
 }
 
@@ -129,6 +130,16 @@ pub fn define_settings() {
         GucFlags::UNIT_MS | GucFlags::EXPLAIN,
     );
     GucRegistry::define_int_guc(
+        c"lakeshared.last_scan_cpu_us",
+        c"Shows the scan nodes' CPU time for the session's last columnar scan, in microseconds.",
+        c"If one statement runs several scans, this is their sum.",
+        &LAST_SCAN_CPU_MICROS,
+        0,
+        i32::MAX,
+        GucContext::Internal,
+        GucFlags::default(),
+    );
+    GucRegistry::define_int_guc(
         c"lakeshared.last_freshness_wait_us",
         c"Shows how long the session's last columnar scan waited for the log, in microseconds.",
         c"If one statement runs several scans, this is the longest wait.",
@@ -150,13 +161,19 @@ unsafe extern "C-unwind" fn reset_plans_on_mode_change(new_mode: c_int, _extra: 
     }
 }
 
-pub fn record_freshness_wait(wait_micros: u64) {
+pub fn record_scan_times(statistics: &lakeshared_plan::ScanStatistics) {
     // SAFETY: The function reads a global variable.
     let statement_time = unsafe { pg_sys::GetCurrentStatementStartTimestamp() };
-    let mut wait_micros = i32::try_from(wait_micros).unwrap_or(i32::MAX);
+    let [mut wait_micros, mut cpu_micros] =
+        [statistics.freshness_wait_micros, statistics.cpu_micros]
+            .map(|micros| i32::try_from(micros).unwrap_or(i32::MAX));
     if LAST_SCAN_STATEMENT_TIME.replace(statement_time) == statement_time {
         wait_micros = wait_micros.max(LAST_FRESHNESS_WAIT_MICROS.get());
+        cpu_micros = cpu_micros.saturating_add(LAST_SCAN_CPU_MICROS.get());
     }
     // SAFETY: PostgreSQL only reads an internal setting, and only on this thread.
-    unsafe { *LAST_FRESHNESS_WAIT_MICROS.as_ptr() = wait_micros };
+    unsafe {
+        *LAST_FRESHNESS_WAIT_MICROS.as_ptr() = wait_micros;
+        *LAST_SCAN_CPU_MICROS.as_ptr() = cpu_micros;
+    }
 }

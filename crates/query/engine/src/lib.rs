@@ -21,6 +21,7 @@ mod keys;
 mod pipeline;
 mod plan_compiler;
 mod result_batch;
+mod row_difference;
 mod row_identity;
 mod row_output;
 mod source;
@@ -31,8 +32,8 @@ mod unnest;
 mod window;
 mod worker;
 
-pub use aggregate::get_aggregate_cache_bytes;
 pub use chunk::Chunk;
+pub use coordinator::cache::{AggregateCache, CachePolicy, QueryCache};
 pub use coordinator::dispatch::{
     CallError, CallEvent, CallResult, Cluster, Strategy, Topology, Work, coordinate_query,
 };
@@ -43,6 +44,7 @@ pub use exchange::{
 pub use fragment::{Fragment, FragmentOutput};
 pub use granted_run::run_with_grant;
 pub use lakeshared_scheduler::{ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool};
+pub use row_difference::{concatenate_chunks, remove_common_rows};
 pub use row_identity::break_ties_by_identity;
 pub use source::{DeferredColumns, Morsel, TableSource};
 pub use unnest::visit_array_elements;

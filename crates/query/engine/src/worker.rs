@@ -6,9 +6,7 @@ use lakeshared_plan::ScanError;
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::{map_items, run_blocking};
 
-use crate::aggregate::{
-    AggregationPlan, PartialMerger, stream_partial_results, take_cached_results,
-};
+use crate::aggregate::{AggregationPlan, PartialMerger, stream_partial_results};
 use crate::chunk::{Chunk, check_columns};
 use crate::exchange::{Part, materialize_rows};
 use crate::expanded_columns::ExpandedColumns;
@@ -72,7 +70,7 @@ fn run_operators(
     let row_count = items.iter().map(|(_, morsel)| morsel.row_count).sum();
     let build_table = |build_side| build_join_table(fragment, build_side, row_count, context);
     let join_tables = (plan.build_sides.iter().map(build_table)).collect::<Result<Vec<_>>>()?;
-    let mut morsels = MorselList {
+    let morsels = MorselList {
         items,
         join_tables: &join_tables,
         context,
@@ -95,13 +93,9 @@ fn run_operators(
         (Mode::Execute, None, None) => stream_rows(&morsels, types, &mut send_chunk),
         (Mode::Execute, None, Some(top_n)) => send_chunk(select_top_rows(top_n, types, &morsels)?),
         (Mode::Execute, Some(aggregation), None) => {
-            let cached = take_cached_results(&fragment.plan, &plan, &mut morsels)?;
-            stream_partial_results(
-                aggregation,
-                &morsels,
-                cached,
-                &mut |grouping_index, chunk| send_part(grouping_index, Part::from_chunk(chunk, 0)),
-            )
+            stream_partial_results(aggregation, &morsels, &mut |grouping_index, chunk| {
+                send_part(grouping_index, Part::from_chunk(chunk, 0))
+            })
         }
         (mode, ..) => Err(create_invalid_plan_error(format!(
             "the root does not fit {mode:?}"

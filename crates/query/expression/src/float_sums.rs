@@ -117,8 +117,7 @@ impl FloatSums {
     pub fn encode_state(&self, group: usize, includes_squares: bool, output: &mut Vec<u8>) {
         let cells = self.list_cells(group);
         for (index, value) in cells.take_while(|cell| includes_squares || cell.0 < CELLS_PER_SUM) {
-            output.extend_from_slice(&(index as u16).to_le_bytes());
-            output.extend_from_slice(&value.to_le_bytes());
+            encode_cell(index, value, output);
         }
     }
 
@@ -197,6 +196,20 @@ impl FloatSums {
         self.cells[index].resize(self.group_count, 0);
         &mut self.cells[index]
     }
+}
+
+/// Returns the state whose addition removes the inputs of `state`, a result of `encode_state`.
+pub fn negate_float_state(state: &[u8]) -> Result<Vec<u8>> {
+    let mut output = Vec::with_capacity(state.len());
+    for (index, value) in decode_cells(state)? {
+        encode_cell(index, value.wrapping_neg(), &mut output);
+    }
+    Ok(output)
+}
+
+fn encode_cell(index: usize, value: i128, output: &mut Vec<u8>) {
+    output.extend_from_slice(&(index as u16).to_le_bytes());
+    output.extend_from_slice(&value.to_le_bytes());
 }
 
 fn decode_cells(state: &[u8]) -> Result<impl DoubleEndedIterator<Item = (usize, i128)> + Clone> {

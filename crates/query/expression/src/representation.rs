@@ -11,10 +11,13 @@ use lakeshared_pgformat::varlena::Varlena;
 use lakeshared_plan::DataType;
 
 use crate::Result;
-use crate::batch::BatchColumn;
-use crate::kernels::{build_mask, map_values};
+use crate::batch::{Batch, BatchColumn};
+use crate::decimal::Decimals;
+use crate::kernels::{build_mask, fill_masked, map_values};
 use crate::numeric::Numeric;
+use crate::scalar::Scalar;
 use crate::value::{compare_values, decode_float, get_payload, is_float};
+use crate::vector::Vector;
 
 /// The representations of some rows. Those of NULL rows are unspecified.
 pub enum Representations {
@@ -56,6 +59,33 @@ pub fn list_representations(
             Representations::PerRow(convert_scales(&scales.values))
         }
     })
+}
+
+/// Evaluates `NumberFunction::Representation` of `operand`.
+pub(crate) fn evaluate_representations(
+    operand: &Scalar,
+    batch: &Batch<'_>,
+    active: &Bitmap,
+) -> Result<Vector> {
+    let vector = match operand
+        .is_likely_wide()
+        .then(|| operand.evaluate_decimals(batch, active))
+        .transpose()?
+    {
+        Some(Decimals::Wide(values)) if values.list_overflowed_rows(active).count() == 0 => {
+            let mut scales = values.list_display_scales(active.len());
+            fill_masked(&mut scales, active, false, 0);
+            return Ok(Vector::from_words(scales, values.validity));
+        }
+        Some(values) => values.into_vector(active)?,
+        None => operand.evaluate(batch, active)?,
+    };
+    let (validity, column) = (vector.validity.clone(), BatchColumn::Computed(vector));
+    let values = match list_representations(operand.data_type, &column, active)? {
+        Representations::Uniform(value) => vec![value as i64; active.len()],
+        Representations::PerRow(values) => map_values(&values, |value| value as i64),
+    };
+    Ok(Vector::from_words(values, validity))
 }
 
 /// Appends the value that equals `value` and has `representation`, which must exist.
@@ -117,7 +147,7 @@ pub fn compare_totally(data_type: DataType, left: Value<'_>, right: Value<'_>) -
 
 /// `value` is a float or a numeric.
 #[inline]
-fn get_representation(data_type: DataType, value: Value<'_>) -> Result<u64> {
+pub(crate) fn get_representation(data_type: DataType, value: Value<'_>) -> Result<u64> {
     Ok(match (value, value.to_scaled()) {
         (Value::Word(word), _) => get_float_representation(data_type, word),
         (_, Some((_, scale))) => scale.into(),

@@ -112,6 +112,8 @@ pub enum NumberFunction {
     Convert(DataType),
     /// Returns its `Float8` argument, but refuses one that could make `avg` or a variance overflow.
     CheckAverageInput,
+    /// An `Int8` that differs for equal but distinguishable numerics or floats, such as `0` and `-0`.
+    Representation,
     /// Rounds the result of `FloatSum` to this float type.
     FloatTotal(DataType),
     /// Rounds the `FloatMoments` of points to the `float8[]` state of `corr` and `regr_*`.

@@ -6,6 +6,7 @@
 
 mod address;
 mod builders;
+mod changes;
 mod collection;
 mod column_references;
 mod error_mask;
@@ -17,11 +18,13 @@ mod origin;
 mod postgres_function;
 mod properties;
 mod protocol;
+mod rewriting;
 mod row_error;
 mod status;
 mod time_format;
 mod window;
 
+pub use changes::{CacheOutcome, ChangeSelection, ChangeSide, TableEstimates};
 pub use collection::{Collection, CollectionResult};
 pub use error_mask::{MaskScope, MaskedPlan, RowConsumer, mask_errors};
 pub use expression::{

@@ -6,7 +6,7 @@
 use lakeshared_types::{ColumnDescriptor, ColumnLayout, Datum, RelationId};
 use serde::{Deserialize, Serialize};
 
-use crate::{DataType, Expression, Window};
+use crate::{ChangeSelection, DataType, Expression, TableEstimates, Window};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ScanColumn {
@@ -35,6 +35,9 @@ pub struct TableScan {
     pub columns: Vec<ScanColumn>,
     /// Without it, an expression that needs the value of a TOAST pointer refuses the query.
     pub toast: Option<ToastRelations>,
+    /// Only the engine sets this.
+    pub changes: Option<ChangeSelection>,
+    pub estimates: TableEstimates,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use lakeshared_types::{Lsn, PanicError, Service};
 use serde::{Deserialize, Serialize};
 
-use crate::{Plan, QueryOrigin};
+use crate::{CacheOutcome, Plan, QueryOrigin};
 
 pub const SCAN_SERVICE: Service = Service {
     name: "scan",
@@ -98,9 +98,11 @@ pub struct ScanStatistics {
     /// Stripes of whose image no row was read, because of its statistics.
     pub pruned_stripe_count: u64,
     pub tier_bytes: TierBytes,
-    /// Rows whose partial aggregates came from the aggregate cache.
-    pub cached_row_count: u64,
-    /// The CPU time of a fragment that ran for another node.
+    /// Added and removed rows that the aggregate cache read.
+    pub change_count: u64,
+    /// For each aggregation of tables, if the query uses the aggregate cache.
+    pub cache_outcomes: Vec<CacheOutcome>,
+    /// The CPU time of a fragment that ran for another node, or of a whole query on all nodes.
     pub cpu_micros: u64,
 }
 
@@ -124,7 +126,7 @@ impl ScanStatistics {
         self.tier_bytes.disk += fragment.tier_bytes.disk;
         self.tier_bytes.bucket += fragment.tier_bytes.bucket;
         self.pruned_stripe_count += fragment.pruned_stripe_count;
-        self.cached_row_count += fragment.cached_row_count;
+        self.change_count += fragment.change_count;
     }
 }
 

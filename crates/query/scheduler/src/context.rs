@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lakeshared_plan::{QueryTicket, ScanError};
@@ -21,7 +21,6 @@ pub struct ExecutionContext {
     /// What the query plans to stay within. It fails only beyond the limit of `memory`.
     target_memory_bytes: usize,
     uses_aggregate_cache: bool,
-    cached_row_count: Arc<AtomicU64>,
 }
 
 impl ExecutionContext {
@@ -42,7 +41,6 @@ impl ExecutionContext {
             }),
             target_memory_bytes: usize::MAX,
             uses_aggregate_cache: false,
-            cached_row_count: Arc::default(),
         }
     }
 
@@ -81,7 +79,7 @@ impl ExecutionContext {
         self.with_account(account)
     }
 
-    /// Sets whether `execute_fragment` reads and updates the node's aggregate cache.
+    /// Sets whether the query's coordinator reads and updates its aggregate cache.
     pub fn with_aggregate_cache(self, uses_aggregate_cache: bool) -> ExecutionContext {
         ExecutionContext {
             uses_aggregate_cache,
@@ -117,17 +115,6 @@ impl ExecutionContext {
     /// Adds the CPU time of a fragment that ran under another context.
     pub fn add_remote_cpu_time(&self, cpu_time: Duration) {
         self.get_usage().add_remote_time(cpu_time);
-    }
-
-    /// Returns the rows that the aggregate cache has answered for the query since the last call.
-    pub fn take_cached_row_count(&self) -> u64 {
-        self.cached_row_count.swap(0, Ordering::Relaxed)
-    }
-
-    pub fn add_cached_rows(&self, row_count: usize) {
-        for total in [&*self.cached_row_count, &self.memory.node.cached_row_count] {
-            total.fetch_add(row_count as u64, Ordering::Relaxed);
-        }
     }
 
     pub fn get_pool(&self) -> &WorkerPool {

@@ -22,7 +22,6 @@ pub struct NodeLimits {
     pub spill_directory: Option<PathBuf>,
     /// For the spill files of all running queries together.
     pub spill_limit_bytes: usize,
-    pub aggregate_cache_bytes: usize,
 }
 
 impl Default for NodeLimits {
@@ -32,7 +31,6 @@ impl Default for NodeLimits {
             query_memory_limit_bytes: usize::MAX,
             spill_directory: None,
             spill_limit_bytes: usize::MAX,
-            aggregate_cache_bytes: 0,
         }
     }
 }
@@ -43,7 +41,6 @@ pub struct NodeResources {
     pub(crate) memory: Arc<MemoryManager>,
     pub(crate) limits: NodeLimits,
     pub(crate) spilled_bytes: AtomicUsize,
-    pub(crate) cached_row_count: AtomicU64,
     pub(crate) restart_count: AtomicU64,
     operator_states: Mutex<HashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
 }
@@ -53,7 +50,6 @@ impl NodeResources {
         NodeResources {
             memory: MemoryManager::new(limits.memory_limit_bytes, limits.query_memory_limit_bytes),
             operator_states: Mutex::default(),
-            cached_row_count: AtomicU64::new(0),
             restart_count: AtomicU64::new(0),
             spilled_bytes: AtomicUsize::new(0),
             limits,
@@ -93,11 +89,6 @@ impl NodeResources {
             .clone()
             .downcast()
             .expect("the key is the type of the value")
-    }
-
-    /// Returns the number of rows that queries have not scanned because of the aggregate cache.
-    pub fn get_cached_row_count(&self) -> u64 {
-        self.cached_row_count.load(Ordering::Relaxed)
     }
 
     /// Returns the size of the spill files of running queries.

@@ -4,6 +4,7 @@
 //! WAL, and reads the rest from Parquet images and log files when a scan needs it. It needs storage
 //! nodes only for TOAST values.
 
+mod change_log;
 mod functions;
 mod image;
 mod pin;

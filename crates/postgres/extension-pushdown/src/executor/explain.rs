@@ -139,10 +139,21 @@ impl Explainer {
             if scan.has_hidden_rows() {
                 return;
             }
+            let outcomes = statistics.cache_outcomes.iter();
+            let mut descriptions = Vec::from_iter(outcomes.clone().map(ToString::to_string));
+            descriptions.dedup();
+            self.add_text(c"Aggregate Cache", &descriptions.join("; "));
+            let sum_cache_counts = |index: usize| {
+                outcomes
+                    .clone()
+                    .map(|outcome| outcome.get_row_counts()[index])
+                    .sum()
+            };
             for (label, count) in [
                 (c"Image Rows", statistics.image_row_count),
                 (c"Tail Rows", statistics.tail_row_count),
-                (c"Aggregate Cache Rows", statistics.cached_row_count),
+                (c"Aggregate Cache Rows", sum_cache_counts(0)),
+                (c"Aggregate Cache Changes", sum_cache_counts(1)),
                 (c"Scanned Stripes", statistics.scanned_stripe_count),
                 (c"Pruned Stripes", statistics.pruned_stripe_count),
                 (c"Memory Bytes", statistics.tier_bytes.memory),

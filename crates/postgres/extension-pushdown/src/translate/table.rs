@@ -1,7 +1,7 @@
 //! Table scans and datums in the representation of scan nodes.
 
 use lakeshared_extension_pages::{build_descriptor, copy_datum, to_relation_id};
-use lakeshared_plan::{ScanColumn, TableScan, ToastRelations};
+use lakeshared_plan::{ScanColumn, TableEstimates, TableScan, ToastRelations};
 use lakeshared_types::{ColumnLayout, Datum, RelationId};
 use pgrx::PgRelation;
 use pgrx::pg_sys::{self, AttrNumber, Oid};
@@ -79,7 +79,39 @@ pub fn describe_table_scan(
         toast: has_varlena
             .then(|| find_toast_relations(&relation))
             .flatten(),
+        changes: None,
+        estimates: read_estimates(&relation, &columns),
         columns,
+    }
+}
+
+fn read_estimates(relation: &PgRelation, columns: &[ScanColumn]) -> TableEstimates {
+    // SAFETY: An open relation has a `pg_class` row.
+    let row_count = unsafe { (*relation.rd_rel).reltuples }.max(0.0);
+    let estimate_distinct_count = |column: &ScanColumn| {
+        // SAFETY: The keys are those of the cache, and the row is read before its release.
+        let statistic = unsafe {
+            let tuple = pg_sys::SearchSysCache3(
+                pg_sys::SysCacheIdentifier::STATRELATTINH as i32,
+                relation.oid().into(),
+                (AttrNumber::try_from(column.attribute_index).ok()? + 1).into(),
+                false.into(),
+            )
+            .as_mut()?;
+            let statistic =
+                (*pg_sys::heap_tuple_get_struct::<pg_sys::FormData_pg_statistic>(tuple))
+                    .stadistinct;
+            pg_sys::ReleaseSysCache(tuple);
+            statistic
+        };
+        // A negative statistic is a fraction of the rows.
+        Some(statistic.max(-statistic * row_count) as u64)
+    };
+    TableEstimates {
+        row_count: row_count as u64,
+        distinct_counts: (columns.iter())
+            .map(|column| estimate_distinct_count(column).unwrap_or(0))
+            .collect(),
     }
 }
 

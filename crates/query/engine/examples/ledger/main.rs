@@ -5,7 +5,6 @@
 //! `QUERY` lists prefixes of names, with commas. The names with these prefixes do not run by default:
 //!
 //! - `other_`: shapes from outside the ledger.
-//! - `cached_`: with the aggregate cache, and changes between the runs.
 //! - `resident_`: on copies of two morsels, so without memory traffic, as in a perfectly shared pass.
 //! - `contended_`: while other clients run long queries.
 
@@ -32,7 +31,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_COUNT: usize = 21;
 
-const OPTIONAL_PREFIXES: [&str; 4] = ["other_", "cached_", "resident_", "contended_"];
+const OPTIONAL_PREFIXES: [&str; 3] = ["other_", "resident_", "contended_"];
 const LONG_CLIENT_COUNT: usize = 8;
 
 /// A query is not run again after it has taken this long in total.
@@ -48,14 +47,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let tables = tables::generate_tables(row_count);
     let pool = Arc::new(WorkerPool::start(thread_count)?);
-    let node = Arc::new(NodeResources::new(NodeLimits {
-        aggregate_cache_bytes: 256 << 20,
-        ..NodeLimits::default()
-    }));
-    let run_query = |plans: &[Plan], tables: &[Vec<Morsel>], uses_cache| {
+    let node = Arc::new(NodeResources::new(NodeLimits::default()));
+    let run_query = |plans: &[Plan], tables: &[Vec<Morsel>]| {
         let context = ExecutionContext::new(pool.clone(), Arc::default(), usize::MAX);
         let context = context.with_node_resources(node.clone());
-        run_plans(plans, tables, &context.with_aggregate_cache(uses_cache))
+        run_plans(plans, tables, &context)
     };
     println!("{row_count} loans and payments, {thread_count} threads");
     println!(
@@ -82,20 +78,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let loans = &tables[tables::LOANS.index];
         Ok(roofline_pool.install(|| roofline::count_delinquent_dealers(loans)))
     })?;
-    let (changed_tables, resident_tables) = (
-        tables::change_visibility(&tables),
-        tables::repeat_first_morsels(&tables),
-    );
+    let resident_tables = tables::repeat_first_morsels(&tables);
     let queries = queries::list_queries();
     for (name, plans) in &queries {
-        measure(name, &mut || run_query(plans, &tables, false))?;
-        let mut versions = [&tables, &changed_tables];
-        measure(&format!("cached_{name}"), &mut || {
-            versions.reverse();
-            run_query(plans, versions[0], true)
-        })?;
+        measure(name, &mut || run_query(plans, &tables))?;
         measure(&format!("resident_{name}"), &mut || {
-            run_query(plans, &resident_tables, false)
+            run_query(plans, &resident_tables)
         })?;
     }
     if !is_selected("contended_dealer_exposure") {
@@ -113,13 +101,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         for _ in 0..LONG_CLIENT_COUNT {
             scope.spawn(|| {
                 while !is_finished.load(Ordering::Relaxed) {
-                    run_query(find_plans("other_division"), &tables, false)
-                        .expect("the query succeeds");
+                    run_query(find_plans("other_division"), &tables).expect("the query succeeds");
                 }
             });
         }
         let result = measure("contended_dealer_exposure", &mut || {
-            run_query(find_plans("dealer_exposure"), &tables, false)
+            run_query(find_plans("dealer_exposure"), &tables)
         });
         is_finished.store(true, Ordering::Relaxed);
         result

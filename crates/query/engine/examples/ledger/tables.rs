@@ -20,8 +20,6 @@ use crate::cluster::create_scan;
 const LARGE_MORSEL_ROW_COUNT: usize = 40_000;
 const TAIL_MORSEL_ROW_COUNT: usize = 500;
 const VISIBLE_FRACTION: f64 = 0.98;
-/// One second of 40,000 updates a second changes this fraction of 100 million rows.
-const CHANGED_FRACTION: f64 = 0.0004;
 pub const DEALER_COUNT: i64 = 5000;
 
 pub const MICROS_PER_DAY: i64 = 86_400_000_000;
@@ -124,23 +122,6 @@ impl Table {
         }
         ranges.into_par_iter().map(generate_morsel).collect()
     }
-}
-
-/// Returns the same columns with a few more or fewer visible rows in each large morsel.
-pub fn change_visibility(tables: &[Vec<Morsel>]) -> Vec<Vec<Morsel>> {
-    let (mut tables, mut random) = (tables.to_vec(), SmallRng::seed_from_u64(0));
-    for visibility in tables
-        .iter_mut()
-        .flatten()
-        .filter_map(|morsel| morsel.visibility.as_mut())
-    {
-        let visibility = Arc::make_mut(visibility);
-        for _ in 0..(visibility.len() as f64 * CHANGED_FRACTION) as usize {
-            let row = random.random_range(0..visibility.len());
-            visibility.set(row, !visibility.get(row));
-        }
-    }
-    tables
 }
 
 /// Returns tables of about the same sizes that repeat their first large and first tail morsel.

@@ -7,7 +7,6 @@
 mod accumulators;
 mod aggregator;
 mod any_value;
-mod cache;
 mod dense;
 mod extremum;
 mod fold;
@@ -22,7 +21,6 @@ mod specification;
 mod sum;
 mod wide_keys;
 
-pub use cache::{get_aggregate_cache_bytes, is_plan_cached, take_cached_results};
 pub use grouper::{GroupIds, Grouper};
 pub use parallel::{PartialMerger, stream_partial_results};
 pub use partition::Partitioner;

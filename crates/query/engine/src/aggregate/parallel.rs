@@ -25,18 +25,15 @@ const MAX_WORKER_OUTPUT_BYTES: usize = 4 << 20;
 /// Receives the index of a partial grouping and some of its rows.
 pub type PartialSink<'a> = dyn FnMut(usize, Chunk) -> Result<()> + 'a;
 
-/// Runs the partial groupings of `plan` on one node. `cached_results` are further rows of
-/// grouping 0.
+/// Runs the partial groupings of `plan` on one node.
 pub fn stream_partial_results(
     plan: &AggregationPlan,
     morsels: &MorselList<'_>,
-    cached_results: Vec<Chunk>,
     sink: &mut PartialSink<'_>,
 ) -> Result<()> {
     let mut mergers = create_mergers(&plan.merge_groupings, morsels.context);
     let mut add_result =
         |index: usize, chunk| mergers[index].add_or_reduce(chunk, &mut |chunk| sink(index, chunk));
-    (cached_results.into_iter()).try_for_each(|chunk| add_result(0, chunk))?;
     aggregate_morsels(&plan.partial_groupings, morsels, &mut add_result)?;
     for (index, merger) in mergers.into_iter().enumerate() {
         merger.reduce(&mut |chunk| sink(index, chunk))?;
@@ -193,7 +190,7 @@ impl OutputWorker for AggregationWorker<'_> {
 }
 
 /// Passes each thread's rows for each of `groupings` to `sink`.
-pub(super) fn aggregate_morsels(
+fn aggregate_morsels(
     groupings: &[Grouping],
     morsels: &MorselList<'_>,
     sink: &mut PartialSink<'_>,

@@ -10,6 +10,7 @@ use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
 use lakeshared_types::Datum;
 
+use super::cache::QueryCache;
 use super::stage::{Branch, Relation};
 use super::uniqueness::remove_redundant_aggregation;
 use super::{FragmentRunner, StageLimits};
@@ -23,6 +24,7 @@ use crate::top_n::{TopN, TopRows};
 pub struct Coordinator<'a> {
     pub runner: &'a mut dyn FragmentRunner,
     pub context: &'a ExecutionContext,
+    pub cache: Option<&'a QueryCache>,
     pub limits: StageLimits,
     /// Indexed by `Intermediate::index`. Each use of a relation has its own index.
     pub relations: Vec<Rc<Relation>>,
@@ -55,11 +57,16 @@ pub fn mark_columns<'e>(
 }
 
 impl<'a> Coordinator<'a> {
-    pub fn new(runner: &'a mut dyn FragmentRunner, context: &'a ExecutionContext) -> Self {
+    pub fn new(
+        runner: &'a mut dyn FragmentRunner,
+        context: &'a ExecutionContext,
+        cache: Option<&'a QueryCache>,
+    ) -> Self {
         Coordinator {
             limits: runner.get_limits(),
             runner,
             context,
+            cache,
             relations: Vec::new(),
             reservations: Vec::new(),
             results: Vec::new(),
@@ -134,7 +141,7 @@ impl<'a> Coordinator<'a> {
                 input,
                 keys,
                 aggregates,
-            } => (self.run_aggregation(input, keys, aggregates))
+            } => (self.run_cached_aggregation(plan, input, keys, aggregates))
                 .map_err(|error| refuse_large_collection(error, aggregates))?,
             &Plan::TopN {
                 ref input,
@@ -153,6 +160,12 @@ impl<'a> Coordinator<'a> {
             relation: relation.clone(),
         });
         Ok(relation)
+    }
+
+    /// Returns the number of rows of `plan`, if it has been materialized.
+    pub fn count_result_rows(&self, plan: &Plan) -> Option<usize> {
+        let result = self.results.iter().find(|result| result.plan == *plan)?;
+        Some(result.relation.count_rows())
     }
 
     /// Scans without joins share one branch, so the partitions of a table need only one stage.

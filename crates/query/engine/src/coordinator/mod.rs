@@ -5,6 +5,7 @@
 
 mod address_order;
 mod aggregation;
+pub mod cache;
 pub mod dispatch;
 mod distinct;
 mod holistic;
@@ -49,8 +50,9 @@ pub fn execute_query(
 ) -> Result<()> {
     let types = CompiledPlan::compile(plan)?.output_types;
     let all_columns = vec![true; types.len()];
+    let cache = runner.get_cache();
     let runner = &mut TracingRunner { runner, context };
-    let mut coordinator = Coordinator::new(runner, context);
+    let mut coordinator = Coordinator::new(runner, context, cache.as_deref());
     if let Plan::Sort {
         input,
         keys,

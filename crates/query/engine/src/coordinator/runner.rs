@@ -1,8 +1,9 @@
 //! The coordinator's view of the cluster.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
-use crate::{Fragment, FragmentOutput, Result};
+use crate::{Fragment, FragmentOutput, QueryCache, Result};
 
 /// Runs fragments at the query's snapshot.
 ///
@@ -15,6 +16,16 @@ pub trait FragmentRunner {
     /// Returns true only if `node_name` is the node that runs `TaskNode::Coordinator`.
     fn is_coordinator(&self, _node_name: &str) -> bool {
         false
+    }
+
+    /// Returns `None` if the query must not use the aggregate cache.
+    fn get_cache(&self) -> Option<Rc<QueryCache>> {
+        None
+    }
+
+    /// Returns the number of rows that the query's scans of changes have read so far.
+    fn count_changes(&self) -> u64 {
+        0
     }
 
     /// Calls `execute_fragment` on sources that together cover each shard exactly once. One query

@@ -18,6 +18,7 @@ pub struct TracingRunner<'a> {
 /// Returns the operators of `plan` along its first inputs. It omits all constants.
 fn format_operators(plan: &Plan) -> String {
     let name = match plan {
+        Plan::Scan(scan) if scan.changes.is_some() => format!("Changes({})", scan.relation),
         Plan::Scan(scan) => format!("Scan({})", scan.relation),
         Plan::Intermediate { index, .. } => format!("Intermediate({index})"),
         Plan::HashJoin { kind, .. } => format!("{kind:?}Join"),
@@ -68,6 +69,10 @@ impl FragmentRunner for TracingRunner<'_> {
 
     fn is_coordinator(&self, node_name: &str) -> bool {
         self.runner.is_coordinator(node_name)
+    }
+
+    fn count_changes(&self) -> u64 {
+        self.runner.count_changes()
     }
 
     fn run_fragment(&mut self, fragment: &Fragment, sink: &mut OutputSink<'_>) -> Result<()> {

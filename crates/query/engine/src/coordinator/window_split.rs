@@ -67,7 +67,7 @@ fn decompose_function(
 }
 
 /// Returns join keys that are equal if `key` is equal or NULL on both sides.
-fn list_null_safe_keys(key: Expression, data_type: DataType) -> Vec<Expression> {
+pub fn list_null_safe_keys(key: Expression, data_type: DataType) -> Vec<Expression> {
     let mut empty_text = Vec::new();
     lakeshared_pgformat::varlena::append_packed(&mut empty_text, &[]);
     let value = match data_type {

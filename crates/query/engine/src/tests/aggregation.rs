@@ -1,21 +1,18 @@
-//! Tests of the aggregate cache, and of groupings that exceed a thread's tables or the memory limit.
+//! Tests of groupings that exceed a thread's tables or the memory limit.
 
-use std::sync::Arc;
-
-use lakeshared_columnar::{Bitmap, Value};
+use lakeshared_columnar::Value;
 use lakeshared_plan::AggregateFunction::{AnyValue, Count, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
     Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan, ScanError,
 };
-use lakeshared_scheduler::{ExecutionContext, NodeLimits, NodeResources};
+use lakeshared_scheduler::ExecutionContext;
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::builders::*;
 use super::exchange_cluster::ExchangeCluster;
-use super::generator::Generator;
 use super::harness::*;
 use super::random_plans::format_rows;
 use super::reference::interpret_plan;
@@ -40,22 +37,6 @@ fn run_in_context(
         Ok(())
     })?;
     Ok(format_rows(plan, rows))
-}
-
-fn create_cache(capacity_bytes: usize) -> (Arc<NodeResources>, ExecutionContext) {
-    let node = Arc::new(NodeResources::new(NodeLimits {
-        aggregate_cache_bytes: capacity_bytes,
-        ..NodeLimits::default()
-    }));
-    let context = create_context(usize::MAX).with_node_resources(node.clone());
-    (node, context.with_aggregate_cache(true))
-}
-
-/// The second run of a plan builds its blocks.
-fn fill_cache(plan: &Plan, tables: &[Vec<Morsel>], context: &ExecutionContext) {
-    for _ in 0..2 {
-        run_in_context(plan, tables, 1, context).unwrap();
-    }
 }
 
 /// Returns rows of `TYPES` with up to `group_count` values in the first column, `key_step` apart.
@@ -113,181 +94,6 @@ fn list_invertible_aggregates() -> Vec<Aggregate> {
         })
     };
     [add_filter(0), totals.clone(), add_filter(50)].concat()
-}
-
-/// Changes the visibility of random rows, and sometimes replaces, removes or repeats a morsel.
-fn change_table(random: &mut SmallRng, table: &mut Vec<Morsel>, spare_morsels: &[Morsel]) {
-    for morsel in table.iter_mut() {
-        let visibility = morsel.visibility.as_deref().cloned();
-        let mut visibility = visibility.unwrap_or_else(|| Bitmap::new(morsel.row_count, true));
-        let probability = [0.0, 0.01, 0.3, 1.0][random.random_range(0..4)];
-        for row in (0..morsel.row_count).filter(|_| random.random_bool(probability)) {
-            visibility.set(row, !visibility.get(row));
-        }
-        if probability > 0.0 {
-            morsel.visibility = visibility.has_zeros().then(|| Arc::new(visibility));
-        }
-    }
-    if random.random_bool(0.3) && !table.is_empty() {
-        table.swap_remove(random.random_range(0..table.len()));
-    }
-    if random.random_bool(0.4) {
-        table.push(spare_morsels[random.random_range(0..spare_morsels.len())].clone());
-    }
-}
-
-/// Runs `plan` with and without the cache while table 0 changes.
-fn compare_cached_results(
-    random: &mut SmallRng,
-    plan: &Plan,
-    mut tables: Vec<Vec<Morsel>>,
-    context: &ExecutionContext,
-) {
-    let spare_morsels = tables[0].clone();
-    for round in 0..7 {
-        let expected = run_in_context(plan, &tables, 1, &create_context(usize::MAX));
-        match (run_in_context(plan, &tables, 1, context), expected) {
-            // If several rows fail, either run can report any of them.
-            (Err(_), Err(_)) => {}
-            (actual, expected) => assert!(actual == expected, "round {round}: {plan:?}"),
-        }
-        change_table(random, &mut tables[0], &spare_morsels);
-    }
-}
-
-#[test]
-fn cached_sums_equal_uncached_ones_under_random_changes() {
-    let (node, context) = create_cache(64 << 20);
-    for seed in 0..40 {
-        let random = &mut SmallRng::seed_from_u64(seed);
-        let keys = [
-            vec![],
-            vec![Column(0)],
-            vec![Column(1), Column(3)],
-            vec![Column(2)],
-        ][seed as usize % 4]
-            .clone();
-        let generate_morsel = |_| {
-            let row_count = [3, 70, 300][random.random_range(0..3)];
-            create_morsel(
-                &TYPES,
-                &generate_rows(random, row_count, (50, 1 << (seed % 3 * 20))),
-            )
-        };
-        let table = (0..30).map(generate_morsel).collect();
-        let plan = add_aggregation(
-            scan_all_columns(0, &TYPES),
-            keys,
-            list_invertible_aggregates(),
-        );
-        let cached_row_count = node.get_cached_row_count();
-        compare_cached_results(random, &plan, vec![table], &context);
-        assert!(node.get_cached_row_count() > cached_row_count);
-    }
-}
-
-#[test]
-fn random_plans_have_the_same_results_with_the_cache() {
-    let (node, context) = create_cache(64 << 20);
-    for seed in 0..100 {
-        let (mut generator, random) = (Generator::new(seed), &mut SmallRng::seed_from_u64(seed));
-        let tables = [[7, 150], [1, 5]].map(|row_counts| generator.generate_table(&row_counts).0);
-        for _ in 0..5 {
-            compare_cached_results(
-                random,
-                &generator.generate_plan(),
-                tables.to_vec(),
-                &context,
-            );
-        }
-    }
-    assert!(node.get_cached_row_count() > 0);
-}
-
-#[test]
-fn cache_forgets_the_scale_and_the_infinity_of_a_deleted_row() {
-    let types = [DataType::Numeric, DataType::Bool];
-    let choose_value = |other| Expression::Case {
-        branches: vec![(Column(1), Column(0))],
-        otherwise: create_constant(DataType::Numeric, parse_numeric(other)).into(),
-    };
-    let infinity = create_constant(DataType::Numeric, parse_numeric("Infinity"));
-    let product = create_arithmetic(
-        ArithmeticOperator::Multiply,
-        DataType::Numeric,
-        Column(0),
-        infinity,
-    );
-    let cases = [
-        (["1.000", "1.0"], Column(0)),
-        (["Infinity", "1"], Column(0)),
-        (["1.00", "1.00"], choose_value("1")),
-        (["1", "1"], product),
-    ];
-    for (values, argument) in cases {
-        let rows =
-            [0, 1].map(|index| vec![parse_numeric(values[index]), Datum::Word(1 - index as i64)]);
-        let mut tables = [vec![create_morsel(&types, &rows)]];
-        let scan = || scan_all_columns(0, &types);
-        let plans = [
-            add_aggregation(
-                scan(),
-                Vec::new(),
-                vec![create_call(Sum, Some(argument.clone()))],
-            ),
-            add_aggregation(
-                add_projection(scan(), vec![argument]),
-                Vec::new(),
-                vec![create_call(Sum, Some(Column(0)))],
-            ),
-        ];
-        let (_, context) = create_cache(1 << 20);
-        for plan in plans {
-            tables[0][0].visibility = None;
-            fill_cache(&plan, &tables, &context);
-            tables[0][0].visibility = Some(Arc::new([false, true].into_iter().collect()));
-            let expected =
-                format_rows(&plan, interpret_plan(&plan, &[rows[1..].to_vec()]).unwrap());
-            assert_eq!(run_in_context(&plan, &tables, 1, &context), Ok(expected));
-        }
-    }
-}
-
-#[test]
-fn runs_on_other_shards_keep_the_cached_blocks() {
-    let (node, context) = create_cache(1 << 20);
-    let rows = generate_rows(&mut SmallRng::seed_from_u64(0), 3000, (10, 1));
-    let shards =
-        [&rows[..1000], &rows[1000..]].map(|rows| (rows, [vec![create_morsel(&TYPES, rows)]]));
-    let plan = add_aggregation(
-        scan_all_columns(0, &TYPES),
-        vec![Column(0)],
-        vec![create_call(Count, None)],
-    );
-    (shards.iter()).for_each(|(_, tables)| fill_cache(&plan, tables, &context));
-    let start_row_count = node.get_cached_row_count();
-    for (rows, tables) in &shards {
-        let expected = format_rows(&plan, interpret_plan(&plan, &[rows.to_vec()]).unwrap());
-        assert_eq!(run_in_context(&plan, tables, 1, &context), Ok(expected));
-    }
-    assert_eq!(node.get_cached_row_count() - start_row_count, 3000);
-}
-
-#[test]
-fn cache_is_bounded_and_keeps_no_column_alive() {
-    const CAPACITY_BYTES: usize = 100_000;
-    let (node, context) = create_cache(CAPACITY_BYTES);
-    let rows = generate_rows(&mut SmallRng::seed_from_u64(0), 5000, (1000, 1));
-    let tables = [vec![create_morsel(&TYPES, &rows)]];
-    for limit in 0..100 {
-        let limit = create_constant(DataType::Int4, Datum::Word(limit));
-        let is_less = create_comparison(ComparisonOperator::Less, Column(3), limit);
-        let input = add_filter(scan_all_columns(0, &TYPES), vec![is_less]);
-        let plan = add_aggregation(input, vec![Column(0)], vec![create_call(Count, None)]);
-        fill_cache(&plan, &tables, &context);
-        assert!((1..=CAPACITY_BYTES).contains(&crate::get_aggregate_cache_bytes(&node)));
-    }
-    assert!((tables[0][0].columns.iter()).all(|column| Arc::strong_count(column) == 1));
 }
 
 #[test]

@@ -116,6 +116,8 @@ pub fn create_scan(
     };
     Plan::Scan(TableScan {
         toast: None,
+        changes: None,
+        estimates: Default::default(),
         relation: RelationId {
             tablespace: 0,
             database: 0,

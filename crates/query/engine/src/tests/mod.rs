@@ -1,6 +1,7 @@
 //! Tests of whole queries.
 
 mod access_paths;
+mod aggregate_cache;
 mod aggregation;
 mod builders;
 mod cluster;
@@ -20,4 +21,5 @@ mod resources;
 mod resumption;
 mod staged_generator;
 mod stages;
+mod versioned_tables;
 mod windows;

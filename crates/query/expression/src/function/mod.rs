@@ -138,6 +138,10 @@ impl Call {
         self.varying_indexes.retain(|&index| !is_constant(index));
     }
 
+    pub(crate) fn is_representation(&self) -> bool {
+        self.function == ScalarFunction::Number(NumberFunction::Representation)
+    }
+
     /// Tells whether this extracts the epoch, and `argument` subtracts two timestamps.
     pub(crate) fn is_epoch_of(&self, argument: &Call) -> bool {
         matches!(self.function, ScalarFunction::Time(TimeFunction::Epoch, _))

@@ -11,6 +11,7 @@ use crate::error::{create_integer_overflow_error, create_out_of_range_error, cre
 use crate::float_sums::FloatState;
 use crate::kernels::build_mask;
 use crate::numeric::{Direction, Numeric};
+use crate::representation::get_representation;
 use crate::value::{
     decode_float, encode_float, get_payload, get_type_bounds, is_float, is_integer,
 };
@@ -34,6 +35,7 @@ pub fn get_result_type(function: NumberFunction, types: &[DataType]) -> Option<D
         )
         | (Variance { .. }, [DataType::OpaqueBytes])
         | (FloatAverage, [Float8, Int8]) => Some(Float8),
+        (Representation, [NUMERIC | Float4 | Float8]) => Some(Int8),
         (FloatTotal(target), [DataType::OpaqueBytes]) => is_float(target).then_some(target),
         (RegressionArray, [DataType::OpaqueBytes]) => Some(DataType::OpaqueBytes),
         (Convert(Text), &[source]) => is_exact(source).then_some(Text),
@@ -63,6 +65,7 @@ pub fn apply(
         (_, DataType::Numeric) => {
             return apply_to_numeric(function, Numeric::from_value(values[0])?)?.append_to(output);
         }
+        (Representation, _) => get_representation(data_type, values[0])? as i64,
         (FloatTotal(target), _) => {
             encode_float(target, decode_float_state(values[0])?.compute_sum(target)?)
         }

@@ -212,6 +212,9 @@ impl Scalar {
                     return evaluate(operand);
                 }
             }
+            ScalarKind::Call { call, arguments } if call.is_representation() => {
+                crate::representation::evaluate_representations(&arguments[0], batch, active)?
+            }
             ScalarKind::Call { call, arguments }
                 if let [difference] = &arguments[..]
                     && let ScalarKind::Call {

@@ -30,7 +30,6 @@ const MAX_STREAM_EVENT_BYTES: usize = 256 << 10;
 pub struct PeerRequest {
     pub ticket: QueryTicket,
     pub lsn: Lsn,
-    pub uses_aggregate_cache: bool,
     pub work: Work,
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lakeshared_config::{NodeConfig, Role, ScanPlacement};
 use lakeshared_engine::{
-    CallEvent, CallResult, Cluster, OutputStore, PoolLoad, Strategy, Topology, Work,
+    CallEvent, CallResult, Cluster, OutputStore, PoolLoad, QueryCache, Strategy, Topology, Work,
 };
 use lakeshared_plan::Query;
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
@@ -43,7 +43,6 @@ impl<'a> QueryCluster<'a> {
         PeerRequest {
             ticket: self.control.context.get_ticket(),
             lsn: self.query.lsn,
-            uses_aggregate_cache: self.query.uses_aggregate_cache,
             work,
         }
     }
@@ -52,7 +51,9 @@ impl<'a> QueryCluster<'a> {
 impl Cluster for QueryCluster<'_> {
     fn start_run(&mut self) -> Topology {
         if !self.peers.is_empty() {
-            tracing::warn!("restarting a query, because a scan node lost its intermediate rows");
+            tracing::warn!(
+                "restarting a query, because a scan node lost its intermediate rows or lacked memory"
+            );
             *self = QueryCluster::new(self.server, self.query, self.control);
         }
         let (name, config) = (&self.server.node.name, &self.server.node.config);
@@ -109,6 +110,12 @@ impl Cluster for QueryCluster<'_> {
 
     fn get_hedge_budget(&self) -> &HedgeBudget {
         &self.server.hedge_budget
+    }
+
+    fn open_cache(&self) -> Option<QueryCache> {
+        (self.control.context.uses_aggregate_cache()
+            && self.server.node.config.scan.aggregate_cache_mib > 0)
+            .then(|| QueryCache::new(self.server.aggregate_cache.clone(), self.query.lsn))
     }
 
     fn run_locally(&mut self, work: Work, sink: &mut OutputSink<'_>) -> CallResult {

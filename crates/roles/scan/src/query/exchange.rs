@@ -71,9 +71,7 @@ impl QueryServer {
     ) -> Result<(ScanStatistics, Option<OutputStore>), CallError> {
         match message {
             PeerMessage::Run(request) => {
-                let context = &self
-                    .create_context(request.ticket.clone(), is_cancelled.clone())
-                    .with_aggregate_cache(request.uses_aggregate_cache);
+                let context = &self.create_context(request.ticket.clone(), is_cancelled.clone());
                 let control = QueryControl {
                     context,
                     is_cancelled,

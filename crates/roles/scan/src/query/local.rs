@@ -8,6 +8,7 @@ use lakeshared_types::ShardId;
 
 use super::QueryServer;
 use super::calls::PeerRequest;
+use super::changes::ChangeSource;
 use super::lost_columns::ColumnReads;
 use super::source::ShardSource;
 use crate::shard::WaitLimit;
@@ -37,14 +38,16 @@ impl QueryServer {
         };
         let wait_limit = WaitLimit::new(request.work.max_wait, control.is_cancelled)
             .with_speculation(request.work.is_speculative);
-        let source = (shards.iter().map(get_shard).collect::<Result<_, _>>())
-            .and_then(|shards| ShardSource::open(shards, request.lsn, wait_limit, column_reads))
+        let shards: Vec<_> =
+            (shards.iter().map(get_shard).collect::<Result<_, _>>()).map_err(CallError::Node)?;
+        let source = ShardSource::open(shards.clone(), request.lsn, wait_limit, column_reads)
             .map_err(CallError::Node)?;
-        match read_source(&source) {
+        let changes = ChangeSource::new(&source, &shards, request.lsn, wait_limit);
+        match read_source(&changes) {
             Ok(result) => Ok((
                 result,
                 ScanStatistics {
-                    cached_row_count: control.context.take_cached_row_count(),
+                    change_count: changes.get_change_count(),
                     ..source.get_statistics()
                 },
             )),

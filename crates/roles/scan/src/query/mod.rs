@@ -2,6 +2,7 @@
 
 mod admission;
 mod calls;
+mod changes;
 mod cluster;
 mod cost_history;
 mod exchange;
@@ -24,8 +25,8 @@ use std::sync::atomic::AtomicBool;
 
 use lakeshared_config::{DiskProbe, NodeContext};
 use lakeshared_engine::{
-    ChunkExchange, ExecutionContext, NodeLimits, NodeResources, WorkerPool,
-    get_aggregate_cache_bytes,
+    AggregateCache, CachePolicy, ChunkExchange, ExecutionContext, NodeLimits, NodeResources,
+    WorkerPool,
 };
 use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
@@ -52,6 +53,7 @@ pub struct QueryServer {
     storage_probe: Arc<StorageProbe>,
     exchange: Arc<ChunkExchange>,
     pool: Arc<WorkerPool>,
+    aggregate_cache: Arc<AggregateCache>,
     query_resources: Arc<NodeResources>,
     admission: Admission,
 }
@@ -73,7 +75,6 @@ impl QueryServer {
             query_memory_limit_bytes: settings.query_memory_mib << 20,
             spill_directory: Some(spill_directory),
             spill_limit_bytes: settings.spill_mib << 20,
-            aggregate_cache_bytes: settings.aggregate_cache_mib << 20,
         }));
         let admission_limits = AdmissionLimits {
             max_running_count: match settings.max_running_queries {
@@ -85,6 +86,10 @@ impl QueryServer {
             memory_limit_bytes,
         };
         Ok(QueryServer {
+            aggregate_cache: Arc::new(AggregateCache::new(
+                settings.aggregate_cache_mib << 20,
+                CachePolicy::default(),
+            )),
             peers: PeerPool::start(node)?,
             session_runtime: session::start_runtime()?,
             health: NodeHealth::default(),
@@ -130,14 +135,14 @@ impl QueryServer {
             table_memory_limit_bytes: store.get_limits().memory_bytes as u64,
             query_memory_bytes: self.admission.get_memory_bytes() as u64,
             query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
-            aggregate_cache_bytes: get_aggregate_cache_bytes(&self.query_resources) as u64,
+            aggregate_cache_bytes: self.aggregate_cache.count_bytes() as u64,
             is_disk_full: lakeshared_config::is_disk_full(resources.cache.get_directory()),
             has_disk_failed: self.disk_probe.has_disk_failed(),
             connectivity_problem: self.find_connectivity_problem(),
-            cached_row_count: self.query_resources.get_cached_row_count(),
             disk_bytes: resources.cache.get_byte_count()
                 + resources.parts.get_disk_bytes()
                 + temporary_bytes as u64,
+            cached_row_count: self.aggregate_cache.get_reused_row_count(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod batch_index;
 mod catalog;
+mod change_logs;
 mod eviction;
 mod files;
 mod ingest;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::FileCache;
@@ -69,6 +71,8 @@ struct ShardState {
     /// The writer's oldest snapshot, or invalid while that is unknown.
     oldest_snapshot_lsn: Lsn,
     lsn_samples: LsnSamples,
+    /// Like a snapshot, the end of a table's change log holds back its floor for a limited time.
+    change_log_ends: HashMap<RelationId, Lsn>,
     /// They cover at most `applied_lsn`.
     files: Arc<ShardFiles>,
     /// Has every outcome above the covered LSN of `files`, and above each of `load_pins`.
@@ -96,6 +100,7 @@ pub struct Shard {
     rewrite_lock: Mutex<()>,
     /// The memory of the tables that eviction cannot free.
     overhead_charge: Mutex<[MemoryCharge; 2]>,
+    change_logs: change_logs::ChangeLogs,
     is_stopped: Mutex<bool>,
     stopped: Condvar,
 }
@@ -150,6 +155,7 @@ impl Shard {
             catalog: Catalog::new(&resources, id),
             applied_lsn: Lsn::INVALID,
             oldest_snapshot_lsn: Lsn::INVALID,
+            change_log_ends: HashMap::default(),
             lsn_samples: LsnSamples::default(),
             files: Arc::new(ShardFiles::create_empty(id)),
             outcomes: RecentOutcomes::default(),
@@ -168,6 +174,7 @@ impl Shard {
             requester: Mutex::default(),
             file_watcher: Mutex::default(),
             rewrite_lock: Mutex::default(),
+            change_logs: Default::default(),
             is_stopped: Mutex::new(false),
             stopped: Condvar::new(),
         });

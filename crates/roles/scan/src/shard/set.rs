@@ -8,6 +8,7 @@ use lakeshared_config::{ClusterConfig, NodeContext};
 use lakeshared_types::ShardId;
 use parking_lot::RwLock;
 
+use super::change_logs::{CAPTURE_INTERVAL, maintain_change_logs};
 use super::eviction::{ACCOUNTING_INTERVAL, account_for_memory};
 use super::files::MIN_POLL_INTERVAL;
 use super::maintenance::compact_tables;
@@ -29,7 +30,7 @@ struct PeriodicTask {
     run: fn(&Arc<Shard>) -> bool,
 }
 
-fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
+fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
     let thread_count = MAX_TASK_THREAD_COUNT.min(config.shard_map.list_shards().count());
     [
         PeriodicTask {
@@ -53,6 +54,15 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 4] {
             interval: get_stall_check_interval(config.get_manifest_window()),
             run: |shard| {
                 shard.check_ingest_progress();
+                false
+            },
+        },
+        PeriodicTask {
+            name: "changes",
+            thread_count: 1,
+            interval: CAPTURE_INTERVAL,
+            run: |shard| {
+                maintain_change_logs(shard);
                 false
             },
         },

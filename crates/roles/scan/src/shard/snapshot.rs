@@ -9,9 +9,7 @@ use super::catalog::TableKey;
 use super::files::LsnPin;
 use super::loader::StripeKey;
 use super::{Shard, ShardState, WaitLimit};
-use crate::table::{
-    FileError, ImageOpener, RowFilter, SegmentChanges, SegmentSnapshot, TableSnapshot,
-};
+use crate::table::{FileError, ImageOpener, RowFilter, SegmentSnapshot, TableSnapshot};
 
 /// A hedge that lacks more stripes of a shard fails. A large load on both followers would halve the
 /// bandwidth of the one that answers.
@@ -144,24 +142,6 @@ impl Shard {
             segments: snapshot.into_segments(request.filter),
             file_pin,
         })
-    }
-
-    /// See [`crate::table::Table::list_changes`]. The shard must have applied the log through the
-    /// LSN of `request`.
-    #[expect(dead_code, reason = "the aggregate cache does not apply changes yet")]
-    pub fn list_changes(
-        &self,
-        request: SnapshotRequest<'_>,
-        after_lsn: Lsn,
-    ) -> Option<Vec<SegmentChanges>> {
-        let (state, _policy) = (&mut *self.state.lock(), abort_on_panic());
-        let table = state.catalog.get_table(request.relation)?;
-        table.list_changes(
-            after_lsn,
-            request.lsn,
-            &state.files.directory,
-            request.filter,
-        )
     }
 
     /// A coordinator first gives each follower a short time, and then a share of the whole timeout.

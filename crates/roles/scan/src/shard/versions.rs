@@ -65,10 +65,11 @@ impl ShardState {
         let mut held_lsns = holds.list_lsns();
         held_lsns.insert(self.oldest_snapshot_lsn);
         let oldest_lsn = *held_lsns.first().expect("the writer's snapshot is held");
-        let [low_floor, high_floor] = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE]
-            .map(|age| oldest_lsn.max(self.lsn_samples.find_lsn(age)));
+        let min_floors = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE].map(|age| self.lsn_samples.find_lsn(age));
         let mut views = Vec::new();
         for (id, table) in self.catalog.list_tables() {
+            let oldest_lsn = oldest_lsn.min(*self.change_log_ends.get(&id).unwrap_or(&Lsn::MAX));
+            let [low_floor, high_floor] = min_floors.map(|floor| oldest_lsn.max(floor));
             let needs_high_floor =
                 low_floor < high_floor && (needs_memory || table.has_many_old_versions());
             let floor = if needs_high_floor {

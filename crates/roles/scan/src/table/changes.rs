@@ -9,53 +9,64 @@ use super::files::StripeDirectory;
 use super::segment::SealedRows;
 use super::snapshot::{Access, RowFilter};
 
-/// A row can be in both lists.
-#[cfg_attr(not(test), expect(dead_code, reason = "see `Shard::list_changes`"))]
 pub struct SegmentChanges {
     pub rows: Arc<SealedRows>,
-    pub inserted_rows: Vec<u32>,
-    pub deleted_rows: Vec<u32>,
+    /// The inserted and the deleted rows, each with its commit LSN. A row can be in both lists.
+    pub changed_rows: [Vec<(u32, Lsn)>; 2],
+}
+
+pub enum MissingChanges {
+    /// They are below the floor, or too many.
+    Lost,
+    /// A closed base can have changed.
+    InClosedStripe,
 }
 
 impl Table {
     /// Returns the changes that committed above `after_lsn`, up to and including `max_lsn`, in the
-    /// segments that pass `filter`. Returns `None` if `after_lsn` is below the floor, or if a
-    /// closed base can have changed.
+    /// segments that pass `filter`.
     pub fn list_changes(
         &mut self,
         after_lsn: Lsn,
         max_lsn: Lsn,
+        mut max_row_count: usize,
         directory: &StripeDirectory,
         filter: &dyn RowFilter,
-    ) -> Option<Vec<SegmentChanges>> {
+    ) -> Result<Vec<SegmentChanges>, MissingChanges> {
         if after_lsn < self.floor {
-            return None;
+            return Err(MissingChanges::Lost);
         }
         let files = self.get_files(directory);
-        for (index, access) in self.list_accesses(files, filter).ok()? {
+        for (index, access) in self
+            .list_accesses(files, filter)
+            .map_err(|_| MissingChanges::Lost)?
+        {
             if matches!(access, Access::Missing { .. })
-                && self.find_base_sources(index, files).ok()?.needs_load
+                && !self
+                    .find_base_sources(index, files)
+                    .is_ok_and(|sources| !sources.needs_load)
             {
-                return None;
+                return Err(MissingChanges::InClosedStripe);
             }
         }
         let open_segment = self.open_segment.map(|id| &self.segments[&id]);
         if open_segment.is_some_and(|segment| segment.visibility.has_changed_after(after_lsn)) {
             self.seal_open_segment();
         }
-        let segments = self.segments.values().chain(self.base_segments.values());
-        let changes = segments.filter_map(|segment| {
-            let (inserted_rows, deleted_rows) = segment.visibility.list_changes(after_lsn, max_lsn);
-            let has_changes = !inserted_rows.is_empty() || !deleted_rows.is_empty();
-            Some(SegmentChanges {
-                rows: segment
-                    .get_sealed_rows()
-                    .filter(|rows| has_changes && filter.may_match_segment(rows))?
-                    .clone(),
-                inserted_rows,
-                deleted_rows,
-            })
-        });
-        Some(changes.collect())
+        let mut changes = Vec::new();
+        for segment in self.segments.values().chain(self.base_segments.values()) {
+            let changed_rows = segment.visibility.list_changes(after_lsn, max_lsn);
+            let row_count = changed_rows.iter().map(Vec::len).sum();
+            max_row_count = max_row_count
+                .checked_sub(row_count)
+                .ok_or(MissingChanges::Lost)?;
+            let rows = (segment.get_sealed_rows())
+                .filter(|rows| row_count > 0 && filter.may_match_segment(rows));
+            changes.extend(
+                rows.cloned()
+                    .map(|rows| SegmentChanges { rows, changed_rows }),
+            );
+        }
+        Ok(changes)
     }
 }

@@ -40,7 +40,7 @@ use smallvec::SmallVec;
 
 use self::address_index::AddressIndex;
 pub use self::address_map::Address;
-pub use self::changes::SegmentChanges;
+pub use self::changes::{MissingChanges, SegmentChanges};
 use self::files::TableFiles;
 pub use self::files::{FileError, StripeDirectory};
 pub use self::opening::StripeLoad;

@@ -52,9 +52,13 @@ impl SealedRows {
             })
     }
 
+    /// Returns the index of the stored column that is `column` as it is.
+    pub fn find_stored_index(&self, column: &ScanColumn) -> Option<usize> {
+        (self.stores_column(column)).then(|| self.columns.get_stored_index(column.attribute_index))
+    }
+
     pub fn get_zone_map(&self, column: &ScanColumn) -> Option<Bounds> {
-        let index = self.columns.get_stored_index(column.attribute_index);
-        (self.stores_column(column)).then(|| self.zone_maps[index])?
+        self.zone_maps[self.find_stored_index(column)?]
     }
 }
 
@@ -64,26 +68,35 @@ impl SegmentSnapshot {
         (self.visible_count < self.rows.row_count).then(|| self.visible_rows.clone())
     }
 
-    /// Builds a column that was added later, or that was stored under a descriptor that differs
-    /// from the query's.
     pub fn convert_column(&self, column: &ScanColumn) -> Result<Column, ScanError> {
-        let rows = &*self.rows;
+        self.rows.convert_column(column, &self.visible_rows)
+    }
+}
+
+impl SealedRows {
+    /// Builds a column that was added later, or that was stored under a descriptor that differs
+    /// from the query's. Only `needed_rows` get their values.
+    pub fn convert_column(
+        &self,
+        column: &ScanColumn,
+        needed_rows: &Bitmap,
+    ) -> Result<Column, ScanError> {
         let (index, expected) = (column.attribute_index, &column.descriptor);
         let class = StorageClass::from_descriptor(expected);
-        if usize::from(*rows.attribute_counts.end()) <= index {
+        if usize::from(*self.attribute_counts.end()) <= index {
             let missing_value = &expected.missing_value;
-            return Ok(Column::from_constant(class, missing_value, rows.row_count));
+            return Ok(Column::from_constant(class, missing_value, self.row_count));
         }
-        let values = (rows.descriptor.columns.get(index))
+        let values = (self.descriptor.columns.get(index))
             .filter(|stored| stored.layout == expected.layout)
-            .map(|_| rows.columns.read_column(index))
+            .map(|_| self.columns.read_column(index))
             .transpose()?;
-        let counts_index = HiddenColumn::AttributeCount.get_index(rows.zone_maps.len());
-        let attribute_counts = rows.columns.read_column(counts_index)?;
-        let mut builder = ColumnBuilder::with_capacity(class, rows.row_count);
-        for row in 0..rows.row_count {
+        let counts_index = HiddenColumn::AttributeCount.get_index(self.zone_maps.len());
+        let attribute_counts = self.columns.read_column(counts_index)?;
+        let mut builder = ColumnBuilder::with_capacity(class, self.row_count);
+        for row in 0..self.row_count {
             match (attribute_counts.get_value(row), &values) {
-                _ if !self.visible_rows.get(row) => builder.push_null(),
+                _ if !needed_rows.get(row) => builder.push_null(),
                 (Value::Word(count), _) if count as usize <= index => {
                     builder.push_datum(&expected.missing_value);
                 }

@@ -127,17 +127,15 @@ impl Visibility {
 
     /// Returns the rows that became visible, and those that became invisible, above `after_lsn` and
     /// up to and including `max_lsn`.
-    pub fn list_changes(&self, after_lsn: Lsn, max_lsn: Lsn) -> (Vec<u32>, Vec<u32>) {
-        let (mut inserted_rows, mut deleted_rows) = (Vec::new(), Vec::new());
+    pub fn list_changes(&self, after_lsn: Lsn, max_lsn: Lsn) -> [Vec<(u32, Lsn)>; 2] {
+        let mut changed_rows = [Vec::new(), Vec::new()];
         let transitions = (self.history.iter().rev()).skip_while(|last| last.lsn > max_lsn);
         for transition in transitions.take_while(|transition| transition.lsn > after_lsn) {
-            let rows = transition.get_rows().list_rows().map(|row| row as u32);
-            match transition.became_visible {
-                true => inserted_rows.extend(rows),
-                false => deleted_rows.extend(rows),
-            }
+            let rows = transition.get_rows().list_rows();
+            changed_rows[usize::from(!transition.became_visible)]
+                .extend(rows.map(|row| (row as u32, transition.lsn)));
         }
-        (inserted_rows, deleted_rows)
+        changed_rows
     }
 
     /// Makes `rows` invisible at every LSN.

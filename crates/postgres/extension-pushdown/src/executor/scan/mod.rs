@@ -24,7 +24,7 @@ use super::{fetch_next_row, raise_required_error, raise_scan_error};
 use crate::client::ScanEvent;
 use crate::fragment::Fragment;
 use crate::nodes::{Pointer, has_security_barrier, read_list};
-use crate::settings::{ColumnarMode, MODE, record_freshness_wait};
+use crate::settings::{ColumnarMode, MODE, record_scan_times};
 use crate::unguarded::{self, run_guarded};
 
 enum Phase {
@@ -252,7 +252,7 @@ impl ColumnarScan {
     }
 
     fn finish_scan(&mut self, statistics: ScanStatistics) {
-        record_freshness_wait(statistics.freshness_wait_micros);
+        record_scan_times(&statistics);
         if !self.has_hidden_rows() {
             let row_count = statistics.image_row_count + statistics.tail_row_count;
             count_table_reads(&self.fragment.source, 0, row_count);
@@ -261,6 +261,8 @@ impl ColumnarScan {
         let wait_micros = totals.freshness_wait_micros + statistics.freshness_wait_micros;
         totals.add_fragment(&statistics);
         totals.freshness_wait_micros = wait_micros;
+        // Those of all rescans would take unbounded memory.
+        totals.cache_outcomes = statistics.cache_outcomes;
         self.phase = Phase::Finished;
     }
 

@@ -9,7 +9,7 @@ use lakeshared_types::failover::{HedgeBudget, NodeHealth};
 use serde::{Deserialize, Serialize};
 
 use crate::coordinator::stage::OutputSink;
-use crate::{Fragment, FragmentOutput};
+use crate::{Fragment, FragmentOutput, QueryCache};
 
 /// The transport of one query. It takes no decision. A node is an index into the [`Topology`].
 pub trait Cluster {
@@ -24,6 +24,11 @@ pub trait Cluster {
     fn is_silent(&self, node: usize) -> bool;
 
     fn get_hedge_budget(&self) -> &HedgeBudget;
+
+    /// Returns `None` if the query must not use the aggregate cache.
+    fn open_cache(&self) -> Option<QueryCache> {
+        None
+    }
 
     /// Runs `work` on this node and thread.
     fn run_locally(&mut self, work: Work, sink: &mut OutputSink<'_>) -> CallResult;

@@ -6,10 +6,11 @@ mod cluster;
 mod routing;
 mod schedule;
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use lakeshared_plan::{Plan, ResultBatch, ScanStatistics};
-use lakeshared_scheduler::ExecutionContext;
+use lakeshared_plan::{Plan, ResultBatch, ScanError, ScanStatistics};
+use lakeshared_scheduler::{ExecutionContext, is_memory_limit_error};
 use lakeshared_types::ShardId;
 
 use self::calls::{StageCalls, StageKind};
@@ -18,10 +19,9 @@ use self::routing::{Router, StageEstimate};
 use self::schedule::{Attempt, Call};
 use super::stage::OutputSink;
 use super::{FragmentRunner, StageLimits, Task, TaskNode, execute_query};
-use crate::aggregate::is_plan_cached;
 use crate::exchange::{ChunkAddress, Part};
 use crate::fragment::Mode;
-use crate::{Fragment, Result};
+use crate::{Fragment, QueryCache, Result};
 
 const MAX_RESTART_COUNT: usize = 2;
 /// Under `Adaptive`, a scan with larger inputs stays on this node. A pilot would index them twice.
@@ -29,24 +29,42 @@ const MAX_SPREAD_INPUT_BYTES: usize = 4 << 20;
 /// Under `LocalBuilds`, every node scans a table of up to this size for itself.
 const MAX_LOCAL_BUILD_ROW_COUNT: u64 = 64 << 20;
 
-/// Executes `plan` like [`execute_query`], and starts over if a node loses intermediate rows.
+/// Executes `plan` like [`execute_query`], and starts over if a node loses intermediate rows, or
+/// without the aggregate cache if that may have taken the memory that the query lacks.
 pub fn coordinate_query(
     plan: &Plan,
     cluster: &mut dyn Cluster,
     context: &ExecutionContext,
     sink: &mut dyn FnMut(ResultBatch) -> Result<()>,
 ) -> Result<ScanStatistics> {
-    let mut restart_count = 0;
+    let (mut restart_count, mut uses_cache) = (0, true);
     loop {
         let mut dispatcher = Dispatcher::new(cluster, context);
+        dispatcher.cache.take_if(|_| !uses_cache);
         let mut has_sent_rows = false;
         let result = execute_query(plan, &mut dispatcher, context, &mut |batch| {
             has_sent_rows = true;
             sink(batch)
         });
+        let may_lack_memory =
+            |error| is_memory_limit_error(error) || matches!(error, ScanError::Refused(_));
+        if !has_sent_rows
+            && result.as_ref().is_err_and(may_lack_memory)
+            && dispatcher
+                .cache
+                .as_deref()
+                .is_some_and(QueryCache::has_run_plans)
+        {
+            uses_cache = false;
+            continue;
+        }
         let can_restart =
             dispatcher.has_lost_rows && !has_sent_rows && restart_count < MAX_RESTART_COUNT;
         if result.is_ok() || !can_restart {
+            let cache = dispatcher.cache.and_then(Rc::into_inner);
+            dispatcher.statistics.cache_outcomes =
+                cache.map_or(Vec::new(), QueryCache::into_outcomes);
+            dispatcher.statistics.cpu_micros = context.get_ticket().cpu_time.as_micros() as u64;
             return result.map(|()| dispatcher.statistics);
         }
         restart_count += 1;
@@ -58,6 +76,7 @@ struct Dispatcher<'a> {
     cluster: &'a mut dyn Cluster,
     context: &'a ExecutionContext,
     topology: Topology,
+    cache: Option<Rc<QueryCache>>,
     statistics: ScanStatistics,
     next_call_id: usize,
     /// The scans that other nodes can repeat, each with the addresses of its output.
@@ -76,6 +95,7 @@ impl<'a> Dispatcher<'a> {
             topology.strategy = Strategy::FanOut;
         }
         Dispatcher {
+            cache: cluster.open_cache().map(Rc::new),
             cluster,
             context,
             topology,
@@ -219,12 +239,30 @@ impl FragmentRunner for Dispatcher<'_> {
         self.topology.node_names[self.topology.local_node] == node_name
     }
 
+    fn get_cache(&self) -> Option<Rc<QueryCache>> {
+        self.cache.clone()
+    }
+
+    fn count_changes(&self) -> u64 {
+        self.statistics.change_count
+    }
+
     fn run_fragment(&mut self, fragment: &Fragment, sink: &mut OutputSink<'_>) -> Result<()> {
         let shards = &Vec::from_iter(0..self.topology.shard_followers.len());
-        if is_plan_cached(&fragment.plan, self.context) {
-            // Cached results pay only if each shard goes to the same node every time.
-            let router = self.create_router().ignore_loads();
-            let attempts = router.assign_shards(shards, &self.topology.group_nodes);
+        if fragment
+            .plan
+            .list_scans()
+            .any(|scan| scan.changes.is_some())
+        {
+            // A node retains only the changes that it is asked for, so it must be the same every time.
+            let nodes = match self.topology.strategy {
+                Strategy::FanOut => &self.topology.group_nodes[..],
+                _ => &[self.topology.local_node],
+            };
+            let attempts = self
+                .create_router()
+                .ignore_loads()
+                .assign_shards(shards, nodes);
             return self.run_attempts(fragment, shards, attempts, sink);
         }
         let is_build_side = fragment.inputs.is_empty()

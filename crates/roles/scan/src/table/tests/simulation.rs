@@ -327,17 +327,28 @@ impl Simulation {
             self.tables.get_mut(&None).unwrap(),
             ValueFilter(&self.model, values.clone()),
         );
-        if let Some(segments) =
-            table.list_changes(after_lsn, max_lsn, &self.model.directory, &filter)
-        {
+        if let Ok(segments) = table.list_changes(
+            after_lsn,
+            max_lsn,
+            usize::MAX,
+            &self.model.directory,
+            &filter,
+        ) {
+            let middle_lsn = Lsn(after_lsn
+                .0
+                .midpoint([after_lsn.0, max_lsn.0][segments.len() % 2]));
             let [mut old_values, mut new_values] =
-                [after_lsn, max_lsn].map(|lsn| self.model.list_values(lsn));
+                [middle_lsn, max_lsn].map(|lsn| self.model.list_values(lsn));
             for changes in segments {
-                let read_values = |rows: Vec<u32>| {
-                    read_segment_values(&changes.rows, rows.into_iter().map(|row| row as usize))
-                };
-                old_values.extend(read_values(changes.inserted_rows));
-                new_values.extend(read_values(changes.deleted_rows));
+                let [inserted_values, deleted_values] = changes.changed_rows.map(|rows| {
+                    let rows = rows.into_iter().filter(|&(_, lsn)| lsn > middle_lsn);
+                    Vec::from_iter(read_segment_values(
+                        &changes.rows,
+                        rows.map(|(row, _)| row as usize),
+                    ))
+                });
+                old_values.extend(inserted_values);
+                new_values.extend(deleted_values);
             }
             assert_same_values(old_values, new_values, &values);
             self.count_event("list of changes");

@@ -1,0 +1,62 @@
+//! The aggregate cache: a repeated aggregation costs only the changes since its last run.
+//!
+//! A *state* holds the groups of a *definition* at one LSN. A query advances it to its own LSN by
+//! aggregating the added and the removed rows, and then computes its result from it. Both steps are
+//! ordinary plans. A state refers to no segment or node, so it survives compaction, eviction and
+//! changes of placement. Whenever a step fails, the query scans as it would without the cache.
+
+mod definition;
+mod delta;
+mod extremes;
+mod history;
+mod layout;
+mod lifting;
+mod lookup;
+mod matching;
+mod reading;
+mod state;
+mod store;
+mod time_bounds;
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use lakeshared_plan::{CacheOutcome, ScanError};
+use lakeshared_types::Lsn;
+
+pub use self::store::{AggregateCache, CachePolicy};
+
+/// One query's access to its coordinator's cache.
+pub struct QueryCache {
+    cache: Arc<AggregateCache>,
+    lsn: Lsn,
+    outcomes: RefCell<Vec<CacheOutcome>>,
+    has_run_plans: Cell<bool>,
+}
+
+impl QueryCache {
+    /// The query must see exactly the transactions that committed at or below `lsn`.
+    pub fn new(cache: Arc<AggregateCache>, lsn: Lsn) -> QueryCache {
+        let outcomes = RefCell::default();
+        QueryCache {
+            cache,
+            lsn,
+            outcomes,
+            has_run_plans: Cell::new(false),
+        }
+    }
+
+    /// Tells whether the query has used memory for the cache, which it holds until its run ends.
+    pub fn has_run_plans(&self) -> bool {
+        self.has_run_plans.get()
+    }
+
+    /// Returns what happened to each aggregation of tables.
+    pub fn into_outcomes(self) -> Vec<CacheOutcome> {
+        self.outcomes.into_inner()
+    }
+}
+
+fn create_refusal(reason: &str) -> ScanError {
+    ScanError::Refused(reason.to_owned())
+}
