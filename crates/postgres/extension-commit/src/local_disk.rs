@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::measure_disk_space;
+use lakeshared_disk::measure_disk_space;
 use lakeshared_pgformat::wal::{WAL_PAGE_SIZE, WAL_SEGMENT_SIZE};
 use pgrx::pg_sys;
 

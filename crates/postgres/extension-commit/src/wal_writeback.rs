@@ -10,7 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::free_deleted_file;
+use lakeshared_disk::free_deleted_file;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_pgformat::wal::{WAL_SEGMENT_SIZE, get_segment_file_name};
 use lakeshared_types::Lsn;

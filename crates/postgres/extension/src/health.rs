@@ -3,7 +3,8 @@
 use std::ffi::{CString, c_char};
 use std::sync::OnceLock;
 
-use lakeshared_config::{NodeContext, Role, is_disk_full};
+use lakeshared_config::{NodeContext, Role};
+use lakeshared_disk::is_disk_full;
 use lakeshared_extension_commit::{is_log_stalled, is_shard_unreachable, is_write_limit_reached};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 

@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::PendingWrite;
+use lakeshared_disk::PendingWrite;
 use lakeshared_expression::error::create_invalid_data_error;
 use lakeshared_plan::ScanError;
 use lakeshared_scheduler::{ExecutionContext, Reservation, run_blocking, yield_if_due};

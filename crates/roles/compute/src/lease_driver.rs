@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeshared_config::{ClusterConfig, DiskProbe};
+use lakeshared_config::ClusterConfig;
+use lakeshared_disk::DiskProbe;
 use lakeshared_lease::{Decision, LeaseOwner, Observation, Phase, WriterStatus};
 use lakeshared_log_client::{Leadership, RelayClient, read_boot_clock, spawn_without_signals};
 use parking_lot::Mutex;

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use lakeshared_config::{
-    DiskProbe, NodeContext, Role, Topology, WriterSettings, measure_disk_space,
-};
+use lakeshared_config::{NodeContext, Role, Topology, WriterSettings};
+use lakeshared_disk::{DiskProbe, measure_disk_space};
 use lakeshared_lease::Phase;
 use lakeshared_log_client::{Leadership, announce_term};
 use nix::sys::signal::{SigSet, Signal};

@@ -99,7 +99,7 @@ impl Node {
         let corrupt_segment_count = state.corrupt_segments.len();
         let contact_time = state.writer_contact_time;
         drop(state);
-        let is_disk_full = lakeshared_config::is_disk_full(&self.directory);
+        let is_disk_full = lakeshared_disk::is_disk_full(&self.directory);
         let reserve_bytes = u64::from(self.config.writer.min_log_reserve_mib) << 20;
         let is_spare = self
             .members

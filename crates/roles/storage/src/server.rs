@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use lakeshared_bucket::{BucketError, RetryPolicy};
-use lakeshared_config::{is_disk_full, write_probe_file};
+use lakeshared_disk::{is_disk_full, write_probe_file};
 use lakeshared_lake::{ImageKind, LakeError, ReadMode};
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::{

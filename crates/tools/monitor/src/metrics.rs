@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use lakeshared_config::{DiskSpace, measure_disk_space};
+use lakeshared_disk::{DiskSpace, measure_disk_space};
 use lakeshared_log_client::NodeStatus;
 use lakeshared_plan::ScanNodeStatus;
 use lakeshared_storage_client::ShardStatus;

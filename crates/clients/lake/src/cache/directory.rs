@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use std::{io, iter};
 
 use foldhash::HashMap;
-use lakeshared_config::{measure_disk_space, write_with_writeback};
+use lakeshared_disk::{measure_disk_space, write_with_writeback};
 use nix::fcntl::{FallocateFlags, PosixFadviseAdvice, fallocate, posix_fadvise};
 use nix::libc;
 use nix::sys::resource::{Resource, getrlimit};

@@ -196,7 +196,7 @@ fn higher_priorities_are_evicted_last() {
 fn capacity_never_exceeds_the_free_space_of_the_disk() {
     let fixture = Fixture::new();
     let cache = FileCache::open(fixture.bucket, fixture.directory.path(), u64::MAX).unwrap();
-    let space = lakeshared_config::measure_disk_space(fixture.directory.path()).unwrap();
+    let space = lakeshared_disk::measure_disk_space(fixture.directory.path()).unwrap();
     let files = cache.get_local_files();
     assert!(files.free_space("", 1, CachePriority::Normal));
     assert!(!files.free_space("", space.size_bytes, CachePriority::Normal));

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use lakeshared_config::measure_disk_space;
+use lakeshared_disk::measure_disk_space;
 
 use super::files::Counters;
 use super::{DIRECTORY_NAME, DiskCache};

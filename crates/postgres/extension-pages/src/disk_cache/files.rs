@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Instant;
 
-use lakeshared_config::write_with_writeback;
+use lakeshared_disk::write_with_writeback;
 use lakeshared_extension_ffi::shared_memory::share_value;
 use lakeshared_types::{BlockNumber, ForkId, PAGE_SIZE, Page, PageId};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};

@@ -18,7 +18,7 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lakeshared_config::measure_disk_space;
+use lakeshared_disk::measure_disk_space;
 use lakeshared_extension_ffi::shared_memory::share_value;
 use lakeshared_types::{BlockNumber, ForkId, Page, PageId};
 use parking_lot::Mutex;

@@ -19,8 +19,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_config::{LogSettings, measure_disk_space};
+use lakeshared_config::LogSettings;
 use lakeshared_consensus::{EntryBuffer, LogStorage, TermHistory};
+use lakeshared_disk::measure_disk_space;
 use lakeshared_types::Lsn;
 
 use self::files::rename_durably;

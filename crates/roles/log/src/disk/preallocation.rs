@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossbeam_channel::Receiver;
-use lakeshared_config::{free_deleted_file, measure_disk_space};
+use lakeshared_disk::{free_deleted_file, measure_disk_space};
 use parking_lot::Mutex;
 
 use super::files::{remove_file_if_present, rename_durably, sync_directory};

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
-use lakeshared_config::{measure_disk_space, write_with_writeback};
+use lakeshared_disk::{measure_disk_space, write_with_writeback};
 use lakeshared_parquet_image::ImagePart;
 use parking_lot::Mutex;
 

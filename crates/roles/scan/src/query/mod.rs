@@ -23,7 +23,8 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use lakeshared_config::{DiskProbe, NodeContext};
+use lakeshared_config::NodeContext;
+use lakeshared_disk::DiskProbe;
 use lakeshared_engine::{
     AggregateCache, CachePolicy, ChunkExchange, ExecutionContext, NodeLimits, NodeResources,
     WorkerPool,
@@ -136,7 +137,7 @@ impl QueryServer {
             query_memory_bytes: self.admission.get_memory_bytes() as u64,
             query_memory_limit_bytes: self.admission.get_memory_limit_bytes() as u64,
             aggregate_cache_bytes: self.aggregate_cache.count_bytes() as u64,
-            is_disk_full: lakeshared_config::is_disk_full(resources.cache.get_directory()),
+            is_disk_full: lakeshared_disk::is_disk_full(resources.cache.get_directory()),
             has_disk_failed: self.disk_probe.has_disk_failed(),
             connectivity_problem: self.find_connectivity_problem(),
             disk_bytes: resources.cache.get_byte_count()

@@ -48,7 +48,7 @@ impl LocalDirectory {
         };
         // The directory is a cache too, and can have been deleted.
         fs::create_dir_all(&self.path)?;
-        lakeshared_config::write_with_writeback(
+        lakeshared_disk::write_with_writeback(
             &Arc::new(File::create(file.get_path())?),
             0,
             content,

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{StorageSettings, measure_disk_space};
+use lakeshared_config::StorageSettings;
+use lakeshared_disk::measure_disk_space;
 use lakeshared_lake::{
     Extent, FileCache, ImageEntry, ImageKind, LakeError, ReadMode, decode_page_image,
     decompress_page_frames, locate_page_frames,
