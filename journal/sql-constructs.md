@@ -24,5 +24,5 @@ repeated arguments, and also works for any function in a function process. In ex
 
 **A function with lookups, for each row.** It took 8,054 sequential round trips for 6,000 loans on a cold reader. Reading the neighbors of
 each missed page helps only while a table is small, and PL/pgSQL cannot be decorrelated in general. Instead, a lookup whose key equals a column of a scan's current row
-predicts the keys of the following rows. That left 1,187 to 1,281 round trips. Small result batches were the wrong guess for the rest: the descent stopped
-at the first leaf, and some keys continue on the next.
+predicts the keys of the following rows. That left 1,187 to 1,281 round trips. Small result batches were the wrong guess for the rest. The likely cause is that the descent stopped
+at the first leaf, and some keys continue on the next. It now follows them, which is not measured yet.

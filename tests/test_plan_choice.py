@@ -83,7 +83,7 @@ def test_each_kind_of_destination_gets_the_rows_of_the_second_plan(connection):
     [
         ("SET lakeshared.plan_switch_delay = -1", LATE_ROWS_SQL),
         ("BEGIN ISOLATION LEVEL SERIALIZABLE", LATE_ROWS_SQL),
-        ("BEGIN; DELETE FROM entries WHERE entry_id = 7", LATE_ROWS_SQL),
+        ("BEGIN; ALTER TABLE entries ALTER day SET DEFAULT 0", LATE_ROWS_SQL),
         ("", LATE_ROWS_SQL.replace("WHERE", "WHERE random() < 2 AND")),
         ("", "SELECT sum(amount) FROM entries WHERE entry_id < 9"),
     ],
@@ -328,7 +328,7 @@ def test_the_performance_differential_detects_each_violation():
             "SELECT max(xmin::text) FROM entries",
             [
                 "aggregation: scan nodes do not support",
-                "scan of entries: scan nodes do not support system",
+                "scan of entries: scan nodes do not support this use of a system",
             ],
         ),
         (
@@ -338,7 +338,7 @@ def test_the_performance_differential_detects_each_violation():
         ),
         (
             "UPDATE entries SET day = 0",
-            ["write or row lock: ", "scan of entries: scan nodes do not"],
+            ["write or row lock: ", "scan of entries: the estimated cost"],
         ),
     ],
 )

@@ -19,7 +19,7 @@ use crate::executor::row_stream::RowStream;
 use crate::fragment::Fragment;
 use crate::nodes::Pointer;
 use crate::order_sensitivity::is_fragment_order_sensitive;
-use crate::own_writes::OwnWrites;
+use crate::own_writes::{OwnWrites, count_changed_rows};
 use crate::settings::{AGGREGATE_CACHE, ColumnarMode, MODE};
 use crate::source::Source;
 use crate::translate::{ConstantValue, Translation, Unsupported, translate_fragment};
@@ -218,7 +218,7 @@ impl ColumnarScan {
         else {
             return Ok(false);
         };
-        match start_remote_scan(lsn, plan) {
+        match start_remote_scan(lsn, plan, &self.fragment) {
             Ok((_, event)) => Ok(matches!(event, ScanEvent::Done(_))),
             // The join can skip the rows that cause these.
             Err(ScanError::Sql { .. } | ScanError::Refused(_) | ScanError::Overloaded(_)) => {
@@ -322,7 +322,7 @@ impl ColumnarScan {
                 },
             };
         }
-        let (remote_scan, event) = start_remote_scan(lsn, plan)?;
+        let (remote_scan, event) = start_remote_scan(lsn, plan, &self.fragment)?;
         let stream = RowStream::new(
             remote_scan,
             event,
@@ -359,12 +359,20 @@ fn raise_row_error(error: ScanError) -> ! {
     raise_scan_error(unwrap_policy_error(error))
 }
 
-fn start_remote_scan(lsn: Lsn, plan: Plan) -> Result<(RemoteScan, ScanEvent), ScanError> {
+fn start_remote_scan(
+    lsn: Lsn,
+    plan: Plan,
+    fragment: &Fragment,
+) -> Result<(RemoteScan, ScanEvent), ScanError> {
+    // No other transaction can reuse a result that includes these.
+    let has_own_writes = (fragment.source.list_tables().iter())
+        .flat_map(|table| &table.leaf_oids)
+        .any(|&oid| count_changed_rows(oid) > 0);
     RemoteScan::start(Query {
         origin: crate::origin::create_origin(),
         text: crate::origin::get_query_text(),
         lsn,
         plan,
-        uses_aggregate_cache: AGGREGATE_CACHE.get(),
+        uses_aggregate_cache: AGGREGATE_CACHE.get() && !has_own_writes,
     })
 }
