@@ -145,6 +145,12 @@ impl Simulation {
         };
         match run_command() {
             Err(error) if error.to_string().contains("outside retention") => {}
+            // A delayed write of a crashed command can land during this one.
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(LakeError::DuplicateSnapshot(_) | LakeError::UnknownSnapshot(_))
+                ) => {}
             result => _ = allow_store_errors(result)?,
         }
         self.delete_command_pins()?;
