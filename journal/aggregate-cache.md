@@ -1,5 +1,7 @@
 # The aggregate cache
 
+[A cache that applies changes](aggregate-cache-changes.md) has replaced this design.
+
 ## Problem
 
 Dashboards repeat the same aggregates, while about 0.04% of the rows change in a second. With uniform

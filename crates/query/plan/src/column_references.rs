@@ -61,6 +61,31 @@ impl Expression {
         }
     }
 
+    /// Returns the expression with each outermost part for which `find_replacement` has a result
+    /// replaced by that.
+    pub fn replace_parts(
+        &self,
+        find_replacement: &mut impl FnMut(&Expression) -> Option<Expression>,
+    ) -> Expression {
+        let mut result = self.clone();
+        let mut unvisited_parts = vec![&mut result];
+        while let Some(part) = unvisited_parts.pop() {
+            match find_replacement(part) {
+                Some(replacement) => *part = replacement,
+                None => unvisited_parts.extend(part.list_operands_mut()),
+            }
+        }
+        result
+    }
+
+    /// Returns the expression with `map_index` applied to the index of each `Column`.
+    pub fn map_columns(&self, mut map_index: impl FnMut(usize) -> usize) -> Expression {
+        self.replace_parts(&mut |part| match *part {
+            Expression::Column(index) => Some(Expression::Column(map_index(index))),
+            _ => None,
+        })
+    }
+
     /// Replaces each `Column` by the result of `get_replacement` for its index.
     pub fn replace_columns(mut self, get_replacement: &impl Fn(usize) -> Expression) -> Expression {
         let mut stack = vec![&mut self];

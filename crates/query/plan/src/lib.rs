@@ -18,7 +18,6 @@ mod origin;
 mod postgres_function;
 mod properties;
 mod protocol;
-mod rewriting;
 mod row_error;
 mod status;
 mod time_format;

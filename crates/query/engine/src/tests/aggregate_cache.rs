@@ -487,3 +487,16 @@ fn the_states_stay_within_the_capacity() {
     }
     assert!(tables.cache.count_bytes() > CAPACITY_BYTES / 2);
 }
+
+#[test]
+fn a_later_filter_does_not_mask_the_error_of_an_earlier_one() {
+    let tables = create_entry_tables(CAPACITY_BYTES);
+    let [zero, one] = [0, 1].map(|word| Expression::from_word(Int4, word));
+    let quotient = one.apply_arithmetic(ArithmeticOperator::Divide, Column(2), Int4);
+    let plan = (scan_entries(0, &[0, 1, 2]).add_filter(vec![quotient.compare_with(Equal, zero)]))
+        .add_filter(vec![compare_column(2, Greater, 0)])
+        .add_aggregation(Vec::new(), vec![create_call(Count, None)]);
+    for _ in 0..4 {
+        assert_eq!(run_latest(&tables, &plan).outcomes, []);
+    }
+}

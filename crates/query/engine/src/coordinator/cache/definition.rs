@@ -3,9 +3,6 @@
 use lakeshared_plan::Expression::Column;
 use lakeshared_plan::{Aggregate, Expression, JoinKind, Plan, TableScan};
 
-use crate::Result;
-use crate::coordinator::lowering::list_plan_types;
-
 /// An aggregation of the rows of `source` that pass `predicates`.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Definition {
@@ -51,23 +48,6 @@ fn count_marks(kind: JoinKind) -> usize {
     matches!(kind, Mark | NullAwareMark | InnerFirstMark).into()
 }
 
-/// Unlike `list_plan_types`, this compiles no expression of the common operators.
-pub fn count_columns(plan: &Plan) -> Result<usize> {
-    match plan {
-        Plan::Scan(scan) => Ok(scan.columns.len()),
-        Plan::Project { expressions, .. } => Ok(expressions.len()),
-        Plan::Filter { input, .. } => count_columns(input),
-        Plan::Append(inputs) => inputs.first().map_or(Ok(0), count_columns),
-        Plan::HashJoin {
-            kind, probe, build, ..
-        } => {
-            let widths = count_side_outputs(*kind, [count_columns(probe)?, count_columns(build)?]);
-            Ok(widths[0] + widths[1] + count_marks(*kind))
-        }
-        _ => Ok(list_plan_types(plan)?.len()),
-    }
-}
-
 /// Returns the scans, each with the index of a column, that supply all values other than NULL of the
 /// column of `plan` at `index`.
 pub fn find_column_origins(plan: &Plan, index: usize) -> Option<Vec<(&TableScan, usize)>> {
@@ -85,7 +65,7 @@ pub fn find_column_origins(plan: &Plan, index: usize) -> Option<Vec<(&TableScan,
         Plan::HashJoin {
             kind, probe, build, ..
         } => {
-            let widths = [count_columns(probe).ok()?, count_columns(build).ok()?];
+            let widths = [probe.count_columns(), build.count_columns()];
             let [probe_width, build_width] = count_side_outputs(*kind, widths);
             match index.checked_sub(probe_width) {
                 None => find_column_origins(probe, index),
@@ -126,8 +106,8 @@ impl MappedJoin {
         conditions: &[Expression],
         [probe_columns, build_columns]: [&[usize]; 2],
         new_inputs: [&Plan; 2],
-    ) -> Result<MappedJoin> {
-        let widths = [count_columns(new_inputs[0])?, count_columns(new_inputs[1])?];
+    ) -> MappedJoin {
+        let widths = [new_inputs[0].count_columns(), new_inputs[1].count_columns()];
         let map_keys = |(probe_key, build_key): &(Expression, Expression)| {
             (
                 probe_key.map_columns(|index| probe_columns[index]),
@@ -142,53 +122,53 @@ impl MappedJoin {
         let mut columns = probe_columns[..probe_count].to_vec();
         columns.extend((build_columns[..build_count].iter()).map(|index| probe_width + index));
         columns.extend((probe_width + build_width..).take(count_marks(kind)));
-        Ok(MappedJoin {
+        MappedJoin {
             keys: keys.iter().map(map_keys).collect(),
             conditions: map_expressions(conditions, &pair_columns),
             columns,
-        })
+        }
     }
 }
 
 impl FlatPlan {
-    fn from_source(source: &Plan) -> Result<FlatPlan> {
-        let source_width = count_columns(source)?;
-        Ok(FlatPlan {
+    fn from_source(source: &Plan) -> FlatPlan {
+        let source_width = source.count_columns();
+        FlatPlan {
             source: source.clone(),
             source_width,
             predicates: Vec::new(),
             columns: (0..source_width).collect(),
-        })
+        }
     }
 
     /// In one filter, a false predicate masks the errors of the others. A later operator must not gain
     /// that effect, because the error of a row policy would then reveal a hidden row.
-    fn from_filtered_input(plan: &Plan) -> Result<FlatPlan> {
-        let flat = FlatPlan::from_plan(plan)?;
+    fn from_filtered_input(plan: &Plan) -> FlatPlan {
+        let flat = FlatPlan::from_plan(plan);
         match flat.predicates.iter().any(Expression::can_fail) {
             true => FlatPlan::from_source(plan),
-            false => Ok(flat),
+            false => flat,
         }
     }
 
-    fn from_plan(plan: &Plan) -> Result<FlatPlan> {
+    fn from_plan(plan: &Plan) -> FlatPlan {
         match plan {
             Plan::Filter { input, predicates } => {
-                let mut flat = FlatPlan::from_filtered_input(input)?;
+                let mut flat = FlatPlan::from_filtered_input(input);
                 (flat.predicates).extend(map_expressions(predicates, &flat.columns));
-                Ok(flat)
+                flat
             }
             Plan::Project { input, expressions }
                 if (expressions.iter()).all(|expression| matches!(expression, Column(_))) =>
             {
-                let (flat, mut columns) = (FlatPlan::from_plan(input)?, Vec::new());
+                let (flat, mut columns) = (FlatPlan::from_plan(input), Vec::new());
                 for expression in expressions {
                     expression.visit_columns(&mut |index| columns.push(flat.columns[index]));
                 }
-                Ok(FlatPlan { columns, ..flat })
+                FlatPlan { columns, ..flat }
             }
             Plan::Append(inputs) => {
-                FlatPlan::from_partitions(inputs)?.map_or_else(|| FlatPlan::from_source(plan), Ok)
+                FlatPlan::from_partitions(inputs).unwrap_or_else(|| FlatPlan::from_source(plan))
             }
             Plan::HashJoin {
                 kind,
@@ -202,26 +182,26 @@ impl FlatPlan {
     }
 
     /// Returns `None` unless `inputs` are scans with the same types, filters and choice of columns.
-    fn from_partitions(inputs: &[Plan]) -> Result<Option<FlatPlan>> {
+    fn from_partitions(inputs: &[Plan]) -> Option<FlatPlan> {
         let (mut first, mut scans) = (None::<FlatPlan>, Vec::new());
         for input in inputs {
-            let flat = FlatPlan::from_plan(input)?;
+            let flat = FlatPlan::from_plan(input);
             let other = first.as_ref().unwrap_or(&flat);
             let (Plan::Scan(scan), Plan::Scan(other_scan)) = (&flat.source, &other.source) else {
-                return Ok(None);
+                return None;
             };
             let [types, other_types] =
                 [scan, other_scan].map(|scan| scan.columns.iter().map(|column| column.data_type));
             if !types.eq(other_types)
                 || (&flat.predicates, &flat.columns) != (&other.predicates, &other.columns)
             {
-                return Ok(None);
+                return None;
             }
             scans.push(flat.source.clone());
             first.get_or_insert(flat);
         }
         let source = Plan::Append(scans);
-        Ok(first.map(|first| FlatPlan { source, ..first }))
+        first.map(|first| FlatPlan { source, ..first })
     }
 
     fn from_join(
@@ -229,15 +209,15 @@ impl FlatPlan {
         inputs: [&Plan; 2],
         keys: &[(Expression, Expression)],
         conditions: &[Expression],
-    ) -> Result<FlatPlan> {
+    ) -> FlatPlan {
         let flatten_side = |side: usize| match list_linear_sides(kind)[side] {
             true => FlatPlan::from_filtered_input(inputs[side]),
             false => FlatPlan::from_source(inputs[side]),
         };
-        let (probe, build) = (flatten_side(0)?, flatten_side(1)?);
+        let (probe, build) = (flatten_side(0), flatten_side(1));
         let side_columns = [&probe.columns[..], &build.columns];
         let sources = [&probe.source, &build.source];
-        let join = MappedJoin::new(kind, keys, conditions, side_columns, sources)?;
+        let join = MappedJoin::new(kind, keys, conditions, side_columns, sources);
         let [probe_width, build_width] =
             count_side_outputs(kind, [probe.source_width, build.source_width]);
         let mut predicates = probe.predicates;
@@ -245,7 +225,7 @@ impl FlatPlan {
             (build.predicates.iter())
                 .map(|predicate| predicate.map_columns(|index| probe_width + index)),
         );
-        Ok(FlatPlan {
+        FlatPlan {
             source: Plan::HashJoin {
                 kind,
                 probe: Box::new(probe.source),
@@ -256,36 +236,36 @@ impl FlatPlan {
             source_width: probe_width + build_width + count_marks(kind),
             predicates,
             columns: join.columns,
-        })
+        }
     }
 }
 
 impl Definition {
-    pub fn new(input: &Plan, keys: &[Expression], aggregates: &[Aggregate]) -> Result<Definition> {
-        let flat = FlatPlan::from_plan(input)?;
-        Ok(Definition {
+    pub fn new(input: &Plan, keys: &[Expression], aggregates: &[Aggregate]) -> Definition {
+        let flat = FlatPlan::from_plan(input);
+        Definition {
             source: flat.source,
             predicates: flat.predicates,
             keys: map_expressions(keys, &flat.columns),
             aggregates: (aggregates.iter())
                 .map(|aggregate| map_aggregate(aggregate, &flat.columns))
                 .collect(),
-        })
+        }
     }
 
     /// Returns the plan of the aggregated rows.
-    pub fn build_input(&self) -> Result<Plan> {
+    pub fn build_input(&self) -> Plan {
         push_down_predicates(&self.source, self.predicates.clone())
     }
 }
 
 /// Returns the rows of `source` that pass `predicates`, each of which is applied as early as possible.
-pub fn push_down_predicates(source: &Plan, mut predicates: Vec<Expression>) -> Result<Plan> {
+pub fn push_down_predicates(source: &Plan, mut predicates: Vec<Expression>) -> Plan {
     let plan = match source {
         _ if predicates.is_empty() => source.clone(),
         Plan::Append(inputs) => {
             let filter_input = |input| push_down_predicates(input, predicates.clone());
-            return (inputs.iter().map(filter_input).collect::<Result<_>>()).map(Plan::Append);
+            return Plan::Append(inputs.iter().map(filter_input).collect());
         }
         Plan::HashJoin {
             kind,
@@ -294,7 +274,7 @@ pub fn push_down_predicates(source: &Plan, mut predicates: Vec<Expression>) -> R
             keys,
             conditions,
         } => {
-            let widths = count_side_outputs(*kind, [count_columns(probe)?, count_columns(build)?]);
+            let widths = count_side_outputs(*kind, [probe.count_columns(), build.count_columns()]);
             let mut filter_side = |side: usize, input: &Plan| {
                 let start = widths[0] * side;
                 let is_movable = |predicate: &mut Expression| {
@@ -305,20 +285,20 @@ pub fn push_down_predicates(source: &Plan, mut predicates: Vec<Expression>) -> R
                 };
                 let side_predicates = (predicates.extract_if(.., is_movable))
                     .map(|predicate| predicate.map_columns(|index| index - start));
-                push_down_predicates(input, side_predicates.collect()).map(Box::new)
+                Box::new(push_down_predicates(input, side_predicates.collect()))
             };
             Plan::HashJoin {
                 kind: *kind,
-                probe: filter_side(0, probe)?,
-                build: filter_side(1, build)?,
+                probe: filter_side(0, probe),
+                build: filter_side(1, build),
                 keys: keys.clone(),
                 conditions: conditions.clone(),
             }
         }
         _ => source.clone(),
     };
-    Ok(match predicates.is_empty() {
+    match predicates.is_empty() {
         true => plan,
         false => plan.add_filter(predicates),
-    })
+    }
 }

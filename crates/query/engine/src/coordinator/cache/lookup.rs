@@ -158,7 +158,7 @@ impl<'q> Lookup<'q> {
     fn new(
         access: &'q QueryCache,
         plan: &'q Plan,
-        define: impl FnOnce() -> Result<Definition>,
+        define: impl FnOnce() -> Definition,
     ) -> Result<Lookup<'q>> {
         const TOO_LARGE: &str = "the plan is too large";
         let plan_bytes = count_encoded_bytes(plan);
@@ -169,7 +169,7 @@ impl<'q> Lookup<'q> {
                 "an operator cannot be maintained incrementally",
             ));
         }
-        let definition = define()?;
+        let definition = define();
         if count_encoded_bytes(&definition.predicates) * plan.list_scans().count()
             > MAX_COPIED_PREDICATE_BYTES
         {

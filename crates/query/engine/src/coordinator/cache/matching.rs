@@ -6,7 +6,7 @@ use foldhash::quality::FixedState;
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{Aggregate, Plan};
 
-use super::definition::{Definition, MappedJoin, count_columns, map_aggregate};
+use super::definition::{Definition, MappedJoin, map_aggregate};
 use super::time_bounds::TimeBound;
 
 /// A query as an aggregation of a state's groups. The expressions are over the state's keys.
@@ -163,11 +163,11 @@ fn map_source_columns(query: &Plan, state: &Plan) -> Option<Vec<usize>> {
                 [&probe_columns[..], &build_columns],
                 [&**state_probe, state_build],
             );
-            let join = MappedJoin::new(*kind, keys, conditions, columns, inputs).ok()?;
+            let join = MappedJoin::new(*kind, keys, conditions, columns, inputs);
             (join.keys == *state_keys && join.conditions == *state_conditions)
                 .then_some(join.columns)
         }
-        _ if query == state => Some((0..count_columns(query).ok()?).collect()),
+        _ if query == state => Some((0..query.count_columns()).collect()),
         _ => None,
     }
 }

@@ -68,7 +68,7 @@ impl State {
         layout: &Layout,
         stores_spare_extremes: bool,
     ) -> Result<Vec<Rc<Relation>>> {
-        let (input, first) = (definition.build_input()?, &layout.components[0]);
+        let (input, first) = (definition.build_input(), &layout.components[0]);
         let mut aggregates = first.totals.clone();
         let mut add_first_value = |component| {
             let extremes =
@@ -168,7 +168,7 @@ impl State {
             Delta::default(),
         );
         if lsn != self.lsn {
-            delta = builder.derive_delta(&self.definition.build_input()?)?;
+            delta = builder.derive_delta(&self.definition.build_input())?;
         }
         for &(index, [old_bound, new_bound]) in &view.moved_bounds {
             let definition = Arc::make_mut(&mut state.definition);
@@ -179,7 +179,7 @@ impl State {
             let mut predicates = definition.predicates.clone();
             predicates[index] = outer_bound.to_predicate();
             predicates.insert(0, inner_bound.get_complement().to_predicate());
-            plans.push(push_down_predicates(&definition.source, predicates)?);
+            plans.push(push_down_predicates(&definition.source, predicates));
             definition.predicates[index] = new_bound.to_predicate();
         }
         for index in 0..state.components.len() {
