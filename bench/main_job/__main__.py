@@ -13,6 +13,7 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 from bench.analyst_mix.__main__ import load_missing_ledger, separate_cores
+from bench.analyst_mix.agents import add_agent_options, run_agents
 from bench.analyst_mix.checking import AnswerSample
 from bench.analyst_mix.clients import Execution, print_executions, run_analysts
 from bench.analyst_mix.queries import CLASS_WEIGHTS, load_templates
@@ -61,8 +62,9 @@ class Run:
             sample.collect_answers(templates)
 
         self.record_intervals(arguments.control_seconds)
+        run_clients = run_agents if arguments.agent_rate else run_analysts
         with (
-            run_analysts(cluster, arguments, templates) as self.executions,
+            run_clients(cluster, arguments, templates) as self.executions,
             ThreadPoolExecutor() as executor,
         ):
             self.scan_start_time = time.time()
@@ -160,6 +162,7 @@ def run_main_job(cluster: Cluster, arguments: argparse.Namespace) -> int:
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = create_parser("python -m bench.main_job", __doc__)
     add_ledger_options(parser, row_count=20_000_000, rate=40_000)
+    add_agent_options(parser)
     add_option, cpu_count = parser.add_argument, len(os.sched_getaffinity(0))
     add_option("--short", action="store_true", help="fewer rows, two minutes and no events")
     add_option("--seconds", type=int, default=3600, help="duration of the scans")
