@@ -23,6 +23,7 @@ and does not wait behind an hour of cache warming.
 - While another node of the role is absent but not yet lost, the repair waits, so a zone's nodes leave in one change.
 - Absences add up until a node is present for 10 s, so a node that keeps crashing is replaced. Each attempt to add it again doubles its wait.
   At first only a completed replacement did, and its return cancelled one. The simulation then found flapping periods that began and cancelled a load in every cycle.
+  It also caught the first fix, in which the doubled wait cancelled the attempt that had doubled it.
 - A repair uses a joined node only if fewer than two others run, because a node that cannot load shards would block it.
 
 **The list of nodes is cached in memory only.** A copy on disk would gain nothing, because every role needs the object store to start: for the term, manifests or pins.

@@ -242,7 +242,7 @@ fn connector_authenticates_and_reports_failures() {
         let response = connection.receiver.receive_within::<String>(TIMEOUT);
         assert_eq!(response.unwrap(), message);
         let result = connect_without_blocking(&address, &WRONG_SECRET);
-        assert!(matches!(result, Err(NetError::Handshake(_))));
+        assert!(matches!(result, Err(NetError::WrongSecret)));
     }
 }
 

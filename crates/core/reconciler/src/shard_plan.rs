@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use lakeshared_config::{FOLLOWERS_PER_SHARD, Member, NodeConfig, Role, SHARDED_ROLES};
+use lakeshared_config::{
+    ChangePhase, FOLLOWERS_PER_SHARD, Member, NodeConfig, Role, SHARDED_ROLES,
+};
 
 use crate::Observation;
 use crate::detector::{Detector, MIN_PRESENT_TIME};
@@ -71,13 +73,19 @@ fn plan_role(observation: &Observation<'_>, detector: &Detector, role: Role) -> 
     let has_redundancy = nodes.len() >= FOLLOWERS_PER_SHARD;
     // Each attempt doubles the wait, so that a flapping node causes few moves.
     let is_candidate = |member: &&Member| {
+        let name = &member.node.name;
+        // The attempt in progress has doubled the wait already.
+        let is_loading = placement
+            .list_all_nodes()
+            .iter()
+            .any(|node| node.name == *name)
+            && placement.get_change_phase() == Some(ChangePhase::Loading);
         let min_present_time = match member.backoff_count.checked_sub(1) {
-            Some(count) if has_redundancy => detector
+            Some(count) if has_redundancy && !is_loading => detector
                 .repair_delay
                 .saturating_mul(1 << count.min(MAX_DOUBLING_COUNT)),
             _ => MIN_PRESENT_TIME,
         };
-        let name = &member.node.name;
         member.wants_shards
             && member.node.role == role
             && serving_nodes.iter().all(|node| node.name != *name)
