@@ -19,3 +19,16 @@ minimum slow commits raise the baseline instead.
 
 The old rule lifted the limit whenever any session had waited 50 ms for any lock. Hot rows have such waits exactly when commits stall, which would disable the controller when it is
 needed. A row lock now counts only if the bulk transaction holds it.
+
+## Results
+
+`bench.commits pacing` on an otherwise idle 32-vCPU machine, with the [optimized server](optimized-server.md): an update of 600,000 rows beside 40,000 commits/s, with only the log on the disk.
+
+| `lakeshared.bulk_wal_rate` | Seconds | Commit p99 before and during, ms |
+|---|---|---|
+| 16 MB | 10.4 | 3.1 to 4.1 |
+| Adaptive | 2.7; 3.5; 3.0 | 3.1 to 6.0; 3.2 to 8.8; 3.3 to 7.2 |
+| None | 2.7; 2.2; 2.3 | 3.7 to 7.6; 3.4 to 7.4; 3.5 to 7.1 |
+
+The update is 3.4 times as fast as before. But one process hardly overloads this log, so the run does not show that the controller protects commits better than no limit.
+Only its simulation does. An update of 100 million rows was not run.

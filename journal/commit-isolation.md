@@ -101,3 +101,17 @@ The rates alternated four to six times at 2,500 commits/s, and each column had i
 A controller that follows the commit latency was not built: with the host's noise as its input, it could not have been tuned.
 
 A delayed transaction keeps its locks, so the limit is lifted while any session has waited 50 ms for a lock. All figures here predate that rule.
+
+## Controls without memory traffic
+
+A later run had the [optimized server](optimized-server.md), 10 million loans, only the log on the disk, no pinning of backends and under 0.3% stolen. It had 40,000 commits/s, and three phases of 6 s for each load on the 8 scan vCPUs.
+
+| Load | p99 of each phase, ms | Backend CPU µs | Backends' mean µs in the run queue |
+|---|---|---|---|
+| None | 3.6; 5.2; 3.7 | 191 | 31 |
+| The ledger's repeated scans, 29 a second | 4.0; 3.1; 3.8 | 188 | 36 |
+| Empty loops | 4.1; 3.8; 3.6 | 177 | 54 |
+| Processes that read memory | 4.6; 5.8; 3.3 | 174 | 56 |
+
+The rise did not occur, but these scans repeat, so the aggregate cache can have left their cores mostly idle. Empty loops lengthen the run-queue wait as much as memory traffic does, and
+neither makes a commit take more CPU time. That points to the kernel's placement of woken processes, not to caches or memory bandwidth. It does not prove that this caused the earlier rise.

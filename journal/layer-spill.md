@@ -24,3 +24,9 @@ Spill files do not survive a restart. A node cannot start without the store, and
 
 `writer.max_publication_lag_mib` was the next limit, at 7 minutes, and rose from 8 to 64 GiB. The log nodes' free space still
 bounds the WAL.
+
+## Results
+
+One run on a loaded machine had a 32nd of the default memory and layers of 4 MiB. Every request to the store failed for 105 s, and commits held their offered 8,000/s, with about one page read each.
+Of 428 MB of WAL, each of the two followers spilled 109 MiB. Storage's CPU time for a commit went from 215 to 258 µs. The files were published within 8 s of the
+outage's end. A 30-minute outage was not run.

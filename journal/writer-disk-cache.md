@@ -30,3 +30,22 @@ for the object store under any policy.
 | Hint bits | Storage sets them. It would look up each XID on each read, and scan nodes compare page bytes | The cached page is the evicted one, so it has them |
 
 The cost is a cold cache after each start, and the writes that stock PostgreSQL makes too.
+
+## Results
+
+`bench.storage headroom` on an otherwise idle 32-vCPU machine, with the [optimized server](optimized-server.md). **Everything is scaled down:** the ledger grew from 1.0 to 1.5 GiB, shared buffers
+had a sixteenth of its first size, and the storage caches a quarter of its current one. The writer had 10 vCPUs and the disk, and all other nodes had their files on tmpfs. 128 clients ran for 5 s after 6 s of warm-up.
+
+| The writer's disk cache | Uniform keys, commits/s | Skewed keys, commits/s | Uniform: writer / storage µs for a commit |
+|---|---|---|---|
+| None, with all data in shared buffers | 55,800; 56,400 | 57,700; 58,800 | 150 / 30 |
+| Holds all data, and the kernel caches its files | 47,100 | 47,900 | 185 / 33 |
+| Holds all data, and its files are dropped from memory every 50 ms | 35,800 | 40,600 | 241 / 33 |
+| Half of the data | 26,500 | 49,600 | 271 / 254 |
+| None | 4,900 | 26,800 | 654 / 1,291 |
+
+The first two rows alternated three times. The host was busy during the middle of that: even the clients' CPU time for a commit doubled, and the other runs gave
+23,100 / 26,100 for the first row, and 19,800 / 19,500 and 41,500 / 22,400 for the second. So there is one undisturbed pair, with ratios of 0.84 and 0.81.
+
+**At 2 TB the third row applies, and its 0.64 and 0.69 miss the target of 0.8.** A read from the device sleeps, which costs about 20 µs more than a copy. That row also omits the kernel's reclaim,
+which ran on other cores. Direct I/O, and reading the heap and index pages of one statement together, were not tried.
