@@ -13,6 +13,7 @@ from bench.scans.clients import measure_clients
 from bench.scans.cold import measure_cold_scans
 from bench.scans.queries import compare_queries
 from bench.scans.setup import Setup
+from bench.scans.stripes import measure_stripes
 from bench.scans.tails import measure_hot_row, measure_tails
 
 SCENARIOS = {
@@ -20,6 +21,7 @@ SCENARIOS = {
     "clients": measure_clients,
     "tails": measure_tails,
     "hot-row": measure_hot_row,
+    "stripes": measure_stripes,
     "bulk-update": measure_bulk_update,
     "cold": measure_cold_scans,
 }
@@ -40,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option = parser.add_argument
     add_option("scenarios", nargs="+", choices=list(SCENARIOS), help="run in the given order")
     add_option("--runs", type=int, default=5, help="timed runs of each query in `queries`")
-    add_option("--seconds", type=int, default=60, help="duration of `clients` and `hot-row`")
+    add_option("--seconds", type=int, default=60, help="duration of the timed scenarios")
     add_option("--clients", type=int, default=300, help="scan clients in `clients`")
     add_option("--think-seconds", type=float, default=10, help="mean pause between their scans")
     add_option("--tails", type=int, nargs="+", default=[1_200_000, 30_000_000], help="changes")
