@@ -86,6 +86,44 @@ def test_each_old_snapshot_keeps_one_version_of_a_row(cluster):
             assert connection.execute(sql).fetchone() == (version, version, ROW_COUNT)
 
 
+def test_empty_node_replays_only_the_log_of_stripes_that_can_match(cluster):
+    create_entries(cluster, table_memory_mib=256)
+    cluster.query("DELETE FROM entries WHERE id % 10 = 0")
+    cluster.query("VACUUM entries")
+    cluster.flush(image_all_stripes=True)
+    with cluster.connect() as connection:
+        # Each stripe gets too few changes for a new image, and each new version fits in its page.
+        for sql in [
+            "UPDATE entries SET version = 1 WHERE id % 500 = 1",
+            "UPDATE entries SET version = NULL WHERE id = 3002",
+            "UPDATE entries SET id = -id, version = -5 WHERE id = 40002",
+            "BEGIN; ALTER TABLE entries ADD due smallint",
+            "UPDATE entries SET due = 1 WHERE id % 500 = 3; ROLLBACK",
+            "ALTER TABLE entries ADD due timestamp DEFAULT '2020-01-01'",
+            "UPDATE entries SET due = 'infinity' WHERE id = 30004",
+            "VACUUM FREEZE entries",
+        ]:
+            connection.execute(sql)
+        cluster.flush()
+        for index, condition in enumerate(
+            [
+                "id < 0",
+                "version = -5",
+                "version IS NULL",
+                "due > '2030-01-01'",
+                "due < '2021-01-01'",
+            ]
+        ):
+            cluster.kill_nodes("scan1")
+            cluster.start_node("scan1")
+            cluster.wait_for_report_field("scan1", "scan")
+            sql = f"SELECT count(*), sum(id) FROM entries WHERE {condition}"
+            assert compare_scan_paths(connection, {condition: sql}) == []
+            if index == 0:
+                assert get_row_counts(cluster)[1] < ROW_COUNT // 500 // 2
+        assert get_row_counts(cluster)[1] >= ROW_COUNT // 500 // 2
+
+
 def change_entries(connection, generator):
     first_id = generator.randrange(ROW_COUNT)
     rows = f"id BETWEEN {first_id} AND {first_id + generator.choice([0, 30, 3000])}"

@@ -103,7 +103,7 @@ def measure_stripes(setup: Setup) -> None:
             start_time = time.monotonic()
             is_wrong = old_connection.execute(SQL).fetchall() != old_rows
             print(f"  the old snapshot: {(time.monotonic() - start_time) * 1000:.0f} ms")
-            setup.report_checks(1, is_wrong)
+            setup.report_checks(1, int(is_wrong))
             old_connection.execute("COMMIT")
             measure_interval(setup, connection, "after the snapshot")
             measure_restart(setup)

@@ -20,6 +20,7 @@ mod manifest_format;
 mod owner;
 mod page_image;
 mod pins;
+mod row_activity;
 mod snapshots;
 mod threads;
 mod watcher;
@@ -54,6 +55,7 @@ pub use page_image::{
 pub use pins::{
     PIN_LIFETIME, PinHolder, compute_renewal_interval, read_pinned_lsn, renew_pin_forever,
 };
+pub use row_activity::{RowActivity, WordBounds};
 pub use snapshots::{
     Snapshot, SnapshotCatalog, find_snapshot_at, is_valid_snapshot_name, read_snapshots,
 };

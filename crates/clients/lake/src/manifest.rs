@@ -9,7 +9,7 @@ use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId, TableDesc
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveIndex;
-use crate::{Extent, FileRef};
+use crate::{Extent, FileRef, RowActivity};
 
 /// The files suffice to rebuild the shard's pages at each LSN from `gc.history_floor` to
 /// `covered_lsn`.
@@ -106,20 +106,54 @@ pub struct Activity {
 /// of entries in all, so copies share them, and they are stored in postcard encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
-pub struct LogSummary(Arc<Vec<(StripeId, Activity)>>);
+pub struct LogSummary {
+    activities: Arc<[(StripeId, Activity)]>,
+    /// Only for stripes of user tables.
+    row_activities: Arc<[(StripeId, RowActivity)]>,
+}
 
 impl LogSummary {
     pub fn new(activities: BTreeMap<StripeId, Activity>) -> LogSummary {
-        LogSummary(Arc::new(activities.into_iter().collect()))
+        LogSummary {
+            activities: activities.into_iter().collect(),
+            row_activities: Arc::default(),
+        }
+    }
+
+    /// `describe_rows` returns `None` for a stripe whose rows are unknown.
+    pub fn with_row_activities(
+        self,
+        describe_rows: impl Fn(StripeId) -> Option<RowActivity>,
+    ) -> LogSummary {
+        let stripes = self.activities.iter().map(|(stripe, _)| *stripe);
+        LogSummary {
+            row_activities: stripes
+                .filter_map(|stripe| Some((stripe, describe_rows(stripe)?)))
+                .collect(),
+            ..self
+        }
+    }
+
+    /// Returns `None` if the file can have any change of the stripe's rows.
+    pub fn find_row_activity(&self, stripe: StripeId) -> Option<&RowActivity> {
+        match (self.row_activities).binary_search_by_key(&stripe, |(stripe, _)| *stripe) {
+            Ok(index) => Some(&self.row_activities[index].1),
+            Err(_) => self
+                .find_activity(stripe)
+                .is_none()
+                .then_some(&RowActivity::Unchanged),
+        }
     }
 
     pub fn list_activities(&self) -> impl Iterator<Item = (StripeId, Activity)> {
-        self.0.iter().copied()
+        self.activities.iter().copied()
     }
 
     /// Returns the activities from `first_stripe` on.
     pub fn list_from(&self, first_stripe: StripeId) -> &[(StripeId, Activity)] {
-        &self.0[self.0.partition_point(|(stripe, _)| *stripe < first_stripe)..]
+        &self.activities[self
+            .activities
+            .partition_point(|(stripe, _)| *stripe < first_stripe)..]
     }
 
     pub fn find_activity(&self, stripe: StripeId) -> Option<Activity> {
@@ -130,7 +164,8 @@ impl LogSummary {
 
 impl From<LogSummary> for Bytes {
     fn from(summary: LogSummary) -> Bytes {
-        Bytes::from(postcard::to_stdvec(&*summary.0).expect("a summary is serializable"))
+        let lists = (&*summary.activities, &*summary.row_activities);
+        Bytes::from(postcard::to_stdvec(&lists).expect("a summary is serializable"))
     }
 }
 
@@ -138,7 +173,9 @@ impl TryFrom<Bytes> for LogSummary {
     type Error = postcard::Error;
 
     fn try_from(encoding: Bytes) -> postcard::Result<LogSummary> {
-        postcard::from_bytes(&encoding).map(LogSummary::new)
+        let (activities, rows): (_, BTreeMap<StripeId, RowActivity>) =
+            postcard::from_bytes(&encoding)?;
+        Ok(LogSummary::new(activities).with_row_activities(|stripe| rows.get(&stripe).cloned()))
     }
 }
 

@@ -21,14 +21,16 @@ use std::sync::Arc;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::NodeContext;
 use lakeshared_expression::services::{FUNCTION_SERVICE, TOAST_SERVICE};
-use lakeshared_lake::FileCache;
+use lakeshared_lake::{ArchiveReader, FileCache};
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 
 use crate::functions::FunctionPool;
 use crate::image::{ImageResources, PartReader};
 use crate::query::QueryServer;
 use crate::resident_memory::{PurgeFunction, start_purging};
-use crate::shard::{IngestThreads, LoadSlots, OpenImages, ShardResources, ShardSet, SnapshotHolds};
+use crate::shard::{
+    IngestThreads, LoadSlots, LogIndexes, OpenImages, ShardResources, ShardSet, SnapshotHolds,
+};
 use crate::storage_probe::StorageProbe;
 use crate::store::{ColumnStore, StoreLimits};
 
@@ -76,6 +78,8 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
     )?);
     let resources = ShardResources {
         config: node.config.clone(),
+        archives: ArchiveReader::new(bucket.clone()),
+        log_indexes: LogIndexes::new(cache.clone(), store.get_limits().memory_bytes),
         images: OpenImages::new(ImageResources {
             store: store.clone(),
             parts: parts.clone(),

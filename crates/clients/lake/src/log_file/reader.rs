@@ -132,7 +132,8 @@ impl LogFile {
         LogFile::parse_index(cache, entry, &cache.fetch_extent(&entry.file, entry.index)?)
     }
 
-    fn parse_index(
+    /// `content` is the verified bytes of the entry's index.
+    pub fn parse_index(
         cache: &FileCache,
         entry: &LogFileEntry,
         content: &[u8],

@@ -1,7 +1,7 @@
 //! Skips images and segments whose statistics contradict a scan's predicates, without reading them.
 
 use lakeshared_columnar::Bounds;
-use lakeshared_lake::ImageEntry;
+use lakeshared_lake::{ImageEntry, WordBounds};
 use lakeshared_parquet_image::{ImageSummary, KeyKind, KeyRange};
 use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanColumn};
 use lakeshared_types::{Datum, TableDescriptor};
@@ -95,6 +95,13 @@ impl RowFilter for SegmentFilter<'_> {
         self.predicates.is_empty()
             || (ImageSummary::parse(image.summary.clone()).ok())
                 .is_none_or(|summary| self.may_match_summary(&summary, None))
+    }
+
+    fn may_match_bounds(&self, bounds: &WordBounds) -> bool {
+        self.may_match(|column, kind| {
+            let (min, max) = (*bounds.get(column.attribute_index)?)?;
+            Operand::from_bounds(kind, Bounds::new(min, max))
+        })
     }
 
     fn may_match_segment(&self, rows: &SealedRows) -> bool {

@@ -4,13 +4,12 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use lakeshared_log_client::protocol::SkippedRun;
 use lakeshared_log_client::{BatchPosition, ShardBatch};
-use lakeshared_pgformat::Event;
 use lakeshared_pgformat::wal::record_types::xlog;
 use lakeshared_pgformat::wal::{Record, ResourceManager};
 use lakeshared_types::{Lsn, ShardId, ShardMap};
 use smallvec::SmallVec;
 
-use super::wal::decode_record;
+use super::wal::{decode_record, list_outcomes};
 use crate::table::{OutcomeBatch, TransactionOutcome};
 
 /// Consecutive records.
@@ -39,13 +38,7 @@ fn list_shards(
         return Some(SmallVec::new());
     }
     if let Some(event) = record.decode_event().ok()? {
-        if let Event::Commit(end) | Event::Abort(end) = &event {
-            outcomes.extend(end.list_xids().map(|xid| TransactionOutcome {
-                lsn: record.end_lsn,
-                xid,
-                is_commit: matches!(event, Event::Commit(_)),
-            }));
-        }
+        outcomes.extend(list_outcomes(&event, record.end_lsn));
         return None;
     }
     let changes = record.list_block_changes();

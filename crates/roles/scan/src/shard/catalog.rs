@@ -46,7 +46,7 @@ pub struct Catalog {
     shard_map: ShardMap,
     shard: ShardId,
     relations: HashMap<RelationId, Relation>,
-    /// The views of the tables in `relations`, each by the only LSN at which it is read.
+    /// The views, each by the only LSN at which it is read.
     pub views: BTreeMap<(RelationId, Lsn), Table>,
     /// The tables in which each XID has pending changes.
     written_tables: HashMap<Xid, SmallVec<[RelationId; 2]>>,
@@ -76,10 +76,12 @@ impl Catalog {
 
     pub fn get_table(&mut self, key: impl Into<TableKey>) -> Option<&mut Table> {
         let key = key.into();
-        match (self.relations.get_mut(&key.relation)?, key.view_lsn) {
-            (Relation::Empty { .. }, _) => None,
-            (Relation::Table(table), None) => Some(table),
-            (Relation::Table(_), Some(lsn)) => self.views.get_mut(&(key.relation, lsn)),
+        if let Some(lsn) = key.view_lsn {
+            return self.views.get_mut(&(key.relation, lsn));
+        }
+        match self.relations.get_mut(&key.relation)? {
+            Relation::Empty { .. } => None,
+            Relation::Table(table) => Some(table),
         }
     }
 
@@ -119,7 +121,7 @@ impl Catalog {
         }
     }
 
-    fn create_table(&self, descriptor: TableDescriptor, start_lsn: Lsn) -> Table {
+    pub fn create_table(&self, descriptor: TableDescriptor, start_lsn: Lsn) -> Table {
         let (store, blocks_per_stripe) = (self.store.clone(), self.shard_map.blocks_per_stripe);
         Table::new(store, Arc::new(descriptor), blocks_per_stripe, start_lsn)
     }
@@ -249,7 +251,9 @@ impl Catalog {
     }
 
     fn drop_orphaned_views(&mut self) {
-        (self.views).retain(|(relation, _), _| self.relations.contains_key(relation));
+        (self.views).retain(|(relation, _), view| {
+            self.relations.contains_key(relation) || view.get_archive().is_some()
+        });
     }
 
     fn take_written_tables(

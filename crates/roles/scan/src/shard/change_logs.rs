@@ -134,7 +134,7 @@ impl LoggedTable {
                             .filter(|&lsn| lsn >= table.get_floor())
                             .unwrap_or(lsn),
                     );
-                    let directory = &state.files.directory;
+                    let directory = &state.directory;
                     table.list_changes(
                         self.log.get_end_lsn(),
                         lsn,

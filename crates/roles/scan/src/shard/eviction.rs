@@ -50,7 +50,7 @@ pub fn account_for_memory(shard: &Shard) {
 /// Unless `needs_memory`, only disk space is short, which the columns of images do not need.
 fn evict_stripes(shard: &Shard, needs_memory: bool) {
     let mut state = shard.state.lock();
-    let mut views = state.raise_floors(&shard.resources.holds, true);
+    let mut views = state.raise_floors(&shard.resources, true);
     let mut candidates = state.list_candidates(needs_memory, shard.resources.store.is_exhausted());
     candidates.sort_unstable();
     candidates.truncate(candidates.len().div_ceil(EVICTED_DIVISOR));
@@ -84,7 +84,7 @@ impl ShardState {
         let mut candidates = Vec::new();
         let max_start_lsn = match is_exhausted {
             true => self.applied_lsn,
-            false => self.files.get_covered_lsn(),
+            false => self.directory.manifest.covered_lsn,
         };
         for (relation, table) in self.catalog.list_tables() {
             let bases =
@@ -126,7 +126,7 @@ impl Shard {
         tracing::warn!(shard = %self.id, %relation, "reopening damaged stripes");
         match table.has_damaged_tail() {
             true => *table = table.reopen_at(state.applied_lsn),
-            false => table.close_damaged_bases(&state.files.directory),
+            false => table.close_damaged_bases(&state.directory),
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use lakeshared_lake::{FileCache, LakeError, LogFile, Manifest, ManifestWatcher, map_concurrently};
-use lakeshared_types::{Lsn, ShardId};
+use lakeshared_lake::{LakeError, ManifestWatcher};
+use lakeshared_types::Lsn;
 
 use super::{Shard, ShardState};
 use crate::table::StripeDirectory;
@@ -14,71 +14,17 @@ pub const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Applies while the shard has recently applied WAL, so that it can have tails to rebase.
 const BUSY_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(30);
-const CONCURRENT_INDEX_COUNT: usize = 16;
 
 pub fn get_idle_poll_interval(retention: Duration) -> Duration {
     (retention / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
 }
 
-/// One manifest, with the indexes of its log files.
-pub struct ShardFiles {
-    sequence_number: u64,
-    pub directory: StripeDirectory,
-    pub log_files: Vec<Arc<LogFile>>,
-}
-
-impl ShardFiles {
-    pub fn create_empty(shard: ShardId) -> ShardFiles {
-        ShardFiles::new(0, Manifest::new(shard, Lsn::INVALID).into(), Vec::new())
-    }
-
-    fn new(
-        sequence_number: u64,
-        manifest: Arc<Manifest>,
-        log_files: Vec<Arc<LogFile>>,
-    ) -> ShardFiles {
-        let stripes = log_files.iter().flat_map(|file| file.list_stripes());
-        let last_lsns = stripes.map(|(stripe, summary)| (stripe, summary.last_lsn));
-        ShardFiles {
-            sequence_number,
-            directory: StripeDirectory::new(manifest, last_lsns),
-            log_files,
-        }
-    }
-
-    /// Fetches the indexes that `known_files` lacks.
-    fn open(
-        cache: &FileCache,
-        watcher: &ManifestWatcher,
-        known_files: &[Arc<LogFile>],
-    ) -> Result<ShardFiles, LakeError> {
-        let manifest = watcher.get_manifest();
-        let find_file = |entry: &_| known_files.iter().find(|file| file.get_entry() == entry);
-        let mut log_files =
-            Vec::from_iter(manifest.log_files.iter().filter_map(find_file).cloned());
-        let new_entries = (manifest.log_files.iter()).filter(|entry| find_file(entry).is_none());
-        log_files.extend(map_concurrently(
-            &Vec::from_iter(new_entries),
-            CONCURRENT_INDEX_COUNT,
-            |entry| LogFile::open_index(cache, entry).map(Arc::new),
-        )?);
-        log_files.sort_by_key(|file| file.get_entry().end_lsn);
-        Ok(ShardFiles::new(
-            watcher.get_sequence_number(),
-            manifest.clone(),
-            log_files,
-        ))
-    }
-
-    pub fn get_covered_lsn(&self) -> Lsn {
-        self.directory.manifest.covered_lsn
-    }
-}
-
 /// The newest manifest that the node has read. It can be ahead of the applied LSN.
 pub struct FileWatcher {
     watcher: ManifestWatcher,
-    files: Arc<ShardFiles>,
+    directory: Arc<StripeDirectory>,
+    /// The last one whose log indexes were prefetched.
+    prefetched_directory: Option<Arc<StripeDirectory>>,
     poll_time: Instant,
     /// The shard's applied LSN at `poll_time`.
     applied_lsn: Lsn,
@@ -107,37 +53,58 @@ impl LsnPins {
 }
 
 impl Shard {
-    /// Returns the files of the newest manifest.
-    pub(super) fn poll_files(&self) -> Result<Arc<ShardFiles>, LakeError> {
-        let (mut slot, resources) = (self.file_watcher.lock(), &self.resources);
+    /// Returns the newest manifest's directory, and installs it unless it is ahead of the shard.
+    pub(super) fn poll_manifest(&self) -> Result<Arc<StripeDirectory>, LakeError> {
+        let mut slot = self.file_watcher.lock();
         let (poll_time, applied_lsn) = (Instant::now(), self.state.lock().applied_lsn);
-        let (watcher, files) = match &*slot {
+        let create_directory = |watcher: &ManifestWatcher| {
+            Arc::new(StripeDirectory::new(watcher.get_manifest().clone()))
+        };
+        let current = match &mut *slot {
             None => {
-                let watcher = ManifestWatcher::open(&resources.bucket, self.id)?;
-                let files = ShardFiles::open(&resources.cache, &watcher, &[])?;
-                (watcher, Arc::new(files))
+                let watcher = ManifestWatcher::open(&self.resources.bucket, self.id)?;
+                slot.insert(FileWatcher {
+                    directory: create_directory(&watcher),
+                    prefetched_directory: None,
+                    watcher,
+                    poll_time,
+                    applied_lsn,
+                })
             }
-            Some(previous) => {
-                let (mut watcher, mut files) = (previous.watcher.clone(), previous.files.clone());
-                if watcher.poll_manifest()? {
-                    files = ShardFiles::open(&resources.cache, &watcher, &files.log_files)?.into();
+            Some(current) => {
+                (current.poll_time, current.applied_lsn) = (poll_time, applied_lsn);
+                if current.watcher.poll_manifest()? {
+                    current.directory = create_directory(&current.watcher);
                 }
-                (watcher, files)
+                current
             }
         };
-        *slot = Some(FileWatcher {
-            watcher,
-            files: files.clone(),
-            poll_time,
-            applied_lsn,
-        });
-        Ok(files)
+        self.state.lock().install_directory(&current.directory);
+        Ok(current.directory.clone())
     }
 
     pub fn refresh_files(&self) {
-        match self.poll_files() {
-            Ok(files) => self.state.lock().install_files(&files),
-            Err(error) => tracing::warn!(shard = %self.id, "cannot read the manifest: {error}"),
+        if let Err(error) = self.poll_manifest() {
+            tracing::warn!(shard = %self.id, "cannot read the manifest: {error}");
+        }
+    }
+
+    pub(super) fn prefetch_log_indexes(&self) {
+        let mut slot = self.file_watcher.lock();
+        let Some(watcher) = &mut *slot else {
+            return;
+        };
+        let directory = watcher.directory.clone();
+        let previous = watcher.prefetched_directory.replace(directory.clone());
+        drop(slot);
+        if !(previous.as_ref()).is_some_and(|previous| Arc::ptr_eq(previous, &directory)) {
+            let (previous, resources) = (previous.as_ref().unwrap_or(&directory), &self.resources);
+            let shard_count = resources.config.shard_map.shard_count;
+            (resources.log_indexes).prefetch_indexes(
+                &previous.manifest,
+                &directory.manifest,
+                shard_count,
+            );
         }
     }
 
@@ -147,11 +114,10 @@ impl Shard {
             return;
         };
         let mut state = self.state.lock();
-        state.install_files(&watcher.files);
-        let files = state.files.clone();
+        state.install_directory(&watcher.directory);
+        let directory = state.directory.clone();
         let mut interval = get_idle_poll_interval(self.resources.config.get_manifest_window());
-        if (state.catalog.list_tables()).any(|(_, table)| table.is_awaiting_image(&files.directory))
-        {
+        if (state.catalog.list_tables()).any(|(_, table)| table.is_awaiting_image(&directory)) {
             interval = MIN_POLL_INTERVAL;
         } else if state.applied_lsn > watcher.applied_lsn {
             interval = interval.min(BUSY_POLL_INTERVAL);
@@ -173,22 +139,21 @@ impl Shard {
 }
 
 impl ShardState {
-    /// Does nothing until the shard has applied the WAL that `files` cover.
-    pub(super) fn install_files(&mut self, files: &Arc<ShardFiles>) {
-        if files.sequence_number < self.files.sequence_number
-            || files.get_covered_lsn() > self.applied_lsn
-            || Arc::ptr_eq(files, &self.files)
+    /// Does nothing until the shard has applied the WAL that `directory` covers. The caller holds the
+    /// lock of `file_watcher`, so no older directory can follow.
+    fn install_directory(&mut self, directory: &Arc<StripeDirectory>) {
+        if directory.manifest.covered_lsn <= self.applied_lsn
+            && !Arc::ptr_eq(directory, &self.directory)
         {
-            return;
+            self.directory = directory.clone();
+            self.raise_floors_to_files();
         }
-        self.files = files.clone();
-        self.raise_floors_to_files();
     }
 
     /// Gives up the LSNs at which a closed stripe cannot be opened.
     pub(super) fn raise_floors_to_files(&mut self) {
         for (_, table) in self.catalog.list_tables() {
-            table.raise_floor(table.find_min_floor(&self.files.directory));
+            table.raise_floor(table.find_min_floor(&self.directory));
         }
     }
 }

@@ -100,8 +100,8 @@ fn report_error(shard: &Shard, error: &anyhow::Error) {
 }
 
 fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
-    let files = shard.poll_files()?;
-    let manifest = &files.directory.manifest;
+    let directory = shard.poll_manifest()?;
+    let manifest = &directory.manifest;
     let mut catalog = Catalog::from_manifest(&shard.resources, manifest);
     {
         let mut state = shard.state.lock();
@@ -116,7 +116,7 @@ fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
         state.applied_lsn = manifest.covered_lsn;
         state.outcomes = RecentOutcomes::default();
         state.ingest_error = None;
-        state.files = files.clone();
+        state.directory = directory.clone();
         state.raise_floors_to_files();
     }
     drop(catalog);

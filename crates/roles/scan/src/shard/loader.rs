@@ -139,16 +139,28 @@ impl Shard {
             .clamp(MIN_BATCH_LOG_BYTES, MAX_BATCH_LOG_BYTES);
         let mut state = self.state.lock();
         let (mut keys, mut loads, mut log_bytes) = (Vec::new(), Vec::new(), 0);
-        let files = state.pin_files();
+        let mut files = state.pin_files();
         while loads.len() < MAX_BATCH_STRIPE_COUNT
             && log_bytes < max_log_bytes
             && let Some((key, index)) = job.pop_front()
         {
-            let table = state.catalog.get_table(key);
-            if let Some(load) =
-                table.and_then(|table| table.start_load(index, &files.files.directory))
+            let Some(table) = state.catalog.get_table(key) else {
+                continue;
+            };
+            let archive = table.get_archive();
+            if loads.is_empty()
+                && let Some(archive) = &archive
             {
-                log_bytes += measure_log(&files.files, &load);
+                (files.directory, files.is_archive) = (archive.clone(), true);
+            }
+            if archive.map_or(files.is_archive, |archive| {
+                !Arc::ptr_eq(&archive, &files.directory)
+            }) {
+                job.push_front((key, index));
+                break;
+            }
+            if let Some(load) = table.start_load(index, &files.directory) {
+                log_bytes += measure_log(&files.directory, &load);
                 keys.push(key);
                 loads.push(load);
             }
@@ -191,7 +203,8 @@ impl Shard {
             self.refresh_files();
         }
         for (positions, error) in failures {
-            let is_outdated = !Arc::ptr_eq(&self.state.lock().files, &batch.files.files);
+            let is_outdated = !batch.files.is_archive
+                && !Arc::ptr_eq(&self.state.lock().directory, &batch.files.directory);
             let error = self.convert_load_error(&error, is_outdated);
             let mut state = self.state.lock();
             for position in positions {

@@ -14,7 +14,7 @@ const INDEX_BLOCKS_PER_STEP: usize = 2048;
 
 /// Runs the rewrites that are due, and tells whether the shard has a backlog.
 pub fn compact_tables(shard: &Shard) -> bool {
-    let views = (shard.state.lock()).raise_floors(&shard.resources.holds, false);
+    let views = (shard.state.lock()).raise_floors(&shard.resources, false);
     drop(views);
     let guard = shard.rewrite_lock.lock();
     let rewrites = plan_rewrites(shard);

@@ -1,5 +1,6 @@
 //! The user tables of one shard. It has threads of its own only while it starts or opens stripes.
 
+mod archives;
 mod batch_index;
 mod catalog;
 mod change_logs;
@@ -7,6 +8,7 @@ mod eviction;
 mod files;
 mod ingest;
 mod loader;
+mod log_indexes;
 mod maintenance;
 mod open_images;
 mod rebase;
@@ -25,18 +27,20 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::FileCache;
+use lakeshared_lake::{ArchiveReader, FileCache, Manifest};
 use lakeshared_log_client::LsnRequester;
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Lsn, RelationId, ShardId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use self::archives::ArchiveReads;
 use self::catalog::Catalog;
 pub use self::files::LsnPin;
-use self::files::{FileWatcher, LsnPins, ShardFiles};
+use self::files::{FileWatcher, LsnPins};
 pub use self::ingest::IngestThreads;
 use self::loader::LoadQueue;
 pub use self::loader::LoadSlots;
+pub use self::log_indexes::LogIndexes;
 pub use self::open_images::OpenImages;
 pub use self::set::ShardSet;
 pub use self::snapshot::{PendingSnapshot, SnapshotRequest, create_awaiting_image_error};
@@ -44,7 +48,7 @@ use self::versions::LsnSamples;
 pub use self::versions::SnapshotHolds;
 use crate::image::PartReader;
 use crate::store::{ColumnGroup, ColumnStore, MemoryCharge};
-use crate::table::{RecentOutcomes, SealedRows};
+use crate::table::{RecentOutcomes, SealedRows, StripeDirectory};
 
 /// Rows stay ready for scans for this long after their last one.
 pub const USE_LIFETIME: Duration = Duration::from_mins(30);
@@ -53,6 +57,7 @@ const CANCELLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// What the shards of a node share.
 pub struct ShardResources {
     pub config: ClusterConfig,
+    pub archives: ArchiveReader,
     pub bucket: Bucket,
     pub cache: FileCache,
     pub holds: SnapshotHolds,
@@ -60,6 +65,7 @@ pub struct ShardResources {
     pub parts: Arc<PartReader>,
     pub ingest_threads: IngestThreads,
     pub load_slots: LoadSlots,
+    pub log_indexes: LogIndexes,
     pub store: Arc<ColumnStore>,
 }
 
@@ -73,9 +79,10 @@ struct ShardState {
     lsn_samples: LsnSamples,
     /// Like a snapshot, the end of a table's change log holds back its floor for a limited time.
     change_log_ends: HashMap<RelationId, Lsn>,
-    /// They cover at most `applied_lsn`.
-    files: Arc<ShardFiles>,
-    /// Has every outcome above the covered LSN of `files`, and above each of `load_pins`.
+    /// Its manifest covers at most `applied_lsn`.
+    directory: Arc<StripeDirectory>,
+    archive_reads: ArchiveReads,
+    /// Has those above the covered LSN of `directory` and above each of `load_pins`, while they fit.
     outcomes: RecentOutcomes,
     /// The covered LSNs of the manifests that running loads and scans use.
     load_pins: LsnPins,
@@ -157,7 +164,8 @@ impl Shard {
             oldest_snapshot_lsn: Lsn::INVALID,
             change_log_ends: HashMap::default(),
             lsn_samples: LsnSamples::default(),
-            files: Arc::new(ShardFiles::create_empty(id)),
+            directory: StripeDirectory::new(Manifest::new(id, Lsn::INVALID).into()).into(),
+            archive_reads: ArchiveReads::default(),
             outcomes: RecentOutcomes::default(),
             load_pins: LsnPins::default(),
             scan_pins: LsnPins::default(),

@@ -39,7 +39,7 @@ pub fn rebase_stripes(shard: &Shard) -> bool {
 fn plan_rebases(shard: &Shard) -> (PinnedFiles, Vec<Rebase>) {
     let mut state = shard.state.lock();
     let (files, min_use_time) = (state.pin_files(), Instant::now().checked_sub(USE_LIFETIME));
-    let (directory, mut rebases) = (&files.files.directory, Vec::new());
+    let (directory, mut rebases) = (&files.directory, Vec::new());
     for (_, table) in state.catalog.list_tables() {
         table.remove_stored_state(directory);
         rebases.extend(table.plan_rebases(

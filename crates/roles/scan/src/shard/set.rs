@@ -45,6 +45,7 @@ fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
             interval: MIN_POLL_INTERVAL,
             run: |shard| {
                 shard.refresh_files_if_due();
+                shard.prefetch_log_indexes();
                 rebase_stripes(shard)
             },
         },

@@ -9,7 +9,7 @@ use super::catalog::TableKey;
 use super::files::LsnPin;
 use super::loader::StripeKey;
 use super::{Shard, ShardState, WaitLimit};
-use crate::table::{FileError, ImageOpener, RowFilter, SegmentSnapshot, TableSnapshot};
+use crate::table::{FileError, RowFilter, SegmentSnapshot, Table, TableSnapshot};
 
 /// A hedge that lacks more stripes of a shard fails. A large load on both followers would halve the
 /// bandwidth of the one that answers.
@@ -56,15 +56,21 @@ pub fn create_awaiting_image_error() -> ScanError {
     ScanError::Refused("the table has pages that storage has not yet written as Parquet".to_owned())
 }
 
-fn refuse_old_snapshot(lsn: Lsn, floor: Lsn) -> ScanError {
+pub(super) fn refuse_old_snapshot(lsn: Lsn, floor: Lsn) -> ScanError {
     ScanError::Refused(format!(
         "the snapshot at {lsn} is older than the table's columnar data, which starts at {floor}"
     ))
 }
 
+fn refuse_unknown_relation(relation: RelationId) -> ScanError {
+    ScanError::Refused(format!(
+        "relation {relation} has no table descriptor in the log"
+    ))
+}
+
 impl Shard {
     /// Takes one snapshot for each of `requests`, and starts one job for all stripes that they lack.
-    /// A snapshot is `None` if a stripe must be rebased first.
+    /// A snapshot is `None` if a stripe must be rebased or an archive be read first.
     pub fn start_snapshots(
         self: &Arc<Shard>,
         requests: &[SnapshotRequest<'_>],
@@ -74,7 +80,7 @@ impl Shard {
         let start_snapshot = |request: &SnapshotRequest<'_>| {
             let mut state = self.lock_at_lsn(request.lsn, limit)?;
             let _policy = abort_on_panic();
-            let Some(pending) = state.take_snapshot(request, &self.resources.images)? else {
+            let Some(pending) = self.take_snapshot(&mut state, request)? else {
                 return Ok(None);
             };
             let missing_count = missing_stripes.len() + pending.snapshot.missing_indexes.len();
@@ -148,52 +154,40 @@ impl Shard {
     fn is_last_resort(&self, limit: WaitLimit<'_>) -> bool {
         limit.timeout * 4 >= self.resources.config.scan.freshness_timeout
     }
-}
 
-impl ShardState {
     fn take_snapshot(
-        &mut self,
+        self: &Arc<Shard>,
+        state: &mut ShardState,
         request: &SnapshotRequest<'_>,
-        opener: &dyn ImageOpener,
     ) -> Result<Option<PendingSnapshot>, ScanError> {
-        let (relation, lsn, directory) = (request.relation, request.lsn, &self.files.directory);
-        let file_pin = self.scan_pins.pin_lsn(directory.manifest.covered_lsn);
+        let (relation, lsn, manifest) = (request.relation, request.lsn, &state.directory.manifest);
+        let file_pin = state.scan_pins.pin_lsn(manifest.covered_lsn);
         let mut key = TableKey::from(relation);
-        let Some(floor) = self.catalog.get_table(key).map(|table| table.get_floor()) else {
-            return match self.catalog.find_empty_relation(relation) {
-                None => Err(ScanError::Refused(format!(
-                    "relation {relation} has no table descriptor in the log"
-                ))),
-                Some(creation_lsn) if lsn < creation_lsn => {
-                    Err(refuse_old_snapshot(lsn, creation_lsn))
-                }
-                Some(_) => {
-                    let snapshot = TableSnapshot::default();
-                    Ok(Some(PendingSnapshot {
-                        key,
-                        snapshot,
-                        file_pin,
-                    }))
-                }
-            };
-        };
-        if lsn < floor {
+        let floor = state.catalog.get_table(key).map(|table| table.get_floor());
+        if lsn < floor.unwrap_or(manifest.gc.history_floor) {
             key.view_lsn = Some(lsn);
-            if !self.catalog.views.contains_key(&(relation, lsn)) {
-                let table = self.catalog.get_table(relation).expect("it has a floor");
-                let min_lsn = table.find_min_floor(directory);
-                if lsn < min_lsn {
-                    return Err(refuse_old_snapshot(lsn, min_lsn));
-                }
-                let view = table.reopen_at(lsn);
-                self.catalog.views.insert((relation, lsn), view);
+            if state.catalog.get_table(key).is_none() {
+                let Some(view) = self.create_view(state, relation, lsn)? else {
+                    return Ok(None);
+                };
+                state.catalog.views.insert((relation, lsn), view);
             }
         }
-        let table = self
-            .catalog
-            .get_table(key)
-            .expect("it was found or created");
-        match table.take_snapshot(lsn, directory, request.filter, opener) {
+        let result = match state.catalog.get_table(key) {
+            Some(table) => {
+                let archive = table.get_archive();
+                let directory = archive.as_ref().unwrap_or(&state.directory);
+                table.take_snapshot(lsn, directory, request.filter, &self.resources.images)
+            }
+            None => match state.catalog.find_empty_relation(relation) {
+                None => return Err(refuse_unknown_relation(relation)),
+                Some(creation_lsn) if lsn < creation_lsn => {
+                    return Err(refuse_old_snapshot(lsn, creation_lsn));
+                }
+                Some(_) => Ok(TableSnapshot::default()),
+            },
+        };
+        match result {
             Ok(snapshot) => Ok(Some(PendingSnapshot {
                 key,
                 snapshot,
@@ -201,9 +195,35 @@ impl ShardState {
             })),
             Err(FileError::AwaitingImage) => Err(create_awaiting_image_error()),
             Err(FileError::Outdated) => {
-                self.catalog.views.remove(&(relation, lsn));
+                state.catalog.views.remove(&(relation, lsn));
                 Ok(None)
             }
+        }
+    }
+
+    /// Returns `None` while the view's archive is being read.
+    fn create_view(
+        self: &Arc<Shard>,
+        state: &mut ShardState,
+        relation: RelationId,
+        lsn: Lsn,
+    ) -> Result<Option<Table>, ScanError> {
+        let mut directory = state.directory.clone();
+        let view = match state.catalog.get_table(relation) {
+            Some(table) if lsn >= directory.manifest.gc.history_floor => table.reopen_at(lsn),
+            _ => {
+                let Some(archive) = self.find_archive(state, lsn)? else {
+                    return Ok(None);
+                };
+                directory = archive.clone();
+                let entry = (directory.manifest.tables.get(&relation))
+                    .ok_or_else(|| refuse_unknown_relation(relation))?;
+                (state.catalog.create_table(entry.descriptor.clone(), lsn)).with_archive(archive)
+            }
+        };
+        match view.find_min_floor(&directory) {
+            min_lsn if lsn < min_lsn => Err(refuse_old_snapshot(lsn, min_lsn)),
+            _ => Ok(Some(view)),
         }
     }
 }

@@ -46,10 +46,12 @@ impl Shard {
             };
         } else if check.is_behind {
             check.is_stalled = true;
-        } else if let Ok(files) = self.poll_files()
-            && applied_lsn < files.get_covered_lsn()
+        } else if let Ok(directory) = self.poll_manifest()
+            && applied_lsn < directory.manifest.covered_lsn
         {
-            self.requester.lock().request_lsn(files.get_covered_lsn());
+            self.requester
+                .lock()
+                .request_lsn(directory.manifest.covered_lsn);
             check.is_behind = true;
         }
         self.state.lock().ingest_check = check;

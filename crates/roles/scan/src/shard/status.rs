@@ -16,7 +16,7 @@ impl Shard {
             let visible_count = size.visible_image_row_count + size.visible_tail_row_count;
             tables.push(ScanTableStatus {
                 relation,
-                state: describe_state(table, &state.files.directory),
+                state: describe_state(table, &state.directory),
                 image_row_count: size.visible_image_row_count as u64,
                 tail_row_count: size.visible_tail_row_count as u64,
                 dead_row_count: (size.stored_row_count - visible_count) as u64,

@@ -11,8 +11,8 @@ use foldhash::HashMap;
 use lakeshared_types::Lsn;
 use parking_lot::Mutex;
 
-use super::{ShardState, USE_LIFETIME};
-use crate::table::Table;
+use super::{ShardResources, ShardState, USE_LIFETIME};
+use crate::table::{Table, TransactionOutcome};
 
 const HOLD_LIFETIME: Duration = Duration::from_secs(5);
 /// The writer announces only its oldest snapshot, which hides the others. Nearly all are younger than this.
@@ -21,6 +21,8 @@ const MAX_FLOOR_AGE: Duration = Duration::from_secs(45);
 const SHORT_FLOOR_AGE: Duration = Duration::from_secs(5);
 /// A view whose LSN is not announced stays for this long after its last scan.
 const VIEW_LIFETIME: Duration = Duration::from_secs(60);
+/// While storage cannot publish, the recent outcomes take at most this part of the table memory.
+const OUTCOME_MEMORY_DIVISOR: usize = 32;
 
 /// The snapshots of each PostgreSQL server other than the writer.
 #[derive(Default)]
@@ -60,9 +62,13 @@ impl LsnSamples {
 impl ShardState {
     /// Raises each floor to the oldest snapshot, or further if that is too old.
     /// Returns the expired views, which are better dropped without the lock.
-    pub(super) fn raise_floors(&mut self, holds: &SnapshotHolds, needs_memory: bool) -> Vec<Table> {
+    pub(super) fn raise_floors(
+        &mut self,
+        resources: &ShardResources,
+        needs_memory: bool,
+    ) -> Vec<Table> {
         self.lsn_samples.add_sample(self.applied_lsn);
-        let mut held_lsns = holds.list_lsns();
+        let mut held_lsns = resources.holds.list_lsns();
         held_lsns.insert(self.oldest_snapshot_lsn);
         let oldest_lsn = *held_lsns.first().expect("the writer's snapshot is held");
         let min_floors = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE].map(|age| self.lsn_samples.find_lsn(age));
@@ -84,8 +90,14 @@ impl ShardState {
             table.raise_floor(floor);
         }
         self.catalog.views.extend(views);
-        let covered_lsn = (self.load_pins.get_min_lsn()).unwrap_or(self.files.get_covered_lsn());
-        self.outcomes.trim_through(covered_lsn);
+        let covered_lsn =
+            (self.load_pins.get_min_lsn()).unwrap_or(self.directory.manifest.covered_lsn);
+        let max_outcome_bytes = resources.store.get_limits().memory_bytes / OUTCOME_MEMORY_DIVISOR;
+        (self.outcomes).trim_outcomes(
+            covered_lsn,
+            max_outcome_bytes / size_of::<TransactionOutcome>(),
+        );
+        self.archive_reads.remove_expired_results();
         let expired_views = self.catalog.views.extract_if(.., |(_, lsn), view| {
             !held_lsns.contains(lsn) && !view.is_loading() && !is_used_within(view, VIEW_LIFETIME)
         });

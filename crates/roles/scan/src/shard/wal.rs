@@ -8,11 +8,12 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_lake::StoredChange;
 use lakeshared_log_client::{FilterScope, ShardBatch, ShardSubscription, WalFilter};
 use lakeshared_pgformat::wal::Record;
+use lakeshared_pgformat::{Event, FormatError};
 use lakeshared_types::{Lsn, ShardId, StripeId};
 
 use super::Shard;
 use super::catalog::Catalog;
-use crate::table::{StripeLoad, StripeLog};
+use crate::table::{StripeLoad, StripeLog, TransactionOutcome};
 
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the wake-ups under load. A scan that waits requests its LSN, which ends the interval.
@@ -36,33 +37,59 @@ pub fn read_stripe_changes(
     if positions.is_empty() {
         return Ok(());
     }
-    let config = &shard.resources.config;
-    let mut subscription = subscribe_to_shards(config, [shard.id], covered_lsn);
-    while subscription.get_next_lsn() < end_lsn {
-        subscription.get_requester().request_lsn(end_lsn);
-        let mut batch = (subscription.receive_batch(REPLAY_TIMEOUT)?)
-            .with_context(|| format!("no log node has sent the WAL through {end_lsn}"))?;
-        while let Some(record) = batch.decode_next()? {
-            for change in record.list_block_changes() {
-                let change = change?;
-                let positions = positions.get(&config.shard_map.get_stripe(change.page));
-                for &position in positions.into_iter().flatten() {
-                    if loads[position].start_lsn < change.lsn
-                        && change.lsn <= loads[position].end_lsn
-                    {
-                        let mut payload = Vec::new();
-                        change.encode(&mut payload);
-                        logs[position].changes.push(StoredChange {
-                            block: change.page.block,
-                            lsn: change.lsn,
-                            payload: payload.into(),
-                        });
-                    }
+    let shard_map = shard.resources.config.shard_map;
+    replay_records(shard, covered_lsn, end_lsn, |record| {
+        for change in record.list_block_changes() {
+            let change = change?;
+            let positions = positions.get(&shard_map.get_stripe(change.page));
+            for &position in positions.into_iter().flatten() {
+                if loads[position].start_lsn < change.lsn && change.lsn <= loads[position].end_lsn {
+                    let mut payload = Vec::new();
+                    change.encode(&mut payload);
+                    logs[position].changes.push(StoredChange {
+                        block: change.page.block,
+                        lsn: change.lsn,
+                        payload: payload.into(),
+                    });
                 }
             }
         }
+        Ok(())
+    })
+}
+
+/// Passes the shard's records above `after_lsn`, up to and including `max_lsn`, to `visit_record`.
+pub fn replay_records(
+    shard: &Shard,
+    after_lsn: Lsn,
+    max_lsn: Lsn,
+    mut visit_record: impl FnMut(&Record<'_>) -> Result<(), FormatError>,
+) -> anyhow::Result<()> {
+    let mut subscription = subscribe_to_shards(&shard.resources.config, [shard.id], after_lsn);
+    while subscription.get_next_lsn() < max_lsn {
+        subscription.get_requester().request_lsn(max_lsn);
+        let mut batch = (subscription.receive_batch(REPLAY_TIMEOUT)?)
+            .with_context(|| format!("no log node has sent the WAL through {max_lsn}"))?;
+        while let Some(record) = (batch.decode_next()?).filter(|record| record.end_lsn <= max_lsn) {
+            visit_record(&record)?;
+        }
     }
     Ok(())
+}
+
+/// Returns the ends of transactions and subtransactions in `event`, whose record is at `lsn`.
+pub fn list_outcomes(event: &Event, lsn: Lsn) -> impl Iterator<Item = TransactionOutcome> {
+    let (end, is_commit) = match event {
+        Event::Commit(end) => (Some(end), true),
+        Event::Abort(end) => (Some(end), false),
+        _ => (None, false),
+    };
+    let xids = end.into_iter().flat_map(|end| end.list_xids());
+    xids.map(move |xid| TransactionOutcome {
+        lsn,
+        xid,
+        is_commit,
+    })
 }
 
 pub fn subscribe_to_shards(

@@ -1,10 +1,12 @@
 //! What one manifest stores for the stripes of user tables.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use lakeshared_lake::{ImageEntry, ImageKind, Manifest, TableEntry};
+use lakeshared_lake::{
+    ImageEntry, ImageKind, LogFileEntry, Manifest, RowActivity, TableEntry, WordBounds,
+};
 use lakeshared_types::{Fork, ForkId, Lsn, RelationId, StripeId, Xid};
 
 /// Tells the images of one stripe apart. An image can replace another at the same LSN.
@@ -25,12 +27,21 @@ pub fn get_pending_xids(image: &ImageEntry) -> Option<&[Xid]> {
     }
 }
 
-/// A stripe that has an image or a change in a log file.
-#[derive(Clone, Copy)]
+/// Tells whether the file of `entry` can insert or remove a row of `stripe` above `after_lsn`.
+pub fn has_row_changes(entry: &LogFileEntry, stripe: StripeId, after_lsn: Lsn) -> bool {
+    entry.end_lsn > after_lsn
+        && (entry.summary.find_activity(stripe))
+            .is_some_and(|activity| activity.last_lsn > after_lsn)
+        && entry.summary.find_row_activity(stripe) != Some(&RowActivity::Unchanged)
+}
+
+/// A stripe that has an image, or a change of a row in a log file.
 pub struct StoredStripe {
     pub index: u32,
-    /// The LSN of its last change or truncation in a log file, or else `Lsn::INVALID`.
+    /// No log file inserts or removes a row above this LSN.
     pub last_logged_lsn: Lsn,
+    /// The argument and result of the first call of [`TableFiles::find_logged_bounds`].
+    logged_bounds: OnceLock<(Lsn, Option<Arc<WordBounds>>)>,
 }
 
 pub struct StripeDirectory {
@@ -40,11 +51,14 @@ pub struct StripeDirectory {
 }
 
 impl StripeDirectory {
-    /// `logged_stripes` has each stripe of each log file, with the LSN of its last change there.
-    pub fn new(
-        manifest: Arc<Manifest>,
-        logged_stripes: impl Iterator<Item = (StripeId, Lsn)>,
-    ) -> StripeDirectory {
+    pub fn new(manifest: Arc<Manifest>) -> StripeDirectory {
+        let logged_stripes = manifest.log_files.iter().flat_map(|entry| {
+            (entry.summary.list_activities())
+                .filter(|(stripe, _)| {
+                    entry.summary.find_row_activity(*stripe) != Some(&RowActivity::Unchanged)
+                })
+                .map(|(stripe, activity)| (stripe, activity.last_lsn))
+        });
         let mut last_lsns = BTreeMap::<StripeId, Lsn>::new();
         let imaged_stripes = (manifest.images.keys()).map(|&stripe| (stripe, Lsn::INVALID));
         for (stripe, lsn) in imaged_stripes.chain(logged_stripes) {
@@ -62,6 +76,7 @@ impl StripeDirectory {
                 .push(StoredStripe {
                     index,
                     last_logged_lsn,
+                    logged_bounds: OnceLock::new(),
                 });
         }
         StripeDirectory { manifest, stripes }
@@ -125,10 +140,34 @@ impl<'a> TableFiles<'a> {
     }
 
     pub fn get_last_logged_lsn(self, index: u32) -> Lsn {
+        (self.find_stripe(index)).map_or(Lsn::INVALID, |stripe| stripe.last_logged_lsn)
+    }
+
+    /// Returns bounds of the rows that log files insert above `after_lsn`, or `None` if there is none.
+    pub fn find_logged_bounds(self, index: u32, after_lsn: Lsn) -> Option<Arc<WordBounds>> {
+        let stored =
+            (self.find_stripe(index)).filter(|stripe| stripe.last_logged_lsn > after_lsn)?;
+        let stripe = self.get_stripe_id(index);
+        let merge_bounds = || {
+            let activities = (self.manifest.log_files.iter())
+                .filter(|entry| has_row_changes(entry, stripe, after_lsn))
+                .map(|entry| entry.summary.find_row_activity(stripe));
+            RowActivity::merge_activities(activities)
+                .decode_bounds()
+                .map(Arc::new)
+        };
+        match stored
+            .logged_bounds
+            .get_or_init(|| (after_lsn, merge_bounds()))
+        {
+            (lsn, bounds) if *lsn == after_lsn => bounds.clone(),
+            _ => merge_bounds(),
+        }
+    }
+
+    fn find_stripe(self, index: u32) -> Option<&'a StoredStripe> {
         let position = (self.stripes).binary_search_by_key(&index, |stripe| stripe.index);
-        position.map_or(Lsn::INVALID, |position| {
-            self.stripes[position].last_logged_lsn
-        })
+        Some(&self.stripes[position.ok()?])
     }
 
     /// Returns the lowest LSN at which every stripe that awaits no image can be read. `start_lsn`

@@ -42,7 +42,7 @@ use self::address_index::AddressIndex;
 pub use self::address_map::Address;
 pub use self::changes::{MissingChanges, SegmentChanges};
 use self::files::TableFiles;
-pub use self::files::{FileError, StripeDirectory};
+pub use self::files::{FileError, StripeDirectory, get_pending_xids, has_row_changes};
 pub use self::opening::StripeLoad;
 use self::outcomes::CommitLsn;
 pub use self::outcomes::{OutcomeBatch, OutcomeSweep, RecentOutcomes, TransactionOutcome};
@@ -92,6 +92,8 @@ pub struct Table {
     pending: HashMap<Xid, PendingChanges>,
     /// The oldest LSN at which the table can be read.
     floor: Lsn,
+    /// The files of a view whose LSN is below the history floor of the shard's manifest.
+    archive: Option<Arc<StripeDirectory>>,
     /// When a scan last read the table.
     last_use: Option<Instant>,
 }
@@ -120,6 +122,7 @@ impl Table {
             row_moves: None,
             pending: HashMap::default(),
             floor: start_lsn,
+            archive: None,
             last_use: None,
         }
     }

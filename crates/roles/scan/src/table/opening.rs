@@ -45,7 +45,10 @@ impl StripeLoad {
 
 pub(super) struct BaseSources<'a> {
     pub image: Option<&'a ImageEntry>,
-    pub may_have_logged_rows: bool,
+    /// Set if log files can change rows of the base above this LSN.
+    pub log_start_lsn: Option<Lsn>,
+    /// Whether the base has records that only log nodes have.
+    pub needs_wal: bool,
     /// Whether the visible rows can differ from those of the image.
     pub needs_load: bool,
 }
@@ -69,9 +72,9 @@ impl Table {
         let end_lsn = stripe.map_or(self.floor, |stripe| stripe.tail_start_lsn);
         let image = files.find_base_image(index, end_lsn)?;
         let start_lsn = files.get_log_start_lsn(image);
-        let last_dropped_lsn = stripe.map_or(Lsn::INVALID, |stripe| stripe.last_dropped_lsn);
-        let last_lsn = last_dropped_lsn.max(files.get_last_logged_lsn(index));
-        let may_have_logged_rows = start_lsn < end_lsn.min(last_lsn);
+        let needs_wal =
+            stripe.is_some_and(|stripe| stripe.last_dropped_lsn > files.manifest.covered_lsn);
+        let needs_log = start_lsn < end_lsn.min(files.get_last_logged_lsn(index));
         let can_lose_rows = |image| {
             get_pending_xids(image).is_some_and(|xids| !xids.is_empty())
                 || stripe.is_some_and(|stripe| !stripe.deletions.is_empty())
@@ -79,8 +82,9 @@ impl Table {
         };
         Ok(BaseSources {
             image,
-            may_have_logged_rows,
-            needs_load: may_have_logged_rows || image.is_some_and(can_lose_rows),
+            log_start_lsn: needs_log.then_some(start_lsn),
+            needs_wal,
+            needs_load: needs_wal || needs_log || image.is_some_and(can_lose_rows),
         })
     }
 
@@ -147,7 +151,7 @@ impl Table {
     }
 
     /// Installs `loaded` unless the stripe was rebased meanwhile. Returns whether scans still wait
-    /// for it, because they need the image that the load has left out.
+    /// for it, as they do if they need the image that the load has left out.
     pub fn finish_load(
         &mut self,
         loaded: LoadedStripe,
@@ -157,6 +161,8 @@ impl Table {
         let (index, has_image) = (loaded.load.stripe.index, loaded.load.includes_image);
         if !self.end_load(&loaded.load) {
             return false;
+        } else if loaded.resolved_lsn < outcomes.get_start_lsn() {
+            return true;
         }
         self.install_base(loaded, outcomes, applied_lsn);
         let stripe = self.get_or_create_stripe(index);

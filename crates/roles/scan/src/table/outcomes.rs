@@ -126,20 +126,34 @@ pub type OutcomeBatch = Arc<[TransactionOutcome]>;
 pub struct RecentOutcomes {
     /// Each with the LSN of its last outcome, in ascending order. Neighbors can overlap.
     batches: VecDeque<(Lsn, OutcomeBatch)>,
+    outcome_count: usize,
+    start_lsn: Lsn,
 }
 
 impl RecentOutcomes {
     /// `batch` must not start after the end of the WAL that the previous batches came from.
     pub fn push_batch(&mut self, batch: &OutcomeBatch) {
         if let Some(last) = batch.last()
-            && (self.batches.back()).is_none_or(|(lsn, _)| *lsn < last.lsn)
+            && last.lsn > self.batches.back().map_or(self.start_lsn, |(lsn, _)| *lsn)
         {
+            self.outcome_count += batch.len();
             self.batches.push_back((last.lsn, batch.clone()));
         }
     }
 
-    pub fn trim_through(&mut self, lsn: Lsn) {
-        self.batches.drain(..self.count_batches_through(lsn));
+    /// Returns the LSN above which no outcome was trimmed.
+    pub fn get_start_lsn(&self) -> Lsn {
+        self.start_lsn
+    }
+
+    /// Drops the outcomes through `lsn`, and later ones while more than `max_count` remain.
+    pub fn trim_outcomes(&mut self, lsn: Lsn, max_count: usize) {
+        while let Some((last_lsn, batch)) = (self.batches).pop_front_if(|(last_lsn, batch)| {
+            *last_lsn <= lsn || self.outcome_count - batch.len() > max_count
+        }) {
+            self.outcome_count -= batch.len();
+            self.start_lsn = last_lsn;
+        }
         self.batches.shrink_to(self.batches.len() * 4 + 16);
     }
 

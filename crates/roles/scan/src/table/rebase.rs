@@ -177,7 +177,9 @@ impl Table {
         }
         for base in bases {
             let index = base.load.stripe.index;
-            if self.stripes[&index].last_replacement_lsn <= base.load.start_lsn {
+            if self.stripes[&index].last_replacement_lsn <= base.load.start_lsn
+                && base.resolved_lsn >= outcomes.get_start_lsn()
+            {
                 self.install_base(base, outcomes, applied_lsn);
                 self.trim_base_history(index);
             }

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use lakeshared_columnar::Bitmap;
-use lakeshared_lake::ImageEntry;
+use lakeshared_lake::{ImageEntry, WordBounds};
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Lsn, TableDescriptor};
 use parking_lot::Mutex;
@@ -22,6 +22,11 @@ pub trait RowFilter: Sync {
     }
 
     fn may_match_image(&self, image: &ImageEntry, descriptor: &TableDescriptor) -> bool;
+
+    /// `bounds` are those of rows in log files. They lack the address column.
+    fn may_match_bounds(&self, _bounds: &WordBounds) -> bool {
+        true
+    }
 
     fn may_match_segment(&self, rows: &SealedRows) -> bool;
 }
@@ -209,9 +214,17 @@ impl Table {
             stripe.get_indexed_base().is_some()
                 && stripe.image_id == sources.image.map(ImageId::new)
         });
+        let needs_logged_rows = || {
+            sources.needs_wal
+                || (sources
+                    .log_start_lsn
+                    .and_then(|lsn| files.find_logged_bounds(index, lsn)))
+                .is_some_and(|bounds| filter.may_match_bounds(&bounds))
+        };
+        let has_files = sources.image.is_some() || sources.needs_load;
         Ok(match needs_image {
             false if has_logged_rows => Access::Open,
-            false if sources.image.is_some() && !sources.may_have_logged_rows => Access::Pruned,
+            false if has_files && !needs_logged_rows() => Access::Pruned,
             _ => Access::Missing {
                 excluded_image: (sources.image.filter(|_| !needs_image)).map(ImageId::new),
             },

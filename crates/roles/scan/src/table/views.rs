@@ -4,12 +4,23 @@ use std::sync::Arc;
 
 use lakeshared_types::Lsn;
 
-use super::Table;
 use super::segment::{Segment, SegmentId};
 use super::stripe::Stripe;
 use super::visibility::Visibility;
+use super::{StripeDirectory, Table};
 
 impl Table {
+    /// Makes a new table a view of the files of `archive`.
+    pub fn with_archive(self, archive: Arc<StripeDirectory>) -> Table {
+        let archive = Some(archive);
+        Table { archive, ..self }
+    }
+
+    /// Callers pass the result, if there is one, in place of the shard's directory.
+    pub fn get_archive(&self) -> Option<Arc<StripeDirectory>> {
+        self.archive.clone()
+    }
+
     /// Returns the table without a tail: each stripe's base ends at `lsn`. It can replace the table
     /// if `lsn` is the last applied LSN, and is otherwise readable only at `lsn`.
     pub fn reopen_at(&self, lsn: Lsn) -> Table {

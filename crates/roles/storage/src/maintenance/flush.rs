@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lakeshared_lake::{EncodedLogFile, FileUploader, LogSummary, TableEntry, map_concurrently};
+use lakeshared_lake::{
+    EncodedLogFile, FileUploader, LogSummary, RowActivity, TableEntry, map_concurrently,
+};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{Fork, Lsn, RelationId, StripeId};
 
@@ -35,9 +37,9 @@ pub(super) fn flush_layers(
     );
     let encoded_layers = run_at_low_priority(|| {
         map_concurrently(layers, context.io_concurrency, |frozen| {
-            let end_lsn = frozen.state.get_lsn();
-            (context.spill_directory)
-                .read_layer(frozen, |layer| encode_layer(layer, covered_lsn, end_lsn))
+            (context.spill_directory).read_layer(frozen, |layer| {
+                encode_layer(layer, covered_lsn, &frozen.state)
+            })
         })
     })?;
     let mut batch = uploader.start_batch();
@@ -109,11 +111,30 @@ fn encode_history(
 fn encode_layer(
     layer: &Layer,
     covered_lsn: Lsn,
-    end_lsn: Lsn,
+    state: &SystemState,
 ) -> Option<(EncodedLogFile, LogSummary)> {
-    let (file, summary) = layer.encode_changes(covered_lsn, end_lsn);
+    let (file, summary) = layer.encode_changes(covered_lsn, state.get_lsn());
     let has_outcome = (layer.outcomes.last()).is_some_and(|(lsn, _)| covered_lsn < *lsn);
-    (!summary.is_empty() || has_outcome).then(|| (file, LogSummary::new(summary)))
+    let describe_rows = |stripe: StripeId| {
+        let descriptor = (state.get_descriptor(stripe.fork.relation))
+            .filter(|_| stripe.fork.fork == Fork::Main)?;
+        let changes = layer.list_blocks(stripe).into_iter().flat_map(|block| {
+            (layer.list_changes(stripe, block, covered_lsn).into_iter())
+                .map(move |(lsn, payload)| (stripe.fork.with_block(block), lsn, payload))
+        });
+        let has_truncation = !layer.get_truncations(stripe).is_empty();
+        Some(RowActivity::from_changes(
+            descriptor,
+            changes,
+            has_truncation,
+        ))
+    };
+    (!summary.is_empty() || has_outcome).then(|| {
+        (
+            file,
+            LogSummary::new(summary).with_row_activities(describe_rows),
+        )
+    })
 }
 
 /// Returns the user tables of `state`. `catalog` does not include `layers` yet.

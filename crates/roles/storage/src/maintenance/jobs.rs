@@ -5,12 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lakeshared_lake::{
-    Activity, FileUploader, ImageEntry, LogFileEntry, LogSummary, MergeFloors, merge_log_files,
+    Activity, FileUploader, ImageEntry, LogFileEntry, LogSummary, MergeFloors, RowActivity,
+    merge_log_files,
 };
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::StripeId;
 
-use super::history::compute_outcome_floor;
+use super::history::{compute_outcome_floor, find_table};
 use crate::context::Context;
 use crate::images::{ImageWriter, get_live_blocks};
 use crate::rebuild::PageBuilder;
@@ -90,6 +91,13 @@ impl Job {
                 total.byte_count += activity.byte_count;
             }
         }
+        let summary = LogSummary::new(summary).with_row_activities(|stripe| {
+            find_table(&catalog.manifest, stripe)?;
+            let entries = catalog.manifest.log_files[indexes.clone()].iter();
+            Some(RowActivity::merge_activities(
+                entries.map(|entry| entry.summary.find_row_activity(stripe)),
+            ))
+        });
         let indexes: Vec<usize> = indexes.collect();
         let files = (self.version).open_log_files(
             &context.caches,
@@ -99,6 +107,6 @@ impl Job {
         let merged_file = merge_log_files(&files, &floors)?;
         let entry = self.uploader.upload_log_file(&merged_file)?;
         (context.caches.files).insert_file(&entry.file, &merged_file.content);
-        Ok(JobOutput::MergedFile(entry, LogSummary::new(summary)))
+        Ok(JobOutput::MergedFile(entry, summary))
     }
 }

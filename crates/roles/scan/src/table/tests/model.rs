@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lakeshared_lake::{FileRef, ImageEntry, ImageKind, Manifest, Outcome, TableEntry, Truncation};
+use lakeshared_lake::{
+    Activity, FileRef, ImageEntry, ImageKind, LogFileEntry, LogSummary, Manifest, Outcome,
+    RowActivity, TableEntry, Truncation, WordBounds,
+};
 use lakeshared_parquet_image::RowVersion;
 use lakeshared_types::{Fork, Lsn, ShardId, StripeId, TableDescriptor, Xid};
 
@@ -96,7 +99,6 @@ impl Model {
             outcomes: Vec::new(),
             directory: Arc::new(StripeDirectory::new(
                 Manifest::new(ShardId(0), Lsn(0)).into(),
-                std::iter::empty(),
             )),
         }
     }
@@ -128,14 +130,41 @@ impl Model {
         });
         change(self, &mut manifest);
         manifest.remove_superseded_images();
-        let mut logged_stripes = Vec::new();
+        let start_lsn = self.directory.manifest.covered_lsn;
+        manifest.log_files.push(LogFileEntry {
+            start_lsn,
+            end_lsn: manifest.covered_lsn,
+            file: create_file(0),
+            index: create_file(0).get_whole_extent(),
+            summary: self.summarize_changes(start_lsn + 1..manifest.covered_lsn + 1),
+            file_end_lsn: None,
+        });
+        self.directory = StripeDirectory::new(manifest.into()).into();
+    }
+
+    fn summarize_changes(&self, lsns: Range<Lsn>) -> LogSummary {
+        let mut activities = BTreeMap::<StripeId, Activity>::new();
         for version in &self.versions {
-            let lsns = (version.list_events().map(|event| event.lsn)).chain([version.removal_lsn]);
             let stripe = self.get_stripe_id(version.address.block / BLOCKS_PER_STRIPE);
-            let lsns = lsns.filter(|&lsn| lsn <= manifest.covered_lsn);
-            logged_stripes.extend(lsns.map(|lsn| (stripe, lsn)));
+            let event_lsns = version.list_events().map(|event| event.lsn);
+            for lsn in (event_lsns.chain([version.removal_lsn])).filter(|lsn| lsns.contains(lsn)) {
+                let activity = activities.entry(stripe).or_default();
+                activity.last_lsn = lsn.max(activity.last_lsn);
+            }
         }
-        self.directory = StripeDirectory::new(manifest.into(), logged_stripes.into_iter()).into();
+        LogSummary::new(activities).with_row_activities(|stripe| {
+            let insert_lsns =
+                (self.list_stripe_versions(stripe.index)).map(|version| version.insert.lsn);
+            let values = Vec::from_iter(
+                (insert_lsns.filter(|lsn| lsns.contains(lsn))).map(|lsn| lsn.0 as i64),
+            );
+            let activity = match values.first().zip(values.last()) {
+                Some((&min, &max)) => RowActivity::from_bounds(&[Some((min, max))]),
+                None => RowActivity::Deleted,
+            };
+            // Some files are from an earlier release.
+            (!lsns.end.0.is_multiple_of(8)).then_some(activity)
+        })
     }
 
     pub fn add_image(&self, manifest: &mut Manifest, index: u32, lsn: Lsn) {
@@ -146,13 +175,10 @@ impl Model {
             summary: Default::default(),
             lsn,
             block_count: BLOCKS_PER_STRIPE,
-            file: FileRef {
-                name: String::new(),
-                byte_count: 0,
-                checksum: index,
-            },
+            file: create_file(index),
             kind: ImageKind::Parquet { pending_xids },
             page_index: None,
+            summary: Default::default(),
         };
         manifest.add_image(self.get_stripe_id(index), image);
     }
@@ -242,6 +268,14 @@ impl Model {
     }
 }
 
+fn create_file(checksum: u32) -> FileRef {
+    FileRef {
+        name: String::new(),
+        byte_count: 0,
+        checksum,
+    }
+}
+
 impl ImageOpener for Model {
     /// Some images have no summary.
     fn open_segments(
@@ -261,6 +295,11 @@ impl RowFilter for ValueFilter<'_> {
     fn may_match_image(&self, image: &ImageEntry, _: &TableDescriptor) -> bool {
         (self.0.list_image_rows(image.file.checksum, image.lsn))
             .any(|(version, _)| self.1.contains(&(version.insert.lsn.0 as i64)))
+    }
+
+    fn may_match_bounds(&self, bounds: &WordBounds) -> bool {
+        (bounds.first().copied().flatten())
+            .is_none_or(|(min, max)| min < self.1.end && self.1.start <= max)
     }
 
     fn may_match_segment(&self, rows: &SealedRows) -> bool {

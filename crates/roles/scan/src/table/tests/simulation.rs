@@ -235,7 +235,7 @@ impl Simulation {
         let floor = self.tables[&None].find_min_floor(&self.model.directory);
         self.get_table().raise_floor(floor);
         if self.loads.is_empty() && self.rebases.is_none() && self.maintenance.is_none() {
-            self.outcomes.trim_through(covered_lsn);
+            self.outcomes.trim_outcomes(covered_lsn, usize::MAX);
         }
     }
 
