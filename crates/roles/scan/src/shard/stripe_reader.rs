@@ -100,11 +100,14 @@ pub fn read_stripes(
             true => shard.state.lock().applied_lsn,
             false => apply_recent_outcomes(shard, covered_lsn, &mut sweep)?,
         };
+        let mut commit_lsns = sweep.into_commit_lsns();
+        (replays.iter_mut().flatten()).for_each(|replay| replay.resolve_writes(&mut commit_lsns));
         let (inputs, mut results) = (replays.into_par_iter().zip(join_thread(images)), Vec::new());
         store.run_decoding(|| {
-            results.par_extend(inputs.map(|(replay, image)| {
-                Ok(replay?.build_base(store, image?, &sweep, resolved_lsn)?)
-            }));
+            results.par_extend(
+                inputs
+                    .map(|(replay, image)| Ok(replay?.build_base(store, image?, resolved_lsn)?)),
+            );
             Ok(())
         })?;
         Ok(results)

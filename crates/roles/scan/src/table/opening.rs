@@ -296,8 +296,8 @@ fn resolve_changes(
     let writes = changes.iter().filter(|change| is_pending(change));
     let mut sweep = OutcomeSweep::new(writes.map(|change| (resolved_lsn, change.xid)));
     outcomes.apply_range(&mut sweep, resolved_lsn, applied_lsn);
-    for change in changes.iter_mut().filter(|change| is_pending(change)) {
-        let commit_lsn = sweep.get_commit_lsn(resolved_lsn, change.xid);
-        change.commit_lsn = commit_lsn.expect("the sweep has each pending change");
+    let changes = changes.iter_mut().filter(|change| is_pending(change));
+    for (change, commit_lsn) in changes.zip(sweep.into_commit_lsns()) {
+        change.commit_lsn = commit_lsn;
     }
 }

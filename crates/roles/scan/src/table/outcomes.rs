@@ -32,8 +32,8 @@ pub struct TransactionOutcome {
 /// Finds the first outcome of an XID after an LSN at which it was in progress. XIDs wrap around, so
 /// the outcomes must be applied in LSN order, and none may be left out while a write is open.
 pub struct OutcomeSweep {
-    /// The LSN and XID of each write, sorted and distinct.
-    writes: Vec<(Lsn, u32)>,
+    /// The LSN, XID and index in `commit_lsns` of each write, in LSN order.
+    writes: Vec<(Lsn, Xid, u32)>,
     commit_lsns: Vec<CommitLsn>,
     /// The number of `writes` that precede the last applied outcome.
     reached_count: usize,
@@ -43,10 +43,9 @@ pub struct OutcomeSweep {
 
 impl OutcomeSweep {
     pub fn new(writes: impl Iterator<Item = (Lsn, Xid)>) -> OutcomeSweep {
-        let mut writes: Vec<_> = writes.map(|(lsn, xid)| (lsn, xid.0)).collect();
-        writes.dedup();
-        writes.sort_unstable();
-        writes.dedup();
+        let mut writes =
+            Vec::from_iter(writes.zip(0..).map(|((lsn, xid), index)| (lsn, xid, index)));
+        writes.sort_unstable_by_key(|(lsn, ..)| *lsn);
         OutcomeSweep {
             commit_lsns: vec![CommitLsn::PENDING; writes.len()],
             writes,
@@ -61,14 +60,14 @@ impl OutcomeSweep {
 
     /// Tells whether a write has an LSN from `start_lsn` on, and below `end_lsn`.
     pub fn has_write_between(&self, start_lsn: Lsn, end_lsn: Lsn) -> bool {
-        let index = self.writes.partition_point(|(lsn, _)| *lsn < start_lsn);
-        (self.writes.get(index)).is_some_and(|(lsn, _)| *lsn < end_lsn)
+        let index = self.writes.partition_point(|(lsn, ..)| *lsn < start_lsn);
+        (self.writes.get(index)).is_some_and(|(lsn, ..)| *lsn < end_lsn)
     }
 
     /// Tells whether an outcome at or below `max_lsn` can still end a write.
     pub fn needs_outcomes(&self, max_lsn: Lsn) -> bool {
         let next_write = self.writes.get(self.reached_count);
-        self.has_open_write() || next_write.is_some_and(|(lsn, _)| *lsn < max_lsn)
+        self.has_open_write() || next_write.is_some_and(|(lsn, ..)| *lsn < max_lsn)
     }
 
     pub fn apply_outcome(&mut self, outcome: TransactionOutcome) {
@@ -101,18 +100,16 @@ impl OutcomeSweep {
         }
     }
 
-    /// Returns `None` unless `lsn` and `xid` are those of a write that was passed to `new`.
-    pub fn get_commit_lsn(&self, lsn: Lsn, xid: Xid) -> Option<CommitLsn> {
-        let index = self.writes.binary_search(&(lsn, xid.0)).ok()?;
-        Some(self.commit_lsns[index])
+    /// Returns one item for each write, in the order in which `new` got them.
+    pub fn into_commit_lsns(self) -> impl Iterator<Item = CommitLsn> {
+        self.commit_lsns.into_iter()
     }
 
     fn reach_lsn(&mut self, outcome_lsn: Lsn) {
-        while let Some(&(lsn, xid)) = self.writes.get(self.reached_count)
+        while let Some(&(lsn, xid, index)) = self.writes.get(self.reached_count)
             && lsn < outcome_lsn
         {
-            let indexes = self.open_writes.entry(Xid(xid)).or_default();
-            indexes.push(self.reached_count as u32);
+            self.open_writes.entry(xid).or_default().push(index);
             self.reached_count += 1;
         }
     }

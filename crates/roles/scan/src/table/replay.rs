@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use lakeshared_columnar::Bitmap;
 use lakeshared_lake::StoredChange;
 use lakeshared_parquet_image::RowVersion;
@@ -16,7 +17,7 @@ use super::Truncation;
 use super::address_map::{Address, AddressMap};
 use super::files::get_pending_xids;
 use super::opening::{OpenChange, StripeLoad};
-use super::outcomes::{CommitLsn, OutcomeSweep};
+use super::outcomes::CommitLsn;
 use super::row_set::RowId;
 use super::segment::{OpenRows, Origin, ScanPosition, SealedRows, Segment, SegmentId};
 use super::stripe::{BaseSegment, IndexedBase, SegmentRun};
@@ -76,7 +77,7 @@ fn create_base_segment(
     BaseSegment {
         id,
         last_address: addresses.clone().next_back().expect("a segment has a row"),
-        addresses: Arc::new(AddressMap::new(addresses)),
+        addresses: AddressMap::new(addresses),
     }
 }
 
@@ -118,20 +119,34 @@ pub(super) struct RowEvent<'a> {
     pub address: Address,
     pub lsn: Lsn,
     pub xid: Xid,
+    pub commit_lsn: CommitLsn,
     /// `None` for a delete.
     pub tuple: Option<TupleBody<'a>>,
+}
+
+impl RowEvent<'_> {
+    fn to_change(self, row_id: RowId) -> OpenChange {
+        OpenChange {
+            row_id,
+            commit_lsn: self.commit_lsn,
+            xid: self.xid,
+            is_insert: self.tuple.is_some(),
+        }
+    }
 }
 
 pub struct StripeReplay<'a> {
     load: &'a StripeLoad,
     /// By address and then by LSN. Only the first event of an address can be an insert.
     events: Vec<RowEvent<'a>>,
+    /// Of the transactions that are pending in the image.
+    image_outcomes: HashMap<Xid, CommitLsn>,
     truncations: Vec<Truncation>,
 }
 
 impl<'a> StripeReplay<'a> {
     pub fn decode_log(load: &'a StripeLoad, log: &'a StripeLog) -> Result<Self, ReplayError> {
-        let mut events = Vec::with_capacity(log.changes.len());
+        let mut events = Vec::with_capacity(2 * log.changes.len());
         for change in &log.changes {
             let (block, lsn) = (change.block, change.lsn);
             let page = load.stripe.fork.with_block(block);
@@ -145,6 +160,7 @@ impl<'a> StripeReplay<'a> {
                     address: Address { block, offset },
                     lsn,
                     xid,
+                    commit_lsn: CommitLsn::PENDING,
                     tuple,
                 });
             }
@@ -165,6 +181,7 @@ impl<'a> StripeReplay<'a> {
         StripeReplay {
             load,
             events,
+            image_outcomes: HashMap::default(),
             truncations: [truncations, &load.truncations].concat(),
         }
     }
@@ -177,13 +194,26 @@ impl<'a> StripeReplay<'a> {
         image_writes.chain(self.events.iter().map(|event| (event.lsn, event.xid)))
     }
 
-    /// `sweep` has the outcomes of `list_writes` through `resolved_lsn`, which is at least the
-    /// load's end LSN. `image` has the segments of the included image.
+    /// Takes one item of `commit_lsns` for each of `list_writes`.
+    pub fn resolve_writes(&mut self, commit_lsns: &mut impl Iterator<Item = CommitLsn>) {
+        let image_xids = self.load.get_included_image().and_then(get_pending_xids);
+        self.image_outcomes = (image_xids
+            .into_iter()
+            .flatten()
+            .copied()
+            .zip(&mut *commit_lsns))
+        .collect();
+        for (event, commit_lsn) in self.events.iter_mut().zip(commit_lsns) {
+            event.commit_lsn = commit_lsn;
+        }
+    }
+
+    /// The writes must be resolved through `resolved_lsn`, which is at least the load's end LSN.
+    /// `image` has the segments of the included image.
     pub fn build_base(
         &self,
         store: &Arc<ColumnStore>,
         image: Vec<ImageRows>,
-        sweep: &OutcomeSweep,
         resolved_lsn: Lsn,
     ) -> Result<LoadedStripe, ReplayError> {
         let mut loaded = LoadedStripe {
@@ -199,10 +229,10 @@ impl<'a> StripeReplay<'a> {
         let mut events = &self.events[..];
         for rows in image {
             let count = events.partition_point(|event| event.address <= rows.segment.last_address);
-            self.add_image_rows(&mut loaded, rows, &events[..count], sweep)?;
+            self.add_image_rows(&mut loaded, rows, &events[..count])?;
             events = &events[count..];
         }
-        self.add_logged_rows(&mut loaded, store, sweep)?;
+        self.add_logged_rows(&mut loaded, store);
         Ok(loaded)
     }
 
@@ -211,7 +241,6 @@ impl<'a> StripeReplay<'a> {
         loaded: &mut LoadedStripe,
         image: ImageRows,
         events: &[RowEvent<'_>],
-        sweep: &OutcomeSweep,
     ) -> Result<(), ReplayError> {
         let (segment, row_count) = (image.segment, image.rows.row_count);
         // The rows that neither a truncation nor a later row at their address has removed.
@@ -221,28 +250,34 @@ impl<'a> StripeReplay<'a> {
             (block_counts.min()).and_then(|block| segment.addresses.find_first_row(block));
         (first_truncated_row.unwrap_or(row_count)..row_count)
             .for_each(|row| kept_rows.set(row, false));
-        let mut writes = Vec::new();
+        let mut changes = Vec::new();
         for (row, version) in image.pending_rows {
             for (xid, is_insert) in [
                 (version.pending_inserter, true),
                 (version.pending_deleter, false),
             ] {
                 if xid != Xid::INVALID {
-                    writes.push((row.into(), self.load.start_lsn, xid, is_insert));
+                    changes.push(OpenChange {
+                        row_id: RowId::new(segment.id, row.into()),
+                        commit_lsn: *(self.image_outcomes.get(&xid))
+                            .ok_or(ReplayError::UnknownTransaction(xid))?,
+                        xid,
+                        is_insert,
+                    });
                 }
             }
         }
         for event in events {
             match segment.addresses.find_row(event.address) {
                 Some(row) if event.tuple.is_some() => kept_rows.set(row, false),
-                Some(row) => writes.push((row, event.lsn, event.xid, false)),
+                Some(row) => changes.push(event.to_change(RowId::new(segment.id, row))),
                 None => {}
             }
         }
-        writes.retain(|&(row, ..)| kept_rows.get(row));
+        changes.retain(|change| kept_rows.get(change.row_id.split().1));
         let mut visible_rows = kept_rows;
-        for (row, lsn, xid, is_insert) in writes {
-            let change = resolve_change(sweep, RowId::new(segment.id, row), lsn, xid, is_insert)?;
+        for change in changes {
+            let ((_, row), is_insert) = (change.row_id.split(), change.is_insert);
             let has_committed = change.commit_lsn.0 <= self.load.end_lsn;
             if is_insert || has_committed {
                 visible_rows.set(row, is_insert && has_committed);
@@ -255,12 +290,7 @@ impl<'a> StripeReplay<'a> {
         Ok(())
     }
 
-    fn add_logged_rows(
-        &self,
-        loaded: &mut LoadedStripe,
-        store: &Arc<ColumnStore>,
-        sweep: &OutcomeSweep,
-    ) -> Result<(), ReplayError> {
+    fn add_logged_rows(&self, loaded: &mut LoadedStripe, store: &Arc<ColumnStore>) {
         let has_committed = |change: &OpenChange| change.commit_lsn.0 <= self.load.end_lsn;
         let mut histories = (self.events).chunk_by(|left, right| left.address == right.address);
         let mut changes = Vec::new();
@@ -276,12 +306,7 @@ impl<'a> StripeReplay<'a> {
                     continue;
                 };
                 changes.clear();
-                for event in events {
-                    let is_insert = event.tuple.is_some();
-                    changes.push(resolve_change(
-                        sweep, row_id, event.lsn, event.xid, is_insert,
-                    )?);
-                }
+                changes.extend(events.iter().map(|event| event.to_change(row_id)));
                 if changes[0].commit_lsn == CommitLsn::ABORTED
                     || changes[1..].iter().any(has_committed)
                 {
@@ -298,25 +323,10 @@ impl<'a> StripeReplay<'a> {
                 }
             }
             let Some(mut rows) = rows else {
-                return Ok(());
+                return;
             };
             let segment = create_base_segment(id, addresses.into_iter());
             loaded.add_segment(Origin::Tail, segment, rows.seal(store), visible_rows);
         }
     }
-}
-
-fn resolve_change(
-    sweep: &OutcomeSweep,
-    row_id: RowId,
-    lsn: Lsn,
-    xid: Xid,
-    is_insert: bool,
-) -> Result<OpenChange, ReplayError> {
-    Ok(OpenChange {
-        row_id,
-        commit_lsn: (sweep.get_commit_lsn(lsn, xid)).ok_or(ReplayError::UnknownTransaction(xid))?,
-        xid,
-        is_insert,
-    })
 }

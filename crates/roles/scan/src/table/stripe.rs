@@ -1,7 +1,6 @@
 //! The state of one stripe that is open, or that has changed recently.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Instant;
 
 use lakeshared_types::{BlockNumber, Lsn, Xid};
@@ -42,7 +41,7 @@ impl Deletion {
 pub struct BaseSegment {
     pub id: SegmentId,
     pub last_address: Address,
-    pub addresses: Arc<AddressMap>,
+    pub addresses: AddressMap,
 }
 
 /// Segments with ascending, disjoint ranges of addresses.

@@ -74,6 +74,7 @@ impl Version {
             address: self.address,
             lsn,
             xid,
+            commit_lsn: CommitLsn::PENDING,
             tuple,
         })
     }
@@ -178,7 +179,6 @@ impl Model {
             file: create_file(index),
             kind: ImageKind::Parquet { pending_xids },
             page_index: None,
-            summary: Default::default(),
         };
         manifest.add_image(self.get_stripe_id(index), image);
     }
@@ -200,17 +200,18 @@ impl Model {
         .filter(|event| is_read(event.lsn, manifest.covered_lsn.max(load.last_wal_lsn)));
         let mut truncations = self.truncations.clone();
         truncations.retain(|truncation| is_read(truncation.lsn, manifest.covered_lsn));
-        let replay = StripeReplay::new(load, events.collect(), &truncations);
+        let mut replay = StripeReplay::new(load, events.collect(), &truncations);
         let mut sweep = OutcomeSweep::new(replay.list_writes());
         for (lsn, outcome) in (self.outcomes.iter()).filter(|(lsn, _)| *lsn <= manifest.covered_lsn)
         {
             sweep.apply_logged_outcome(*lsn, outcome);
         }
         recent_outcomes.apply_range(&mut sweep, manifest.covered_lsn, applied_lsn);
+        replay.resolve_writes(&mut sweep.into_commit_lsns());
         let segments =
             (load.get_included_image().into_iter()).flat_map(|image| self.read_image(image));
         let image = segments.map(|(rows, versions)| ImageRows::new(rows, &versions));
-        (replay.build_base(&self.store, image.collect(), &sweep, applied_lsn)).unwrap()
+        (replay.build_base(&self.store, image.collect(), applied_lsn)).unwrap()
     }
 
     fn read_image(&self, image: &ImageEntry) -> Vec<(Arc<SealedRows>, Vec<RowVersion>)> {
