@@ -52,7 +52,8 @@ def read_as_of(cluster, position, sql):
 
 
 def read_each_way(connection):
-    """Reads `loans` by a sequential, a parallel, an index, an index-only and a bitmap scan."""
+    """Reads `loans` by a sequential, a parallel, an index, an index-only and a bitmap scan, and
+    on scan nodes."""
     checksum = "SELECT count(*), sum(hashtext(loans::text)) FROM loans"
     parallel = "SET LOCAL parallel_setup_cost = 0; SET LOCAL min_parallel_table_scan_size = 0"
     results = []
@@ -62,6 +63,10 @@ def read_each_way(connection):
         ("SET LOCAL enable_bitmapscan = off", f"{checksum} WHERE id < 20"),
         ("SET LOCAL enable_bitmapscan = off", "SELECT sum(id) FROM loans WHERE id < 20"),
         ("SET LOCAL enable_indexscan = off", f"{checksum} WHERE id < 20"),
+        (
+            "SET LOCAL lakeshared.columnar = require",
+            "SELECT count(*), sum(id * balance) FROM loans",
+        ),
     ]:
         with connection.transaction():
             connection.execute(f"SET LOCAL lakeshared.columnar = off; {settings}")

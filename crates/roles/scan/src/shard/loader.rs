@@ -140,7 +140,8 @@ impl Shard {
         let mut state = self.state.lock();
         let (mut keys, mut loads, mut log_bytes) = (Vec::new(), Vec::new(), 0);
         let mut files = state.pin_files();
-        while loads.len() < MAX_BATCH_STRIPE_COUNT
+        let remaining_count = job.len().saturating_sub(MAX_BATCH_STRIPE_COUNT);
+        while job.len() > remaining_count
             && log_bytes < max_log_bytes
             && let Some((key, index)) = job.pop_front()
         {
@@ -159,12 +160,16 @@ impl Shard {
                 job.push_front((key, index));
                 break;
             }
-            if let Some(load) = table.start_load(index, &files.directory) {
+            if let Some(load) = table.start_load(index, &files.directory)
+                && !table.finish_load_without_io(&load, &files.directory, &self.resources.images)
+            {
                 log_bytes += measure_log(&files.directory, &load);
                 keys.push(key);
                 loads.push(load);
             }
         }
+        MutexGuard::unlock_fair(state);
+        self.state_changed.notify_all();
         Batch {
             files,
             keys,

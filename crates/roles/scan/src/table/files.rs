@@ -46,6 +46,8 @@ pub struct StoredStripe {
 
 pub struct StripeDirectory {
     pub manifest: Arc<Manifest>,
+    /// Whether any table has had pages that only an image makes scannable.
+    pub(super) has_required_images: bool,
     /// Sorted by index.
     stripes: HashMap<RelationId, Vec<StoredStripe>>,
 }
@@ -79,7 +81,12 @@ impl StripeDirectory {
                     logged_bounds: OnceLock::new(),
                 });
         }
-        StripeDirectory { manifest, stripes }
+        StripeDirectory {
+            has_required_images: (manifest.tables.values())
+                .any(|table| !table.required_image_lsns.is_empty()),
+            manifest,
+            stripes,
+        }
     }
 
     /// The table must exist from `known_lsn` through the manifest's covered LSN. An older manifest

@@ -76,8 +76,7 @@ impl Table {
                         let rows = &snapshot.rows;
                         size.add_rows(Origin::Image, rows.row_count, rows.row_count);
                         size.column_bytes += rows.columns.get_resident_bytes();
-                        size.overhead_bytes +=
-                            rows.get_overhead_bytes() + snapshot.visible_rows.get_byte_size();
+                        size.overhead_bytes += rows.get_overhead_bytes();
                     }
                 }
                 Base::Indexed(base) => {

@@ -150,7 +150,7 @@ impl Table {
 
     pub fn is_awaiting_image(&self, directory: &StripeDirectory) -> bool {
         directory.manifest.covered_lsn < self.min_covered_lsn
-            || self.get_files(directory).is_awaiting_image()
+            || (directory.has_required_images && self.get_files(directory).is_awaiting_image())
     }
 
     /// Returns the lowest floor at which the files of `directory` can open the stripes.

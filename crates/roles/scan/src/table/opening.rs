@@ -16,7 +16,7 @@ use super::replay::LoadedStripe;
 use super::row_set::{RowId, RowWord};
 use super::segment::SegmentId;
 use super::stripe::Base;
-use super::{Table, TableSnapshot, Truncation};
+use super::{ImageOpener, Table, TableSnapshot, Truncation};
 
 /// The inputs from which one base is built.
 #[derive(Clone)]
@@ -133,6 +133,20 @@ impl Table {
         load
     }
 
+    /// Completes `load` if it needs no I/O, and tells whether it has.
+    pub fn finish_load_without_io(
+        &mut self,
+        load: &StripeLoad,
+        directory: &StripeDirectory,
+        opener: &dyn ImageOpener,
+    ) -> bool {
+        let is_open = self.open_without_io(load.stripe.index, self.get_files(directory), opener);
+        if is_open && self.end_load(load) {
+            self.deliver_base(load.stripe.index);
+        }
+        is_open
+    }
+
     /// Undoes the requests of `snapshot`. The table must not have been unlocked since it was taken.
     pub fn cancel_snapshot(&mut self, snapshot: TableSnapshot) {
         for index in snapshot.missing_indexes {
@@ -158,14 +172,21 @@ impl Table {
         outcomes: &RecentOutcomes,
         applied_lsn: Lsn,
     ) -> bool {
-        let (index, has_image) = (loaded.load.stripe.index, loaded.load.includes_image);
+        let index = loaded.load.stripe.index;
         if !self.end_load(&loaded.load) {
             return false;
         } else if loaded.resolved_lsn < outcomes.get_start_lsn() {
             return true;
         }
         self.install_base(loaded, outcomes, applied_lsn);
+        self.deliver_base(index);
+        self.trim_base_history(index);
+        !self.stripes[&index].waiters.is_empty()
+    }
+
+    fn deliver_base(&mut self, index: u32) {
         let stripe = self.get_or_create_stripe(index);
+        let has_image = stripe.has_image_rows();
         stripe.last_use = Some(Instant::now());
         let waiters = (stripe.waiters).extract_if(.., |waiter| {
             has_image || waiter.excluded_image == stripe.image_id
@@ -178,8 +199,6 @@ impl Table {
                 segments
             });
         }
-        self.trim_base_history(index);
-        !self.stripes[&index].waiters.is_empty()
     }
 
     /// Returns false if `load` is no longer the stripe's running load.

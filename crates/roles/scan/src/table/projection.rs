@@ -13,7 +13,8 @@ use crate::store::{ColumnGroup, LoadError};
 pub struct SegmentSnapshot {
     pub position: ScanPosition,
     pub rows: Arc<SealedRows>,
-    pub visible_rows: Arc<Bitmap>,
+    /// `None` if all rows are visible.
+    pub visible_rows: Option<Arc<Bitmap>>,
     pub visible_count: usize,
 }
 
@@ -65,11 +66,15 @@ impl SealedRows {
 impl SegmentSnapshot {
     /// Returns `None` if all rows are visible.
     pub fn get_partial_visibility(&self) -> Option<Arc<Bitmap>> {
-        (self.visible_count < self.rows.row_count).then(|| self.visible_rows.clone())
+        self.visible_rows.clone()
     }
 
     pub fn convert_column(&self, column: &ScanColumn) -> Result<Column, ScanError> {
-        self.rows.convert_column(column, &self.visible_rows)
+        let all_rows = || Arc::new(Bitmap::new(self.rows.row_count, true));
+        (self.rows).convert_column(
+            column,
+            &self.get_partial_visibility().unwrap_or_else(all_rows),
+        )
     }
 }
 

@@ -66,6 +66,9 @@ impl Table {
         min_use_time: Option<Instant>,
         max_count: usize,
     ) -> Vec<Rebase> {
+        if self.stripes.is_empty() {
+            return Vec::new();
+        }
         let files = self.get_files(directory);
         if files.manifest.covered_lsn < self.min_covered_lsn
             || self.floor < files.manifest.gc.history_floor

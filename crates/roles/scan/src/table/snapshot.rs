@@ -1,9 +1,9 @@
 //! Lists the segments of a table at one LSN, and the stripes that must be opened for that.
 
+use std::cell::Cell;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
-use lakeshared_columnar::Bitmap;
 use lakeshared_lake::{ImageEntry, WordBounds};
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Lsn, TableDescriptor};
@@ -13,6 +13,9 @@ use super::files::{FileError, ImageId, StripeDirectory, TableFiles};
 use super::segment::{Origin, ScanPosition, SealedRows, Segment};
 use super::stripe::{Base, IndexedBase, SegmentRun, Stripe};
 use super::{SegmentSnapshot, Table};
+
+/// Bounds the time for which one snapshot holds the table. Loads open the other images.
+const MAX_IMMEDIATE_OPEN_COUNT: usize = 64;
 
 /// Excludes rows by their statistics. A false result must be certain.
 pub trait RowFilter: Sync {
@@ -38,6 +41,23 @@ pub trait ImageOpener {
         image: &ImageEntry,
         descriptor: &Arc<TableDescriptor>,
     ) -> Option<Vec<Arc<SealedRows>>>;
+}
+
+struct LimitedOpener<'a> {
+    opener: &'a dyn ImageOpener,
+    remaining_count: Cell<usize>,
+}
+
+impl ImageOpener for LimitedOpener<'_> {
+    fn open_segments(
+        &self,
+        image: &ImageEntry,
+        descriptor: &Arc<TableDescriptor>,
+    ) -> Option<Vec<Arc<SealedRows>>> {
+        self.remaining_count
+            .set(self.remaining_count.get().checked_sub(1)?);
+        self.opener.open_segments(image, descriptor)
+    }
 }
 
 /// What the loads of stripes have given to one scan.
@@ -138,6 +158,10 @@ impl Table {
         }
         let mut snapshot = TableSnapshot::default();
         let is_needed = |rows: &SealedRows| filter.may_match_segment(rows);
+        let opener = &LimitedOpener {
+            opener,
+            remaining_count: Cell::new(MAX_IMMEDIATE_OPEN_COUNT),
+        };
         for (index, access) in accesses {
             let is_read = match access {
                 Access::Pruned => false,
@@ -232,7 +256,7 @@ impl Table {
     }
 
     /// Opens a base that is empty, or that is exactly the rows of its image.
-    fn open_without_io(
+    pub(super) fn open_without_io(
         &mut self,
         index: u32,
         files: TableFiles<'_>,
@@ -253,7 +277,7 @@ impl Table {
                 };
                 let create_snapshot = |(rows, position): (Arc<SealedRows>, _)| SegmentSnapshot {
                     position: ScanPosition::in_base(Origin::Image, index, position),
-                    visible_rows: Arc::new(Bitmap::new(rows.row_count, true)),
+                    visible_rows: None,
                     visible_count: rows.row_count,
                     rows,
                 };
@@ -299,7 +323,7 @@ impl Segment {
         (visible_count > 0).then(|| SegmentSnapshot {
             position: self.position,
             rows: rows.clone(),
-            visible_rows,
+            visible_rows: (visible_count < rows.row_count).then_some(visible_rows),
             visible_count,
         })
     }

@@ -96,6 +96,13 @@ fn list_segments(table: &mut Table, lsn: Lsn, values: Range<i64>) -> Vec<Segment
     snapshot.unwrap().into_segments(&filter)
 }
 
+fn list_visible_rows(snapshot: &SegmentSnapshot) -> impl Iterator<Item = usize> {
+    let rows = (0..snapshot.rows.row_count)
+        .filter(|&row| (snapshot.visible_rows.as_ref()).is_none_or(|rows| rows.get(row)));
+    assert_eq!(rows.clone().count(), snapshot.visible_count);
+    rows
+}
+
 fn read_segment_values(rows: &SealedRows, indexes: impl Iterator<Item = usize>) -> Vec<i64> {
     let column = rows.columns.read_column(0).unwrap();
     let get_word = |row| match column.get_value(row) {
@@ -120,12 +127,11 @@ fn read_column(
     };
     let mut values = Vec::new();
     for snapshot in list_segments(table, lsn, i64::MIN..i64::MAX) {
-        assert_eq!(snapshot.visible_count, snapshot.visible_rows.count_ones());
         let column = match snapshot.rows.stores_column(&scan_column) {
             true => snapshot.rows.columns.read_column(attribute_index)?,
             false => Arc::new(snapshot.convert_column(&scan_column)?),
         };
-        for row in snapshot.visible_rows.iter_ones() {
+        for row in list_visible_rows(&snapshot) {
             let Value::Word(value) = column.get_value(row) else {
                 panic!("not a word")
             };

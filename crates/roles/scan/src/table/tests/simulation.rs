@@ -10,7 +10,9 @@ use lakeshared_types::{Lsn, Xid};
 use rand::prelude::*;
 
 use super::model::{Model, ValueFilter, Version, Write};
-use super::{BLOCKS_PER_STRIPE, create_table, create_tuple, read_segment_values};
+use super::{
+    BLOCKS_PER_STRIPE, create_table, create_tuple, list_visible_rows, read_segment_values,
+};
 use crate::table::rebase::TailCut;
 use crate::table::rewrite::EncodedRewrite;
 use crate::table::{
@@ -310,10 +312,9 @@ impl Simulation {
             (scan.snapshot).into_segments(&ValueFilter(&self.model, scan.values.clone()));
         let mut actual = Vec::new();
         for segment in segments {
-            assert_eq!(segment.visible_count, segment.visible_rows.count_ones());
             actual.extend(read_segment_values(
                 &segment.rows,
-                segment.visible_rows.iter_ones(),
+                list_visible_rows(&segment),
             ));
         }
         assert_same_values(actual, self.model.list_values(scan.lsn), &scan.values);
@@ -381,8 +382,10 @@ impl Simulation {
                 self.tables.get_mut(&scan.view_lsn).unwrap(),
                 &self.model.directory,
             );
-            let loads = (scan.snapshot.missing_indexes.iter())
-                .filter_map(|&index| table.start_load(index, directory));
+            let loads = (scan.snapshot.missing_indexes.iter()).filter_map(|&index| {
+                (table.start_load(index, directory))
+                    .filter(|load| !table.finish_load_without_io(load, directory, &self.model))
+            });
             (self.loads)
                 .extend(loads.map(|load| (scan.view_lsn, Load::Planned(load, directory.clone()))));
         }
