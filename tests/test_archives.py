@@ -52,8 +52,7 @@ def read_as_of(cluster, position, sql):
 
 
 def read_each_way(connection):
-    """Reads `loans` by a sequential, a parallel, an index, an index-only and a bitmap scan, and
-    on scan nodes."""
+    """Reads `loans` by a sequential, a parallel, an index, an index-only and a bitmap scan."""
     checksum = "SELECT count(*), sum(hashtext(loans::text)) FROM loans"
     parallel = "SET LOCAL parallel_setup_cost = 0; SET LOCAL min_parallel_table_scan_size = 0"
     results = []
@@ -63,10 +62,6 @@ def read_each_way(connection):
         ("SET LOCAL enable_bitmapscan = off", f"{checksum} WHERE id < 20"),
         ("SET LOCAL enable_bitmapscan = off", "SELECT sum(id) FROM loans WHERE id < 20"),
         ("SET LOCAL enable_indexscan = off", f"{checksum} WHERE id < 20"),
-        (
-            "SET LOCAL lakeshared.columnar = require",
-            "SELECT count(*), sum(id * balance) FROM loans",
-        ),
     ]:
         with connection.transaction():
             connection.execute(f"SET LOCAL lakeshared.columnar = off; {settings}")
@@ -119,6 +114,25 @@ def test_as_of_survives_vacuum_wraparound_and_empty_disks(cluster, start_cluster
     assert "No problem found" in cluster.run_admin_command("verify")
 
 
+def test_scan_nodes_read_an_archived_position(cluster):
+    cluster.query(CREATE_LOANS.format("scanned"))
+    sql = "SELECT count(*), sum(id * balance) FROM scanned"
+    with cluster.connect() as running, cluster.connect(columnar="off") as writer:
+        running.execute("BEGIN; DELETE FROM scanned WHERE id % 100 = 0")
+        cluster.flush(image_all_stripes=True)
+        writer.execute("UPDATE scanned SET balance = 7 WHERE id % 100 = 1")
+        expected = writer.execute(sql).fetchall()
+        lsn, _ = read_position(cluster)
+        running.execute("UPDATE scanned SET balance = 0; COMMIT")
+    cluster.flush(image_all_stripes=True)
+    wait_until_archived(cluster, read_position(cluster)[0])
+    cluster.kill_nodes("scan1", "scan2", empty_disks=True)
+    cluster.start()
+    with cluster.connect_to_reader(columnar="require") as reader:
+        reader.execute(f"SET lakeshared.as_of = '{lsn}'")
+        assert reader.execute(sql).fetchall() == expected
+
+
 def test_history_view_lists_readable_positions(cluster):
     cluster.run_admin_command("snapshot", "create", "listed", "--expires-in=1h")
     query = """SELECT kind, name, oldest_lsn::text, oldest_time::text, expiry_time > now()
@@ -146,9 +160,7 @@ def test_recipes_undo_an_update_and_a_drop(cluster):
     cluster.query(CREATE_LOANS.format("fees"))
     _, time = read_position(cluster)
     cluster.query("UPDATE fees SET balance = 0")
-    past = make_conninfo(
-        cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}"
-    )
+    past = make_conninfo(cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}")
 
     def pipe_to_writer(text, *arguments):
         command = [get_program("psql"), cluster.dsn, "-1", "-v", "ON_ERROR_STOP=1", *arguments]
