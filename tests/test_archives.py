@@ -160,7 +160,9 @@ def test_recipes_undo_an_update_and_a_drop(cluster):
     cluster.query(CREATE_LOANS.format("fees"))
     _, time = read_position(cluster)
     cluster.query("UPDATE fees SET balance = 0")
-    past = make_conninfo(cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}")
+    past = make_conninfo(
+        cluster.reader_dsn, options=f"-c lakeshared.as_of={time.replace(' ', 'T')}"
+    )
 
     def pipe_to_writer(text, *arguments):
         command = [get_program("psql"), cluster.dsn, "-1", "-v", "ON_ERROR_STOP=1", *arguments]

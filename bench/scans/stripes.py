@@ -1,4 +1,4 @@
-"""Memory and scan latency under constant updates beside an old snapshot, and a restart after them."""
+"""Memory and scan latency under constant updates beside an old snapshot, and then a restart."""
 
 import random
 import statistics
