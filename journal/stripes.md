@@ -72,3 +72,27 @@ Empty node, 4 million loans with 400,000 scattered updates in log files:
 
 Finding each change's outcome by binary search was 29% of the first row's profile, and the function that did it is 2% of the second's. A third
 of what remains is the kernel zeroing new pages.
+
+Ingest spent 25% of its profile in a binary search for the deleted row's address. The search now starts at an interpolated index. Its gain was
+not measured.
+
+`bench.scans stripes`: 10 million loans, about 3.5 million updates in two minutes (40,000 a second were offered), five scans a second and one
+open snapshot. Both builds ran at the same time, and the second was the first row of the table above.
+
+| | Whole tables | Stripes |
+|---|---|---|
+| Core-milliseconds a scan, without updates | 32.9 | 31.0 |
+| The same with updates, including ingest and compaction | 65 to 81 | 77 to 100 |
+| Table memory after each sixth, MiB | 176, 264, 323, 372, 433, 467 | 205, 308, 361, 374, 379, 385 |
+| Slowest scan beside the snapshot, and after its end | 229 and 435 ms | 559 and 3,921 ms |
+| The old snapshot's scan | 74 ms | 110 ms |
+
+I did not find the cause of the 3.9 s. In two later runs on 4 million loans, in which every stripe was rebased three times, the slowest of 695
+scans took 190 ms, and none of the second run's 334 read from the object store.
+
+## Limits
+
+- A cold scan of all rows replays every logged change, at under 2 core-microseconds each. For 300 million evenly updated loans, that
+  extrapolates to about 50 core-seconds and 4 GB. Columnar tails from storage nodes would remove it.
+- The writer announces only its oldest snapshot. Another of its snapshots that outlives the floor's 45 s pays for such a cold scan once.
+- A rebased stripe loses its value indexes until four more lookups have built them again.
