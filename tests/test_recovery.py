@@ -155,8 +155,13 @@ def test_corrupt_image_is_reported_by_name_on_both_paths(start_cluster):
     cluster.set_store_faults()
     contents = {path: path.read_bytes() for path in cluster.list_parquet_files("entries")}
     for path, content in contents.items():
-        index = len(content) // 2
-        path.write_bytes(content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :])
+        # Each path reads only some ranges. A scan needs the column's chunk, and a page read needs
+        # the page index, which precedes the checksum, the footer and its 8-byte trailer.
+        metadata = pyarrow.parquet.read_metadata(path)
+        damaged_content = bytearray(content)
+        damaged_content[metadata.row_group(0).column(0).data_page_offset] ^= 1
+        damaged_content[-(4 + metadata.serialized_size + 8) - 1] ^= 1
+        path.write_bytes(damaged_content)
     cluster.restart_from_empty_disks()
 
     def read_total(columnar):
