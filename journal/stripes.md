@@ -56,6 +56,8 @@ It replaced a second log subscription for each load, a WAL backlog on disk, copi
 - I expected append-only tables to have no log worth reading. Vacuum freezes each of their stripes, which is too little for a new image,
   so every stripe would have had one. Manifests now say, for each stripe and log file, whether rows were inserted or deleted, and hold the
   bounds of the inserted ones.
+- Frozen views were not compacted at first. A shared segment can hold five versions of each row, so three snapshots of 50,000 rows kept
+  329,456 dead ones.
 - Chunks were first sorted by file name, which is not LSN order in a branch.
 
 ## Measurements

@@ -2,10 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use lakeshared_types::RelationId;
-
 use super::Shard;
-use crate::table::Rewrite;
+use super::catalog::TableKey;
+use crate::table::{Rewrite, Table};
 
 /// A shard whose rewrites took this long is compacted again without a pause.
 const BACKLOG_DURATION: Duration = Duration::from_millis(20);
@@ -19,33 +18,39 @@ pub fn compact_tables(shard: &Shard) -> bool {
     let guard = shard.rewrite_lock.lock();
     let rewrites = plan_rewrites(shard);
     let (start_time, mut has_progressed) = (Instant::now(), !rewrites.is_empty());
-    for (id, rewrite) in rewrites {
-        has_progressed &= run_rewrite(shard, id, rewrite);
+    for (key, rewrite) in rewrites {
+        has_progressed &= run_rewrite(shard, key, rewrite);
     }
     parking_lot::MutexGuard::unlock_fair(guard);
     has_progressed && start_time.elapsed() >= BACKLOG_DURATION
 }
 
-fn plan_rewrites(shard: &Shard) -> Vec<(RelationId, Rewrite)> {
-    let mut rewrites = Vec::new();
-    for (id, table) in shard.state.lock().catalog.list_tables() {
-        rewrites.extend((table.plan_rewrites().into_iter()).map(|rewrite| (id, rewrite)));
+/// Includes the views, whose frozen segments can have many rows of other LSNs.
+fn plan_rewrites(shard: &Shard) -> Vec<(TableKey, Rewrite)> {
+    let (catalog, mut rewrites) = (&mut shard.state.lock().catalog, Vec::new());
+    let mut add_rewrites = |relation, view_lsn, table: &Table| {
+        let key = TableKey { relation, view_lsn };
+        rewrites.extend((table.plan_rewrites().into_iter()).map(|rewrite| (key, rewrite)));
+    };
+    (catalog.list_tables()).for_each(|(relation, table)| add_rewrites(relation, None, table));
+    for (&(relation, lsn), view) in &catalog.views {
+        add_rewrites(relation, Some(lsn), view);
     }
     rewrites
 }
 
 /// Returns whether the sources could be read.
-fn run_rewrite(shard: &Shard, id: RelationId, rewrite: Rewrite) -> bool {
+fn run_rewrite(shard: &Shard, key: TableKey, rewrite: Rewrite) -> bool {
     let mut encoded = match rewrite.encode() {
         Ok(encoded) => encoded,
         Err(error) => {
-            shard.report_tail_error(id, &error);
+            shard.report_tail_error(key.relation, &error);
             return false;
         }
     };
     loop {
         let mut state = shard.state.lock();
-        let is_finished = state.catalog.get_table(id).is_none_or(|table| {
+        let is_finished = state.catalog.get_table(key).is_none_or(|table| {
             table.install_rewrite(&mut encoded);
             table.update_index(INDEX_BLOCKS_PER_STEP)
         });

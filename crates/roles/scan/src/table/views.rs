@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lakeshared_types::Lsn;
 
 use super::segment::{Segment, SegmentId};
-use super::stripe::Stripe;
+use super::stripe::{Base, Stripe};
 use super::visibility::Visibility;
 use super::{StripeDirectory, Table};
 
@@ -70,7 +70,16 @@ impl Table {
         };
         view.base_segments = self.base_segments.iter().map(freeze_segment).collect();
         view.segments = self.segments.iter().map(freeze_segment).collect();
-        (view.segments).retain(|_, segment| segment.visibility.count_visible_rows() > 0);
+        for segments in [&mut view.segments, &mut view.base_segments] {
+            segments.retain(|_, segment| segment.visibility.count_visible_rows() > 0);
+        }
+        for stripe in view.stripes.values_mut() {
+            if let Base::Indexed(base) = &mut stripe.base {
+                for run in base.image_rows.iter_mut().chain([&mut base.logged_rows]) {
+                    (run.0).retain(|segment| view.base_segments.contains_key(&segment.id));
+                }
+            }
+        }
         view
     }
 }
