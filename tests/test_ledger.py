@@ -66,6 +66,8 @@ def test_query_is_aggregated_on_scan_nodes(ledger, name, columnar):
     with ledger.connect(columnar=columnar) as connection:
         # Cheap parallel plans make the row path as attractive as it is on a large table.
         connection.execute("SET parallel_setup_cost = 0; SET parallel_tuple_cost = 0.01")
+        # Earlier tests have run the query, and a cached aggregate reads no image rows.
+        connection.execute("SET lakeshared.aggregate_cache = off")
         [([result],)] = connection.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {QUERIES[name]}")
     executed_nodes = [node for node in list_plan_nodes(result["Plan"]) if node["Actual Loops"]]
     scans = [node for node in executed_nodes if node.get("Custom Plan Provider") == "ColumnarScan"]
