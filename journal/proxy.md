@@ -32,6 +32,7 @@ its cached description. So the proxy compares the types, and ends the session.
 - A client queued on a reader whose connections were all in transactions, while the other reader had an idle one. Selection now prefers a reader with capacity, and a waiting client changes to one.
 - A cancellation over TLS failed in libpq, because the proxy closed the socket without TLS's own close message.
 - `DISCARD ALL` would undo what a login trigger sets, so connections to such a database are never shared.
+- An independent tester (a model) revoked a role's default role, and a new client still got it: `DISCARD ALL` restores the login's values unchecked. Memberships, parameter privileges and connection limits are now part of what must be equal.
 - After `COPY FROM` in the extended protocol, the number of replies depends on when the server failed. Such a session is pinned, so that no reply can reach another client.
 
 **Switchover.** The launcher creates a file that each proxy's health check sees, and then waits until those checks' sessions have closed. A fixed delay would be too long for an idle proxy and too short for a busy one.

@@ -110,6 +110,18 @@ def test_settings_and_role_follow_their_client_and_reach_no_other(connect, role)
     assert session.execute(SESSION_STATE).fetchone() == ("auditor", "d'é", '"a, b", c', "LATIN1")
 
 
+def test_revoked_default_role_reaches_no_new_client(cluster, connect):
+    cluster.query(
+        """CREATE ROLE deputy LOGIN PASSWORD 'secret' IN ROLE auditor;
+        ALTER ROLE deputy SET role = auditor"""
+    )
+    log_in = partial(connect, user="deputy", password="secret")
+    for _ in range(POOL_SIZE):
+        assert log_in().execute("SELECT current_user").fetchone() == ("auditor",)
+    cluster.query("REVOKE auditor FROM deputy")
+    assert log_in().execute("SELECT current_user").fetchone() == ("deputy",)
+
+
 def test_login_trigger_applies_to_every_client(cluster, connect):
     cluster.query("CREATE DATABASE triggered")
     connect(dbname="triggered").execute(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::BytesMut;
 use postgres_protocol::message::{backend, frontend};
@@ -17,6 +17,7 @@ use crate::channel::{Channel, MAX_MESSAGE_BYTES, Message, Stream, split_string};
 use crate::error::{INVALID_AUTHORIZATION, ProxyError, Result, build_error, build_protocol_error};
 use crate::login::Login;
 use crate::scram::{ClientExchange, MECHANISM};
+use crate::servers::Server;
 
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -61,6 +62,8 @@ pub(crate) struct Backend {
     pub(crate) channel: Channel,
     pub(crate) login: Arc<Login>,
     pub(crate) cancel_key: CancelKey,
+    /// The server's `reload_time` before the login.
+    pub(crate) reload_time: SystemTime,
     /// The last ParameterStatus message for each name.
     pub(crate) parameters: BTreeMap<Vec<u8>, Vec<u8>>,
 }
@@ -68,9 +71,10 @@ pub(crate) struct Backend {
 impl Backend {
     pub(crate) async fn connect(
         proxy: &Proxy,
-        address: &str,
+        server: &Server,
         login: &Arc<Login>,
     ) -> Result<Backend> {
+        let (address, reload_time) = (&server.node.address, *server.reload_time.lock());
         let mut stream = TcpStream::connect(address).await?;
         lakeshared_net::configure_socket(&stream)?;
         let peer_address = stream.peer_addr()?;
@@ -90,6 +94,7 @@ impl Backend {
         let mut backend = Backend {
             channel: Channel::new(stream, MAX_MESSAGE_BYTES),
             login: login.clone(),
+            reload_time,
             cancel_key: CancelKey {
                 address: peer_address,
                 process_id: 0,

@@ -32,9 +32,14 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// it unique, because `DISCARD ALL` would undo the trigger's settings.
 const ROLE_QUERY: &str = "
     SELECT rolpassword, concat(
-        role.oid, rolsuper, (SELECT array_agg(setconfig::text ORDER BY setdatabase, setrole)
+        (role.oid, rolsuper, rolconnlimit),
+        (SELECT array_agg((other.oid, other.rolname, pg_has_role(role.oid, other.oid, 'SET'),
+                pg_has_role(role.oid, other.oid, 'USAGE')) ORDER BY other.oid)
+            FROM pg_authid other WHERE pg_has_role(role.oid, other.oid, 'MEMBER')),
+        (SELECT array_agg(acl::text ORDER BY oid) FROM pg_parameter_acl acl),
+        (SELECT array_agg(setconfig::text ORDER BY setdatabase, setrole)
             FROM pg_db_role_setting WHERE setrole IN (0, role.oid)),
-        (SELECT (datallowconn AND has_database_privilege(role.oid, oid, 'CONNECT'),
+        (SELECT (datallowconn AND has_database_privilege(role.oid, oid, 'CONNECT'), oid, datconnlimit,
                 CASE WHEN dathasloginevt THEN gen_random_uuid() END)
             FROM pg_database WHERE datname = $2::name))
     FROM pg_authid role

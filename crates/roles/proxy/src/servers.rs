@@ -1,7 +1,7 @@
 //! Watches the writers and readers, each through one session of the cluster's tools.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, ProxySettings, Role};
 use lakeshared_sql_client::open_async_client;
@@ -22,7 +22,8 @@ const NODE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_QUERY: &str = "
     SELECT (pg_stat_file($1, true)).size IS NOT NULL,
         (current_setting('max_connections')::int - current_setting('reserved_connections')::int
-            - current_setting('superuser_reserved_connections')::int) * 9 / 10";
+            - current_setting('superuser_reserved_connections')::int) * 9 / 10,
+        pg_conf_load_time()";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ServerState {
@@ -40,6 +41,8 @@ pub(crate) struct Server {
     pub(crate) state: watch::Sender<ServerState>,
     pub(crate) pool: Arc<Pool>,
     pub(crate) tool_client: Mutex<Option<Arc<Client>>>,
+    /// When it last loaded its access rules.
+    pub(crate) reload_time: Mutex<SystemTime>,
     /// When its last successful check ended.
     answer_time: Mutex<Instant>,
 }
@@ -117,6 +120,7 @@ impl Servers {
                     state: watch::Sender::new(ServerState::Down),
                     pool: Arc::default(),
                     tool_client: Mutex::default(),
+                    reload_time: SystemTime::UNIX_EPOCH.into(),
                     answer_time: Instant::now().into(),
                 });
                 servers.push(server.clone());
@@ -190,6 +194,7 @@ impl Servers {
             client.query_typed_one(CHECK_QUERY, &parameters),
         )
         .await??;
+        *server.reload_time.lock() = row.try_get(2)?;
         let share = usize::try_from(row.try_get::<_, i32>(1)?)?
             / self.config.list_known_nodes(Role::Proxy).len();
         (server.pool).set_max_slot_count(

@@ -155,15 +155,17 @@ impl Session<'_> {
                 return Err(build_error(TOO_MANY_CONNECTIONS, "the reader has no free connection"));
             }
         };
-        if let Some(backend) = previous_backend
-            .take_if(|backend| backend.login != self.login || self.login.is_replication)
-        {
+        if let Some(backend) = previous_backend.take_if(|backend| {
+            backend.login != self.login
+                || backend.reload_time != *server.reload_time.lock()
+                || self.login.is_replication
+        }) {
             backend.close_session().await;
         }
         let is_reused = previous_backend.is_some();
         let mut backend = match previous_backend {
             Some(backend) => backend,
-            None => Backend::connect(self.proxy, &server.node.address, &self.login).await?,
+            None => Backend::connect(self.proxy, &server, &self.login).await?,
         };
         import_settings(&mut backend, is_reused, &self.settings).await?;
         Ok(Attachment {
