@@ -20,6 +20,9 @@ SCHEMA = r"""
     INSERT INTO "Payments" (amount) SELECT generate_series(1, 20000) / 7.0;
     CREATE SEQUENCE "it's unused"; ALTER SEQUENCE "it's unused" RESTART 70;
     CREATE UNLOGGED TABLE staging AS SELECT 'é' AS note;
+    CREATE TRIGGER unused BEFORE UPDATE ON staging
+        FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
+    ALTER TABLE staging DISABLE TRIGGER unused;
     SELECT lo_from_bytea(5000, 'contract');
     CREATE VIEW indirect AS SELECT 0::bigint AS count;
     CREATE MATERIALIZED VIEW report AS TABLE indirect;
@@ -93,6 +96,7 @@ def test_move_under_load_through_a_writer_crash_and_back(cluster, stock_dsn):
     assert run_sql(source, COUNT_REPLICATION_OBJECTS) == [(0,)]
     query = """SELECT nextval('"it''s unused"'), lo_get(5000), note FROM staging"""
     assert run_sql(target, query) == [(70, b"contract", "é")]
+    assert run_sql(target, "SELECT tgenabled FROM pg_trigger WHERE tgname = 'unused'") == [("D",)]
     user_dsn = make_conninfo(target, user="o'brien", password="secret")
     query = "SELECT count, current_setting('search_path'), 1 / 3::float8 FROM report"
     assert run_sql(user_dsn, query) == [(last_id, '"$user", public', 0.3333333333)]

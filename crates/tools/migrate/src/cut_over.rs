@@ -37,6 +37,13 @@ const SELECT_REFRESH_STATEMENTS: &str = "
     )
     SELECT format('REFRESH MATERIALIZED VIEW %s;', view_oid::regclass) FROM inputs GROUP BY view_oid ORDER BY max(depth)";
 
+/// A dump with `--disable-triggers` ends by enabling all triggers of its tables.
+const SELECT_TRIGGER_STATEMENTS: &str = "
+    SELECT format('ALTER TABLE %s %s TRIGGER %I;', tgrelid::regclass,
+        CASE tgenabled WHEN 'D' THEN 'DISABLE' WHEN 'A' THEN 'ENABLE ALWAYS' ELSE 'ENABLE REPLICA' END, tgname)
+    FROM pg_trigger JOIN pg_class ON pg_class.oid = tgrelid
+    WHERE relkind = 'r' AND relpersistence = 'u' AND tgenabled <> 'O'";
+
 /// In the syntax of pg_dump's `--filter`.
 const SELECT_REPLICATED_TABLES: &str = r#"
     SELECT 'exclude table_data ' || string_agg('"' || replace(replace(replace(
@@ -170,8 +177,12 @@ impl Migration {
             \\include {}
             SET row_security = on;
             {}
+            {}
             COMMIT",
             quote_literal(&data_path.replace('\\', "\\\\")),
+            self.target
+                .query_strings(SELECT_TRIGGER_STATEMENTS)?
+                .concat(),
             self.source
                 .query_strings(SELECT_REFRESH_STATEMENTS)?
                 .concat(),
