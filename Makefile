@@ -4,7 +4,7 @@ CARGO_OUTPUT := $(CARGO_TARGET_DIR)/$(CARGO_PROFILE)
 PREFIX ?= /opt/lakeshared
 PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
-TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 3) / 4)))
+TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 FUZZ_SECONDS ?= 60
 
 .PHONY: build release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
