@@ -5,29 +5,39 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 ## Log and writer
 
+- [Automatic repair](automatic-repair.md)
+- [Pacing bulk work](bulk-pacing.md)
 - [Keeping local state across a clean stop](clean-stop.md)
 - [Why scans raised the commit p99](commit-isolation.md)
 - [Commit latency and wake-ups](commit-latency.md)
 - [Making commits visible in WAL order](commit-order.md)
 - [Commit throughput](commit-throughput.md)
+- [One owner for the writer's lease](lease-owner.md)
 - [The log node's commit path](log-commit-path.md)
 - [Checking the consensus code itself](log-model-checking.md)
 - [Log nodes on saturated CPUs](log-overload.md)
 - [What a restarted log node may claim](log-restarts.md)
 - [TLS between nodes](node-tls.md)
+- [A profile-guided, link-time-optimized server](optimized-server.md)
 - [Threads, shards and the query engine](process-model.md)
+- [The proxy](proxy.md)
 - [Replication slots that survive the writer](replication-slots.md)
+- [Rotating the secret](secret-rotation.md)
+- [Tagged records and negotiated protocol versions](tagged-records.md)
 - [Filtering WAL by shard](wal-filtering.md)
+- [A disk cache on the writer](writer-disk-cache.md)
 - [Prewarming a new writer](writer-prewarm.md)
 - [Starting a writer without redo](writer-start.md)
 
 ## Pages and storage
 
+- [Weeks of history, as archived manifests](archived-manifests.md)
 - [The unit between WAL, log files and scans](block-changes.md)
 - [Bulk reads through storage nodes](bulk-reads.md)
 - [Rebuilding an evicted page from the WAL](evicted-pages.md)
 - [WAL of the index types without full redo](index-wal.md)
 - [Metadata at 2 TB](large-metadata.md)
+- [Unpublished changes during an outage of the object store](layer-spill.md)
 - [Native redo, and how it is checked](native-redo.md)
 - [Conditional writes, garbage collection and log files](object-protocols.md)
 - [Adding and removing nodes online](online-placement.md)
@@ -37,27 +47,34 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Latency while storage nodes fail](storage-failover.md)
 - [Publication, imaging and ownership of a shard](storage-publication.md)
 - [How a storage node serves pages](storage-read-path.md)
+- [One classification of the object store's responses](store-response-classes.md)
 
 ## Planning
 
 - [What a pushed-down plan may assume](catalog-facts-and-guards.md)
 - [Collations, patterns and other orders on scan nodes](collations.md)
+- [Columnar scans in statements and transactions that write](columnar-writes.md)
 - [Choosing between pages and scan nodes](plan-choice.md)
 - [Pushing down more of what analysts write](pushdown-coverage.md)
 - [Keeping pushed-down expressions exact](pushdown-exactness.md)
 - [Where pushdown enters the planner](pushdown-planning.md)
 - [Whole queries on scan nodes](pushdown-subqueries.md)
+- [Deterministic scans, and errors as masks](scan-order-and-errors.md)
+- [Constructs that left the columnar path](sql-constructs.md)
 
 ## Readers and moving data
 
 - [Compatibility with PostgreSQL's clients and extensions](compatibility.md)
 - [Iceberg snapshots](iceberg.md)
-- [Readers without page redo](readers.md)
-- [Restore from the object store alone](restore.md)
+- [Moving a running database in](migrate.md)
 - [Temporary tables on readers](reader-temp-tables.md)
+- [Readers without page redo](readers.md)
+- [Reading an LSN whose transaction status the reader lacks](resolved-pages.md)
+- [Restore from the object store alone](restore.md)
 
 ## Scans and the engine
 
+- [An aggregate cache that applies changes](aggregate-cache-changes.md)
 - [The aggregate cache](aggregate-cache.md)
 - [Making a shard cheap](cheap-shards.md)
 - [What a restored or imported cluster keeps of its source](cluster-copies.md)
@@ -71,10 +88,11 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [One vector representation for the scan engine](engine-vectors.md)
 - [Exchange between scan nodes, and hedging](exchange.md)
 - [The long tail of functions, and TOAST](function-processes.md)
+- [Reading images by column, in one round trip](image-ranges.md)
+- [Memory and disk tiers of images](image-tiers.md)
 - [Build sides without a sort, and why no key index is kept](join-builds.md)
-- [Join tables](join-tables.md)
 - [Joins that exceed the memory, and range joins](join-passes.md)
-- [What TPC-H showed about the operators](tpch-operators.md)
+- [Join tables](join-tables.md)
 - [Small inputs from PostgreSQL, and other missing shapes](local-inputs.md)
 - [Query memory: grants, revocation and the allocator](memory-grants.md)
 - [Preempting operators, and the order of queries](query-scheduling.md)
@@ -82,10 +100,13 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [What a scan node does under overload](scan-admission.md)
 - [Loads that outlast retention, and loads of many partitions](scan-loads.md)
 - [Where a scan node keeps table data](scan-memory.md)
+- [Scan nodes that are partly cut off](scan-node-connectivity.md)
 - [Which scan nodes run a query](scan-placement.md)
 - [Calls between scan nodes, and one coordinator](scan-rpc.md)
 - [How a scan node decides which rows are visible](scan-visibility.md)
 - [The latency of selective queries](selective-latency.md)
+- [Stripes on scan nodes](stripes.md)
+- [What TPC-H showed about the operators](tpch-operators.md)
 - [Windows, sorts, percentiles and set operations on scan nodes](window-operators.md)
 
 ## Testing and measurements
@@ -156,6 +177,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Two readers with one name overwrote each other's pin](bug-duplicate-reader-pin.md)
 - [Two storage processes with one name fenced each other forever](bug-duplicate-storage-name.md)
 - [An election could end the log below a manifest](bug-election-below-manifest.md)
+- [Another reader imported the snapshot of an ended transaction](bug-ended-snapshot-import.md)
 - [Below a small LIMIT, the error probe can be missing or slow (open)](bug-error-probe-below-limit.md)
 - [A columnar plan can raise an error that pages do not, or omit one (partly open)](bug-errors-depend-on-plan.md)
 - [A correlated EXISTS below OR can send a request for each outer row (open)](bug-exists-request-per-row.md)
@@ -171,6 +193,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An outer join `ON false` tested every pair of rows](bug-false-join-condition.md)
 - [Two fault tests depended on the speed of their set-up](bug-fault-tests-setup-races.md)
 - [FETCH under as_of needed a writer after a role change](bug-fetch-needs-writer.md)
+- [Float aggregates that depended on the row order](bug-float-aggregates.md)
 - [`flush` missed a failover](bug-flush-during-failover.md)
 - [Placement changes accepted a storage node that could not write](bug-follower-cannot-write.md)
 - [Nodes of another cluster were accepted](bug-foreign-cluster-nodes.md)
@@ -191,6 +214,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
 - [An Iceberg snapshot omitted rows that another extension supplies](bug-iceberg-extension-rows.md)
 - [Iceberg field IDs were reused for other columns](bug-iceberg-field-ids.md)
+- [Filters on Iceberg tables missed rows or failed](bug-iceberg-filters.md)
 - [An expiry removed a snapshot younger than --min-age](bug-iceberg-min-age.md)
 - [An older Iceberg snapshot became current](bug-iceberg-snapshot-order.md)
 - [An idle cluster kept replaced files](bug-idle-cluster-keeps-files.md)
@@ -288,6 +312,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The restore's check of its source read too much, and counted nodes that are not members](bug-restore-source-check.md)
 - [`restore --to-time` applied later records](bug-restore-to-time.md)
 - [A restore treated an unreachable source as lost (partly open)](bug-restore-unreachable-source.md)
+- [A restore took a refused connection for a stopped source](bug-restore-without-proof.md)
 - [A restore copied images with outdated columns](bug-restored-image-columns.md)
 - [A resumed drain waited for a stopped scan node](bug-resumed-drain-stopped-node.md)
 - [The harness waited for a killed node's children until its timeout](bug-reused-pid-in-harness.md)
