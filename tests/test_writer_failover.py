@@ -150,6 +150,8 @@ def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
         f"--config=log.max_bytes={96 << 20}",
         "--config=writer.backpressure_timeout=1s",
     )
+    # A log node with little space deletes published WAL at once.
+    cluster.set_store_faults(block_uploads=True)
     with cluster.connect() as connection:
         with pytest.raises(errors.InsufficientResources, match="disks are full"):
             for _ in range(1000):
@@ -160,6 +162,7 @@ def test_full_log_disks_refuse_writes_and_keep_reads(start_cluster):
         lambda: cluster.get_node_reports()["log1"]["problem"] == "the data disk is full",
         "log1 is degraded",
     )
+    cluster.set_store_faults()
 
 
 def test_blocked_uploads_delay_bulk_writes_first_and_finally_refuse_all(start_cluster):
