@@ -260,6 +260,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A snapshot of nearly 2^31 transactions restarts its reader (open)](bug-old-snapshot-restarts-reader.md)
 - [An omitted column lost its Iceberg field ID](bug-omitted-column-field-id.md)
 - [A subquery with a false outer condition scanned for each outer row](bug-one-time-filter.md)
+- [An optional merge exceeded a query's memory](bug-optional-merge-memory.md)
 - [An aggregate ordered by large compressed values exceeds the memory limit (open)](bug-ordered-aggregate-memory.md)
 - [An orphaned backend made the writer node exit](bug-orphaned-backend.md)
 - [A plan switch crashed another extension](bug-other-extension-plan-switch.md)

@@ -8,7 +8,7 @@ use lakeshared_expression::value::is_float;
 use lakeshared_expression::vector::Rows;
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
-use lakeshared_scheduler::{map_items, stream_items, yield_if_due};
+use lakeshared_scheduler::{is_memory_limit_error, map_items, stream_items, yield_if_due};
 use parking_lot::Mutex;
 
 use super::aggregator::Aggregator;
@@ -32,6 +32,9 @@ const PREFETCH_DISTANCE: usize = 4;
 const MIN_PARTITION_ROW_COUNT: usize = 4096;
 /// Merging a row costs about as much as scanning this many.
 const MERGE_COST_FACTOR: usize = 4;
+
+/// A merge that may remove no row takes at most this fraction of the free memory.
+const OPTIONAL_MERGE_MEMORY_DIVISOR: usize = 4;
 
 const SAMPLE_ROW_COUNT: usize = 4096;
 
@@ -82,8 +85,22 @@ impl<'a> GroupMerger<'a> {
 
     /// Passes the rows to `sink`, merged unless that would mostly repeat the work of a later merge.
     pub fn reduce(mut self, sink: &mut ChunkSink<'_>) -> Result<()> {
-        if self.chunks.len() > 1 && (self.is_small() || self.has_many_duplicates()?) {
+        let (row_count, is_small) = (count_rows(&self.chunks), self.is_small());
+        let has_spare_memory = self.estimate_table_bytes()
+            <= self.context.get_available_bytes() / OPTIONAL_MERGE_MEMORY_DIVISOR;
+        let should_merge = self.chunks.len() > 1
+            && (self.grouping.keys.is_empty()
+                || is_small && has_spare_memory
+                || ignore_memory_limit(self.has_many_duplicates())? == Some(true));
+        if should_merge && !is_small {
             return self.finish(&Ok, sink);
+        }
+        let chunks = self.chunks.iter().cloned();
+        if should_merge
+            && let Some(groups) =
+                ignore_memory_limit(merge_chunks(self.grouping, chunks, row_count, self.context))?
+        {
+            self.chunks = groups;
         }
         self.chunks.drain(..).try_for_each(sink)
     }
@@ -190,6 +207,14 @@ impl<'a> GroupMerger<'a> {
                 .expect("each index occurs once");
             partitioner.sort_chunk(&self.grouping.keys, chunk)
         })
+    }
+}
+
+/// Other threads can take the memory that was free when an optional step began.
+fn ignore_memory_limit<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if is_memory_limit_error(&error) => Ok(None),
+        result => result.map(Some),
     }
 }
 
