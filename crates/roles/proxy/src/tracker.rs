@@ -271,6 +271,7 @@ pub fn parse_client_input(input: &[u8]) -> anyhow::Result<()> {
         let proof = exchange.and_then(|exchange| exchange.verify_proof(str::from_utf8(body).ok()?));
         std::hint::black_box((proof, parse_parameters(body).is_ok()));
     }
+    anyhow::ensure!(input.is_empty(), "the last message is incomplete");
     Ok(())
 }
 
