@@ -112,16 +112,17 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 ## Testing and measurements
 
 - [The analyst mix, and how its answers are checked](analyst-mix.md)
+- [The caveats of release 0.1.0](caveats.md)
 - [Component figures from a loaded machine](component-figures.md)
 - [The long differential run with nested queries](differential-run.md)
+- [Contradictions between the documents](document-contradictions.md)
+- [Tests that were eased without a product change](eased-tests.md)
 - [Testing PostgreSQL's features on both scan paths](feature-testing.md)
 - [The first working version](first-working-version.md)
 - [Checking the guarantees from client histories](history-checker.md)
 - [Faults of similar systems, and the tests for them](known-faults.md)
+- [The main job before and after stripes](main-job.md)
 - [Figures of release 0.1.0](release-figures.md)
-- [The caveats of release 0.1.0](caveats.md)
-- [Contradictions between the documents](document-contradictions.md)
-- [Tests that were eased without a product change](eased-tests.md)
 
 ## Bugs
 
