@@ -58,3 +58,14 @@ But until then every row has the error, so `WHERE day > f() ORDER BY amount LIMI
 
 The keys of `string_agg` and `array_agg` were expanded and sent to a PostgreSQL process. They now keep their stored form, and scan nodes sort them: 1,496 became 719, of which
 more than half is copying and page faults of the collected rows.
+
+## Cost of choosing representatives
+
+CPU ns a row on 2 million rows, on a loaded machine. Only the earlier build had link-time optimization.
+
+| Case | Before | After |
+|---|---|---|
+| Numeric key with mixed scales | 6.1 | 6.2 |
+| Numeric key with one scale (noisy) | 9.9 | 13.6 |
+| `min` and `max` | 5.2 | 6.7 |
+| `any_value` of text | 5.1 | 10.0 |
