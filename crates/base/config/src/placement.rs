@@ -4,8 +4,11 @@
 //! until no client sends it any: [`Placement::begin_change`], [`Placement::switch_followers`] and
 //! [`Placement::finish_change`]. Any follower gives the same answers, so a client with an outdated
 //! placement can only be refused.
+//!
+//! A doubling of the shard count has the same three steps. Until its end, each new shard has its
+//! parent's followers, so it is independent of any change.
 
-use lakeshared_types::ShardId;
+use lakeshared_types::{ShardId, ShardLayout, ShardMap};
 use serde::{Deserialize, Serialize};
 
 use crate::balance::{assign_groups, assign_round_robin, rebalance_followers};
@@ -30,7 +33,8 @@ struct Assignment {
 impl Assignment {
     /// Assigns the shards to `nodes`, and keeps as much of `previous` as an even load allows.
     fn build(nodes: &[NodeConfig], config: &ClusterConfig, previous: Option<&Self>) -> Assignment {
-        let (shard_count, settings) = (config.shard_map.shard_count.into(), &config.scan);
+        let (initial_count, settings) = (config.shard_map.shard_count.into(), &config.scan);
+        let shard_count = previous.map_or(initial_count, |previous| previous.storage.len());
         let nodes = nodes
             .iter()
             .filter(|node| SHARDED_ROLES.contains(&node.role));
@@ -65,8 +69,8 @@ impl Assignment {
         }
     }
 
-    fn list_followers(&self, role: Role, shard: ShardId) -> Vec<&NodeConfig> {
-        let names = self.get_followers(role).get(usize::from(shard.0));
+    fn list_followers(&self, role: Role, index: usize) -> Vec<&NodeConfig> {
+        let names = self.get_followers(role).get(index);
         let find_node = |name: &String| self.nodes.iter().find(|node| node.name == *name);
         names.into_iter().flatten().filter_map(find_node).collect()
     }
@@ -86,6 +90,19 @@ pub struct Placement {
     serving: Assignment,
     /// During a change, the next or the previous assignment.
     change: Option<(ChangePhase, Assignment)>,
+    /// The number of finished doublings. The assignments list the shards of that layout.
+    #[serde(default)]
+    doubling_count: u8,
+    /// While it is set, nodes also follow the shards of the next layout.
+    #[serde(default)]
+    doubling_phase: Option<ChangePhase>,
+}
+
+impl ClusterConfig {
+    /// Returns the shards to which clients send requests.
+    pub fn get_shard_layout(&self) -> ShardLayout {
+        self.get_placement().get_layout(self.shard_map)
+    }
 }
 
 impl Placement {
@@ -95,6 +112,8 @@ impl Placement {
             generation: 0,
             serving: Assignment::build(&config.nodes, config, None),
             change: None,
+            doubling_count: 0,
+            doubling_phase: None,
         }
     }
 
@@ -107,8 +126,37 @@ impl Placement {
         self.change.as_ref().map(|(phase, _)| *phase)
     }
 
+    pub fn get_doubling_phase(&self) -> Option<ChangePhase> {
+        self.doubling_phase
+    }
+
+    /// Returns the layout of [`Self::list_shards`].
+    pub fn get_layout(&self, shard_map: ShardMap) -> ShardLayout {
+        shard_map.get_layout(self.doubling_count + u8::from(self.is_next_layout_serving()))
+    }
+
+    /// Returns the shards to which clients send requests.
     pub fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
-        (0..self.serving.storage.len() as u16).map(ShardId)
+        self.list_layout_shards(self.is_next_layout_serving())
+    }
+
+    fn is_next_layout_serving(&self) -> bool {
+        self.doubling_phase == Some(ChangePhase::Draining)
+    }
+
+    fn list_layout_shards(&self, is_next: bool) -> impl Iterator<Item = ShardId> + use<> {
+        let doubling_count = self.doubling_count + u8::from(is_next);
+        let shard_count = (self.serving.storage.len() as u16) << u8::from(is_next);
+        (0..shard_count).map(move |index| ShardId::new(doubling_count, index))
+    }
+
+    /// Returns the index of the followers of `shard` in an assignment.
+    fn get_row_index(&self, shard: ShardId) -> usize {
+        let index = usize::from(shard.get_index());
+        match shard.get_doubling_count() > self.doubling_count {
+            true => index % self.serving.storage.len(),
+            false => index,
+        }
     }
 
     /// Returns the nodes of `role` to which clients send requests.
@@ -130,7 +178,7 @@ impl Placement {
 
     /// Returns the nodes of `role` to which clients send requests for `shard`, the preferred first.
     pub fn list_shard_followers(&self, role: Role, shard: ShardId) -> Vec<&NodeConfig> {
-        self.serving.list_followers(role, shard)
+        self.serving.list_followers(role, self.get_row_index(shard))
     }
 
     /// Returns the scan nodes that hold one copy together with the node `name`, under `groups`.
@@ -144,13 +192,20 @@ impl Placement {
 
     /// Returns the shards that the node `name` must keep loaded, in ascending order.
     pub fn list_followed_shards(&self, name: &str) -> Vec<ShardId> {
-        let is_followed = |index: &usize| {
+        let is_followed = |shard: &ShardId| {
+            let index = self.get_row_index(*shard);
             let tables = (self.list_assignments()).flat_map(|entry| [&entry.storage, &entry.scan]);
-            let mut followers = tables.filter_map(|table| table.get(*index)).flatten();
+            let mut followers = tables.filter_map(|table| table.get(index)).flatten();
             followers.any(|follower| follower == name)
         };
-        let indexes = (0..self.serving.storage.len()).filter(is_followed);
-        indexes.map(|index| ShardId(index as u16)).collect()
+        let next_shards = self
+            .doubling_phase
+            .iter()
+            .flat_map(|_| self.list_layout_shards(true));
+        self.list_layout_shards(false)
+            .chain(next_shards)
+            .filter(is_followed)
+            .collect()
     }
 
     /// Returns the shards that the node `name` must load before the switch.
@@ -190,6 +245,25 @@ impl Placement {
     /// Releases the followers that do not serve. Before the switch, this cancels the change.
     pub fn finish_change(&mut self) {
         self.change = None;
+        self.generation += 1;
+    }
+
+    /// Takes the next step of a doubling: begins it, directs clients to the new shards, or releases
+    /// their parents. It cannot be cancelled.
+    pub fn advance_doubling(&mut self) {
+        self.doubling_phase = match self.doubling_phase {
+            None => Some(ChangePhase::Loading),
+            Some(ChangePhase::Loading) => Some(ChangePhase::Draining),
+            Some(ChangePhase::Draining) => {
+                let other = self.change.iter_mut().map(|(_, other)| other);
+                for assignment in other.chain([&mut self.serving]) {
+                    assignment.storage.extend_from_within(..);
+                    assignment.scan.extend_from_within(..);
+                }
+                self.doubling_count += 1;
+                None
+            }
+        };
         self.generation += 1;
     }
 

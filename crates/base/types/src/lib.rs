@@ -13,4 +13,4 @@ pub use panic::{PanicError, PanicPolicyGuard, abort_on_panic, catch_panic, insta
 pub use position::{FullXid, Generation, Lsn, ParseLsnError, Term, Xid};
 pub use relation::{BlockNumber, Fork, ForkId, Oid, PAGE_SIZE, Page, PageId, RelationId};
 pub use service::{FORMAT_VERSION, NodeCredentials, Service};
-pub use shard::{ShardId, ShardMap, StripeId};
+pub use shard::{ShardId, ShardLayout, ShardMap, StripeId};

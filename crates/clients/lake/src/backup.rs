@@ -111,7 +111,11 @@ pub fn delete_old_backups(
                 && !has_elapsed(retention, time, now)
                 && kept_days.insert(day)
         {
-            held_names.extend(read_held_names(destination, shard_map, &snapshot.hold_id)?);
+            held_names.extend(read_held_names(
+                destination,
+                shard_map.get_initial_layout(),
+                &snapshot.hold_id,
+            )?);
             holds.retain(|hold| !hold.name.ends_with(&snapshot.hold_id));
         } else {
             snapshot.delete(destination, shard_map, name)?;

@@ -5,7 +5,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use lakeshared_bucket::Bucket;
-use lakeshared_types::{Lsn, ShardId, ShardMap};
+use lakeshared_types::{Lsn, ShardId, ShardLayout};
 use parking_lot::Mutex;
 
 use crate::pins::{PIN_LIFETIME, PinHolder};
@@ -30,11 +30,11 @@ impl HistoryPin {
     /// `purpose` becomes part of the pin's name.
     pub fn acquire(
         bucket: &Bucket,
-        shard_map: ShardMap,
+        layout: ShardLayout,
         purpose: &str,
     ) -> Result<HistoryPin, LakeError> {
         let name = format!("{purpose}-{:016x}", rand::random::<u64>());
-        let shards: Vec<ShardId> = shard_map.list_shards().collect();
+        let shards: Vec<ShardId> = layout.list_shards().collect();
         let lsns = read_horizon_bounds(bucket, &shards);
         // Without shards no horizon is checked, so the pin keeps whatever history there is.
         let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);

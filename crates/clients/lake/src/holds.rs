@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use lakeshared_bucket::{Bucket, BucketError, ObjectInfo, Record, decode_postcard};
-use lakeshared_types::{ShardId, ShardMap};
+use lakeshared_types::{ShardId, ShardLayout};
 use serde::{Deserialize, Serialize};
 
 use crate::gc::has_elapsed;
@@ -74,10 +74,10 @@ impl HistoryPin {
 /// Returns the names of the files that the holds `id` keep.
 pub fn read_held_names(
     bucket: &Bucket,
-    shard_map: ShardMap,
+    layout: ShardLayout,
     id: &str,
 ) -> Result<Vec<String>, BucketError> {
-    let shards: Vec<ShardId> = shard_map.list_shards().collect();
+    let shards: Vec<ShardId> = layout.list_shards().collect();
     let records = map_concurrently(&shards, READ_THREAD_COUNT, |&shard| {
         bucket.read_record::<Hold>(&get_hold_name(shard, id))
     })?;
@@ -86,8 +86,8 @@ pub fn read_held_names(
 }
 
 /// Empties the holds. After a deletion, a delayed attempt to create one would succeed.
-pub fn release_holds(bucket: &Bucket, shard_map: ShardMap, id: &str) -> Result<(), LakeError> {
-    let shards = shard_map.list_shards();
+pub fn release_holds(bucket: &Bucket, layout: ShardLayout, id: &str) -> Result<(), LakeError> {
+    let shards = layout.list_shards();
     let names: Vec<String> = shards.map(|shard| get_hold_name(shard, id)).collect();
     map_concurrently(&names, READ_THREAD_COUNT, |name| {
         loop {

@@ -127,7 +127,7 @@ impl Snapshot {
             }
             Ok(())
         })?;
-        release_holds(bucket, shard_map, &self.hold_id)?;
+        release_holds(bucket, shard_map.get_initial_layout(), &self.hold_id)?;
         update_catalog(bucket, |snapshots| {
             snapshots.retain(|_, entry| entry.hold_id != self.hold_id);
             Ok(())

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use lakeshared_config::ClusterConfig;
 use lakeshared_consensus::TermHistory;
 use lakeshared_net::{Connection, NetError, Service};
-use lakeshared_types::{BlockNumber, ForkId, Generation, Lsn, ShardId, Term, Xid};
+use lakeshared_types::{
+    BlockNumber, ForkId, Generation, Lsn, PageId, ShardId, ShardLayout, ShardMap, Term, Xid,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::LogNode;
@@ -61,21 +63,34 @@ pub enum Purpose {
 /// subscriber can also receive others.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WalFilter {
-    /// The union of [`get_shard_bit`] over the shards.
+    /// The union of [`get_page_bit`] over the pages of the shards.
     pub shard_bits: u64,
     pub scope: FilterScope,
 }
 
-/// Shards whose numbers differ by a multiple of 64 receive each other's records.
-pub fn get_shard_bit(shard: ShardId) -> u64 {
-    1 << (shard.0 % 64)
+/// Returns the finest layout with at most 64 shards, or else the initial one. So the bit of a page
+/// stays the same when the shard count doubles.
+fn get_bit_layout(shard_map: ShardMap) -> ShardLayout {
+    shard_map.get_layout((64 / shard_map.shard_count).max(1).ilog2() as u8)
+}
+
+/// Shards whose indexes differ by a multiple of 64 receive each other's records.
+pub fn get_page_bit(shard_map: ShardMap, page: PageId) -> u64 {
+    1 << (get_bit_layout(shard_map).get_page_shard(page).get_index() % 64)
 }
 
 impl WalFilter {
-    pub fn new(shards: impl IntoIterator<Item = ShardId>, scope: FilterScope) -> WalFilter {
-        let shard_bits = shards
-            .into_iter()
-            .fold(0, |bits, shard| bits | get_shard_bit(shard));
+    pub fn new(
+        shard_map: ShardMap,
+        shards: impl IntoIterator<Item = ShardId>,
+        scope: FilterScope,
+    ) -> WalFilter {
+        let index_count = get_bit_layout(shard_map).get_shard_count();
+        let indexes = shards.into_iter().flat_map(|shard| {
+            let step = index_count.min(shard_map.get_layout_of(shard).get_shard_count());
+            (shard.get_index() % step..index_count).step_by(step.into())
+        });
+        let shard_bits = indexes.fold(0, |bits, index| bits | 1 << (index % 64));
         WalFilter { shard_bits, scope }
     }
 }
@@ -167,4 +182,41 @@ pub fn open_session(
     let node_name = node.name.clone();
     connection.sender.send(&Hello { node_name, purpose })?;
     Ok(connection)
+}
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_types::{Fork, RelationId};
+
+    use super::*;
+
+    #[test]
+    fn filter_selects_the_pages_of_a_shard_of_any_layout() {
+        let relation = RelationId {
+            tablespace: 1,
+            database: 5,
+            relfilenumber: 16_384,
+        };
+        for shard_count in [1, 3, 16, 50, 100] {
+            let shard_map = ShardMap {
+                shard_count,
+                blocks_per_stripe: 1,
+            };
+            for layout in (0..4).map(|count| shard_map.get_layout(count)) {
+                for shard in layout.list_shards() {
+                    let filter = WalFilter::new(shard_map, [shard], FilterScope::Pages);
+                    for page in
+                        (0..800).map(|block| relation.with_fork(Fork::Main).with_block(block))
+                    {
+                        let is_selected = filter.shard_bits & get_page_bit(shard_map, page) != 0;
+                        let is_needed = shard_map.contains_page(shard, page);
+                        assert!(
+                            is_selected == is_needed
+                                || (is_selected && layout.get_shard_count() > 64)
+                        );
+                    }
+                }
+            }
+        }
+    }
 }

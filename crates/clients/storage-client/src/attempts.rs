@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lakeshared_types::failover::{HedgeBudget, MAX_SILENCE};
+use lakeshared_types::{ShardId, ShardLayout};
 
 use crate::link::Link;
 use crate::{ClientError, MIN_BULK_PAGE_COUNT, Request, RequestFrame, Response, StorageError};
@@ -70,9 +71,25 @@ impl PendingRequest {
     }
 
     /// `follower_indexes` has the link indexes of each shard's candidates.
-    pub(crate) fn set_followers(&mut self, follower_indexes: &[Vec<usize>]) {
+    pub(crate) fn set_followers(&mut self, layout: ShardLayout, follower_indexes: &[Vec<usize>]) {
+        let shard = &mut self.frame.shard;
+        if shard.get_doubling_count() < layout.doubling_count {
+            *shard = match self.frame.request {
+                Request::Pages {
+                    first_page: page, ..
+                }
+                | Request::PrefetchStripe { page } => layout.get_page_shard(page),
+                Request::ForkSize { fork, .. } => layout.get_page_shard(fork.with_block(0)),
+                _ => ShardId::new(layout.doubling_count, shard.get_index()),
+            };
+        }
+        // A shard of the next layout has its parent's followers.
+        let shard_index = match shard.get_doubling_count() > layout.doubling_count {
+            true => shard.get_index() % layout.get_shard_count(),
+            false => shard.get_index(),
+        };
         let previous_attempts = std::mem::take(&mut self.attempts);
-        let indexes = follower_indexes.get(usize::from(self.frame.shard.0));
+        let indexes = follower_indexes.get(usize::from(shard_index));
         for &index in indexes.into_iter().flatten() {
             let previous = previous_attempts.iter().find(|entry| entry.0 == index);
             (self.attempts).push(previous.cloned().unwrap_or((index, Attempt::Unsent)));

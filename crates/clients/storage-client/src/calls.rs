@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeshared_config::Role;
-use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId, ShardId};
+use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId, ShardId, ShardLayout};
 
 use crate::{
     BackupCursor, ClientError, MAX_PAGES_PER_REQUEST, ReadPosition, Request, Response, ShardStatus,
@@ -17,8 +17,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 impl StorageClient {
     /// Returns how many pages from `first_page` on fit in one request.
     pub fn get_max_page_count(&self, first_page: PageId) -> u32 {
-        let stripe = self.shard_map.get_stripe(first_page);
-        let stripe_end = self.shard_map.get_block_range(stripe).end;
+        let stripe = self.config.shard_map.get_stripe(first_page);
+        let stripe_end = self.config.shard_map.get_block_range(stripe).end;
         (stripe_end - first_page.block).clamp(1, MAX_PAGES_PER_REQUEST)
     }
 
@@ -34,12 +34,12 @@ impl StorageClient {
             page_count,
             position,
         };
-        self.send_request(self.shard_map.get_page_shard(first_page), request)
+        self.send_request(self.layout.get_page_shard(first_page), request)
     }
 
     /// Asks the node that would serve `page` to fetch its stripe's files. Nothing awaits the answer.
     pub fn prefetch_stripe(&mut self, page: PageId) {
-        let shard = self.shard_map.get_page_shard(page);
+        let shard = self.layout.get_page_shard(page);
         let ticket = self.send_request(shard, Request::PrefetchStripe { page });
         self.cancel_request(ticket);
     }
@@ -95,7 +95,7 @@ impl StorageClient {
         position: ReadPosition,
         check_interrupts: &mut dyn FnMut(),
     ) -> Result<Option<BlockNumber>, ClientError> {
-        let shard = self.shard_map.get_page_shard(fork.with_block(0));
+        let shard = self.layout.get_page_shard(fork.with_block(0));
         let request = Request::ForkSize { fork, position };
         match self.call_shard(shard, request, check_interrupts)? {
             Response::ForkSize(block_count) => Ok(block_count),
@@ -167,8 +167,22 @@ impl StorageClient {
     /// Returns once every shard's manifest covers `lsn`. With `image_all_stripes`, every change at
     /// or below `lsn` is also in an image.
     pub fn flush_shards(&mut self, lsn: Lsn, image_all_stripes: bool) -> Result<(), ClientError> {
+        let mut flushed_layout = None;
+        while flushed_layout.replace(self.layout) != Some(self.layout) {
+            self.flush_layout(self.layout, lsn, image_all_stripes)?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::flush_shards`], for the serving or the next `layout`.
+    pub fn flush_layout(
+        &mut self,
+        layout: ShardLayout,
+        lsn: Lsn,
+        image_all_stripes: bool,
+    ) -> Result<(), ClientError> {
         self.cancel_abandoned_call();
-        for shard in self.shard_map.list_shards() {
+        for shard in layout.list_shards() {
             let request = Request::Flush {
                 lsn,
                 image_all_stripes,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Placement, Role};
 use lakeshared_types::failover::HedgeBudget;
-use lakeshared_types::{ShardId, ShardMap};
+use lakeshared_types::{ShardId, ShardLayout};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use crate::attempts::{Delivery, PendingRequest};
@@ -38,7 +38,7 @@ pub struct Ticket(u64);
 
 /// Connects lazily. Interrupt callbacks run only while the client is consistent, so they can unwind.
 pub struct StorageClient {
-    pub(crate) shard_map: ShardMap,
+    pub(crate) layout: ShardLayout,
     pub(crate) config: ClusterConfig,
     /// Set if all requests go to this node.
     only_node_name: Option<String>,
@@ -60,7 +60,7 @@ pub struct StorageClient {
 impl StorageClient {
     pub fn new(config: &ClusterConfig) -> StorageClient {
         StorageClient {
-            shard_map: config.shard_map,
+            layout: config.get_shard_layout(),
             config: config.clone(),
             only_node_name: None,
             links: Vec::new(),
@@ -97,7 +97,8 @@ impl StorageClient {
             return;
         }
         self.follower_indexes.clear();
-        for shard in self.shard_map.list_shards() {
+        self.layout = placement.get_layout(self.config.shard_map);
+        for shard in self.layout.list_shards() {
             let nodes = list_candidates(&placement, shard, self.only_node_name.as_deref());
             let indexes = nodes
                 .into_iter()
@@ -105,7 +106,7 @@ impl StorageClient {
             self.follower_indexes.push(indexes.collect());
         }
         for pending in self.pending_requests.values_mut() {
-            pending.set_followers(&self.follower_indexes);
+            pending.set_followers(self.layout, &self.follower_indexes);
         }
         let routed_indexes: HashSet<&usize> = self.follower_indexes.iter().flatten().collect();
         self.routed_node_count = routed_indexes.len();
@@ -116,8 +117,10 @@ impl StorageClient {
         }
     }
 
-    pub fn get_shard_map(&self) -> ShardMap {
-        self.shard_map
+    /// After a doubling, a request for an earlier shard goes to the shard with its page, or else to
+    /// the one with the same index.
+    pub fn get_shard_layout(&self) -> ShardLayout {
+        self.layout
     }
 
     /// Returns the greatest number of sockets that the client can have open with its current routes.
@@ -173,7 +176,7 @@ impl StorageClient {
             is_low_priority: self.is_low_priority,
             request,
         });
-        pending.set_followers(&self.follower_indexes);
+        pending.set_followers(self.layout, &self.follower_indexes);
         self.pending_requests.insert(ticket, pending);
         self.hedge_budget.record_call();
         // A suspect node can have answered since the last wait.

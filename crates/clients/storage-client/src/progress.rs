@@ -62,7 +62,8 @@ impl ProgressMonitor {
             .filter_map(|(name, node)| Some((name.as_str(), node.report.as_deref()?)))
     }
 
-    /// Returns the progress of each reported shard's most advanced follower.
+    /// Returns the progress of each reported shard's most advanced follower. After a doubling, each
+    /// initial shard stands for its slowest descendant, and counts as reported if all of them are.
     pub fn list_best_progress(&self) -> impl Iterator<Item = ShardProgress> {
         let mut shards = BTreeMap::new();
         for report in self.list_reports().flat_map(|(_, reports)| reports) {
@@ -71,7 +72,25 @@ impl ProgressMonitor {
             best.covered_lsn = best.covered_lsn.max(report.covered_lsn);
             best.is_backlogged &= report.is_backlogged;
         }
-        shards.into_values()
+        let layout = self.config.get_shard_layout();
+        layout
+            .shard_map
+            .list_initial_shards()
+            .filter_map(move |shard| {
+                let mut reports = (layout.list_shards().skip(shard.get_index().into()))
+                    .step_by(layout.shard_map.shard_count.into())
+                    .map(|descendant| shards.get(&descendant));
+                let mut slowest = ShardProgress {
+                    shard,
+                    ..*reports.next()??
+                };
+                for report in reports {
+                    slowest.applied_lsn = slowest.applied_lsn.min(report?.applied_lsn);
+                    slowest.covered_lsn = slowest.covered_lsn.min(report?.covered_lsn);
+                    slowest.is_backlogged |= report?.is_backlogged;
+                }
+                Some(slowest)
+            })
     }
 }
 

@@ -314,7 +314,10 @@ fn enqueued_requests_are_answered_with_or_without_a_flush() {
                 page_count: 1,
                 position: ReadPosition::exactly_at(Lsn(1)),
             };
-            client.enqueue_request(client.get_shard_map().get_page_shard(first_page), request)
+            client.enqueue_request(
+                client.get_shard_layout().get_page_shard(first_page),
+                request,
+            )
         };
         let tickets: Vec<_> = (0..64).map(enqueue_block).collect();
         if should_flush {

@@ -41,7 +41,7 @@ impl WriteLimits {
         let shards: Arc<[_]> = shared
             .config
             .shard_map
-            .list_shards()
+            .list_initial_shards()
             .map(create_progress)
             .collect();
         let thread_shards = shards.clone();

@@ -233,7 +233,7 @@ fn enqueue_request(fork: ForkId, blocks: Range<BlockNumber>, written_lsn: Lsn) -
                 page_count: page_count as u32,
                 position,
             };
-            let shard = client.get_shard_map().get_page_shard(first_page);
+            let shard = client.get_shard_layout().get_page_shard(first_page);
             let ticket = client.enqueue_request(shard, request);
             queue.push_back(PageRequest {
                 fork,

@@ -201,7 +201,7 @@ pub fn raise_read_error(subject: impl Display, error: &ClientError) -> ! {
 /// Returns `None` if the fork does not exist. Its size last changed at or below `size_lsn`.
 pub fn fetch_block_count(fork: ForkId, size_lsn: Lsn) -> Option<BlockNumber> {
     call_shard(
-        get_shard_map().get_page_shard(fork.with_block(0)),
+        use_client(|client| client.get_shard_layout()).get_page_shard(fork.with_block(0)),
         size_lsn,
         format_args!("the size of relation {fork}"),
         |position| Request::ForkSize { fork, position },

@@ -62,7 +62,7 @@ pub(crate) fn open_lsn(lsn: Lsn) -> bool {
         // SAFETY: PostgreSQL sets this once, on the only thread of a backend.
         let database = unsafe { pg_sys::MyDatabaseId }.to_u32();
         use_client(|client| {
-            for shard in client.get_shard_map().list_shards() {
+            for shard in client.get_shard_layout().list_shards() {
                 let ticket =
                     client.send_request(shard, Request::PrefetchCatalogs { lsn, database });
                 client.cancel_request(ticket);

@@ -27,7 +27,7 @@ pub(crate) fn maintain_history(shared: &Shared) -> ! {
     client.set_timeout(REQUEST_TIMEOUT);
     loop {
         // A floor that is too low only takes memory.
-        for shard in shared.node.config.shard_map.list_shards() {
+        for shard in client.get_shard_layout().list_shards() {
             if let Ok(status) = client.get_shard_status(shard) {
                 floor = floor.max(status.gc_horizon.min(positions.replay_lsn.get_lsn()));
             }

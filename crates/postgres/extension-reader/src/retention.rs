@@ -56,7 +56,7 @@ impl StallDetector {
 /// then reads `protected_lsn`. So either the pin covers the hold or the backend sends a request.
 pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
     let (config, positions) = (&shared.node.config, shared.positions);
-    let shards = config.shard_map.list_shards().collect();
+    let shards = config.shard_map.list_initial_shards().collect();
     let mut holder = match Bucket::connect(&config.object_store) {
         Ok(bucket) => PinHolder::new(bucket, &shared.node.name, shards, PIN_LIFETIME),
         Err(error) => return error.into(),

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use lakeshared_extension_pages::storage::{get_shard_map, use_client};
+use lakeshared_extension_pages::storage::use_client;
 use lakeshared_storage_client::{ReadPosition, Request, Ticket};
 use lakeshared_types::{Lsn, RelationId};
 use pgrx::prelude::*;
@@ -87,7 +87,7 @@ fn wait_for_shards(lsn: Lsn, timeout: Duration) -> bool {
         position: ReadPosition::at_or_after(lsn),
     };
     TICKETS.set(use_client(|client| {
-        let shards = get_shard_map().list_shards();
+        let shards = client.get_shard_layout().list_shards();
         shards
             .map(|shard| client.enqueue_request(shard, request.clone()))
             .collect()

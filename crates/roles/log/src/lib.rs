@@ -128,7 +128,7 @@ fn read_shared_state(
     bucket: &Bucket,
     config: &ClusterConfig,
 ) -> anyhow::Result<(LogRecord, Vec<Lsn>)> {
-    let shards: Vec<_> = config.shard_map.list_shards().collect();
+    let shards: Vec<_> = config.shard_map.list_initial_shards().collect();
     let manifests = lakeshared_lake::read_roots(bucket, &shards)?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     Ok((LogRecord::read(bucket)?, covered_lsns.collect()))

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use foldhash::HashMap;
-use lakeshared_log_client::protocol::{FilterScope, SkippedRun, WalFilter, get_shard_bit};
+use lakeshared_log_client::protocol::{FilterScope, SkippedRun, WalFilter, get_page_bit};
 use lakeshared_pgformat::wal::{Record, ResourceManager, WalDecoder, get_record_start};
 use lakeshared_pgformat::{Event, FormatError};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, RelationId, ShardMap, Xid};
@@ -109,7 +109,7 @@ impl RecordIndex {
         for change in record.list_block_changes() {
             let change = change?;
             let (fork, block_count) = (change.page.fork, change.page.block.saturating_add(1));
-            let shard_bit = get_shard_bit(self.shard_map.get_page_shard(change.page));
+            let shard_bit = get_page_bit(self.shard_map, change.page);
             summary.page_shards |= shard_bit;
             if fork.fork == Fork::Main && !is_index_record(record) {
                 summary.table_shards |= shard_bit;

@@ -38,7 +38,7 @@ pub(crate) fn run_trimming(node: &Node) -> ! {
     let poll_interval =
         (node.config.get_manifest_window() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
     let mut samples = CoverageSamples::default();
-    let shards = node.config.shard_map.list_shards();
+    let shards = node.config.shard_map.list_initial_shards();
     let mut watcher = CoverageWatcher::new(node.bucket.clone(), shards);
     let mut expired_lsn = None;
     // The first steps come early, because the node may not run for a whole poll interval.
@@ -86,7 +86,7 @@ fn update_required_lsn(node: &Node) -> Result<(), LakeError> {
 }
 
 fn read_all_manifests(node: &Node) -> Result<Vec<ManifestRoot>, LakeError> {
-    let shards: Vec<_> = node.config.shard_map.list_shards().collect();
+    let shards: Vec<_> = node.config.shard_map.list_initial_shards().collect();
     read_roots(&node.bucket, &shards)
 }
 

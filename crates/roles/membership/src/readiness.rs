@@ -80,7 +80,7 @@ pub fn check_next_followers(
     let mut next_placement = placement.clone();
     next_placement.switch_followers();
     for role in SHARDED_ROLES {
-        for shard in config.shard_map.list_shards() {
+        for shard in placement.list_shards() {
             let followers = next_placement.list_shard_followers(role, shard);
             let previous_followers = placement.list_shard_followers(role, shard);
             let names: Vec<&str> = followers.iter().map(|node| &*node.name).collect();

@@ -22,7 +22,7 @@ pub fn start_pin_renewal(
     shards: Arc<ShardSet>,
 ) -> std::io::Result<()> {
     let (name, retention) = (node.name.clone(), node.config.get_manifest_window());
-    let shard_ids = node.config.shard_map.list_shards().collect();
+    let shard_ids = node.config.shard_map.list_initial_shards().collect();
     let config = node.config.clone();
     let renew_forever = move || {
         let idle_interval_count = Cell::new(0_u32);

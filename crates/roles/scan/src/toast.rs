@@ -135,7 +135,7 @@ impl ToastReader {
         let deadline = Instant::now() + self.config.storage.request_timeout;
         client.set_low_priority(true);
         client.set_timeout(ATTEMPT_TIMEOUT);
-        let shard = self.config.shard_map.get_page_shard(get_key(block).0);
+        let shard = client.get_shard_layout().get_page_shard(get_key(block).0);
         loop {
             check_current_query()?;
             if let Some(problem) = self.probe.find_problem(Some(shard)) {

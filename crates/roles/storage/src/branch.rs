@@ -15,7 +15,7 @@ use crate::history::HistorySource;
 use crate::images::{ImageWriter, get_live_blocks};
 use crate::restore::SourceCluster;
 use crate::state_files::add_state_files;
-use crate::state_history::{HISTORY_SHARD, strip_checkpoint_prefix};
+use crate::state_history::{HISTORY_INDEX, strip_checkpoint_prefix};
 use crate::subscriptions::{DetachedSubscription, detach_subscriptions, is_subscription_catalog};
 
 /// The large chunks of the system state. A branch changes others without changing their versions.
@@ -39,15 +39,14 @@ impl HistorySource {
         let mut manifests = self.manifests.clone();
         let files = manifests.iter_mut().flat_map(Manifest::list_files_mut);
         files.for_each(|file| file.add_foreign_prefix(parent_prefix));
-        let shared_chunks: BTreeMap<_, _> =
-            (manifests[usize::from(HISTORY_SHARD.0)].state_chunks.iter())
-                .map(|(key, file)| (strip_checkpoint_prefix(key).to_owned(), file.clone()))
-                .filter(|(key, _)| {
-                    SHARED_CHUNK_PREFIXES
-                        .iter()
-                        .any(|prefix| key.starts_with(prefix))
-                })
-                .collect();
+        let shared_chunks: BTreeMap<_, _> = (manifests[HISTORY_INDEX].state_chunks.iter())
+            .map(|(key, file)| (strip_checkpoint_prefix(key).to_owned(), file.clone()))
+            .filter(|(key, _)| {
+                SHARED_CHUNK_PREFIXES
+                    .iter()
+                    .any(|prefix| key.starts_with(prefix))
+            })
+            .collect();
         let parent = SourceCluster::open(&self.context, &self.manifests, &state)?;
         let results = map_concurrently(&manifests, IO_CONCURRENCY, |manifest| {
             let uploader = FileUploader::new(bucket.clone(), manifest.shard, Generation(0));

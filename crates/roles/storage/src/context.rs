@@ -68,7 +68,8 @@ impl Context {
             directory: directory.to_owned(),
             shard_map: config.shard_map,
             followed_shards: RwLock::default(),
-            coverage: CoverageWatcher::new(bucket.clone(), config.shard_map.list_shards()).into(),
+            coverage: CoverageWatcher::new(bucket.clone(), config.shard_map.list_initial_shards())
+                .into(),
             shared_state: SharedState::default(),
             base_backups: BaseBackups::default(),
             settings: config.storage.clone(),

@@ -79,7 +79,7 @@ impl ClusterBuilder<'_> {
     pub(crate) fn upload_shards(&self) -> anyhow::Result<InitialShards> {
         let mut state = self.state.clone();
         state.set_system_identifier(generate_system_identifier()?);
-        let shards: Vec<ShardId> = self.shard_map.list_shards().collect();
+        let shards: Vec<ShardId> = self.shard_map.list_initial_shards().collect();
         let mut manifests = map_concurrently(&shards, IO_CONCURRENCY, |&shard| {
             self.upload_empty_shard(shard, &state)
         })?;
@@ -96,7 +96,8 @@ impl ClusterBuilder<'_> {
         })?;
         let (images, subscriptions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
         for (stripe, image) in images.into_iter().flatten() {
-            manifests[usize::from(self.shard_map.get_shard(stripe).0)].add_image(stripe, image);
+            manifests[usize::from(self.shard_map.get_initial_layout().get_shard(stripe).0)]
+                .add_image(stripe, image);
         }
         Ok(InitialShards {
             start_lsn: self.state.get_lsn(),
@@ -138,7 +139,8 @@ impl ClusterBuilder<'_> {
 
     /// All stripes of `batch` belong to one shard.
     fn upload_batch(&self, batch: &[StripeId]) -> anyhow::Result<UploadedBatch> {
-        let uploader = self.create_uploader(self.shard_map.get_shard(batch[0]));
+        let uploader =
+            self.create_uploader(self.shard_map.get_initial_layout().get_shard(batch[0]));
         let (mut images, mut stripes, mut subscriptions) = (Vec::new(), Vec::new(), Vec::new());
         for &stripe in batch {
             let blocks = get_live_blocks(self.shard_map, self.state, stripe);

@@ -38,7 +38,7 @@ pub(crate) fn list_shard_stripes(
     let stripe_size = shard_map.blocks_per_stripe;
     (blocks.start / stripe_size..blocks.end.div_ceil(stripe_size))
         .map(move |index| StripeId { fork, index })
-        .filter(move |&stripe| shard_map.get_shard(stripe) == shard)
+        .filter(move |&stripe| shard_map.contains_stripe(shard, stripe))
 }
 
 /// What the current slice of WAL adds to the open layer. The fields are those of [`Layer`].
@@ -284,7 +284,7 @@ impl Head {
     }
 
     fn record_old_size(&mut self, fork: ForkId, lsn: Lsn, old_size: Option<BlockNumber>) {
-        if self.shard_map.get_page_shard(fork.with_block(0)) == self.shard {
+        if self.shard_map.contains_page(self.shard, fork.with_block(0)) {
             let change = SizeChange {
                 fork,
                 lsn,

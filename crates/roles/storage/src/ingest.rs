@@ -37,7 +37,11 @@ impl Stream {
     /// Returns `None` if there are no shards.
     fn start(node: &Node, shards: Vec<Arc<Shard>>) -> Option<Stream> {
         let start_lsn = shards.iter().map(|shard| shard.get_applied_lsn()).min()?;
-        let filter = WalFilter::new(shards.iter().map(|shard| shard.id), FilterScope::Pages);
+        let filter = WalFilter::new(
+            node.config.shard_map,
+            shards.iter().map(|shard| shard.id),
+            FilterScope::Pages,
+        );
         let subscription = ShardSubscription::new(&node.config, start_lsn, filter, BATCH_INTERVAL);
         let group = ShardGroup::new(shards, subscription.get_requester());
         Some(Stream {

@@ -34,8 +34,8 @@ const PREFETCH_THREAD_COUNT: usize = 4;
 pub(crate) struct Node {
     pub(crate) config: ClusterConfig,
     pub(crate) context: Arc<Context>,
-    /// A shard is `None` unless it is followed and loaded.
-    shards: BTreeMap<ShardId, RwLock<Option<Arc<Shard>>>>,
+    /// The shards that are followed and loaded.
+    shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     pub(crate) peer_manifests: RwLock<PeerManifests>,
     pub(crate) workers: WorkerPool,
     /// The writer's and the readers'.
@@ -59,9 +59,7 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
     let node = Arc::new(Node {
         config: config.clone(),
         context: Arc::new(context),
-        shards: (config.shard_map.list_shards())
-            .map(|id| (id, RwLock::default()))
-            .collect(),
+        shards: RwLock::default(),
         peer_manifests: RwLock::default(),
         workers: WorkerPool::start("storage-worker", settings.background_threads),
         read_pools: [ReadPool::start(false)?, ReadPool::start(true)?],
@@ -99,11 +97,11 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
 
 impl Node {
     pub(crate) fn get_shard(&self, id: ShardId) -> Result<Arc<Shard>, StorageError> {
-        let Some(slot) = self.shards.get(&id) else {
+        if id.get_doubling_count() == 0 && id.get_index() >= self.config.shard_map.shard_count {
             let message = format!("the cluster has no shard {id}");
             return Err(StorageError::InvalidRequest(message));
-        };
-        let shard = slot.read().clone();
+        }
+        let shard = self.shards.read().get(&id).cloned();
         // The placement of this node or of the client can be outdated, so the client retries.
         shard.ok_or_else(|| {
             StorageError::NotReady(match self.is_shard_followed(id) {
@@ -114,8 +112,7 @@ impl Node {
     }
 
     pub(crate) fn list_shards(&self) -> Vec<Arc<Shard>> {
-        let slots = self.shards.values();
-        slots.filter_map(|slot| slot.read().clone()).collect()
+        self.shards.read().values().cloned().collect()
     }
 
     pub(crate) fn is_shard_followed(&self, id: ShardId) -> bool {
@@ -147,7 +144,7 @@ impl Node {
         loop {
             for thread in &mut threads {
                 for shard in thread.shards.extract_if(.., |shard| shard.is_closed()) {
-                    *self.shards[&shard.id].write() = None;
+                    self.shards.write().remove(&shard.id);
                 }
             }
             self.context.base_backups.remove_idle_backups();
@@ -180,7 +177,7 @@ impl Node {
             .get_placement()
             .list_followed_shards(&self.context.node_name);
         self.context.followed_shards.write().clone_from(&ids);
-        ids.retain(|id| self.shards[id].read().is_none());
+        ids.retain(|id| !self.shards.read().contains_key(id));
         let Ok(shards) = map_concurrently(&ids, MAX_CONCURRENT_LOAD_COUNT, |&id| {
             let result = self.load_shard(id).inspect_err(
                 |error| tracing::warn!(shard = %id, "cannot load the shard: {error:#}"),
@@ -202,7 +199,7 @@ impl Node {
                 shard_map.get_stripe(page),
                 page.block..page.block.saturating_add(1),
             );
-            if let Ok(shard) = self.get_shard(shard_map.get_shard(stripe))
+            if let Ok(shard) = self.get_shard(self.config.get_shard_layout().get_shard(stripe))
                 && shard.has_heat(stripe)
                 && let Ok(read) = shard.begin_read(stripe, blocks, Lsn::MAX)
             {
@@ -216,7 +213,7 @@ impl Node {
         for prefetch in &self.context.prefetch_queue.1 {
             let result = match prefetch {
                 Prefetch::Stripe(stripe, lsn) => (self
-                    .get_shard(self.config.shard_map.get_shard(stripe)))
+                    .get_shard(self.config.get_shard_layout().get_shard(stripe)))
                 .map(|shard| prefetch_stripe(&shard, stripe, lsn)),
                 Prefetch::Catalogs {
                     shard,
@@ -252,7 +249,7 @@ impl Node {
         let watcher = ManifestWatcher::open(&self.context.caches.bucket, id)?;
         let shard = Arc::new(Shard::load(&self.context, watcher.get_manifest())?);
         tracing::info!(shard = %id, lsn = %shard.load_lsn, "loaded the shard");
-        *self.shards[&id].write() = Some(shard.clone());
+        self.shards.write().insert(id, shard.clone());
         Ok((shard, watcher))
     }
 }

@@ -66,7 +66,7 @@ impl PageRead {
             self.build_recent_pages(context, mode)?
         };
         if self.resolves_visibility && self.stripe.fork.fork == Fork::Main {
-            let state = load_state_at(context, self.lsn, mode)?;
+            let state = load_state_at(context, self.version.get_manifest().shard, self.lsn, mode)?;
             pages
                 .iter_mut()
                 .try_for_each(|page| resolve_visibility(&state, page))?;
@@ -171,7 +171,12 @@ impl Shard {
         fork: ForkId,
         lsn: Lsn,
     ) -> anyhow::Result<Option<BlockNumber>> {
-        let state = load_state_at(&self.context, lsn, self.context.get_download_mode())?;
+        let state = load_state_at(
+            &self.context,
+            self.id,
+            lsn,
+            self.context.get_download_mode(),
+        )?;
         Ok(state.get_fork(fork).map(|fork| fork.block_count))
     }
 

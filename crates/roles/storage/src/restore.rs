@@ -18,7 +18,7 @@ use crate::creation::{
 };
 use crate::history::{HistorySource, RestoreTarget, find_last_commit_time};
 use crate::rebuild::PageBuilder;
-use crate::state_history::HISTORY_SHARD;
+use crate::state_history::HISTORY_INDEX;
 use crate::version::Version;
 
 pub struct RestoreReport {
@@ -38,7 +38,7 @@ pub fn find_published_position(
     work_directory: &Path,
 ) -> anyhow::Result<(Lsn, bool)> {
     let bucket = Bucket::connect(&source.object_store)?;
-    let pin = HistoryPin::acquire(&bucket, source.shard_map, "restore")?;
+    let pin = HistoryPin::acquire(&bucket, source.get_shard_layout(), "restore")?;
     let manifests = pin.read_manifests()?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     let published_lsn = covered_lsns.min().context("the source has no shard")?;
@@ -47,7 +47,7 @@ pub fn find_published_position(
         RestoreTarget::Lsn(lsn) => lsn <= published_lsn,
         RestoreTarget::Time(time) => {
             let context = Context::new(source, "restore", bucket, work_directory)?;
-            let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+            let manifest = &manifests[HISTORY_INDEX];
             time < decode_timestamp(find_last_commit_time(&context, manifest, published_lsn)?)
         }
     };
@@ -128,7 +128,8 @@ impl StripeSource for SourceCluster<'_> {
         blocks: Range<BlockNumber>,
     ) -> anyhow::Result<StripeContent> {
         let (caches, lsn) = (&self.context.caches, self.state.get_lsn());
-        let version = &self.versions[usize::from(self.context.shard_map.get_shard(stripe).0)];
+        let version =
+            &self.versions[usize::from(stripe.get_shard_index(self.versions.len() as u16))];
         let image = version.catalog.find_image(stripe, lsn);
         if let Some(image) = image
             && image.block_count as usize == blocks.len()

@@ -173,7 +173,7 @@ fn wait_until_dropped(shard: &Shard, file_name: &str) -> bool {
 }
 
 fn check_shard(shard: &Shard, page: PageId) -> Result<(), StorageError> {
-    if shard.context.shard_map.get_page_shard(page) != shard.id {
+    if !shard.context.shard_map.contains_page(shard.id, page) {
         let message = format!("{page} is not in shard {}", shard.id);
         return Err(StorageError::InvalidRequest(message));
     }

@@ -9,13 +9,13 @@ use foldhash::HashMap;
 use lakeshared_log_client::{LsnRequester, ShardBatch};
 use lakeshared_pgformat::wal::Record;
 use lakeshared_pgstate::{Effect, SystemState};
-use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PageId, ShardId, Xid};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PageId, ShardId, ShardLayout, Xid};
 use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::shard::Shard;
-use crate::state_history::HISTORY_SHARD;
+use crate::state_history::get_history_shard;
 
 /// Ingest makes its changes readable after this much WAL, which bounds the delay of a request.
 const INGEST_SLICE_BYTES: u64 = 64 << 10;
@@ -109,6 +109,8 @@ impl LogPosition {
 pub(crate) struct ShardGroup {
     context: Arc<Context>,
     position: Arc<LogPosition>,
+    /// Those of the shards. In each, one shard has any given page.
+    layouts: Vec<ShardLayout>,
     /// The shards at `position`.
     active_shards: HashMap<ShardId, Arc<Shard>>,
     /// The shards ahead of `position` with their applied LSNs, the highest first.
@@ -133,6 +135,8 @@ impl ShardGroup {
         let mut group = ShardGroup {
             context: first_shard.context.clone(),
             position: LogPosition::new(first_shard.read_state(SystemState::clone), requester),
+            layouts: (first_shard.context.shard_map)
+                .list_layouts_of(pending_shards.iter().map(|(_, shard)| shard.id)),
             active_shards: HashMap::default(),
             pending_shards,
             transaction_shards: HashMap::default(),
@@ -250,15 +254,16 @@ impl ShardGroup {
         }
         for change in record.list_block_changes() {
             let change = change?;
-            let id = self.context.shard_map.get_page_shard(change.page);
-            let Some(shard) = self.active_shards.get(&id) else {
-                continue;
-            };
-            if shard.head.lock().add_change(state, record, &change)? {
-                self.transaction_shards
-                    .entry(record.xid)
-                    .or_default()
-                    .push(id);
+            for layout in &self.layouts {
+                let id = layout.get_page_shard(change.page);
+                if let Some(shard) = self.active_shards.get(&id)
+                    && shard.head.lock().add_change(state, record, &change)?
+                {
+                    self.transaction_shards
+                        .entry(record.xid)
+                        .or_default()
+                        .push(id);
+                }
             }
         }
         Ok(())
@@ -266,7 +271,10 @@ impl ShardGroup {
 
     /// Returns each shard that needs the current record's effects, once.
     fn list_affected_shards(&mut self) -> SmallVec<[ShardId; 8]> {
-        let mut ids = SmallVec::from_slice(&[HISTORY_SHARD]);
+        let layouts = self.layouts.iter();
+        let mut ids: SmallVec<_> = (layouts.clone())
+            .map(|layout| get_history_shard(layout.doubling_count))
+            .collect();
         for effect in &self.effects {
             match effect {
                 Effect::Committed(end) | Effect::Aborted(end) => {
@@ -279,7 +287,9 @@ impl ShardGroup {
                     }
                 }
                 Effect::ForkCreated(fork) | Effect::ForkExtended { fork, .. } => {
-                    ids.push(self.context.shard_map.get_page_shard(fork.with_block(0)));
+                    ids.extend(
+                        (layouts.clone()).map(|layout| layout.get_page_shard(fork.with_block(0))),
+                    );
                 }
                 other => {
                     if *other == Effect::UnpreparedAborted {

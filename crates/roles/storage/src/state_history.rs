@@ -1,6 +1,6 @@
 //! Earlier system states, as checkpoints and an archive of the changes after them.
 //!
-//! Only [`HISTORY_SHARD`] keeps them, among its state chunks. The chunks of a checkpoint have the
+//! Only the history shard of each layout keeps them, among its state chunks. The chunks of a checkpoint have the
 //! keys `checkpoints/LSN-TIME/NAME@VERSION` and share their files with the state that they were. The
 //! changes of one flush have the key `changes/END_LSN`.
 
@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use lakeshared_lake::{FileRef, Manifest};
 use lakeshared_pgformat::wal::Record;
 use lakeshared_pgstate::{Effect, StateChange, SystemState};
-pub(crate) use lakeshared_storage_client::HISTORY_SHARD;
+use lakeshared_storage_client::HISTORY_SHARD;
 use lakeshared_types::{Lsn, ShardId};
 
 use crate::catalog::Catalog;
@@ -20,6 +20,17 @@ const CHANGES_PREFIX: &str = "changes/";
 const MAX_CHECKPOINT_DISTANCE_BYTES: u64 = 16 << 20;
 const MAX_CHECKPOINT_DISTANCE_FILES: usize = 16;
 
+/// The index of the history shard in each layout.
+pub(crate) const HISTORY_INDEX: usize = HISTORY_SHARD.0 as usize;
+
+pub(crate) fn get_history_shard(doubling_count: u8) -> ShardId {
+    ShardId::new(doubling_count, HISTORY_SHARD.get_index())
+}
+
+fn is_history_shard(shard: ShardId) -> bool {
+    shard.get_index() == HISTORY_SHARD.get_index()
+}
+
 /// Encodes the changes of consecutive records.
 pub(crate) struct ChangeArchiver {
     /// The position after the last record, if that record is not archived.
@@ -28,7 +39,7 @@ pub(crate) struct ChangeArchiver {
 
 impl ChangeArchiver {
     pub(crate) fn create_for_shard(shard: ShardId) -> Option<ChangeArchiver> {
-        (shard == HISTORY_SHARD).then_some(ChangeArchiver {
+        is_history_shard(shard).then_some(ChangeArchiver {
             unarchived_position: None,
         })
     }
@@ -155,7 +166,7 @@ pub(crate) fn list_chunks_for_lsn(manifest: &Manifest, lsn: Lsn) -> BTreeMap<Str
         .into_iter()
         .rfind(|item| item.lsn <= lsn);
     let chunks: Vec<_> = match checkpoint {
-        _ if manifest.shard == HISTORY_SHARD && has_state_at(manifest, lsn) => {
+        _ if is_history_shard(manifest.shard) && has_state_at(manifest, lsn) => {
             chunks.filter(|(key, _)| is_current_chunk(key)).collect()
         }
         Some(checkpoint) => {
@@ -184,7 +195,7 @@ pub(crate) fn build_due_checkpoint(catalog: &Catalog) -> BTreeMap<String, FileRe
             || sizes.len() >= MAX_CHECKPOINT_DISTANCE_FILES
             || sizes.iter().sum::<u64>() >= MAX_CHECKPOINT_DISTANCE_BYTES
     });
-    if manifest.shard != HISTORY_SHARD || !is_due {
+    if !is_history_shard(manifest.shard) || !is_due {
         return BTreeMap::new();
     }
     let checkpoint = Checkpoint {

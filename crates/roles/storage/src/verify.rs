@@ -45,11 +45,11 @@ pub fn verify_objects(
     work_directory: &Path,
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<ObjectReport> {
-    let pin = HistoryPin::acquire(bucket, config.shard_map, "verify")?;
+    let pin = HistoryPin::acquire(bucket, config.get_shard_layout(), "verify")?;
     let context = Context::new(config, "verify", bucket.clone(), work_directory)?;
     let mut report = ObjectReport::default();
     let mut manifests = Vec::new();
-    for shard in config.shard_map.list_shards() {
+    for &shard in pin.list_shards() {
         let manifest = read_manifest(bucket, shard).map_err(anyhow::Error::from);
         manifests.extend(report.record_result(manifest)?);
     }
@@ -76,7 +76,7 @@ pub fn verify_objects(
             report.record_result(result.context(format!("shard {}", manifest.shard)))?;
         }
     }
-    for shard in config.shard_map.list_shards() {
+    for &shard in pin.list_shards() {
         report.record_result(check_held_files(bucket, shard))?;
     }
     for manifest in &manifests {

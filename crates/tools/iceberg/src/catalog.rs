@@ -116,7 +116,11 @@ impl Warehouse {
 
     /// Returns whether the snapshot reuses an image whose field IDs are attribute numbers of `source`.
     fn has_table_images(&self, snapshot_id: i64, source: &SourceTable) -> anyhow::Result<bool> {
-        let names = read_held_names(&self.bucket, self.shard_map, &build_hold_id(snapshot_id))?;
+        let names = read_held_names(
+            &self.bucket,
+            self.shard_map.get_initial_layout(),
+            &build_hold_id(snapshot_id),
+        )?;
         let mut leaves = source
             .leaves
             .iter()
@@ -203,7 +207,11 @@ impl Warehouse {
 
     fn delete_expired_snapshots(&self, table: &TableRecord) -> anyhow::Result<()> {
         for &snapshot_id in &table.expired_ids {
-            release_holds(&self.bucket, self.shard_map, &build_hold_id(snapshot_id))?;
+            release_holds(
+                &self.bucket,
+                self.shard_map.get_initial_layout(),
+                &build_hold_id(snapshot_id),
+            )?;
             self.delete_directory(&table.name.get_snapshot_directory(snapshot_id))?;
         }
         self.update_table(&table.name, |current| {

@@ -10,7 +10,7 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{FileCache, HistoryPin, Manifest, ShardReader, map_concurrently};
 use lakeshared_sql_client::{Client, SELECT_SNAPSHOT_LSN};
 use lakeshared_storage_client::StorageClient;
-use lakeshared_types::{Fork, Lsn, Oid, ShardId, ShardMap, StripeId};
+use lakeshared_types::{Fork, Lsn, Oid, ShardId, ShardLayout, StripeId};
 
 use crate::catalog::build_hold_id;
 use crate::column::Column;
@@ -43,7 +43,7 @@ pub struct Publication<'a> {
 struct ImageSource<'a> {
     warehouse: &'a Warehouse,
     pin: HistoryPin,
-    shard_map: ShardMap,
+    layout: ShardLayout,
     /// In shard order. Each covers `lsn`.
     manifests: Vec<Arc<Manifest>>,
     cache: FileCache,
@@ -71,7 +71,8 @@ impl<'a> Publication<'a> {
         as_of: Option<Lsn>,
         work_directory: &Path,
     ) -> anyhow::Result<Publication<'a>> {
-        let pin = HistoryPin::acquire(&warehouse.bucket, config.shard_map, "iceberg")?;
+        let layout = config.get_shard_layout();
+        let pin = HistoryPin::acquire(&warehouse.bucket, layout, "iceberg")?;
         if let Some(lsn) = as_of {
             client.batch_execute(&format!("SET lakeshared.as_of = '{lsn}'"))?;
         }
@@ -83,7 +84,7 @@ impl<'a> Publication<'a> {
         flush_result.with_context(|| format!("storage nodes cannot publish LSN {lsn}"))?;
         let source = ImageSource {
             warehouse,
-            shard_map: config.shard_map,
+            layout,
             manifests: pin.read_manifests_at(lsn)?,
             cache: FileCache::open(warehouse.bucket.clone(), work_directory, LOG_CACHE_BYTES)?,
             pin,
@@ -218,8 +219,7 @@ impl ImageSource<'_> {
         let stripe_count = self.count_stripes(leaf);
         for manifest in &self.manifests {
             let stripes = (0..stripe_count).map(|index| StripeId { fork, index });
-            let is_in_shard =
-                |stripe: &StripeId| self.shard_map.get_shard(*stripe) == manifest.shard;
+            let is_in_shard = |stripe: &StripeId| self.layout.get_shard(*stripe) == manifest.shard;
             let stripes: Vec<StripeId> = stripes.filter(is_in_shard).collect();
             if stripes.is_empty() {
                 continue;
@@ -241,14 +241,14 @@ impl ImageSource<'_> {
             }
         }
         // The relation can have had more blocks at the LSN than the manifests know of.
-        let end_block = stripe_count.saturating_mul(self.shard_map.blocks_per_stripe);
+        let end_block = stripe_count.saturating_mul(self.layout.shard_map.blocks_per_stripe);
         tail.copy_blocks(&leaf.sql_name, end_block, None)
     }
 
     fn count_stripes(&self, leaf: &Leaf) -> u32 {
         let tables = (self.manifests.iter()).filter_map(|item| item.tables.get(&leaf.relation));
         let block_count = tables.map(|table| table.block_count).max().unwrap_or(0);
-        block_count.div_ceil(self.shard_map.blocks_per_stripe)
+        block_count.div_ceil(self.layout.shard_map.blocks_per_stripe)
     }
 
     fn add_stripe(
@@ -262,7 +262,7 @@ impl ImageSource<'_> {
         match plan {
             StripePlan::Copy(reason) => {
                 contents.copy_reasons.insert(reason.to_owned());
-                let blocks = self.shard_map.get_block_range(stripe);
+                let blocks = self.layout.shard_map.get_block_range(stripe);
                 tail.copy_blocks(&leaf.sql_name, blocks.start, Some(blocks.end))
             }
             StripePlan::Reuse(image) => {
@@ -272,7 +272,7 @@ impl ImageSource<'_> {
                     row_count: image.row_count,
                     referenced_url: None,
                 });
-                let held_names = contents.held_names.entry(self.shard_map.get_shard(stripe));
+                let held_names = contents.held_names.entry(self.layout.get_shard(stripe));
                 held_names.or_default().insert(image.file.name);
                 tail.copy_addresses(&leaf.sql_name, &image.tail_addresses)
             }

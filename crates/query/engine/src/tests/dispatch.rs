@@ -129,6 +129,7 @@ impl Cluster for SimulatedCluster<'_> {
             node_names: (0..NODE_COUNT).map(|node| node.to_string()).collect(),
             local_node: 0,
             group_nodes: (0..NODE_COUNT).collect(),
+            doubling_count: 0,
             shard_followers: (0..SHARD_COUNT).map(list_followers).collect(),
             copy_count: self.copy_count,
             strategy: self.strategy,

@@ -53,7 +53,7 @@ impl State {
         for change in record.list_block_changes() {
             let page = change.unwrap().page;
             self.extend_fork(page.fork, page.block + 1);
-            if get_shard_bit(SHARD_MAP.get_page_shard(page)) & filter.shard_bits != 0
+            if get_page_bit(SHARD_MAP, page) & filter.shard_bits != 0
                 && (has_indexes || record.resource_manager != ResourceManager::Btree)
             {
                 self.change_count += 1;
@@ -147,9 +147,9 @@ fn state_after_each_filtered_record_is_exact() {
         let mut random = StdRng::seed_from_u64(seed);
         let (wal, boundaries) = generate_wal(&mut random);
         let mut index = RecordIndex::new(SHARD_MAP, 200);
-        let mut subscribers: Vec<_> = (SHARD_MAP.list_shards())
+        let mut subscribers: Vec<_> = (SHARD_MAP.list_initial_shards())
             .flat_map(|shard| [FilterScope::Pages, FilterScope::Tables].map(|s| (shard, s)))
-            .map(|(shard, scope)| WalFilter::new([shard], scope))
+            .map(|(shard, scope)| WalFilter::new(SHARD_MAP, [shard], scope))
             .map(|filter| {
                 (
                     filter,
@@ -189,10 +189,14 @@ fn invalid_record_reaches_every_subscriber() {
     let (mut wal, boundaries) = generate_wal(&mut StdRng::seed_from_u64(1));
     wal[boundaries[100].bytes_since(START_LSN) as usize + 4] ^= 1;
     let summaries = RecordIndex::new(SHARD_MAP, 0).summarize_records(START_LSN, &wal);
-    for shard in SHARD_MAP.list_shards() {
+    for shard in SHARD_MAP.list_initial_shards() {
         let scope = FilterScope::Tables;
-        let (bytes, runs) =
-            filter_records(WalFilter::new([shard], scope), START_LSN, &wal, &summaries);
+        let (bytes, runs) = filter_records(
+            WalFilter::new(SHARD_MAP, [shard], scope),
+            START_LSN,
+            &wal,
+            &summaries,
+        );
         let mut batch = ShardBatch::new(START_LSN, bytes.into(), runs);
         let error = loop {
             match batch.decode_next() {

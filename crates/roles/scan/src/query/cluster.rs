@@ -83,7 +83,8 @@ impl Cluster for QueryCluster<'_> {
                 }
                 _ => placement.list_serving_nodes(Role::Scan),
             }),
-            shard_followers: (config.shard_map.list_shards())
+            doubling_count: placement.get_layout(config.shard_map).doubling_count,
+            shard_followers: (placement.list_shards())
                 .map(|shard| list_indexes(list_followers(shard)))
                 .collect(),
             strategy: match config.scan.placement {

@@ -122,7 +122,7 @@ impl QueryServer {
         }
         let mut reservation = control.context.create_reservation();
         for (index, fragment) in std::mem::take(&mut request.work.local_inputs) {
-            let all_shards = Vec::from_iter(self.node.config.shard_map.list_shards());
+            let all_shards = Vec::from_iter(self.node.config.get_shard_layout().list_shards());
             let mut outputs = Vec::new();
             self.read_shards(&request, &all_shards, control, column_reads, |source| {
                 execute_fragment(&fragment, source, control.context, &mut |output| {

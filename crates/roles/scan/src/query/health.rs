@@ -71,7 +71,7 @@ impl QueryServer {
         if silent_peers.is_empty() {
             return None;
         }
-        let shard = self.node.config.shard_map.list_shards().find(|&shard| {
+        let shard = placement.list_shards().find(|&shard| {
             (placement
                 .list_shard_followers(Role::Scan, shard)
                 .into_iter())

@@ -229,7 +229,9 @@ impl QueryServer {
         let (config, mut tables) = (&self.node.config, BTreeMap::<_, BTreeMap<_, _>>::new());
         for ((relation, index), attribute_indexes) in self.scan_history.list_peer_stripes() {
             let fork = relation.with_fork(Fork::Main);
-            let shard_id = config.shard_map.get_shard(StripeId { fork, index });
+            let shard_id = config
+                .get_shard_layout()
+                .get_shard(StripeId { fork, index });
             tables
                 .entry((shard_id, relation))
                 .or_default()

@@ -6,7 +6,7 @@ use lakeshared_log_client::protocol::SkippedRun;
 use lakeshared_log_client::{BatchPosition, ShardBatch};
 use lakeshared_pgformat::wal::record_types::xlog;
 use lakeshared_pgformat::wal::{Record, ResourceManager};
-use lakeshared_types::{Lsn, ShardId, ShardMap};
+use lakeshared_types::{Lsn, ShardId, ShardLayout, ShardMap};
 use smallvec::SmallVec;
 
 use super::wal::{decode_record, list_outcomes};
@@ -31,7 +31,7 @@ pub struct BatchIndex {
 /// the transactions that it ends to `outcomes`.
 fn list_shards(
     record: &Record<'_>,
-    shard_map: ShardMap,
+    layouts: &[ShardLayout],
     outcomes: &mut Vec<TransactionOutcome>,
 ) -> Option<SmallVec<[ShardId; 4]>> {
     if (record.resource_manager, record.info) == (ResourceManager::Xlog, xlog::NOOP) {
@@ -41,11 +41,12 @@ fn list_shards(
         outcomes.extend(list_outcomes(&event, record.end_lsn));
         return None;
     }
-    let changes = record.list_block_changes();
-    let shards: Option<SmallVec<_>> = changes
-        .map(|change| Some(shard_map.get_page_shard(change.ok()?.page)))
-        .collect();
-    shards.filter(|shards| !shards.is_empty())
+    let mut shards = SmallVec::new();
+    for change in record.list_block_changes() {
+        let page = change.ok()?.page;
+        shards.extend(layouts.iter().map(|layout| layout.get_page_shard(page)));
+    }
+    (!shards.is_empty()).then_some(shards)
 }
 
 impl BatchIndex {
@@ -58,6 +59,7 @@ impl BatchIndex {
         shards: impl Iterator<Item = ShardId>,
     ) -> BatchIndex {
         let mut runs = HashMap::from_iter(shards.map(|shard| (shard, Vec::new())));
+        let layouts = shard_map.list_layouts_of(runs.keys().copied());
         let (parts, mut outcomes) = (batch.to_parts(), Vec::new());
         loop {
             let start = batch.get_position();
@@ -65,7 +67,7 @@ impl BatchIndex {
                 break;
             };
             let (shards, end_lsn) = (
-                list_shards(&record, shard_map, &mut outcomes),
+                list_shards(&record, &layouts, &mut outcomes),
                 batch.get_lsn(),
             );
             let add_record = |runs: &mut Vec<RecordRun>| match runs.last_mut() {

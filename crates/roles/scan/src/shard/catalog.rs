@@ -149,7 +149,7 @@ impl Catalog {
         for change in record.list_block_changes() {
             let change = change?;
             if change.page.fork.fork == Fork::Main
-                && self.shard_map.get_page_shard(change.page) == self.shard
+                && self.shard_map.contains_page(self.shard, change.page)
             {
                 self.apply_change(&change);
             }

@@ -195,7 +195,12 @@ pub fn maintain_change_logs(shard: &Arc<Shard>) {
         table.capture_changes(shard, None);
         true
     });
-    let shard_count = shard.resources.config.shard_map.list_shards().count();
+    let shard_count = shard
+        .resources
+        .config
+        .get_shard_layout()
+        .list_shards()
+        .count();
     let max_bytes = store.get_limits().memory_bytes / MEMORY_DIVISOR / shard_count;
     let count_bytes = || {
         tables

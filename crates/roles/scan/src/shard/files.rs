@@ -99,7 +99,7 @@ impl Shard {
         drop(slot);
         if !(previous.as_ref()).is_some_and(|previous| Arc::ptr_eq(previous, &directory)) {
             let (previous, resources) = (previous.as_ref().unwrap_or(&directory), &self.resources);
-            let shard_count = resources.config.shard_map.shard_count;
+            let shard_count = resources.config.get_shard_layout().get_shard_count();
             (resources.log_indexes).prefetch_indexes(
                 &previous.manifest,
                 &directory.manifest,

@@ -31,7 +31,7 @@ struct PeriodicTask {
 }
 
 fn list_periodic_tasks(config: &ClusterConfig) -> [PeriodicTask; 5] {
-    let thread_count = MAX_TASK_THREAD_COUNT.min(config.shard_map.list_shards().count());
+    let thread_count = MAX_TASK_THREAD_COUNT.min(config.get_shard_layout().list_shards().count());
     [
         PeriodicTask {
             name: "rewrite",

@@ -97,7 +97,7 @@ pub fn subscribe_to_shards(
     shards: impl IntoIterator<Item = ShardId>,
     start_lsn: Lsn,
 ) -> ShardSubscription {
-    let filter = WalFilter::new(shards, FilterScope::Tables);
+    let filter = WalFilter::new(config.shard_map, shards, FilterScope::Tables);
     ShardSubscription::new(config, start_lsn, filter, MIN_BATCH_INTERVAL)
 }
 

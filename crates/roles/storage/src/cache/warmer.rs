@@ -90,7 +90,9 @@ fn list_current_ranges<'a>(
     let indexes = Vec::from_iter(0..manifest.log_files.len());
     for file in version.open_log_files(&context.caches, &indexes, context.get_download_mode())? {
         for (stripe, summary) in file.list_stripes() {
-            if get_image_lsn(stripe) < summary.last_lsn {
+            if get_image_lsn(stripe) < summary.last_lsn
+                && context.shard_map.contains_stripe(manifest.shard, stripe)
+            {
                 let range = (&file.get_entry().file, file.get_stripe_range(stripe));
                 ranges.entry(stripe).or_default().push(range);
             }
@@ -174,7 +176,7 @@ pub(crate) fn prefetch_catalogs(shard: &Shard, database: Oid, lsn: Lsn) -> anyho
         }
     }
     download_prefetch(context, all_ranges);
-    load_state_at(context, lsn, mode).map(drop)
+    load_state_at(context, shard.id, lsn, mode).map(drop)
 }
 
 fn load_version(shard: &Shard, lsn: Lsn) -> anyhow::Result<Arc<Version>> {
@@ -222,6 +224,7 @@ fn download_prefetch(context: &Context, mut ranges: Vec<FileRange<'_>>) {
 }
 
 struct StripeFiles<'a> {
+    shard: ShardId,
     candidate: Candidate,
     image: Option<&'a ImageEntry>,
     ranges: Vec<FileRange<'a>>,
@@ -290,7 +293,7 @@ impl<'a> Warmer<'a> {
         for stripe in &stripes {
             planned_files.add_ranges(stripe.ranges.iter().cloned());
             if stripe.missing_bytes > 0 {
-                cold_shards.insert(context.shard_map.get_shard(stripe.candidate.stripe));
+                cold_shards.insert(stripe.shard);
                 if missing_bytes < MAX_ROUND_DOWNLOAD_BYTES {
                     missing_files.add_ranges(stripe.ranges.iter().cloned());
                     missing_bytes += stripe.missing_bytes;
@@ -350,6 +353,7 @@ impl<'a> Warmer<'a> {
             is_hydrated: hydrated_image.is_some_and(|image| image.is_stored(files)),
         };
         StripeFiles {
+            shard: version.get_manifest().shard,
             candidate,
             image,
             ranges,

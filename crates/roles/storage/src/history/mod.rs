@@ -14,12 +14,12 @@ use lakeshared_bucket::Bucket;
 use lakeshared_lake::{ArchiveReader, LakeError, Manifest, ManifestWatcher, ReadMode};
 use lakeshared_pgstate::SystemState;
 use lakeshared_storage_client::StorageError;
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, ShardId};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::context::Context;
-use crate::state_history::HISTORY_SHARD;
+use crate::state_history::get_history_shard;
 use crate::version::Version;
 pub use position::RestoreTarget;
 pub(crate) use position::find_last_commit_time;
@@ -38,7 +38,7 @@ pub(crate) struct HistoryCache {
     /// The most recently used is last.
     versions: Mutex<VecDeque<Arc<Version>>>,
     states: Cache<Lsn, Arc<SystemState>>,
-    /// Follows [`HISTORY_SHARD`] from its first use. The time is that of the last poll.
+    /// Follows the history shard that was last used. The time is that of the last poll.
     watcher: Mutex<Option<(ManifestWatcher, Instant)>>,
 }
 
@@ -86,9 +86,11 @@ pub(crate) fn load_earlier_version(
     Ok(use_version(Some(version.clone())).unwrap_or(version))
 }
 
-/// Returns a state with the transaction status, fork sizes and relation maps of `lsn`.
+/// Returns a state with the transaction status, fork sizes and relation maps of `lsn`, from the history
+/// shard of the layout of `shard`.
 pub(crate) fn load_state_at(
     context: &Context,
+    shard: ShardId,
     lsn: Lsn,
     mode: ReadMode,
 ) -> anyhow::Result<Arc<SystemState>> {
@@ -101,9 +103,9 @@ pub(crate) fn load_state_at(
             .filter(|(_, time)| time.elapsed() < context.retention.window / 4)
             .map(|(watcher, _)| watcher.get_manifest().clone());
         let known = known.filter(|manifest| lsn <= manifest.covered_lsn);
-        let current = known.map_or_else(|| poll_history_shard(context), Ok)?;
+        let current = known.map_or_else(|| poll_history_shard(context, shard), Ok)?;
         if current.covered_lsn < lsn {
-            let message = format!("shard {HISTORY_SHARD} has not published LSN {lsn}");
+            let message = format!("shard {} has not published LSN {lsn}", current.shard);
             return Err(StorageError::NotReady(message).into());
         }
         let manifest = cache.archives.read_manifest_at(&current, lsn)?;
@@ -116,11 +118,13 @@ pub(crate) fn load_state_at(
     })
 }
 
-fn poll_history_shard(context: &Context) -> Result<Arc<Manifest>, LakeError> {
+/// Returns the manifest of the history shard in the layout of `shard`.
+fn poll_history_shard(context: &Context, shard: ShardId) -> Result<Arc<Manifest>, LakeError> {
+    let shard = get_history_shard(shard.get_doubling_count());
     let (known_watcher, poll_time) = (context.history.watcher.lock().clone(), Instant::now());
-    let watcher = match known_watcher {
+    let watcher = match known_watcher.filter(|(watcher, _)| watcher.get_manifest().shard == shard) {
         Some((mut watcher, _)) => watcher.poll_manifest().map(|_| watcher)?,
-        None => ManifestWatcher::open(&context.caches.bucket, HISTORY_SHARD)?,
+        None => ManifestWatcher::open(&context.caches.bucket, shard)?,
     };
     let manifest = watcher.get_manifest().clone();
     *context.history.watcher.lock() = Some((watcher, poll_time));

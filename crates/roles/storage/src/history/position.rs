@@ -18,7 +18,7 @@ use crate::state_files::{
     download_checkpoint, download_chunk, download_missing_state, download_state,
 };
 use crate::state_history::{
-    Checkpoint, HISTORY_SHARD, decode_changes, has_state_at, list_change_files, list_checkpoints,
+    Checkpoint, HISTORY_INDEX, decode_changes, has_state_at, list_change_files, list_checkpoints,
 };
 
 const MAX_PREFETCHED_FILE_BYTES: u64 = 1 << 20;
@@ -67,7 +67,7 @@ pub(crate) fn find_position(
         )
     };
     ensure!(oldest_lsn <= newest_lsn, retention_error());
-    let current = &manifests[usize::from(HISTORY_SHARD.0)];
+    let current = &manifests[HISTORY_INDEX];
     let target_lsn = match target {
         RestoreTarget::Newest => newest_lsn,
         RestoreTarget::Lsn(lsn) => lsn,
@@ -110,7 +110,7 @@ fn list_commit_times(manifest: &Manifest) -> anyhow::Result<BTreeSet<Checkpoint>
     Ok(checkpoints)
 }
 
-/// `manifest` is that of [`HISTORY_SHARD`], because no other shard sees every commit.
+/// `manifest` is that of the history shard, because no other shard sees every commit.
 pub(crate) fn find_last_commit_time(
     context: &Context,
     manifest: &Manifest,

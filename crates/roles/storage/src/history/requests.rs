@@ -23,11 +23,11 @@ pub(crate) fn answer_history_request(
         HistoryRequest::OpenLsn { lsn } => {
             let is_expired = lsn < shard.get_version().get_manifest().gc.retention_horizon;
             let is_snapshot = is_expired && find_snapshot_at(bucket, lsn)?.is_some();
-            load_state_at(context, lsn, context.get_download_mode())?;
+            load_state_at(context, shard.id, lsn, context.get_download_mode())?;
             HistoryResponse::OpenedLsn { is_snapshot }
         }
         HistoryRequest::RelationMap { lsn, database } => {
-            let state = load_state_at(context, lsn, context.get_download_mode())?;
+            let state = load_state_at(context, shard.id, lsn, context.get_download_mode())?;
             HistoryResponse::RelationMap(
                 state
                     .get_relation_map(database)
@@ -36,7 +36,7 @@ pub(crate) fn answer_history_request(
             )
         }
         HistoryRequest::CommitAfter { timestamp, .. } => HistoryResponse::CommitStart(
-            find_commit_after(context, &poll_history_shard(context)?, timestamp)?,
+            find_commit_after(context, &poll_history_shard(context, shard.id)?, timestamp)?,
         ),
         HistoryRequest::OldestPoint => HistoryResponse::Points(vec![find_oldest_point(shard)?]),
         HistoryRequest::Snapshots => HistoryResponse::Points(list_snapshots(context)?),
@@ -47,8 +47,12 @@ fn find_oldest_point(shard: &Shard) -> anyhow::Result<HistoryPoint> {
     let context = &*shard.context;
     let min_lsn = shard.read_state(|state| state.get_min_client_lsn().min(state.get_lsn()));
     request_flush(shard, min_lsn, false)?;
-    let current = poll_history_shard(context)?;
-    let shards: Vec<_> = context.shard_map.list_shards().collect();
+    let current = poll_history_shard(context, shard.id)?;
+    let shards: Vec<_> = context
+        .shard_map
+        .get_layout_of(shard.id)
+        .list_shards()
+        .collect();
     let roots = read_roots(&context.caches.bucket, &shards)?;
     let lsn = roots
         .iter()

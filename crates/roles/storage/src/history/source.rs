@@ -16,7 +16,7 @@ use super::clip::clip_manifest;
 use super::position::{Position, RestoreTarget, find_position, load_position};
 use crate::context::Context;
 use crate::creation::decode_timestamp;
-use crate::state_history::HISTORY_SHARD;
+use crate::state_history::HISTORY_INDEX;
 
 /// It reads only the cluster's bucket, and keeps the position's files with a temporary pin.
 pub struct HistorySource {
@@ -38,7 +38,7 @@ impl HistorySource {
         work_directory: &Path,
     ) -> anyhow::Result<HistorySource> {
         let bucket = Bucket::connect(&config.object_store)?;
-        let pin = HistoryPin::acquire(&bucket, config.shard_map, "restore")?;
+        let pin = HistoryPin::acquire(&bucket, config.get_shard_layout(), "restore")?;
         HistorySource::open_with_pin(
             Context::new(config, "restore", bucket, work_directory)?,
             pin,
@@ -64,7 +64,7 @@ impl HistorySource {
                             .read_manifest(bucket, shard)?
                             .ok_or_else(|| LakeError::UnknownSnapshot(name.clone()))
                     })?;
-                let manifest = &manifests[usize::from(HISTORY_SHARD.0)];
+                let manifest = &manifests[HISTORY_INDEX];
                 (
                     load_position(&context, manifest, snapshot.lsn, Lsn::INVALID)?,
                     manifests,

@@ -108,7 +108,11 @@ impl Simulation {
             io_concurrency: 1,
             ..Context::new(&self.config, "command", bucket.clone(), directory.path())?
         };
-        let pin = HistoryPin::acquire(bucket, self.get_command_shards(), "command")?;
+        let pin = HistoryPin::acquire(
+            bucket,
+            self.get_command_shards().get_initial_layout(),
+            "command",
+        )?;
         Ok((
             HistorySource::open_with_pin(context, pin, RestoreTarget::Lsn(lsn))?,
             directory,

@@ -49,6 +49,8 @@ pub struct Topology {
     pub group_nodes: Vec<usize>,
     /// The nodes that can scan each shard, the preferred one first.
     pub shard_followers: Vec<Vec<usize>>,
+    /// That of the layout whose shards `shard_followers` lists.
+    pub doubling_count: u8,
     /// Only this many of each shard's first followers keep the query's columns in memory.
     pub copy_count: usize,
     pub strategy: Strategy,

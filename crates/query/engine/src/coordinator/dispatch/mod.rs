@@ -132,11 +132,12 @@ impl<'a> Dispatcher<'a> {
     ) -> Result<()> {
         let (local_inputs, local_node) =
             (self.list_local_inputs(fragment), self.topology.local_node);
+        let doubling_count = self.topology.doubling_count;
         let create_work = |call: &Call| Work {
             shards: (call
                 .units
                 .iter()
-                .map(|&index| ShardId(shards[index] as u16)))
+                .map(|&index| ShardId::new(doubling_count, shards[index] as u16)))
             .collect(),
             local_inputs: match call.attempt.node == local_node {
                 true => Vec::new(),

@@ -179,6 +179,7 @@ mod tests {
             node_names: nodes.iter().map(usize::to_string).collect(),
             local_node: 1,
             group_nodes: nodes.clone(),
+            doubling_count: 0,
             shard_followers: vec![nodes; 12],
             strategy: Strategy::Adaptive,
             freshness_timeout: Duration::from_secs(30),
