@@ -6,10 +6,21 @@ PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 FUZZ_SECONDS ?= 60
+# `no` saves 17 core-minutes after each change of a PostgreSQL patch, and gives a slower server.
+OPTIMIZE_POSTGRES ?= yes
+SERVER := $(if $(filter no,$(OPTIMIZE_POSTGRES)),build/postgres/src/backend/postgres,build/postgres-optimized)
 
-.PHONY: build release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
+.PHONY: build rust-programs release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
 
+# The two builds run concurrently, because each has long serial phases.
 build: postgres dist/share/NOTICES.rust
+	@$(MAKE) --no-print-directory --jobs --old-file=packages rust-programs $(filter %-optimized,$(SERVER))
+	install --compare -m 755 $(SERVER) dist/bin/postgres
+
+build/postgres-optimized: build/postgres.stamp postgres/optimize.sh $(wildcard postgres/training/*)
+	postgres/optimize.sh
+
+rust-programs: postgres
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension
 	install -m 755 $(CARGO_OUTPUT)/lakeshared dist/bin/lakeshared
 	install -m 755 $(CARGO_OUTPUT)/liblakeshared_extension.so dist/lib/lakeshared.so
