@@ -45,6 +45,16 @@ pub fn visit_pages(
     }
 }
 
+/// Returns a header with only the fields that a value of [`Hidden::Flags`] holds.
+#[inline]
+pub(crate) fn decode_flags(flags: i64) -> TupleHeader {
+    TupleHeader {
+        infomask2: (flags >> 16) as u16,
+        infomask: flags as u16,
+        ..TupleHeader::default()
+    }
+}
+
 /// The columns of consecutive rows that pages are rebuilt from.
 pub struct PageRows {
     layouts: Vec<ColumnLayout>,
@@ -155,9 +165,7 @@ impl PageRows {
             xmax: Xid(self.xmaxes[row] as u32),
             command_id: self.command_ids[row] as u32,
             ctid: decode_ctid(self.ctids[row], address),
-            infomask2: (self.flags[row] >> 16) as u16,
-            infomask: self.flags[row] as u16,
-            data_offset: 0,
+            ..decode_flags(self.flags[row])
         };
         let columns = self.attributes.iter().take(header.get_attribute_count());
         attributes.clear();

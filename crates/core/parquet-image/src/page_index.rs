@@ -16,7 +16,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use serde::{Deserialize, Serialize};
 
 use crate::column_pages::{PageDecoder, PageKind, is_large_page, with_decoder};
-use crate::decoder::PageRows;
+use crate::decoder::{PageRows, decode_flags};
 use crate::encodings::take_prefix;
 use crate::error::{Result, report_invalid};
 use crate::file::FORMAT_VERSION;
@@ -308,7 +308,7 @@ impl PageIndex {
         let contents = read_parts(&parts)?;
         let selection = self.attach_contents(selection, &contents)?;
         let has_large_page = selection.iter().any(|page| is_large_page(page.content));
-        let value_count = rows.len() * self.estimate_values_per_row();
+        let value_count = rows.len() * self.columns.len();
         let page_count_per_step = (pages.len() * MAX_DECODED_VALUE_COUNT).div_ceil(value_count);
         let mut block = self.stored.first_block.wrapping_add(first_index as u32);
         for (heap_pages, pages) in heap_pages
@@ -340,19 +340,7 @@ impl PageIndex {
     pub fn estimate_value_count(&self, indexes: Range<usize>) -> usize {
         let heap_pages = self.stored.heap_pages.get(indexes).unwrap_or_default();
         let row_counts = heap_pages.iter().map(|page| usize::from(page.row_count));
-        row_counts.sum::<usize>() * self.estimate_values_per_row()
-    }
-
-    /// A missing value takes no space in a heap page but is decoded for each row, so each of its
-    /// bytes counts as one value.
-    fn estimate_values_per_row(&self) -> usize {
-        let missing_bytes: usize = (self.stored.descriptor.columns.iter())
-            .map(|column| match &column.missing_value {
-                Datum::Bytes(value) => value.len(),
-                Datum::Null | Datum::Word(_) => 0,
-            })
-            .sum();
-        self.columns.len() + missing_bytes
+        row_counts.sum::<usize>() * self.columns.len()
     }
 
     /// `selection` has pages with their column indexes, and `contents` the parts of those in the file.
@@ -409,13 +397,24 @@ impl PageIndex {
         let overflow_index = attribute_count + Hidden::Overflow as usize;
         let overflow_column = decode_column(overflow_index, Vec::new())?;
         let overflow = parse_overflow(&overflow_column, attribute_count)?;
+        let flags_index = attribute_count + Hidden::Flags as usize;
         let mut overflow_column = Some(overflow_column);
         PageRows::read(&self.stored.descriptor, &self.columns, |index| {
-            let values = overflow.get(index).into_iter().flatten();
-            match overflow_column.take_if(|_| index == overflow_index) {
-                Some(column) => Ok(column),
-                None => decode_column(index, values.map(|(row, _)| *row).collect()),
+            if let Some(column) = overflow_column.take_if(|_| index == overflow_index) {
+                return Ok(column);
             }
+            let values = overflow.get(index).into_iter().flatten();
+            let mut omitted_rows: Vec<u32> = values.map(|(row, _)| *row).collect();
+            // A tuple that lacks the attribute needs no copy of the missing value, which can take 8 KiB.
+            let attribute = self.stored.descriptor.columns.get(index);
+            if attribute.is_some_and(|column| matches!(column.missing_value, Datum::Bytes(_))) {
+                let flags = decode_column(flags_index, Vec::new())?.words;
+                let lacks_attribute =
+                    |&row: &u32| decode_flags(flags[row as usize]).get_attribute_count() <= index;
+                omitted_rows.extend((0..flags.len() as u32).filter(lacks_attribute));
+                omitted_rows.sort_unstable();
+            }
+            decode_column(index, omitted_rows)
         })
     }
 }
