@@ -85,7 +85,10 @@ def test_killed_and_paused_owners_lose_and_duplicate_nothing(start_cluster):
             cluster.flush()
             assert compare_scan_paths(connection, QUERIES) == []
         assert write_mix.is_running()
-    assert "another node took the shard" in cluster.read_log("storage1")
+    wait_until(
+        lambda: "another node took the shard" in cluster.read_log("storage1"),
+        "storage1 reports that it lost a shard",
+    )
     check_ledger_in_object_store(cluster)
 
 

@@ -93,6 +93,8 @@ pub(crate) struct Maintainer {
     poll_timer: Timer,
     read_timer: Timer,
     owner: Option<Owner>,
+    /// Unlike `owner`, this outlasts a failed step, until a manifest names another node.
+    was_owner: bool,
     /// The shard's preferred follower takes the shard once after it starts, to spread the work.
     should_claim: bool,
     /// A later generation with this node's name belongs to another process.
@@ -117,6 +119,7 @@ impl Maintainer {
             poll_timer: Timer::new(POLL_INTERVAL),
             read_timer: Timer::new(MAX_READ_INTERVAL),
             owner: None,
+            was_owner: false,
             should_claim: is_preferred,
             flush_stall: StallTimer::default(),
             image_stall: StallTimer::default(),
@@ -207,10 +210,12 @@ impl Maintainer {
             if manifest.generation == owner.get_manifest().generation {
                 return Ok(());
             }
-            tracing::info!(%shard, owner = manifest.owner, "another node took the shard");
             self.owner = None;
         }
         if manifest.owner != *node_name {
+            if std::mem::take(&mut self.was_owner) {
+                tracing::info!(%shard, owner = manifest.owner, "another node took the shard");
+            }
             *self.shard.job_failures.lock() = JobFailures::default();
         }
         if *self.shard.get_version().get_manifest() != *manifest {
@@ -229,6 +234,7 @@ impl Maintainer {
             let generation = ownership.get_manifest().generation;
             tracing::info!(%shard, %generation, previous_owner = manifest.owner, "took the shard");
             self.should_claim = false;
+            self.was_owner = true;
             self.flush_stall.record_takeover();
             self.image_stall.record_takeover();
             self.job_stall.record_takeover();
