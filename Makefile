@@ -10,7 +10,8 @@ FUZZ_SECONDS ?= 60
 OPTIMIZE_POSTGRES ?= yes
 SERVER := $(if $(filter no,$(OPTIMIZE_POSTGRES)),build/postgres/src/backend/postgres,build/postgres-optimized)
 
-.PHONY: build rust-programs release install demo test fuzz lint postgres python-environment packages test-tools seeded-bugs
+.PHONY: build rust-programs release install demo test fuzz lint postgres python-environment packages
+.PHONY: rust-tests test-packages test-tools seeded-bugs seeded-programs
 
 # The two builds run concurrently, because each has long serial phases.
 build: postgres dist/share/NOTICES.rust
@@ -39,9 +40,14 @@ install: build
 demo: build python-environment
 	@$(PYTHON_TOOLS)/python -u -m bench.demo demo-data
 
-test: lint build test-tools seeded-bugs
+# Each Cargo profile has its own lock and long serial phases, so the three are built concurrently.
+test: test-packages
+	@$(MAKE) --no-print-directory --jobs --old-file=packages --old-file=test-packages rust-tests build test-tools seeded-bugs
 	cargo test --workspace
 	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
+
+rust-tests: lint
+	cargo test --workspace --no-run
 
 fuzz: packages
 	scripts/fuzz.sh $(FUZZ_SECONDS) $(FUZZ_TARGETS)
@@ -66,13 +72,11 @@ build/venv.stamp: requirements-dev.txt | packages
 	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
 	touch $@
 
-test-tools: build/node.stamp build/pgvector.stamp build/promtool build/seaweedfs.stamp
-	@scripts/install-packages.sh --test
+test-tools: build/node.stamp build/pgvector.stamp build/promtool build/seaweedfs.stamp | test-packages
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension --example other_library
 	install -m 755 $(CARGO_OUTPUT)/examples/libother_library.so build/other_library.so
 
-build/node.stamp: tests/clients/package.json tests/clients/package-lock.json
-	@scripts/install-packages.sh --test
+build/node.stamp: tests/clients/package.json tests/clients/package-lock.json | test-packages
 	install -D -m 644 -t build/node $^
 	npm ci --prefix build/node --ignore-scripts --no-audit --no-fund
 	touch $@
@@ -89,8 +93,16 @@ build/promtool: | packages
 	scripts/fetch-promtool.sh
 
 # A second release tree, with bugs that the history checker must find.
-seeded-bugs: build
+seeded-bugs: build seeded-programs
+	rsync -a --delete dist/ build/seeded-bugs/dist/
+	install -m 755 $(CARGO_TARGET_DIR)/seeded-bugs/lakeshared build/seeded-bugs/dist/bin/
+	install -m 755 $(CARGO_TARGET_DIR)/seeded-bugs/liblakeshared_extension.so build/seeded-bugs/dist/lib/lakeshared.so
+
+seeded-programs: postgres
 	faults/seeded_bugs/build.sh
 
 packages:
 	@scripts/install-packages.sh
+
+test-packages: packages
+	@scripts/install-packages.sh --test

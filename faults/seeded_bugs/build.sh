@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds build/seeded-bugs/dist: the release tree, from a copy of the source with bugs.patch.
+# Builds the Rust programs of build/seeded-bugs/dist, from a copy of the source with bugs.patch.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 output_directory=$root/build/seeded-bugs
@@ -19,7 +19,3 @@ rm -rf "$staging_directory"
 cargo build --manifest-path "$output_directory/source/Cargo.toml" --profile seeded-bugs \
   --config 'profile.seeded-bugs.inherits="release"' --config profile.seeded-bugs.opt-level=1 \
   -p lakeshared-cli -p lakeshared-extension
-rsync -a --delete dist/ "$output_directory/dist/"
-install -m 755 "$CARGO_TARGET_DIR/seeded-bugs/lakeshared" "$output_directory/dist/bin/lakeshared"
-install -m 755 "$CARGO_TARGET_DIR/seeded-bugs/liblakeshared_extension.so" \
-  "$output_directory/dist/lib/lakeshared.so"
