@@ -8,7 +8,7 @@ reconnected: after 148 of 624 cancellations, and after 85 of 2,345 on stock Post
 **Cause.** The end of a command rebuilds cache entries from uncommitted catalog rows, and only then marks its invalidation messages as processed.
 An abort repeats only the marked ones.
 
-**Fix.** Patch `0605` has an abort process the current command's messages too.
+**Fix.** Patch `0003` has an abort process the current command's messages too.
 
 **Cost.** An abort can invalidate a few more of its session's cache entries.
 

@@ -6,7 +6,7 @@
 dominates it. The input relation still lists it. The hook for `ORDER BY ... LIMIT` reads that list afterwards, and its own columnar
 path can be the one that dominates.
 
-**Fix.** Patch `0502` makes `add_path` free only the paths of its own relation. Copying paths in the hook would not do, since a
+**Fix.** Patch `0007` makes `add_path` free only the paths of its own relation. Copying paths in the hook would not do, since a
 `Gather Merge` can cause the same before the hook runs.
 
 **Cost.** A few paths stay allocated until planning ends.

@@ -8,7 +8,7 @@
 **Cause.** PostgreSQL fills the new right page in its shared buffer, and then reads the old right sibling. An error there leaves a leaf that no WAL
 record has. `VACUUM` later removes items from it. Stock PostgreSQL would log an image, but storage applied that change to zeros.
 
-**Fix.** Patch `0604` pins the sibling before the new page is allocated. For data of 0.1.0, redo skips a vacuum record on a new or deleted page.
+**Fix.** Patch `0011` pins the sibling before the new page is allocated. For data of 0.1.0, redo skips a vacuum record on a new or deleted page.
 That hides no lost page, because PostgreSQL reports a link to a page of zeros.
 
 **Cost.** None.

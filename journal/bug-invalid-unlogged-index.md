@@ -7,7 +7,7 @@
 
 **Cause.** PostgreSQL creates an index's init fork at the end of its build. A new writer has files only for unlogged relations with an init fork.
 
-**Fix.** Patch `0606` creates the init fork before a concurrent build. An index that 0.1.0 left must be dropped.
+**Fix.** Patch `0222` creates the init fork before a concurrent build. An index that 0.1.0 left must be dropped.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ are delivered between a commit and ReadyForQuery.
 **Fix.** The check runs at the top of `GetTransactionSnapshot` and `GetLatestSnapshot`, and at session start. A live
 lease at any moment after the statement began proves that a later snapshot is fresh. Catalog snapshots and notification
 delivery have no check. Any other error in a rebuild, such as a cancelled page read or a lock timeout, lost the message
-too, also after a queue overflow. Patch 0120 resets all caches after such an error.
+too, also after a queue overflow. Patch 0002 resets all caches after such an error.
 
 **Rejected.** A check after the snapshot: `ROLLBACK TO SAVEPOINT` would keep a refused REPEATABLE READ snapshot.
 

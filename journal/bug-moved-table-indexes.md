@@ -10,7 +10,7 @@ as stock PostgreSQL does.
 indexes that everyone else still pairs with the old one. The table lock hides that in stock PostgreSQL, but readers take
 none of the writer's locks.
 
-**Fix.** Patch 0602 copies each index to a new file in its own tablespace. Every other command that replaces a heap file
+**Fix.** Patch 0010 copies each index to a new file in its own tablespace. Every other command that replaces a heap file
 already rebuilds the indexes.
 
 **Cost.** The command also copies and logs the indexes. Not measured.

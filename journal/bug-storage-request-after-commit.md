@@ -7,7 +7,7 @@ could release.
 
 **Cause.** `DropRelationsAllBuffers` calls `smgrexists`, which sends a request if the fork's size is not cached.
 
-**Fix.** Patch 0122 skips the call outside recovery, where its result cannot avoid the scan of shared buffers. Aborts
+**Fix.** Patch 0221 skips the call outside recovery, where its result cannot avoid the scan of shared buffers. Aborts
 use the same function.
 
 **Cost.** None.

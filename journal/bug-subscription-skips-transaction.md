@@ -8,7 +8,7 @@ applied. PostgreSQL 17.10 does the same.
 **Cause.** The apply worker sets the origin LSN before deferred triggers run, and a subtransaction's abort advanced the
 origin to it, in memory and in the abort record.
 
-**Fix.** Patch 0121 keeps the origin out of both.
+**Fix.** Patch 0004 keeps the origin out of both.
 
 **Cost.** None.
 

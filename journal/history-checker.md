@@ -99,7 +99,7 @@ kind of pin that holds only the history floor was not built. Tests that wait for
 In one seeded-bug run, PostgreSQL kept its port for over 60 s after its supervisor was killed. The log
 fits a dead-end child, which PostgreSQL 17 forks to reject a connection during a shutdown and never
 signals; the processes themselves were not inspected. A client that connects then and sends nothing
-reproduces the symptom until `authentication_timeout`. `0108-dead-end-children.patch` kills such children.
+reproduces the symptom until `authentication_timeout`. `0001-dead-end-children.patch` kills such children.
 
 ## A pause that had not begun
 
