@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the Rust programs of build/seeded-bugs/dist, from a copy of the source with bugs.patch.
+# Builds the Rust programs of build/seeded-bugs/dist, from a copy of the source with the patches here.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/../.." && pwd)
 output_directory=$root/build/seeded-bugs
@@ -11,7 +11,9 @@ export CARGO_TARGET_DIR
 rm -rf "$staging_directory"
 mkdir -p "$staging_directory"
 cp -a Cargo.toml Cargo.lock crates "$staging_directory"
-patch --silent --no-backup-if-mismatch -p1 -d "$staging_directory" < faults/seeded_bugs/bugs.patch
+for patch_path in faults/seeded_bugs/*.patch; do
+  patch --silent --no-backup-if-mismatch -p1 -d "$staging_directory" < "$patch_path"
+done
 # Comparing by checksum keeps the modification time of each unchanged file.
 rsync -rlp --checksum --delete "$staging_directory/" "$output_directory/source/"
 rm -rf "$staging_directory"
