@@ -309,7 +309,7 @@ def test_a_subquery_can_read_a_maximum_from_an_index(columnar):
     ids=["nested_loop", "subplan"],
 )
 def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(
-    columnar, condition, all_rows_clause
+    cluster, columnar, condition, all_rows_clause
 ):
     columnar.execute("""
         SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
@@ -323,8 +323,16 @@ def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(
     ]:
         sql = template.format(f"SELECT loan_id FROM loans {selection}")
         assert columnar.execute(sql).fetchall() == [(expected_count,)]
+
+    def count_requests():
+        names = [node.name for node in cluster.list_nodes("scan")]
+        reports = [cluster.wait_for_report_field(name, "scan") for name in names]
+        return sum(report["counters"]["query_count"] for report in reports)
+
+    previous_count = count_requests()
     [scan] = list_columnar_scans(columnar, sql)
-    assert scan["Actual Loops"] == 52 and "Row Path Reason" not in scan
+    assert (scan["Actual Loops"], count_requests() - previous_count) == (52, 1)
+    assert "Row Path Reason" not in scan
 
 
 def test_a_large_limit_in_a_subquery_needs_no_temporary_file(columnar):

@@ -91,6 +91,17 @@ EXCLUDING_QUERIES = {
         (SELECT sum(id / kind) FROM events e WHERE e.kind = k.kind) END) FROM kinds k""",
     "lateral_top_n": """SELECT * FROM kinds k, LATERAL (
         SELECT id FROM events e WHERE e.kind = k.kind ORDER BY id / kind LIMIT 2) s WHERE {}""",
+    "group_key": """SELECT * FROM (SELECT kind, 9 / kind, id % 5 + 1, count(*) FROM events
+        GROUP BY 1, 2, 3) s JOIN kinds k USING (kind) WHERE {}""",
+    "distinct_rows": """SELECT * FROM (SELECT DISTINCT kind, 9 / kind FROM events) s
+        JOIN kinds k USING (kind) WHERE {}""",
+    "partition_key": """SELECT sum(rank) FROM kinds k JOIN (
+        SELECT kind, rank() OVER (PARTITION BY kind, id % 9 / kind ORDER BY id) FROM events) s
+        USING (kind) WHERE {}""",
+    "full_join": """SELECT count(*), count(e.id), count(k.id)
+        FROM (SELECT * FROM events WHERE id < 900) e
+        FULL JOIN (SELECT * FROM events WHERE id > 999 AND id / kind > 600) k ON e.id + 1200 = k.id
+        WHERE coalesce({}, e.kind > 0)""",
 }
 
 
@@ -105,6 +116,26 @@ def test_only_a_row_that_reaches_the_result_raises_its_error(cluster, columnar, 
     assert not {"Row Path Reason", "Filter", "Not Pushed Down"} & scan.keys()
     with pytest.raises(errors.DivisionByZero):
         columnar.execute(EXCLUDING_QUERIES[name].format("k.kind + 0 + 0 + 0 >= 0"))
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "id::numeric(3, 1)",
+        "(id + 1)::numeric(2, 2)",
+        "('x' || name)::jsonb",
+        "('13/13/' || id)::date",
+    ],
+)
+def test_an_error_has_its_detail_and_hint(columnar, expression):
+    fields = []
+    for mode in ["off", "require"]:
+        columnar.execute(f"SET lakeshared.columnar = {mode}")
+        with pytest.raises(errors.DataError) as error:
+            columnar.execute(f"SELECT count({expression}) FROM events WHERE id = 2000")
+        report = error.value.diag
+        fields.append((report.message_primary, report.message_detail, report.message_hint))
+    assert fields[0] == fields[1] and any(fields[0][1:])
 
 
 def test_a_row_beyond_a_top_n_raises_no_error(columnar):
@@ -267,9 +298,10 @@ def test_the_first_row_of_a_join_does_not_wait_for_all_pairs(columnar):
             WHERE a.id < 100000 AND b.id / a.id > 2;
             ASSERT pair.other_id / pair.id > 2; END'""")
     columnar.execute("SET enable_nestloop = off; SET lakeshared.columnar = require")
-    sql = "SELECT FROM accounts a JOIN accounts b ON a.kind = b.kind AND b.id / a.id >= 0 LIMIT 500"
-    [scan] = list_columnar_scans(columnar, sql)
-    assert scan["Actual Rows"] == 500
+    for condition in ["b.id / a.id >= 0", "b.id / a.id > 2", "a.id / b.id > 2"]:
+        sql = f"SELECT FROM accounts a JOIN accounts b ON a.kind = b.kind AND {condition} LIMIT 500"
+        [scan] = list_columnar_scans(columnar, sql)
+        assert scan["Actual Rows"] == 500
 
 
 def test_a_cursor_guards_the_rows_that_it_does_not_fetch(columnar):

@@ -184,6 +184,11 @@ def compare_and_list_scans(columnar, pages, sql):
             f"SELECT count(*) FROM ({TOTALS} HAVING sum(amount) > (SELECT 350)) t",
             r"HAVING .*InitPlan",
         ),
+        (
+            "SELECT name FROM buyers b WHERE region_id = 1 OR"
+            " 0 < (SELECT count(*) FROM orders WHERE quantity = 6 / (b.region_id - 1))",
+            "JOIN",
+        ),
     ],
 )
 def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
@@ -218,6 +223,14 @@ def test_explain_gives_the_reason_for_what_stays_in_postgres(columnar, pages, sq
     columnar.execute("SET lakeshared.max_local_input_rows = 0")
     scans = compare_and_list_scans(columnar, pages, sql)
     assert any(re.search(expected_reason, scan.get("Not Pushed Down", "")) for scan in scans)
+
+
+def test_a_float_total_equals_the_maximum_of_the_same_totals(columnar, pages):
+    sql = """WITH t AS (SELECT buyer_id, sum(weight) AS total FROM orders GROUP BY 1)
+        SELECT name FROM buyers JOIN t USING (buyer_id) WHERE total = (SELECT max(total) FROM t)"""
+    scans = compare_and_list_scans(columnar, pages, sql)
+    assert any("JOIN" in scan["Relations"] for scan in scans)
+    assert not any({"Row Path Reason", "Not Pushed Down"} & scan.keys() for scan in scans)
 
 
 def test_a_subquery_raises_an_error_only_for_the_groups_that_are_read(columnar, pages):

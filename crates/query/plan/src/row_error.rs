@@ -27,6 +27,10 @@ impl ErrorFunction {
 }
 
 impl ScanError {
+    /// Separates the primary text, the detail and the hint in the `message` of an `Sql` error. No
+    /// text of PostgreSQL contains it.
+    pub const FIELD_SEPARATOR: &str = "\0";
+
     /// Returns the error as a value, if it concerns only the row that raised it.
     pub fn to_row_error(&self) -> Option<String> {
         match self {

@@ -8,6 +8,7 @@ mod explain;
 mod hidden_rows;
 mod join_guards;
 mod local_input;
+mod replay;
 mod row_order;
 mod row_stream;
 pub mod rows;
@@ -71,8 +72,17 @@ struct ColumnarScanState {
     scan: *mut ColumnarScan,
 }
 
+/// A detail and a hint can follow in `message`, each after `ScanError::FIELD_SEPARATOR`.
 fn raise_error(code: PgSqlErrorCode, message: String) -> ! {
-    ErrorReport::new(code, message, "ColumnarScan").report(PgLogLevel::ERROR);
+    let mut fields = message.split(ScanError::FIELD_SEPARATOR).map(str::to_owned);
+    let mut report = ErrorReport::new(code, fields.next().unwrap_or_default(), "ColumnarScan");
+    if let Some(detail) = fields.next().filter(|detail| !detail.is_empty()) {
+        report = report.set_detail(detail);
+    }
+    if let Some(hint) = fields.next() {
+        report = report.set_hint(hint);
+    }
+    report.report(PgLogLevel::ERROR);
     unreachable!("an error report does not return")
 }
 

@@ -4,9 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use lakeshared_pgformat::varlena::Varlena;
-use lakeshared_plan::{DatumColumn, ResultBatch, ScanError};
+use lakeshared_plan::{DatumColumn, Plan, ResultBatch, ScanError};
 use pgrx::pg_sys::{self, TupleTableSlot};
 
+use super::replay::Recording;
 use super::rows::{DecodedBatch, MalformedBatch, OutputLayout};
 use super::spool::Spool;
 use super::target_pages::TargetPrefetcher;
@@ -24,6 +25,7 @@ enum EventSource {
 
 pub struct RowStream {
     events: EventSource,
+    recording: Option<Recording>,
     target_prefetcher: Option<TargetPrefetcher>,
     rows: Rc<RefCell<UpcomingRows>>,
     /// The index of the column with the error of each row.
@@ -50,6 +52,7 @@ impl RowStream {
         };
         Ok(RowStream {
             events,
+            recording: None,
             target_prefetcher: TargetPrefetcher::new(fragment),
             rows: UpcomingRows::register_scan(
                 fragment
@@ -64,8 +67,26 @@ impl RowStream {
         })
     }
 
+    /// Precedes the first event.
+    pub fn start_recording(&mut self, recording: Option<Recording>) {
+        self.recording = recording;
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.recording.is_some()
+    }
+
+    /// Returns to the first row, if the stream has recorded the rows of `plan`.
+    pub fn rewind_for(&mut self, plan: &Plan) -> bool {
+        (self.recording.as_mut()).is_some_and(|recording| recording.rewind_for(plan))
+            && self.start_batch(ResultBatch::default(), &[]).is_ok()
+    }
+
     pub fn receive_event(&mut self) -> ScanResult {
-        match &mut self.events {
+        if let Some(event) = self.recording.as_mut().and_then(Recording::replay_event) {
+            return Ok(event);
+        }
+        let event = match &mut self.events {
             EventSource::Remote {
                 remote_scan,
                 first_event,
@@ -73,7 +94,9 @@ impl RowStream {
                 .take()
                 .map_or_else(|| remote_scan.receive_event(), Ok),
             EventSource::Spool(spool) => Ok(spool.read_event()),
-        }
+        };
+        self.recording = (self.recording.take()).and_then(|recording| recording.add_event(&event));
+        event
     }
 
     pub fn close_spool(self) {

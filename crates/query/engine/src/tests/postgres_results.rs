@@ -65,7 +65,10 @@ fn find_mismatch(
             }
             datum => format!("{datum:?}"),
         },
-        Err(ScanError::Sql { sqlstate, message }) => format!("!{sqlstate} {message}"),
+        Err(ScanError::Sql { sqlstate, message }) => {
+            let primary_text = message.split(ScanError::FIELD_SEPARATOR).next();
+            format!("!{sqlstate} {}", primary_text.unwrap())
+        }
         Err(error) => error.to_string(),
     };
     (actual != expected).then_some(actual)

@@ -108,7 +108,19 @@ impl Numeric {
             special => *special == Numeric::NotANumber,
         };
         if !is_in_range {
-            return Err(create_out_of_range_error("numeric field overflow"));
+            let requirement = match (self, i32::from(precision) - i32::from(scale)) {
+                (Numeric::Finite(_), 0) => "must round to an absolute value less than 1".to_owned(),
+                (Numeric::Finite(_), digit_count) => {
+                    format!("must round to an absolute value less than 10^{digit_count}")
+                }
+                _ => "cannot hold an infinite value".to_owned(),
+            };
+            let detail =
+                format!("A field with precision {precision}, scale {scale} {requirement}.");
+            let fields = ["numeric field overflow", &detail];
+            return Err(create_out_of_range_error(
+                &fields.join(lakeshared_plan::ScanError::FIELD_SEPARATOR),
+            ));
         }
         Ok(self.round(scale.into()))
     }

@@ -7,7 +7,7 @@ use crate::Expression::{self, Column};
 use crate::{Aggregate, DataType, Frame, FrameBound, Plan, SortKey, Window, WindowFunction};
 
 impl MaskScope {
-    /// A key that fails belongs to no group, so it always raises its error.
+    /// The rows for which a key fails form a group that stands for any number of groups.
     pub(super) fn mask_aggregation(
         self,
         input: &Plan,
@@ -16,9 +16,17 @@ impl MaskScope {
         exclusion: Exclusion,
     ) -> MaskedRows {
         let rows = self.mask_plan(input, choose_input_exclusion(exclusion));
-        let (keys, mut calls) = (rows.read_all(keys), aggregates.to_vec());
+        let (key_count, mut keys, mut calls) =
+            (keys.len(), rows.read_all(keys), aggregates.to_vec());
+        let (mut error_calls, mut value_errors) = (Vec::new(), vec![None; key_count]);
+        for index in (0..key_count).filter(|_| exclusion == Exclusion::Join) {
+            if let Some(error) = catch_error(&keys[index]) {
+                value_errors[index] = Some(Column(keys.len()));
+                keys[index] = ignore_error(&keys[index]);
+                keys.push(error);
+            }
+        }
         let column_count = keys.len() + calls.len();
-        let (mut error_calls, mut value_errors) = (Vec::new(), vec![None; keys.len()]);
         let mut add_minimum = |argument| {
             let call = Aggregate::new(Min, Some(argument));
             let index = error_calls.iter().position(|other| *other == call);
@@ -39,12 +47,22 @@ impl MaskScope {
             let has_only_errors = add_minimum(error.clone().test_not_null());
             add_minimum(error).guard_with(has_only_errors, build_absent_error())
         });
-        MaskedRows {
+        let key_errors = value_errors[..key_count].iter().cloned();
+        let mut groups = MaskedRows {
+            values: ((0..key_count).chain(keys.len()..column_count))
+                .map(Column)
+                .collect(),
             plan: (rows.plan).add_aggregation(keys, [calls, error_calls].concat()),
-            values: (0..column_count).map(Column).collect(),
+            row_error: coalesce_errors(key_errors.chain([row_error])),
             value_errors,
-            row_error,
+        };
+        if !aggregates.is_empty() {
+            let error = spread_key_errors(&mut groups, &Vec::from_iter(0..key_count));
+            for value_error in &mut groups.value_errors[key_count..] {
+                *value_error = coalesce_errors([error.clone(), value_error.take()]);
+            }
         }
+        groups
     }
 
     pub(super) fn mask_window(
@@ -53,29 +71,32 @@ impl MaskScope {
         window: &Window,
         exclusion: Exclusion,
     ) -> MaskedRows {
-        let mut rows = self.mask_plan(input, choose_input_exclusion(exclusion));
+        let rows = self.mask_plan(input, choose_input_exclusion(exclusion));
         let mut window = window.clone();
         if exclusion != Exclusion::Join || !rows.has_errors() {
             return MaskedRows::new(rows.raise_value_errors().add_window(window));
         }
-        for &index in &window.partition_columns {
-            rows.values[index] = rows.read(&Column(index));
-            rows.value_errors[index] = None;
-        }
-        let mut rows = rows.project_columns();
+        let (mut rows, partition_columns) =
+            (rows.project_columns(), window.partition_columns.clone());
+        let partition_error = spread_key_errors(&mut rows, &partition_columns);
+        let get_error_column = |&index: &usize| rows.value_errors[index].as_ref()?.as_column();
+        (window.partition_columns).extend(partition_columns.iter().filter_map(get_error_column));
         let has_only_ranks =
             (window.functions.iter()).all(|function| matches!(function, WindowFunction::Rank(_)));
         let key_columns = window.sort_keys.iter().map(|key| key.column_index);
         let columns = key_columns.chain(window.functions.iter().flat_map(list_function_columns));
         let errors = columns.map(|index| rows.value_errors[index].clone());
-        let input_error = coalesce_errors([rows.row_error.clone()].into_iter().chain(errors));
+        let input_error = coalesce_errors(
+            [rows.row_error.clone(), partition_error]
+                .into_iter()
+                .chain(errors),
+        );
         let mut frame = Frame::PARTITION;
         if has_only_ranks {
             sort_errors_first(&mut rows, &mut window.sort_keys);
             frame = Frame::end_at(FrameBound::Rows(0));
         }
         let (has_limit, result_count) = (window.limit.is_some(), window.functions.len());
-        let partition_columns = window.partition_columns.clone();
         let (mut rows, error) = add_window(rows, window, input_error, frame);
         let end = rows.plan.count_columns() - usize::from(error.is_some());
         rows.values.extend((end - result_count..end).map(Column));
@@ -110,6 +131,31 @@ impl MaskScope {
         spread_row_error(&mut rows, &[]);
         rows.add_operator(|input| add_top_n(input, keys))
     }
+}
+
+/// A row with unknown keys can belong to any group that has its other keys. Returns the error of such
+/// a row for the rows of all those groups. The values of `rows` are the columns `key_columns`.
+fn spread_key_errors(rows: &mut MaskedRows, key_columns: &[usize]) -> Option<Expression> {
+    let get_error = |&index: &usize| Some((index, rows.value_errors[index].clone()?));
+    let (columns, errors): (Vec<_>, Vec<_>) = key_columns.iter().filter_map(get_error).unzip();
+    // A row with several unknown keys is treated as if all keys that can fail were unknown.
+    let repeated_error = coalesce_errors(errors.iter().enumerate().map(|(index, error)| {
+        let earlier_error = coalesce_errors(errors[..index].iter().cloned().map(Some))?;
+        Some((error.clone()).guard_with(earlier_error.test_not_null(), build_absent_error()))
+    }));
+    let single_errors = columns.chunks(1).zip(errors);
+    let cases = single_errors.chain(repeated_error.map(|error| (&columns[..], error)));
+    coalesce_errors(cases.map(|(unknown_columns, error)| {
+        let mut window = Window::default();
+        (window.partition_columns).extend(
+            key_columns
+                .iter()
+                .filter(|index| !unknown_columns.contains(index)),
+        );
+        let group_error;
+        (*rows, group_error) = add_window(rows.clone(), window, Some(error), Frame::PARTITION);
+        group_error
+    }))
 }
 
 /// A selected row that does not exist stands for the unknown row that replaces it.

@@ -7,6 +7,9 @@ use crate::Expression::{self, Column};
 use crate::JoinKind::{self, *};
 use crate::{Aggregate, Plan};
 
+/// A masked full join repeats its inputs, so the plan grows exponentially with their nesting.
+const MAX_NESTED_FULL_JOIN_COUNT: usize = 3;
+
 /// One input of a join.
 #[derive(Clone)]
 struct Side {
@@ -48,6 +51,11 @@ impl MaskScope {
         let has_known_matches = searched_side.rows.row_error.is_none()
             && (raises_errors || !can_match_fail(&probe, &build, conditions));
         match kind {
+            Full if !(has_known_matches && build.rows.row_error.is_none())
+                && count_nested_full_joins(plan) <= MAX_NESTED_FULL_JOIN_COUNT =>
+            {
+                self.mask_full_join(probe, build, conditions)
+            }
             Full => {
                 let [probe, build] = [probe, build].map(|side| Side {
                     rows: side.rows.raise_row_error(),
@@ -63,6 +71,21 @@ impl MaskScope {
             }
             _ => self.mask_matches(*kind, probe, build, conditions, is_unique),
         }
+    }
+
+    /// Returns the rows of a left join, and then the build rows without a match.
+    fn mask_full_join(self, probe: Side, build: Side, conditions: &[Expression]) -> MaskedRows {
+        let pairs = self.mask_matches(Left, probe.clone(), build.clone(), conditions, false);
+        // A join with no rows gives NULL values of the probe columns' types.
+        let no_rows = (probe.clone().add_filter(Expression::from_boolean(false))).rows;
+        let no_rows = MaskedRows::new(no_rows.plan.add_projection(no_rows.values));
+        let unmatched_rows = self.mask_swapped_join(RightAnti, probe, build, conditions, false);
+        let build_width = unmatched_rows.values.len();
+        let [unmatched_rows, no_rows] = [unmatched_rows, no_rows].map(|rows| Side::new(rows, &[]));
+        let mut rows = join_sides(Left, unmatched_rows, &no_rows, |_| Vec::new());
+        rows.values.rotate_left(build_width);
+        rows.value_errors.rotate_left(build_width);
+        MaskedRows::concatenate(vec![pairs, rows])
     }
 
     fn mask_swapped_join(
@@ -172,6 +195,11 @@ impl Side {
         self.rows.plan = self.rows.plan.add_filter(vec![predicate]);
         self
     }
+}
+
+fn count_nested_full_joins(plan: &Plan) -> usize {
+    let input_counts = plan.list_inputs().into_iter().map(count_nested_full_joins);
+    usize::from(matches!(plan, Plan::HashJoin { kind: Full, .. })) + input_counts.max().unwrap_or(0)
 }
 
 /// Returns the expressions for a pair of rows, with the plan of `probe`.

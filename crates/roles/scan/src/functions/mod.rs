@@ -99,7 +99,11 @@ impl FunctionPool {
                 {
                     Some(error) => Err(ScanError::Sql {
                         sqlstate: error.code().code().to_owned(),
-                        message: error.message().to_owned(),
+                        message: [Some(error.message()), error.detail(), error.hint()]
+                            .map(Option::unwrap_or_default)
+                            .join(ScanError::FIELD_SEPARATOR)
+                            .trim_end_matches(ScanError::FIELD_SEPARATOR)
+                            .to_owned(),
                     }),
                     None if std::mem::replace(&mut is_retry, true) => {
                         return Err(create_unavailable_error(error));

@@ -57,6 +57,8 @@ pub struct ColumnarScan {
     /// The catalog version in which the facts of `fragment` were last checked.
     checked_catalog_version: Option<u64>,
     phase: Phase,
+    /// The previous stream, which can be incomplete, if a rescan can replay it.
+    recorded_stream: Option<Box<RowStream>>,
     /// The totals of the scans that completed, one for each rescan.
     pub statistics: Option<ScanStatistics>,
 }
@@ -122,6 +124,7 @@ impl ColumnarScan {
                 lsn,
                 checked_catalog_version: None,
                 phase,
+                recorded_stream: None,
                 statistics: None,
             }
         }
@@ -263,7 +266,7 @@ impl ColumnarScan {
         totals.freshness_wait_micros = wait_micros;
         // Those of all rescans would take unbounded memory.
         totals.cache_outcomes = statistics.cache_outcomes;
-        self.phase = Phase::Finished;
+        self.leave_stream(Phase::Finished);
     }
 
     /// Returns whether the scan can read rows that the user must not see. Its row counts are then
@@ -328,12 +331,16 @@ impl ColumnarScan {
 
     fn leave_stream(&mut self, next_phase: Phase) {
         if let Phase::Streaming(stream) = std::mem::replace(&mut self.phase, next_phase) {
-            stream.close_spool();
+            match stream.is_recorded() {
+                true => self.recorded_stream = Some(stream),
+                false => stream.close_spool(),
+            }
         }
     }
 
     pub fn end(&mut self) {
         self.leave_stream(Phase::Finished);
+        self.recorded_stream = None;
         // SAFETY: The row plan is initialized, and this is its last use.
         unsafe { pg_sys::ExecEndNode(self.row_plan.as_ptr()) };
     }

@@ -15,6 +15,7 @@ use crate::executor::activity::count_table_reads;
 use crate::executor::constants::RuntimeConstant;
 use crate::executor::hidden_rows::may_test_toasted_value;
 use crate::executor::raise_scan_error;
+use crate::executor::replay::Recording;
 use crate::executor::row_stream::RowStream;
 use crate::fragment::Fragment;
 use crate::nodes::Pointer;
@@ -115,6 +116,7 @@ impl ColumnarScan {
                 self.phase = Phase::RowPath { reason };
             }
             ScanError::Sql { message, .. } if is_internal => {
+                let message = message.replace(ScanError::FIELD_SEPARATOR, " ");
                 let reason = format!("a scan node raised an error: {message}");
                 self.phase = Phase::RowPath { reason };
             }
@@ -322,14 +324,26 @@ impl ColumnarScan {
                 },
             };
         }
+        let can_replay = attempts.returned_row_count == 0 && !fragment.is_modification_input;
+        if let Some(mut stream) = self.recorded_stream.take()
+            && can_replay
+            && stream.rewind_for(&plan)
+        {
+            self.phase = Phase::Streaming(stream);
+            return Ok(());
+        }
+        // Other scans are rarely repeated, and would pay for the copies.
+        let may_be_repeated = self.is_order_visible || self.start_count > 0;
+        let recording = (can_replay && may_be_repeated).then(|| Recording::new(&plan));
         let (remote_scan, event) = start_remote_scan(lsn, plan, &self.fragment)?;
-        let stream = RowStream::new(
+        let mut stream = RowStream::new(
             remote_scan,
             event,
             fragment,
             error_column,
             attempts.returned_row_count,
         )?;
+        stream.start_recording(recording.flatten());
         self.phase = Phase::Streaming(Box::new(stream));
         LAST_CHOICE.set(self.identify_choice().or(LAST_CHOICE.get()));
         count_table_reads(
