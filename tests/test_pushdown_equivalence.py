@@ -250,7 +250,7 @@ def test_a_false_outer_condition_sends_no_request_for_each_row(columnar, pages):
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
     scans = [scan for scan in list_columnar_scans(columnar, sql) if "dealers" in scan["Relations"]]
     request_count = sum(scan.get("Image Rows", 0) + scan.get("Tail Rows", 0) for scan in scans) / 50
-    assert 10 <= request_count < 100
+    assert 1 <= request_count < 10
 
 
 def test_a_chain_of_full_joins_does_not_take_exponential_time(columnar, pages):

@@ -126,11 +126,10 @@ impl Bitmap {
 
     /// Returns the bits at `indexes`.
     pub fn gather(&self, indexes: &[u32]) -> Bitmap {
-        let pack_word = |chunk: &[u32]| {
-            let bits = chunk.iter().rev().map(|&index| self.get(index as usize));
-            bits.fold(0, |word, bit| word << 1 | u64::from(bit))
-        };
-        Bitmap::from_words(indexes.chunks(64).map(pack_word).collect(), indexes.len())
+        Bitmap::from_words(
+            gather_bits(bytemuck::cast_slice(&self.words), indexes),
+            indexes.len(),
+        )
     }
 
     /// Keeps the bits that are also set in `other`.
@@ -173,6 +172,24 @@ impl FromIterator<bool> for Bitmap {
         bits.into_iter().for_each(|bit| bitmap.push(bit));
         bitmap
     }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+bmi2", "x86_64+avx2+bmi2"))]
+fn gather_bits(half_words: &[u32], indexes: &[u32]) -> Vec<u64> {
+    let mut words = vec![0; indexes.len().div_ceil(64)];
+    let Some(last_index) = half_words.len().checked_sub(1) else {
+        return words;
+    };
+    let outputs: &mut [u32] = bytemuck::cast_slice_mut(&mut words);
+    for (output, indexes) in outputs.iter_mut().zip(indexes.chunks(32)) {
+        let mut bits = 0;
+        for (bit, &index) in indexes.iter().enumerate() {
+            let half_word = half_words[(index as usize / 32).min(last_index)];
+            bits |= (half_word >> (index % 32) & 1) << bit;
+        }
+        *output = bits;
+    }
+    words
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512vpopcntdq+popcnt", "x86_64+popcnt"))]

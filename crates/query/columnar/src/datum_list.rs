@@ -33,6 +33,28 @@ impl DatumList {
         }
     }
 
+    /// Returns the given entries of each list.
+    pub(crate) fn concatenate<'a>(
+        parts: impl Iterator<Item = (&'a DatumList, Range<usize>)> + Clone,
+    ) -> DatumList {
+        let sizes = (parts.clone())
+            .map(|(list, entries)| (list.get_byte_range(&entries).len(), entries.len()));
+        let (byte_count, entry_count) =
+            sizes.fold((0, 0), |total, size| (total.0 + size.0, total.1 + size.1));
+        let mut output = DatumList {
+            bytes: Vec::with_capacity(byte_count),
+            end_offsets: Vec::with_capacity(entry_count),
+        };
+        parts.for_each(|(list, entries)| output.append_entries(list, entries));
+        output
+    }
+
+    fn get_byte_range(&self, entries: &Range<usize>) -> Range<usize> {
+        let [start, end] = [entries.start, entries.end]
+            .map(|index| (index.checked_sub(1)).map_or(0, |last| self.end_offsets[last]));
+        start..end
+    }
+
     pub fn len(&self) -> usize {
         self.end_offsets.len()
     }
@@ -78,8 +100,7 @@ impl DatumList {
     }
 
     pub(crate) fn append_entries(&mut self, other: &DatumList, entries: Range<usize>) {
-        let [start, end] = [entries.start, entries.end]
-            .map(|index| (index.checked_sub(1)).map_or(0, |last| other.end_offsets[last]));
+        let Range { start, end } = other.get_byte_range(&entries);
         let own_start = self.bytes.len();
         self.bytes.extend_from_slice(&other.bytes[start..end]);
         (self.end_offsets)

@@ -6,6 +6,7 @@
 mod bitmap;
 mod builder;
 mod column;
+mod copying;
 mod datum_list;
 mod mixed_scales;
 mod packed;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakeshared_columnar::{Column, ColumnBuilder, StorageClass};
-use lakeshared_expression::batch::Batch;
+use lakeshared_expression::batch::{BATCH_ROW_COUNT, Batch};
 use lakeshared_expression::error::create_invalid_data_error;
 use lakeshared_expression::value::get_storage_class;
 use lakeshared_plan::DataType;
@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Morsel, Result};
 
 /// A builder is full at either limit. It can exceed them by one batch.
-const MAX_CHUNK_ROW_COUNT: usize = 32_768;
-const MAX_CHUNK_BYTES: usize = 2 << 20;
+pub const MAX_CHUNK_ROW_COUNT: usize = 32_768;
+pub const MAX_CHUNK_BYTES: usize = 2 << 20;
 
 /// Rows in encoded columns. They are cheap to clone and to serialize.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,10 +91,23 @@ impl ChunkBuilder {
     }
 
     pub fn append_batch(&mut self, batch: &Batch<'_>) {
-        self.row_count += batch.selection.count_ones();
+        self.add_row_count(batch.selection.count_ones());
         for (builder, column) in self.columns.iter_mut().zip(&batch.columns) {
             column.append_to(builder, &batch.selection);
         }
+    }
+
+    /// Precedes appending `row_count` rows to each column. Once the builder exceeds two batches, it
+    /// reserves a whole chunk, because each doubling would copy all rows.
+    pub fn add_row_count(&mut self, row_count: usize) {
+        let capacity = MAX_CHUNK_ROW_COUNT + BATCH_ROW_COUNT;
+        if self.row_count + row_count > 2 * BATCH_ROW_COUNT
+            && capacity * size_of::<i64>() * self.columns.len() < MAX_CHUNK_BYTES * 3 / 4
+        {
+            let free_count = capacity.saturating_sub(self.row_count);
+            (self.columns.iter_mut()).for_each(|column| column.reserve_rows(free_count));
+        }
+        self.row_count += row_count;
     }
 
     pub fn append_chunk(&mut self, chunk: &Chunk) {

@@ -53,7 +53,7 @@ impl ExpandedColumns {
                 columns.add_expressions(keys.iter().chain(arguments));
             }
             // A check must get the same batches as the run whose refusals it reports.
-            (_, Mode::Execute | Mode::Check(_)) => {}
+            (_, Mode::Execute | Mode::CollectRows(_) | Mode::Check(_)) => {}
             (_, Mode::Merge | Mode::SplitRanges | Mode::Copy) => return ExpandedColumns::All,
         }
         columns

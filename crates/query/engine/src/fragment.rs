@@ -14,6 +14,7 @@ use crate::exchange::{ChunkAddress, Location, OutputLayout, Part};
 use crate::expanded_columns::ExpandedColumns;
 use crate::join::TableCache;
 use crate::plan_compiler::CompiledPlan;
+use crate::row_output::RowLimits;
 use crate::top_n::TopN;
 
 /// A part of a query that needs no other node while it runs. Cloning it is cheap.
@@ -25,6 +26,9 @@ pub struct Fragment {
     pub(crate) mode: Mode,
     /// An [`OutputStore`](crate::OutputStore) keeps the output beyond this on the node.
     pub(crate) max_inline_bytes: usize,
+    /// Whether the next stage runs on the same node. It is false in a fragment from another node.
+    #[serde(skip)]
+    pub(crate) is_output_local: bool,
 }
 
 /// The rows of one `Intermediate` that a fragment reads.
@@ -59,6 +63,8 @@ pub(crate) enum Mode {
     SplitRanges,
     /// Outputs the chunks of the inputs unchanged.
     Copy,
+    /// Outputs the rows, or some of them and then an overflow mark.
+    CollectRows(RowLimits),
 }
 
 /// A bounded part of a fragment's output. Only the coordinator interprets it.

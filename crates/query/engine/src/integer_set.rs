@@ -21,9 +21,10 @@ use crate::chunk::{Chunk, ChunkBuilder};
 use crate::pipeline::MorselList;
 
 const BITMAP_BYTES: usize = 8192;
-/// A list of this length, with its spare capacity, is as large as a bitmap.
+/// A list of this length is half as large as a bitmap.
 const MAX_LIST_LENGTH: usize = 2048;
 const INITIAL_LIST_CAPACITY: usize = 32;
+const LIST_GROWTH_FACTOR: usize = 4;
 /// The sets of all threads are merged in this many parts for each thread.
 const MERGE_PARTS_PER_THREAD: usize = 4;
 const MIN_ROWS_PER_MERGE_PART: usize = 65_536;
@@ -59,12 +60,23 @@ impl PageSet {
             }
             PageSet::List(offsets) => {
                 offsets.push(offset);
-                if offsets.len() < MAX_LIST_LENGTH {
-                    2 * size_of::<u16>()
-                } else {
-                    self.convert_to_bitmap()
+                match offsets.len() < offsets.capacity() {
+                    true => 0,
+                    false => self.grow_list(),
                 }
             }
+        }
+    }
+
+    #[cold]
+    fn grow_list(&mut self) -> usize {
+        match self {
+            PageSet::List(offsets) if offsets.len() * LIST_GROWTH_FACTOR <= MAX_LIST_LENGTH => {
+                let added_count = offsets.len() * (LIST_GROWTH_FACTOR - 1);
+                offsets.reserve_exact(added_count);
+                added_count * size_of::<u16>()
+            }
+            _ => self.convert_to_bitmap(),
         }
     }
 
@@ -270,6 +282,9 @@ impl IntegerSetPlan {
                 *column = ColumnBuilder::new_temporary(column.get_class()).without_dictionary();
             }
             let ((group, argument_index, page), mut union) = (sets[0].0, PageSet::default());
+            if sets.iter().map(|(_, set)| set.len() / 2).sum::<usize>() >= MAX_LIST_LENGTH {
+                union.convert_to_bitmap();
+            }
             (sets.iter()).for_each(|(_, set)| _ = union.insert_encoded(set));
             let (chunk, row) = key_rows[group - 1];
             let keys = chunk.columns.iter().map(|column| column.get_value(row));
@@ -331,36 +346,50 @@ impl SetCollector<'_> {
         for (argument, pages) in self.plan.arguments.iter().zip(&mut self.pages) {
             let vector = argument.evaluate(batch, &batch.selection)?;
             let rows = collect_indexes(&vector.get_valid_rows(&batch.selection));
-            let sets = &mut self.sets;
+            let (sets, values) = (&mut self.sets, vector.values.as_slice());
             let mut find_set = |group, page| {
                 *pages.entry((group, page)).or_insert_with(|| {
                     sets.push(PageSet::default());
                     sets.len() - 1
                 })
             };
-            // For each page within the bounds, the group of its latest row, and that row's set.
             let first_page = vector.bounds.min >> u16::BITS;
             let page_count = (vector.bounds.get_span() >> u16::BITS) as usize + 2;
-            let mut recent_sets = vec![(usize::MAX, 0); page_count.min(rows.len() / 4)];
-            let find_row_set = |&row: &u32| {
-                let (group, page) = (
-                    groups.get(row as usize),
-                    vector.values[row as usize] >> u16::BITS,
-                );
-                let Some(recent) = recent_sets.get_mut((page - first_page) as usize) else {
-                    return find_set(group, page);
-                };
-                if recent.0 != group {
-                    *recent = (group, find_set(group, page));
+            let slot_count = page_count.saturating_mul(self.grouper.get_slot_count());
+            // The set of each group and page, if there are few.
+            let mut known_sets = vec![
+                usize::MAX;
+                if slot_count <= rows.len() {
+                    slot_count
+                } else {
+                    0
                 }
-                recent.1
+            ];
+            let mut previous = (usize::MAX, 0, 0);
+            let find_row_set = |&row: &u32| {
+                let (group, page) = (groups.get(row as usize), values[row as usize] >> u16::BITS);
+                let slot =
+                    (group.wrapping_mul(page_count)).wrapping_add((page - first_page) as usize);
+                match known_sets.get_mut(slot) {
+                    Some(set @ &mut usize::MAX) => {
+                        *set = find_set(group, page);
+                        *set
+                    }
+                    Some(set) => *set,
+                    None => {
+                        if (previous.0, previous.1) != (group, page) {
+                            previous = (group, page, find_set(group, page));
+                        }
+                        previous.2
+                    }
+                }
             };
             // In a loop of their own, the insertions do not wait for the lookups.
             let set_indexes: Vec<usize> = rows.iter().map(find_row_set).collect();
-            let insert_row = |(&row, set_index): (&u32, usize)| {
-                sets[set_index].insert_offset(vector.values[row as usize] as u16)
-            };
-            self.set_bytes += rows.iter().zip(set_indexes).map(insert_row).sum::<usize>();
+            let sets = sets.as_mut_slice();
+            for (&row, set_index) in rows.iter().zip(set_indexes) {
+                self.set_bytes += sets[set_index].insert_offset(values[row as usize] as u16);
+            }
             self.row_count += rows.len();
         }
         Ok(())

@@ -1,14 +1,18 @@
 //! Streams the rows of a fragment without aggregation.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use lakeshared_plan::{DataType, ScanError};
 use lakeshared_scheduler::Reservation;
-use lakeshared_scheduler::{Worker, run_workers};
+use lakeshared_scheduler::{Worker, map_items, run_workers};
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
 use crate::chunk_queue::ChunkQueue;
+use crate::integer_set::OVERFLOW_GROUPING_INDEX;
 use crate::pipeline::MorselList;
 
 /// An idle cursor keeps one chunk in memory, of this size plus one batch.
@@ -26,6 +30,63 @@ const MAX_MORSEL_OUTPUT_BYTES: usize = 16 << 20;
 const ROUND_OUTPUT_BYTES: usize = 8 << 20;
 const MIN_ROUND_MORSEL_COUNT: usize = 2;
 const MAX_ROUND_GROWTH_FACTOR: usize = 16;
+
+/// The sizes at which [`collect_rows`] stops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowLimits {
+    pub row_count: usize,
+    pub byte_count: usize,
+    /// The batches that the operators process for one morsel, which a join can multiply.
+    pub batch_count: usize,
+}
+
+/// Passes grouping index 0 and the output of `morsels` to `sink`. If it exceeds one of `limits`, rows
+/// can be missing, and a chunk with `OVERFLOW_GROUPING_INDEX` follows.
+pub fn collect_rows(
+    morsels: &MorselList<'_>,
+    types: &[DataType],
+    limits: RowLimits,
+    sink: &mut dyn FnMut(usize, Chunk) -> Result<()>,
+) -> Result<()> {
+    let (row_count, byte_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let has_overflowed = AtomicBool::new(false);
+    let collect_morsel = |index| {
+        let (mut builder, mut chunks) = (ChunkBuilder::new(types), Vec::new());
+        if has_overflowed.load(Relaxed) {
+            return Ok(chunks);
+        }
+        let mut remaining_count = limits.batch_count;
+        let result = morsels.run_bounded_morsel(index, &mut remaining_count, &mut |batch| {
+            let (added_rows, previous_bytes) =
+                (batch.selection.count_ones(), builder.get_byte_size());
+            builder.append_batch(&batch);
+            let added_bytes = builder.get_byte_size().saturating_sub(previous_bytes);
+            chunks.extend(builder.is_full().then(|| builder.take_chunk()));
+            let is_full = row_count.fetch_add(added_rows, Relaxed) + added_rows > limits.row_count
+                || byte_count.fetch_add(added_bytes, Relaxed) + added_bytes > limits.byte_count;
+            match has_overflowed.fetch_or(is_full, Relaxed) || is_full {
+                true => Err(ScanError::Cancelled),
+                false => Ok(()),
+            }
+        });
+        let is_exhausted = result.is_err() && remaining_count == 0;
+        if !has_overflowed.fetch_or(is_exhausted, Relaxed) && !is_exhausted {
+            result?;
+        }
+        chunks.extend((builder.row_count > 0).then(|| builder.take_chunk()));
+        Ok(chunks)
+    };
+    let (context, morsel_count) = (morsels.context, morsels.items.len());
+    let chunks = map_items(context, morsel_count, morsels.count_rows(), collect_morsel)?;
+    (chunks.into_iter().flatten()).try_for_each(|chunk| sink(0, chunk))?;
+    match has_overflowed.into_inner() {
+        true => sink(
+            OVERFLOW_GROUPING_INDEX,
+            ChunkBuilder::new(types).take_chunk(),
+        ),
+        false => Ok(()),
+    }
+}
 
 /// Passes the output of `morsels` to `sink`. While `sink` runs, no worker exists, and the
 /// rest of the round is in a queue that can spill.

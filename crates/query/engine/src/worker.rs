@@ -15,7 +15,7 @@ use crate::integer_set::IntegerSetPlan;
 use crate::join::{BuildSide, JoinTable};
 use crate::pipeline::{MorselList, Pipeline};
 use crate::plan_compiler::{CompiledPlan, Source};
-use crate::row_output::stream_rows;
+use crate::row_output::{collect_rows, stream_rows};
 use crate::top_n::select_top_rows;
 use crate::window::{list_window_morsels, split_ranges};
 use crate::{Fragment, FragmentOutput, Morsel, Result, TableSource};
@@ -87,16 +87,22 @@ fn run_operators(
                     send_part(index, Part::from_chunk(chunk, 0))
                 })
         }
+        (&Mode::CollectRows(limits), None, None) => {
+            collect_rows(&morsels, types, limits, &mut |index, chunk| {
+                send_part(index, Part::from_chunk(chunk, 0))
+            })
+        }
         (Mode::SplitRanges, None, None) => {
             split_ranges(&morsels, types, &mut |part| send_part(0, part))
         }
         (Mode::Execute, None, None) => stream_rows(&morsels, types, &mut send_chunk),
         (Mode::Execute, None, Some(top_n)) => send_chunk(select_top_rows(top_n, types, &morsels)?),
-        (Mode::Execute, Some(aggregation), None) => {
-            stream_partial_results(aggregation, &morsels, &mut |grouping_index, chunk| {
-                send_part(grouping_index, Part::from_chunk(chunk, 0))
-            })
-        }
+        (Mode::Execute, Some(aggregation), None) => stream_partial_results(
+            aggregation,
+            &morsels,
+            fragment.is_output_local,
+            &mut |grouping_index, chunk| send_part(grouping_index, Part::from_chunk(chunk, 0)),
+        ),
         (mode, ..) => Err(create_invalid_plan_error(format!(
             "the root does not fit {mode:?}"
         ))),

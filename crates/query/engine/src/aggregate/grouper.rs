@@ -1,7 +1,7 @@
 //! Assigns rows to groups.
 //!
 //! A hash table defines the groups. When the keys have few possible values, a dense array in front
-//! of it answers all but the first lookup of each key.
+//! of it answers all but the first lookup of each key, and that too while it holds all groups.
 
 use std::borrow::Cow;
 use std::rc::Rc;
@@ -74,6 +74,7 @@ pub struct Grouper {
     dense_array: Option<DenseArray>,
     /// Rows since the last change of `dense_array`. They pay for the next change.
     row_count: usize,
+    expected_group_count: usize,
 }
 
 struct GroupTable {
@@ -90,6 +91,8 @@ struct GroupTable {
 struct DenseArray {
     dimensions: Vec<Dimension>,
     groups: Vec<u32>,
+    /// The number of groups that `groups` holds.
+    group_count: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -116,7 +119,7 @@ impl Grouper {
         };
         if key_types.is_empty() {
             // Without keys, the only group exists even if there are no rows.
-            table.find_groups(&[], &[], &[0]);
+            table.find_groups(&[], &[], &[0], false);
         }
         let create_encoder =
             |&data_type| (KeyEncoder::new(data_type), DictionaryCache::default(), None);
@@ -132,12 +135,13 @@ impl Grouper {
                 .collect(),
             dense_array: None,
             row_count: 0,
+            expected_group_count: 0,
         }
     }
 
     /// Avoids growing the hash table up to `group_count` groups.
     pub fn reserve(&mut self, group_count: usize) {
-        self.table.keys.reserve(group_count);
+        self.expected_group_count = group_count;
         if let [(encoder, ..)] = &mut self.encoders[..] {
             encoder.reserve(group_count);
         }
@@ -234,7 +238,7 @@ impl Grouper {
                 .take(1)
                 .map(|row| row as u32)
                 .collect();
-            GroupIds::Single(self.table.find_groups(keys, &words, &first_row)[0])
+            GroupIds::Single(self.table.find_groups(keys, &words, &first_row, false)[0])
         } else {
             self.adapt_dense_array(&dimensions);
             GroupIds::PerRow(
@@ -245,12 +249,14 @@ impl Grouper {
                 {
                     Some(array) => array.find_groups(&mut self.table, keys, &words, selection),
                     None => {
+                        self.table.keys.reserve(self.expected_group_count);
                         let (rows, mut groups) = (
                             collect_indexes(selection),
                             vec![DISCARD_GROUP; selection.len()],
                         );
-                        for (&row, group) in
-                            rows.iter().zip(self.table.find_groups(keys, &words, &rows))
+                        for (&row, group) in rows
+                            .iter()
+                            .zip(self.table.find_groups(keys, &words, &rows, false))
                         {
                             groups[row as usize] = group;
                         }
@@ -311,8 +317,7 @@ impl Grouper {
             .into_iter()
             .find(|candidate| count_slots(candidate) <= max_slot_count)
         {
-            let groups = vec![DISCARD_GROUP; count_slots(&dimensions)];
-            self.dense_array = Some(DenseArray { dimensions, groups });
+            self.dense_array = Some(DenseArray::new(dimensions, self.dense_array.take()));
             self.row_count = 0;
         }
     }
@@ -325,6 +330,7 @@ impl GroupTable {
         keys: &[BatchColumn<'_>],
         words: &[Rc<Vector>],
         rows: &[u32],
+        are_keys_new: bool,
     ) -> Vec<u32> {
         let mut key_columns: Vec<Rc<Vector>> =
             words.iter().map(Vector::replace_nulls_with_zero).collect();
@@ -338,7 +344,10 @@ impl GroupTable {
             .map(select_rows)
             .collect();
         let columns: Vec<&[i64]> = columns.iter().map(Cow::as_ref).collect();
-        let (indexes, new_positions) = self.keys.insert_keys(&columns, rows.len());
+        let (indexes, new_positions) = match are_keys_new {
+            true => self.keys.append_new_keys(&columns, rows.len()),
+            false => self.keys.insert_keys(&columns, rows.len()),
+        };
         if !new_positions.is_empty() {
             let new_rows = gather_values(rows, &new_positions);
             self.key_builder.row_count += new_rows.len();
@@ -357,6 +366,29 @@ impl GroupTable {
 }
 
 impl DenseArray {
+    /// With one dimension, it keeps the groups of `previous` if it covers them.
+    fn new(dimensions: Vec<Dimension>, previous: Option<DenseArray>) -> DenseArray {
+        let groups = vec![DISCARD_GROUP; count_slots(&dimensions)];
+        let mut array = DenseArray {
+            dimensions,
+            groups,
+            group_count: 0,
+        };
+        if let Some(previous) = previous.filter(|previous| array.covers(&previous.dimensions))
+            && let [Dimension { bounds, has_null }] = previous.dimensions[..]
+        {
+            let (groups, null_groups) = previous
+                .groups
+                .split_at(previous.groups.len() - usize::from(has_null));
+            let offset = bounds.min.abs_diff(array.dimensions[0].bounds.min) as usize;
+            let null_offset = array.groups.len() - null_groups.len();
+            array.groups[offset..][..groups.len()].copy_from_slice(groups);
+            array.groups[null_offset..].copy_from_slice(null_groups);
+            array.group_count = previous.group_count;
+        }
+        array
+    }
+
     fn covers(&self, needed: &[Dimension]) -> bool {
         let covers = |(own, needed): (&Dimension, &Dimension)| {
             own.bounds.contains(needed.bounds) && own.has_null >= needed.has_null
@@ -376,21 +408,25 @@ impl DenseArray {
         let mut unknown_rows = build_mask(&groups, |group| group == DISCARD_GROUP);
         unknown_rows.intersect(selection);
         if unknown_rows.has_ones() {
-            let mut first_rows = collect_indexes(&unknown_rows);
-            let claim_slot = |&row: &u32| {
-                std::mem::replace(&mut self.groups[slots[row as usize] as usize], u32::MAX)
-                    == DISCARD_GROUP
-            };
-            first_rows.retain(claim_slot);
-            for (&row, group) in first_rows
-                .iter()
-                .zip(table.find_groups(keys, words, &first_rows))
-            {
+            let rows = collect_indexes(&unknown_rows);
+            // Without a branch, because it would be unpredictable.
+            let (mut first_rows, mut first_count) = (vec![0; rows.len()], 0);
+            for &row in &rows {
+                let group =
+                    std::mem::replace(&mut self.groups[slots[row as usize] as usize], u32::MAX);
+                first_rows[first_count] = row;
+                first_count += usize::from(group == DISCARD_GROUP);
+            }
+            first_rows.truncate(first_count);
+            let has_all_groups = self.group_count == table.keys.get_len();
+            self.group_count += first_count;
+            let first_groups = table.find_groups(keys, words, &first_rows, has_all_groups);
+            for (&row, group) in first_rows.iter().zip(first_groups) {
                 self.groups[slots[row as usize] as usize] = group;
             }
-            unknown_rows
-                .iter_ones()
-                .for_each(|row| groups[row] = self.groups[slots[row] as usize]);
+            for row in rows.into_iter().map(|row| row as usize) {
+                groups[row] = self.groups[slots[row] as usize];
+            }
         }
         if selection.has_zeros() {
             fill_masked(&mut groups, selection, false, DISCARD_GROUP);

@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder};
+use lakeshared_columnar::{Bitmap, Bounds, Column};
 use lakeshared_expression::batch::split_into_batches;
 use lakeshared_expression::value::is_float;
 use lakeshared_expression::vector::Rows;
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
-use lakeshared_scheduler::{is_memory_limit_error, map_items, stream_items, yield_if_due};
+use lakeshared_scheduler::{is_memory_limit_error, map_items, stream_items};
 use parking_lot::Mutex;
 
 use super::aggregator::Aggregator;
 use super::dense::DenseAggregator;
-use super::partition::{PartitionedChunk, Partitioner};
+use super::partition::{PartitionedChunk, Partitioner, concatenate_partition};
 use super::specification::{Grouping, Output};
 use crate::Result;
-use crate::chunk::{Chunk, ChunkBuilder, count_rows};
+use crate::chunk::{Chunk, ChunkBuilder, MAX_CHUNK_BYTES, MAX_CHUNK_ROW_COUNT, count_rows};
 
 /// A merge is partitioned if its input has more rows than this, or probably more groups than the
 /// second limit.
@@ -25,9 +25,6 @@ const MAX_SERIAL_CHUNK_ROW_COUNT: usize = 16_384;
 
 /// A hash table needs up to this many bytes for each row, in addition to twice the row's own.
 const TABLE_BYTES_PER_ROW: usize = 64;
-
-/// A partition has only a few cache lines in each chunk, so those of later chunks are prefetched.
-const PREFETCH_DISTANCE: usize = 4;
 
 const MIN_PARTITION_ROW_COUNT: usize = 4096;
 /// Merging a row costs about as much as scanning this many.
@@ -75,7 +72,8 @@ impl<'a> GroupMerger<'a> {
     pub fn add_or_reduce(&mut self, chunk: Chunk, sink: &mut ChunkSink<'_>) -> Result<()> {
         // The rest of the memory is for the hash tables of the merge and for other operators.
         if (self.byte_count + chunk.get_byte_size()) * 3 > self.context.get_available_bytes() {
-            std::mem::replace(self, GroupMerger::new(self.grouping, self.context)).reduce(sink)?;
+            std::mem::replace(self, GroupMerger::new(self.grouping, self.context))
+                .reduce(false, sink)?;
         }
         match chunk.get_byte_size() > self.context.get_available_bytes() {
             true => sink(chunk),
@@ -84,14 +82,16 @@ impl<'a> GroupMerger<'a> {
     }
 
     /// Passes the rows to `sink`, merged unless that would mostly repeat the work of a later merge.
-    pub fn reduce(mut self, sink: &mut ChunkSink<'_>) -> Result<()> {
+    /// With `is_merged_locally`, they will not cross the network before that.
+    pub fn reduce(mut self, is_merged_locally: bool, sink: &mut ChunkSink<'_>) -> Result<()> {
         let (row_count, is_small) = (count_rows(&self.chunks), self.is_small());
         let has_spare_memory = self.estimate_table_bytes()
             <= self.context.get_available_bytes() / OPTIONAL_MERGE_MEMORY_DIVISOR;
         let should_merge = self.chunks.len() > 1
             && (self.grouping.keys.is_empty()
                 || is_small && has_spare_memory
-                || ignore_memory_limit(self.has_many_duplicates())? == Some(true));
+                || !(is_merged_locally && has_spare_memory)
+                    && ignore_memory_limit(self.has_many_duplicates())? == Some(true));
         if should_merge && !is_small {
             return self.finish(&Ok, sink);
         }
@@ -125,7 +125,7 @@ impl<'a> GroupMerger<'a> {
                 .iter()
                 .map(|sorted| sorted.get_rows(partition).len())
                 .sum();
-            let mut chunks = gather_partition(grouping, &sorted, partition, row_count).peekable();
+            let mut chunks = gather_partition(grouping, &sorted, partition).peekable();
             if (chunks.peek())
                 .is_some_and(|chunk| chunk.row_count == row_count && is_merged(grouping, chunk))
             {
@@ -238,38 +238,21 @@ fn is_merged(grouping: &Grouping, chunk: &Chunk) -> bool {
 /// Returns the rows of one partition, in few chunks.
 fn gather_partition<'a>(
     grouping: &Grouping,
-    sorted: &'a [PartitionedChunk],
+    mut sorted: &'a [PartitionedChunk],
     partition: usize,
-    row_count: usize,
 ) -> impl Iterator<Item = Chunk> + 'a {
-    let mut builder = ChunkBuilder::new(&grouping.list_output_types());
-    let (mut parts, mut remaining_count) = (sorted.iter(), row_count);
+    let types = grouping.list_output_types();
     std::iter::from_fn(move || {
-        let capacity =
-            Some(remaining_count.min(2 * MAX_SERIAL_CHUNK_ROW_COUNT)).filter(|&count| count > 0)?;
-        for column in &mut builder.columns {
-            *column = ColumnBuilder::new_temporary(column.get_class()).without_dictionary();
-            column.reserve_rows(capacity);
-        }
-        while let Some(part) = parts.next() {
-            if let Some(later_part) = parts.as_slice().get(PREFETCH_DISTANCE) {
-                later_part.prefetch_rows(partition);
-            }
-            let rows = part.get_rows(partition);
-            if rows.is_empty() {
-                continue;
-            }
-            yield_if_due();
-            builder.row_count += rows.len();
-            for (builder, column) in builder.columns.iter_mut().zip(&part.chunk.columns) {
-                builder.append_range(column, rows.clone());
-            }
-            if builder.is_full() {
-                break;
-            }
-        }
-        remaining_count -= builder.row_count;
-        Some(builder.take_chunk())
+        let (mut row_count, mut byte_count) = (0, 0);
+        let fills_chunk = |part: &PartitionedChunk| {
+            row_count += part.get_rows(partition).len();
+            byte_count += part.get_rows(partition).len() * part.row_bytes;
+            row_count >= MAX_CHUNK_ROW_COUNT || byte_count >= MAX_CHUNK_BYTES
+        };
+        let part_count =
+            (sorted.iter().position(fills_chunk)).map_or(sorted.len(), |index| index + 1);
+        let parts = sorted.split_off(..part_count).filter(|_| row_count > 0)?;
+        Some(concatenate_partition(parts, &types, partition))
     })
 }
 

@@ -23,5 +23,5 @@ mod wide_keys;
 
 pub use grouper::{GroupIds, Grouper};
 pub use parallel::{PartialMerger, stream_partial_results};
-pub use partition::Partitioner;
+pub use partition::{Partitioner, concatenate_partition};
 pub use specification::AggregationPlan;

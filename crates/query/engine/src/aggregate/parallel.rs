@@ -25,10 +25,12 @@ const MAX_WORKER_OUTPUT_BYTES: usize = 4 << 20;
 /// Receives the index of a partial grouping and some of its rows.
 pub type PartialSink<'a> = dyn FnMut(usize, Chunk) -> Result<()> + 'a;
 
-/// Runs the partial groupings of `plan` on one node.
+/// Runs the partial groupings of `plan` on one node. With `is_merged_locally`, that node will also
+/// run the final merge.
 pub fn stream_partial_results(
     plan: &AggregationPlan,
     morsels: &MorselList<'_>,
+    is_merged_locally: bool,
     sink: &mut PartialSink<'_>,
 ) -> Result<()> {
     let mut mergers = create_mergers(&plan.merge_groupings, morsels.context);
@@ -36,7 +38,7 @@ pub fn stream_partial_results(
         |index: usize, chunk| mergers[index].add_or_reduce(chunk, &mut |chunk| sink(index, chunk));
     aggregate_morsels(&plan.partial_groupings, morsels, &mut add_result)?;
     for (index, merger) in mergers.into_iter().enumerate() {
-        merger.reduce(&mut |chunk| sink(index, chunk))?;
+        merger.reduce(is_merged_locally, &mut |chunk| sink(index, chunk))?;
     }
     Ok(())
 }
@@ -137,6 +139,29 @@ struct AggregationWorker<'a> {
     reservation: Reservation,
 }
 
+impl AggregationWorker<'_> {
+    fn collect_output(
+        &mut self,
+        overflow: &mut OverflowSink<'_, Vec<(usize, Chunk)>>,
+    ) -> Result<()> {
+        let previous_bytes = self.output_bytes;
+        for (index, aggregator) in self.aggregators.iter_mut().enumerate() {
+            for chunk in aggregator.take_output() {
+                self.output_bytes += chunk.get_byte_size();
+                self.output.push((index, chunk));
+            }
+        }
+        let added_bytes = self.output_bytes - previous_bytes;
+        if added_bytes > 0
+            && (self.output_bytes > MAX_WORKER_OUTPUT_BYTES
+                || !self.reservation.try_grow(added_bytes))
+        {
+            overflow(self.take_output())?;
+        }
+        Ok(())
+    }
+}
+
 impl OutputWorker for AggregationWorker<'_> {
     type Output = Vec<(usize, Chunk)>;
 
@@ -145,24 +170,19 @@ impl OutputWorker for AggregationWorker<'_> {
         index: usize,
         overflow: &mut OverflowSink<'_, Self::Output>,
     ) -> Result<()> {
-        self.morsels.run_morsel(index, &mut |batch| {
-            let previous_bytes = self.output_bytes;
-            for (index, aggregator) in self.aggregators.iter_mut().enumerate() {
-                aggregator.add_batch(&batch)?;
-                for chunk in aggregator.take_output() {
-                    self.output_bytes += chunk.get_byte_size();
-                    self.output.push((index, chunk));
-                }
+        let (morsels, grouping_count) = (self.morsels, self.aggregators.len());
+        if let Some(rows) = morsels.filter_morsel(index)? {
+            let needs_batches = |&index: &usize| !self.aggregators[index].try_bypass_morsel(&rows);
+            let indexes = Vec::from_iter((0..grouping_count).filter(needs_batches));
+            self.collect_output(overflow)?;
+            if !indexes.is_empty() {
+                morsels.push_rows(&rows, &mut { usize::MAX }, &mut |batch| {
+                    (indexes.iter())
+                        .try_for_each(|&index| self.aggregators[index].add_batch(&batch))?;
+                    self.collect_output(overflow)
+                })?;
             }
-            let added_bytes = self.output_bytes - previous_bytes;
-            if added_bytes > 0
-                && (self.output_bytes > MAX_WORKER_OUTPUT_BYTES
-                    || !self.reservation.try_grow(added_bytes))
-            {
-                overflow(self.take_output())?;
-            }
-            Ok(())
-        })?;
+        }
         let (row_count, share_row_count) = &mut self.source_row_counts;
         *row_count += self.morsels.items[index].1.row_count;
         for aggregator in &mut self.aggregators {

@@ -6,20 +6,23 @@
 
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, DatumList, Interpretation};
+use lakeshared_columnar::{Bitmap, Column, DatumList, Interpretation, StorageClass};
 use lakeshared_expression::batch::{BATCH_ROW_COUNT, Batch};
 use lakeshared_expression::kernels::{collect_indexes, fill_masked};
-use lakeshared_expression::scalar::evaluate_scalars;
+use lakeshared_expression::scalar::{Scalar, evaluate_scalars};
 use lakeshared_expression::value::is_integer;
 use lakeshared_expression::vector::Vector;
+use lakeshared_plan::DataType;
 use lakeshared_scheduler::ExecutionContext;
+use lakeshared_types::Datum;
 
 use super::aggregator::Aggregator;
 use super::dense::DenseAggregator;
 use super::runs::{RunDetector, sum_runs};
-use super::specification::{Function, Grouping};
+use super::specification::{Argument, Function, Grouping};
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
+use crate::pipeline::FilteredMorsel;
 
 const MAX_TABLE_GROUP_COUNT: usize = 1 << 17;
 
@@ -29,12 +32,16 @@ const TABLE_MEMORY_DIVISOR: usize = 8;
 
 /// A table that removed fewer than half of its rows is bypassed by this many times as many.
 const BYPASS_FACTOR: usize = 16;
+/// A smaller table counts as this many rows, so that a bypass covers whole morsels.
+const MIN_BYPASS_SAMPLE_COUNT: usize = 1 << 15;
 
 /// A thread is expected to get this many rows, which pay for its first dense table.
 const EXPECTED_ROW_COUNT: usize = 2 * BATCH_ROW_COUNT;
 
 /// A table should be bypassed if all rows of its thread leave fewer than this many in each group.
 const MIN_ROWS_PER_GROUP: usize = 8;
+/// The same for wide decimal keys, which a merge must encode and parse again.
+const MIN_ROWS_PER_WIDE_GROUP: usize = 2;
 
 /// Rows whose keys expand to more than this on average never bypass the table, because each step of a
 /// merge would expand them again.
@@ -57,6 +64,8 @@ pub struct PartialAggregator<'a> {
     bypass_row_count: usize,
     /// Whether a large dense table would find few duplicates too.
     is_bypass_predicted: bool,
+    /// Whether the previous batch bypassed all tables.
+    has_bypassed: bool,
     bypassed_rows: ChunkBuilder,
     output: Vec<Chunk>,
 }
@@ -82,6 +91,7 @@ impl<'a> PartialAggregator<'a> {
             expected_row_count,
             bypass_row_count: 0,
             is_bypass_predicted: false,
+            has_bypassed: false,
             bypassed_rows: ChunkBuilder::new(&grouping.list_output_types()),
             output: Vec::new(),
         }
@@ -100,6 +110,22 @@ impl<'a> PartialAggregator<'a> {
         self.add_selected_rows(&filtered.compact())
     }
 
+    /// Outputs each of `rows` as a group of its own, if the table is being bypassed and the keys and
+    /// results are stored columns. Otherwise returns false.
+    pub fn try_bypass_morsel(&mut self, rows: &FilteredMorsel<'_>) -> bool {
+        let is_bypassed = self.has_bypassed && self.bypass_row_count > 0;
+        let Some(chunk) = is_bypassed
+            .then(|| copy_results(self.grouping, rows, self.context))
+            .flatten()
+        else {
+            return false;
+        };
+        self.added_row_count += chunk.row_count;
+        self.bypass_row_count = self.bypass_row_count.saturating_sub(chunk.row_count);
+        self.output.push(chunk);
+        true
+    }
+
     /// Declares that the rows so far are `fraction` of those that the aggregator will get.
     pub fn set_progress(&mut self, fraction: f64) {
         if self.added_row_count > 0 {
@@ -111,7 +137,11 @@ impl<'a> PartialAggregator<'a> {
     /// `MIN_ROWS_PER_GROUP` of the expected rows, in random order.
     fn predicts_few_duplicates(&self) -> bool {
         let (row_count, group_count) = (self.table_row_count, self.table.get_group_count());
-        let max_group_count = (self.expected_row_count / MIN_ROWS_PER_GROUP + 1) as f64;
+        let min_row_count = match self.grouping.keys.iter().any(Scalar::is_likely_wide) {
+            true => MIN_ROWS_PER_WIDE_GROUP,
+            false => MIN_ROWS_PER_GROUP,
+        };
+        let max_group_count = (self.expected_row_count / min_row_count + 1) as f64;
         row_count >= BATCH_ROW_COUNT / 2
             && group_count * 2 > row_count
             && group_count as f64
@@ -140,6 +170,7 @@ impl<'a> PartialAggregator<'a> {
     fn add_selected_rows(&mut self, batch: &Batch<'_>) -> Result<()> {
         let row_count = batch.selection.count_ones();
         self.added_row_count += row_count;
+        self.has_bypassed = false;
         if self.has_runs && self.try_add_runs(batch)? {
             return Ok(());
         }
@@ -156,6 +187,7 @@ impl<'a> PartialAggregator<'a> {
         }
         if self.bypass_row_count > 0 {
             self.bypass_row_count = self.bypass_row_count.saturating_sub(row_count);
+            self.has_bypassed = true;
             return self.bypass_table(batch);
         }
         self.table.add_batch(batch)?;
@@ -178,9 +210,10 @@ impl<'a> PartialAggregator<'a> {
         self.output.extend(table.finish()?);
         let table_row_count = std::mem::take(&mut self.table_row_count);
         if group_count * 2 > table_row_count && can_bypass {
-            self.bypass_row_count = table_row_count
-                .max(self.added_row_count.min(MAX_TABLE_GROUP_COUNT))
-                * BYPASS_FACTOR;
+            self.bypass_row_count = table_row_count.max(
+                self.added_row_count
+                    .clamp(MIN_BYPASS_SAMPLE_COUNT, MAX_TABLE_GROUP_COUNT),
+            ) * BYPASS_FACTOR;
         }
         Ok(())
     }
@@ -222,14 +255,50 @@ impl<'a> PartialAggregator<'a> {
     }
 
     fn output_rows(&mut self, vectors: impl Iterator<Item = Rc<Vector>>, selection: &Bitmap) {
+        self.bypassed_rows.add_row_count(selection.count_ones());
         for (vector, builder) in vectors.zip(&mut self.bypassed_rows.columns) {
             vector.append_selection_to(builder, selection);
         }
-        self.bypassed_rows.row_count += selection.count_ones();
         if self.bypassed_rows.is_full() {
             self.output.push(self.bypassed_rows.take_chunk());
         }
     }
+}
+
+/// Returns the keys and the results of each of `rows` alone, if they need no computation.
+fn copy_results(
+    grouping: &Grouping,
+    rows: &FilteredMorsel<'_>,
+    context: &ExecutionContext,
+) -> Option<Chunk> {
+    if grouping.filter.is_some() || (grouping.filter_sets.iter()).any(|set| set.filter.is_some()) {
+        return None;
+    }
+    let mut indexes: Vec<usize> = grouping
+        .keys
+        .iter()
+        .map(Scalar::as_column)
+        .collect::<Option<_>>()?;
+    for output in &grouping.outputs {
+        let Some(Argument { scalar, .. }) = grouping.get_argument(output) else {
+            continue;
+        };
+        let is_own_result = match output.function {
+            Function::SumNumeric => scalar.data_type == DataType::Numeric,
+            Function::SumInteger | Function::Min | Function::Max | Function::AnyValue => true,
+            _ => false,
+        };
+        indexes.push(scalar.as_column().filter(|_| is_own_result)?);
+    }
+    let mut chunk = rows.copy_columns(indexes.into_iter(), context)?;
+    for (output, index) in grouping.outputs.iter().zip(grouping.keys.len()..) {
+        if output.argument_index.is_none() {
+            let counts =
+                Column::from_constant(StorageClass::Word, &Datum::Word(1), chunk.row_count);
+            chunk.columns.insert(index, counts.into());
+        }
+    }
+    Some(chunk)
 }
 
 /// Returns the result of each output of `grouping` for each selected row alone.

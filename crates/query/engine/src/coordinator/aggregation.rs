@@ -74,6 +74,7 @@ impl Coordinator<'_> {
             }))),
             inputs: Vec::new(),
             mode: Mode::Merge,
+            is_output_local: false,
             max_inline_bytes: self.limits.inline_bytes / self.limits.node_count,
         };
         let types = aggregation.final_grouping.list_output_types();

@@ -33,7 +33,7 @@ pub use self::runner::{FragmentRunner, StageLimits, Task, TaskNode};
 use self::sort::SortedOutput;
 use self::stage::Branch;
 use self::trace::TracingRunner;
-use crate::fragment::Mode;
+use crate::fragment::{Mode, split_top_n};
 use crate::plan_compiler::CompiledPlan;
 use crate::result_batch::send_chunk;
 use crate::{FragmentOutput, Result};
@@ -63,7 +63,16 @@ pub fn execute_query(
         let output = &mut SortedOutput { types, keys, sink };
         return coordinator.send_sorted_rows(input, *estimated_row_count, output);
     }
-    let branches = coordinator.lower_plan(plan, &all_columns)?;
+    let branches = match (
+        coordinator.lower_plan(plan, &all_columns),
+        split_top_n(plan),
+    ) {
+        (Err(error), (input, Some(top_n))) if error == top_n.create_memory_refusal() => {
+            return coordinator
+                .send_first_sorted_rows(input, top_n, &mut |chunk| send_chunk(chunk, sink));
+        }
+        (result, _) => result?,
+    };
     let (mut scans, others): (Vec<_>, Vec<_>) =
         branches.into_iter().partition(Branch::reads_shards);
     let rows = coordinator.materialize_branches(others, &types, &all_columns)?;

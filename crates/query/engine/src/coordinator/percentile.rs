@@ -20,7 +20,9 @@ use super::lowering::Coordinator;
 use crate::Result;
 
 /// The counters of all groups together fit a core's cache.
-const HISTOGRAM_CELL_COUNT: usize = 1 << 16;
+const MAX_CELL_COUNT: usize = 1 << 16;
+/// Each thread outputs all counters, and two windows sort them.
+const MIN_ROWS_PER_CELL: usize = 512;
 const MIN_BUCKET_COUNT: usize = 256;
 const MAX_BUCKET_COUNT: usize = 4096;
 const MAX_HISTOGRAM_GROUP_COUNT: usize = 8192;
@@ -144,8 +146,8 @@ impl Coordinator<'_> {
             ));
         }
 
-        let bucket_count =
-            (HISTOGRAM_CELL_COUNT / group_count).clamp(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
+        let cell_count = MAX_CELL_COUNT.min(row_count / MIN_ROWS_PER_CELL);
+        let bucket_count = (cell_count / group_count).clamp(MIN_BUCKET_COUNT, MAX_BUCKET_COUNT);
         let mut buckets = self.measure_buckets(&rows, operand, bucket_count as u16)?;
         let mut histogram_count = 0;
         let (histogram, targets) = loop {

@@ -7,7 +7,8 @@ use lakeshared_expression::function::has_buckets;
 use lakeshared_plan::ArithmeticOperator::{Add, Subtract};
 use lakeshared_plan::DataType::{self, Int4};
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::{Plan, PositionFunction, ScalarFunction, SortKey, Window};
+use lakeshared_plan::{Plan, PositionFunction, ScalarFunction, ScanError, SortKey, Window};
+use lakeshared_scheduler::is_memory_limit_error;
 
 use super::address_order::has_address_order;
 use super::lowering::{Coordinator, list_plan_types};
@@ -15,6 +16,7 @@ use super::stage::Relation;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
 use crate::fragment::Mode;
+use crate::top_n::TopN;
 use crate::window::evaluate_window;
 
 const RANGE_ROW_COUNT: usize = 8192;
@@ -27,7 +29,7 @@ const SAMPLED_PART_COUNT: usize = 32;
 const DELIVERY_BYTES: usize = 1 << 20;
 
 /// The coordinator sorts at most this many rows itself, in at most this fraction of the free memory.
-const MAX_LOCAL_ROW_COUNT: usize = 1 << 19;
+pub const MAX_LOCAL_ROW_COUNT: usize = 1 << 19;
 const LOCAL_MEMORY_DIVISOR: usize = 8;
 
 pub struct SortedOutput<'a> {
@@ -38,7 +40,7 @@ pub struct SortedOutput<'a> {
 
 /// The size of the largest input of [`Coordinator::send_sorted_chunk`].
 pub struct SortLimits {
-    byte_count: usize,
+    pub byte_count: usize,
 }
 
 impl SortLimits {
@@ -72,6 +74,42 @@ impl Coordinator<'_> {
         } else {
             let rows = self.materialize_branches(branches, output.types, &all_columns)?;
             self.send_sorted_relation(rows, output)
+        }
+    }
+
+    /// Sends the rows of `top_n` through a sort, which can spill.
+    pub fn send_first_sorted_rows(
+        &mut self,
+        input: &Plan,
+        top_n: TopN<'_>,
+        sink: &mut dyn FnMut(&Chunk) -> Result<()>,
+    ) -> Result<()> {
+        let (types, mut remaining_count) = (&list_plan_types(input)?, top_n.row_count);
+        let sink = &mut |chunk: &Chunk| {
+            let mut rows = ChunkBuilder::new(types);
+            rows.row_count = chunk.row_count.min(remaining_count);
+            for (builder, column) in rows.columns.iter_mut().zip(&chunk.columns) {
+                builder.append_range(column, 0..rows.row_count);
+            }
+            sink(&rows.take_chunk())?;
+            remaining_count = remaining_count.saturating_sub(chunk.row_count);
+            (remaining_count > 0)
+                .then_some(())
+                .ok_or(ScanError::Cancelled)
+        };
+        let output = &mut SortedOutput {
+            types,
+            keys: top_n.keys,
+            sink,
+        };
+        let result = (self.materialize_all_columns(input))
+            .and_then(|rows| self.send_sorted_relation(rows, output));
+        match result {
+            Err(ScanError::Cancelled) if remaining_count == 0 => Ok(()),
+            Err(error) if is_memory_limit_error(&error) && remaining_count == top_n.row_count => {
+                Err(top_n.create_memory_refusal())
+            }
+            result => result,
         }
     }
 

@@ -198,6 +198,7 @@ impl Coordinator<'_> {
                 .collect(),
             mode,
             max_inline_bytes,
+            is_output_local: self.limits.node_count == 1,
         };
         let Some(source_index) = branch.source else {
             return self.runner.run_fragment(&fragment, sink);
@@ -314,6 +315,7 @@ impl Coordinator<'_> {
             inputs: Vec::new(),
             mode: Mode::Copy,
             max_inline_bytes,
+            is_output_local: false,
         };
         let tasks = self.split_source(&fragment, 0, stored_parts, TaskNode::Coordinator);
         self.runner.run_tasks(&tasks, sink)

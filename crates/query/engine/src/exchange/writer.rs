@@ -70,6 +70,19 @@ impl KeyRanges {
         (self.min).wrapping_add_unsigned((range_index as u64) << self.shift)
     }
 
+    /// Returns the index of the range of each of `keys`, which lie within the ranges.
+    pub fn assign_stored_keys(self, keys: &Column) -> Vec<u16> {
+        let mut indexes = vec![0; keys.get_row_count()];
+        let offset = keys.get_bounds().min.abs_diff(self.min);
+        (keys.get_codes()).convert_into(0, &mut indexes, move |code| {
+            (code + offset).wrapping_shr(self.shift) as u16
+        });
+        if let Some(validity) = keys.get_validity() {
+            fill_masked(&mut indexes, validity, false, 0);
+        }
+        indexes
+    }
+
     /// Returns the index of the range of each of `keys`, but at most `last_index`.
     pub fn assign_ranges(self, keys: &Vector, last_index: u16) -> Vec<u16> {
         let mut indexes = map_values(&keys.values, move |key| {
@@ -228,7 +241,13 @@ impl RowWriter<'_> {
     }
 
     fn finish_chunk(&mut self, partition_index: usize) -> Result<()> {
-        let Chunk { row_count, columns } = self.builders[partition_index].take_chunk();
+        let chunk = self.builders[partition_index].take_chunk();
+        self.add_part(chunk, partition_index);
+        Ok(())
+    }
+
+    /// The chunk has only the used columns.
+    fn add_part(&mut self, Chunk { row_count, columns }: Chunk, partition_index: usize) {
         let mut used_columns = columns.into_iter();
         let get_column = |(&data_type, &is_used): (&DataType, &bool)| {
             let class = get_storage_class(data_type);
@@ -244,7 +263,6 @@ impl RowWriter<'_> {
         let part = Part::from_chunk(Chunk { row_count, columns }, partition_index);
         self.part_bytes += part.byte_count;
         self.parts.push(part);
-        Ok(())
     }
 }
 
@@ -256,13 +274,22 @@ impl OutputWorker for RowWriter<'_> {
         index: usize,
         overflow: &mut OverflowSink<'_, Vec<Part>>,
     ) -> Result<()> {
-        self.morsels.run_morsel(index, &mut |batch| {
-            self.write_batch(batch)?;
-            if self.part_bytes > 2 * self.get_max_part_bytes() {
-                overflow(self.take_output())?;
-            }
-            Ok(())
-        })?;
+        let morsels = self.morsels;
+        let Some(rows) = morsels.filter_morsel(index)? else {
+            return Ok(());
+        };
+        let indexes = (0..self.types.len()).filter(|&index| self.used_columns[index]);
+        let chunk = (self.builders.len() == 1).then(|| rows.copy_columns(indexes, morsels.context));
+        match chunk.flatten() {
+            Some(chunk) => self.add_part(chunk, 0),
+            None => morsels.push_rows(&rows, &mut { usize::MAX }, &mut |batch| {
+                self.write_batch(batch)?;
+                if self.part_bytes > 2 * self.get_max_part_bytes() {
+                    overflow(self.take_output())?;
+                }
+                Ok(())
+            })?,
+        }
         let builder_bytes: usize = self.builders.iter().map(ChunkBuilder::get_byte_size).sum();
         // Builders have a minimum size, so they must not fail a query with a low limit.
         let context = self.morsels.context;

@@ -1,78 +1,124 @@
-//! Indexes an integer key without a sort, if neighboring rows mostly have neighboring keys.
+//! Indexes a unique integer key without a sort, if neighboring rows mostly have neighboring keys.
 //!
-//! A table's primary key is usually like that. Its rows can go straight to their slots, because the
+//! A table's primary key is usually like that. Its values can go straight to their slots, because the
 //! writes then hit the cache as they would after partitioning. See journal/join-builds.md.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicPtr};
 
 use lakeshared_columnar::{Bitmap, Column};
 use lakeshared_expression::batch::BATCH_ROW_COUNT;
-use lakeshared_expression::kernels::{collect_indexes, gather_values};
+use lakeshared_expression::kernels::build_mask;
 use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_scheduler::ExecutionContext;
 
 use super::blocks::{Block, RANKED_BLOCK_SHIFT};
-use super::index::KeyIndex;
-use super::parallel::{compute_offsets, concatenate_slices, map_runs, split_length};
-use super::sort::{MAX_RANKED_SPAN, SortedRows, measure_columns};
+use super::index::{KeyIndex, Layout};
+use super::parallel::{SLICE_LEN, concatenate_slices, fill_slices, map_runs, split_length};
+use super::sort::{MAX_RANKED_SPAN, measure_columns};
 use crate::Result;
 
 const SAMPLE_ROW_COUNT: usize = 256;
 /// The blocks of keys that are this close share a cache line or adjoin.
 const MAX_NEIGHBOR_DISTANCE: u64 = 256;
-/// Sparser keys need too many atomic operations.
-const MAX_SPAN_PER_ROW: u64 = 4;
+/// The build needs one byte for each value in the range of the keys.
+const MAX_SPAN_PER_ROW: u64 = 16;
 
-/// Returns `None` if the keys are scattered, sparse, NULL or repeated.
-pub fn index_clustered_keys(
-    chunks: &[&Column],
-    context: &ExecutionContext,
-) -> Result<Option<(KeyIndex, SortedRows)>> {
-    let first_rows = compute_offsets(chunks.iter().map(|chunk| chunk.get_row_count()));
-    let (bounds, row_count) = measure_columns(chunks);
-    let is_eligible = |chunk: &&Column| chunk.get_row_count() > 0 && chunk.get_validity().is_none();
-    if bounds.get_span() >= MAX_RANKED_SPAN.min(row_count as u64 * MAX_SPAN_PER_ROW)
-        || bounds.get_span() + 1 < row_count as u64
-        || !chunks.iter().all(is_eligible)
-        || estimate_scattered_rows(chunks) * 3 >= row_count
-    {
-        return Ok(None);
+/// Keys of which each has its own slot in `index`.
+pub struct ClusteredKeys<'a> {
+    chunks: Vec<&'a Column>,
+    index: Arc<KeyIndex>,
+}
+
+impl<'a> ClusteredKeys<'a> {
+    /// Returns `None` if the keys are scattered, sparse, NULL or repeated.
+    pub fn build(
+        chunks: &[&'a Column],
+        context: &ExecutionContext,
+    ) -> Result<Option<ClusteredKeys<'a>>> {
+        let (bounds, row_count) = measure_columns(chunks);
+        let is_eligible =
+            |chunk: &&Column| chunk.get_row_count() > 0 && chunk.get_validity().is_none();
+        if bounds.get_span() >= MAX_RANKED_SPAN.min(row_count as u64 * MAX_SPAN_PER_ROW)
+            || bounds.get_span() + 1 < row_count as u64
+            || !chunks.iter().all(is_eligible)
+            || estimate_scattered_rows(chunks) * 3 >= row_count
+        {
+            return Ok(None);
+        }
+        let mut reservation = context.create_reservation();
+        let block_count = KeyIndex::count_ranked_blocks(bounds);
+        let flag_count = block_count << RANKED_BLOCK_SHIFT;
+        reservation.grow(block_count * size_of::<Block>() + flag_count)?;
+
+        // Unlike a bit, a byte can be set without a locked instruction.
+        let flags = concatenate_slices(context, split_length(flag_count), 0, |_, _| ())?;
+        let flags = Vec::from_iter(flags.into_iter().map(AtomicBool::new));
+        map_runs(context, chunks.len(), row_count, |index| {
+            let flags = flags.as_slice();
+            visit_offsets(chunks[index], bounds.min, context, |_, offsets| {
+                (offsets.iter())
+                    .for_each(move |&offset| flags[offset as usize].store(true, Relaxed));
+            })
+        })?;
+        let flags = Vec::from_iter(flags.into_iter().map(AtomicBool::into_inner));
+        let lengths = split_length(flag_count).map(|len| len >> RANKED_BLOCK_SHIFT);
+        let (blocks, _) = fill_slices(context, (lengths, 1), row_count, |index, blocks| {
+            let flags = &flags[index * SLICE_LEN..][..blocks.len() << RANKED_BLOCK_SHIFT];
+            let bits = build_mask(flags, |flag| flag);
+            let half_words: &[u32] = bytemuck::cast_slice(bits.as_words());
+            (blocks.iter_mut().zip(half_words))
+                .for_each(|(block, &bits)| *block = Block::from(bits));
+        })?;
+        let index = KeyIndex::from_presence_bits(bounds, blocks, context)?;
+        Ok((index.key_count == row_count).then(|| ClusteredKeys {
+            chunks: chunks.to_vec(),
+            index: index.into(),
+        }))
     }
-    let mut reservation = context.create_reservation();
-    let block_count = KeyIndex::count_ranked_blocks(bounds) + 1;
-    reservation.grow(block_count * size_of::<Block>() + row_count * size_of::<u32>())?;
 
-    let blocks: Vec<AtomicU64> = vec![0; block_count]
-        .into_iter()
-        .map(AtomicU64::new)
-        .collect();
-    map_runs(context, chunks.len(), row_count, |index| {
-        visit_batches(chunks[index], context, |_, keys| {
-            set_key_bits(&blocks, keys, bounds.min)
-        })
-    })?;
-    let blocks = blocks.into_iter().map(AtomicU64::into_inner).collect();
-    let index = KeyIndex::from_presence_bits(bounds, blocks, context)?;
-    if index.key_count < row_count {
-        return Ok(None);
+    pub fn get_index(&self) -> &Arc<KeyIndex> {
+        &self.index
     }
 
-    let rows = concatenate_slices(context, split_length(row_count), 0, |_, _| ())?;
-    let rows: Vec<AtomicU32> = rows.into_iter().map(AtomicU32::new).collect();
-    map_runs(context, chunks.len(), row_count, |chunk_index| {
-        visit_batches(chunks[chunk_index], context, |start, keys| {
-            let slots = index.find_slots(keys, &mut Bitmap::new(keys.len(), true));
-            for (slot, row) in slots.into_iter().zip(first_rows[chunk_index] + start..) {
-                rows[slot as usize].store(row, Relaxed);
-            }
-        })
-    })?;
-    let sorted_rows = SortedRows {
-        rows: rows.into_iter().map(AtomicU32::into_inner).collect(),
-        slot_starts: None,
-    };
-    Ok(Some((index, sorted_rows)))
+    /// Returns a value for each slot, and then `padding_len` default values. `read_values` gets the
+    /// index of a chunk and a first row, and writes the values of the rows from there on.
+    pub fn scatter_values<T: Copy + Default + Send>(
+        &self,
+        padding_len: usize,
+        context: &ExecutionContext,
+        read_values: impl Fn(usize, usize, &mut [T]) + Sync,
+    ) -> Result<Vec<T>> {
+        let (index, row_count) = (&self.index, self.index.key_count);
+        let mut output = Vec::<T>::with_capacity(row_count + padding_len);
+        let (pointer, min) = (AtomicPtr::new(output.as_mut_ptr()), index.bounds.min);
+        map_runs(context, self.chunks.len(), row_count, |chunk_index| {
+            let mut values = vec![T::default(); BATCH_ROW_COUNT];
+            visit_offsets(
+                self.chunks[chunk_index],
+                min,
+                context,
+                |first_row, offsets| {
+                    let ranks = (index.layout != Layout::Consecutive).then(|| {
+                        let keys = (offsets, move |offset| min + i64::from(offset));
+                        index.find_matches(keys, true, &mut Bitmap::new(offsets.len(), true))
+                    });
+                    read_values(chunk_index, first_row, &mut values[..offsets.len()]);
+                    let pointer = pointer.load(Relaxed);
+                    for (&slot, &value) in ranks.as_deref().unwrap_or(offsets).iter().zip(&values) {
+                        assert!((slot as usize) < row_count);
+                        // SAFETY: The slot is within the capacity, and no other row has it.
+                        unsafe { pointer.add(slot as usize).write(value) };
+                    }
+                },
+            )
+        })?;
+        // SAFETY: `row_count` rows have written different slots below `row_count`.
+        unsafe { output.set_len(row_count) };
+        output.resize(row_count + padding_len, T::default());
+        Ok(output)
+    }
 }
 
 fn estimate_scattered_rows(chunks: &[&Column]) -> usize {
@@ -85,38 +131,20 @@ fn estimate_scattered_rows(chunks: &[&Column]) -> usize {
     chunks.iter().map(estimate_chunk).sum()
 }
 
-/// Passes the index of each batch's first row, and its keys that are not NULL, to `visit_batch`.
-pub fn visit_batches(
+/// Passes the index of each batch's first row, and the difference between each of its integers and
+/// `min`, to `visit_batch`. The differences have at most 32 bits.
+pub fn visit_offsets(
     chunk: &Column,
+    min: i64,
     context: &ExecutionContext,
-    mut visit_batch: impl FnMut(u32, &[i64]),
+    mut visit_batch: impl FnMut(usize, &[u32]),
 ) -> Result<()> {
+    let (mut offsets, base) = (Vec::new(), chunk.get_bounds().min.abs_diff(min) as u32);
     for start in (0..chunk.get_row_count()).step_by(BATCH_ROW_COUNT) {
         context.check_cancellation()?;
-        let len = BATCH_ROW_COUNT.min(chunk.get_row_count() - start);
-        let Vector {
-            values, validity, ..
-        } = Vector::from_column(chunk, &Rows::Range { start, len });
-        let keys = match validity {
-            Some(validity) => gather_values(&values, &collect_indexes(&validity)),
-            None => values,
-        };
-        visit_batch(start as u32, &keys);
+        offsets.resize(BATCH_ROW_COUNT.min(chunk.get_row_count() - start), 0);
+        (chunk.get_codes()).convert_into(start, &mut offsets, move |code| base + code as u32);
+        visit_batch(start, &offsets);
     }
     Ok(())
-}
-
-/// A run of keys in one block costs one atomic operation.
-fn set_key_bits(blocks: &[AtomicU64], keys: &[i64], min_key: i64) {
-    let (mut run_index, mut run_bits) = (0, 0);
-    for key in keys {
-        let offset = key.wrapping_sub(min_key) as u64;
-        let block_index = (offset >> RANKED_BLOCK_SHIFT) as usize;
-        if block_index != run_index {
-            blocks[run_index].fetch_or(run_bits, Relaxed);
-            (run_index, run_bits) = (block_index, 0);
-        }
-        run_bits |= 1 << (offset & 31);
-    }
-    blocks[run_index].fetch_or(run_bits, Relaxed);
 }

@@ -3,10 +3,11 @@
 //! Each thread sets bits in its own bitmap, so neither time nor memory is spent on duplicates.
 
 use lakeshared_columnar::{Bounds, Column};
+use lakeshared_expression::kernels::{collect_indexes, gather_values};
 use lakeshared_scheduler::{ExecutionContext, map_items};
 
 use super::blocks::{Block, RANKED_BLOCK_SHIFT};
-use super::clustered::visit_batches;
+use super::clustered::visit_offsets;
 use super::index::KeyIndex;
 use super::parallel::{SLICE_LEN, concatenate_slices, split_length};
 use super::sort::{MAX_RANKED_SPAN, measure_columns};
@@ -35,10 +36,14 @@ pub fn index_key_set(chunks: &[&Column], context: &ExecutionContext) -> Result<O
     let bitmaps = map_items(context, bitmap_count, row_count, |index| {
         let mut bitmap = vec![0u32; block_count];
         for chunk in chunks.iter().skip(index).step_by(bitmap_count) {
-            visit_batches(chunk, context, |_, keys| {
-                for key in keys {
-                    let offset = key.wrapping_sub(bounds.min) as usize;
-                    bitmap[offset >> RANKED_BLOCK_SHIFT] |= 1 << (offset & 31);
+            visit_offsets(chunk, bounds.min, context, |start, offsets| {
+                let valid_offsets = chunk.get_validity().map(|validity| {
+                    let rows = collect_indexes(&validity.copy_range(start..start + offsets.len()));
+                    gather_values(offsets, &rows)
+                });
+                let bitmap = bitmap.as_mut_slice();
+                for offset in valid_offsets.as_deref().unwrap_or(offsets) {
+                    bitmap[(offset >> RANKED_BLOCK_SHIFT) as usize] |= 1 << (offset & 31);
                 }
             })?;
         }

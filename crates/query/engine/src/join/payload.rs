@@ -8,10 +8,11 @@ use lakeshared_columnar::{
     Bitmap, Bounds, Codes, Column, ColumnBuilder, DatumList, Interner, Interpretation, StorageClass,
 };
 use lakeshared_expression::kernels::{build_mask, run_vectorized};
-use lakeshared_expression::vector::Rows;
 use lakeshared_scheduler::ExecutionContext;
 
+use super::clustered::ClusteredKeys;
 use super::parallel::{concatenate_slices, gather_rows};
+use super::sort::SortedRows;
 use crate::Result;
 
 /// Dictionaries are deduplicated if they have at most this many entries in total, or at least
@@ -19,10 +20,24 @@ use crate::Result;
 const MAX_SMALL_ENTRY_COUNT: usize = 4096;
 const MIN_ROWS_PER_ENTRY: usize = 16;
 
+pub enum IndexedRows<'a> {
+    /// Its rows are positions in the concatenation of the chunks.
+    Sorted(SortedRows),
+    Clustered(ClusteredKeys<'a>),
+}
+
+impl IndexedRows<'_> {
+    pub fn count_rows(&self) -> usize {
+        match self {
+            IndexedRows::Sorted(sorted) => sorted.rows.len(),
+            IndexedRows::Clustered(keys) => keys.get_index().key_count,
+        }
+    }
+}
+
 /// The order of the rows in a join table.
 pub struct RowOrder<'a> {
-    /// Positions in the concatenation of the chunks.
-    pub rows: &'a [u32],
+    pub rows: &'a IndexedRows<'a>,
     /// Whether a NULL follows `rows`.
     pub has_null_row: bool,
     pub context: &'a ExecutionContext,
@@ -44,7 +59,7 @@ struct CommonEncoding {
 
 impl RowOrder<'_> {
     pub fn count_rows(&self) -> usize {
-        self.rows.len() + usize::from(self.has_null_row)
+        self.rows.count_rows() + usize::from(self.has_null_row)
     }
 
     pub fn reorder_column(&self, class: StorageClass, chunks: &[&Column]) -> Result<Column> {
@@ -84,32 +99,28 @@ impl RowOrder<'_> {
         narrow_code: impl Fn(i64) -> T + Sync,
         create_codes: fn(Vec<T>) -> Codes,
     ) -> Result<(Codes, u64)> {
-        let codes = self.reorder_values(chunks, |index, codes| {
-            let rows = Rows::Range {
-                start: 0,
-                len: codes.len(),
-            };
-            let (integers, _) = rows.decode_integers(chunks[index]);
-            let (narrow_code, min) = (&narrow_code, encoding.bounds.min);
-            let pairs = codes.iter_mut().zip(&integers);
+        let codes = self.reorder_values(chunks, |index, first_row, output| {
+            let (codes, base) = (chunks[index].get_codes(), chunks[index].get_bounds().min);
+            let narrow_code = &narrow_code;
             match &encoding.translations[index] {
-                Translation::Skip => {}
-                &Translation::Offset(offset) => run_vectorized(
-                    #[inline(always)]
-                    move || {
-                        for (code, value) in pairs {
-                            *code = narrow_code(value.wrapping_add(offset).wrapping_sub(min));
-                        }
-                    },
-                ),
+                Translation::Skip => output.fill(T::default()),
+                Translation::Offset(offset) => {
+                    let offset = offset.wrapping_add(base).wrapping_sub(encoding.bounds.min);
+                    codes.convert_into(first_row, output, move |code| {
+                        narrow_code(offset.wrapping_add_unsigned(code))
+                    });
+                }
                 Translation::Table(table) => {
-                    pairs.for_each(|(code, &value)| *code = narrow_code(table[value as usize]));
+                    let table = &table[base as usize..];
+                    codes.convert_into(first_row, output, move |code| {
+                        narrow_code(table[code as usize])
+                    });
                 }
             }
         })?;
         let row_count: usize = chunks.iter().map(|chunk| chunk.get_row_count()).sum();
         let has_dictionary = matches!(encoding.interpretation, Interpretation::Datums(_));
-        if self.rows.len() == row_count && !has_dictionary {
+        if self.rows.count_rows() == row_count && !has_dictionary {
             return Ok((create_codes(codes), encoding.bounds.get_span()));
         }
         let max_code = run_vectorized(
@@ -123,29 +134,38 @@ impl RowOrder<'_> {
         if chunks.iter().all(|chunk| chunk.get_validity().is_none()) {
             let mut validity = self
                 .has_null_row
-                .then(|| Bitmap::new(self.rows.len(), true));
+                .then(|| Bitmap::new(self.rows.count_rows(), true));
             validity
                 .iter_mut()
                 .for_each(|validity| validity.push(false));
             return Ok(validity);
         }
-        let flags =
-            self.reorder_values(chunks, |index, flags| match chunks[index].get_validity() {
-                Some(validity) => validity.iter_ones().for_each(|row| flags[row] = true),
-                None => flags.fill(true),
-            })?;
+        let flags = self.reorder_values(chunks, |index, first_row, flags| {
+            let validity = chunks[index].get_validity();
+            for (flag, row) in flags.iter_mut().zip(first_row..) {
+                *flag = validity.is_none_or(|validity| validity.get(row));
+            }
+        })?;
         Ok(Some(build_mask(&flags, |flag| flag)).filter(Bitmap::has_zeros))
     }
 
-    /// `fill_chunk` writes the values of one chunk. The NULL row gets the default value.
+    /// `read_values` writes the values of one chunk from a first row on. The NULL row gets the default value.
     fn reorder_values<T: Copy + Default + Send + Sync>(
         &self,
         chunks: &[&Column],
-        fill_chunk: impl Fn(usize, &mut [T]) + Sync,
+        read_values: impl Fn(usize, usize, &mut [T]) + Sync,
     ) -> Result<Vec<T>> {
-        let row_counts = chunks.iter().map(|chunk| chunk.get_row_count());
-        let values = concatenate_slices(self.context, row_counts, 0, fill_chunk)?;
-        gather_rows(self.context, &values, self.rows, self.has_null_row.into())
+        let (context, padding_len) = (self.context, self.has_null_row.into());
+        match self.rows {
+            IndexedRows::Clustered(keys) => keys.scatter_values(padding_len, context, read_values),
+            IndexedRows::Sorted(sorted) => {
+                let row_counts = chunks.iter().map(|chunk| chunk.get_row_count());
+                let values = concatenate_slices(context, row_counts, 0, |index, values| {
+                    read_values(index, 0, values)
+                })?;
+                gather_rows(context, &values, &sorted.rows, padding_len)
+            }
+        }
     }
 }
 

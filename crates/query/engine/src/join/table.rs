@@ -15,12 +15,12 @@ use lakeshared_scheduler::ExecutionContext;
 use lakeshared_scheduler::Reservation;
 use lakeshared_types::Datum;
 
-use super::clustered::index_clustered_keys;
+use super::clustered::ClusteredKeys;
 use super::index::KeyIndex;
 use super::key_encoding::{KeyEncoding, list_runs};
 use super::key_filter::{ColumnFilter, create_decoder};
 use super::key_set::index_key_set;
-use super::payload::RowOrder;
+use super::payload::{IndexedRows, RowOrder};
 use super::probe::PendingPairs;
 use super::ranges::{RangeIndex, RangeOperands};
 use super::sort::{SortedRows, build_index, index_ranked_keys};
@@ -84,43 +84,48 @@ pub fn get_integer_column(key: &Scalar) -> Option<usize> {
 }
 
 /// Returns `None` unless `key` is a column of integers or times that are dense enough for ranks.
-fn index_integer_column(
+fn index_integer_column<'a>(
     key: &Scalar,
-    chunks: &[Chunk],
+    chunks: &'a [Chunk],
     needs_rows: bool,
     context: &ExecutionContext,
-) -> Result<Option<(KeyIndex, SortedRows)>> {
+) -> Result<Option<(Arc<KeyIndex>, IndexedRows<'a>)>> {
     let Some(column_index) = get_integer_column(key) else {
         return Ok(None);
     };
     let keys = Vec::from_iter(chunks.iter().map(|chunk| &*chunk.columns[column_index]));
-    let dense_index = match needs_rows {
-        true => index_clustered_keys(&keys, context)?,
-        false => index_key_set(&keys, context)?.map(|index| (index, SortedRows::default())),
-    };
-    match dense_index {
-        None => index_ranked_keys(&keys, needs_rows, context),
-        index => Ok(index),
+    if needs_rows && let Some(keys) = ClusteredKeys::build(&keys, context)? {
+        return Ok(Some((
+            keys.get_index().clone(),
+            IndexedRows::Clustered(keys),
+        )));
+    } else if !needs_rows && let Some(index) = index_key_set(&keys, context)? {
+        return Ok(Some((
+            index.into(),
+            IndexedRows::Sorted(SortedRows::default()),
+        )));
     }
+    let index = index_ranked_keys(&keys, needs_rows, context)?;
+    Ok(index.map(|(index, sorted)| (index.into(), IndexedRows::Sorted(sorted))))
 }
 
-fn index_keys(
+fn index_keys<'a>(
     build_side: &BuildSide,
-    chunks: &[Chunk],
+    chunks: &'a [Chunk],
     row_count: usize,
     context: &ExecutionContext,
-) -> Result<(KeyEncoding, KeyIndex, SortedRows)> {
+) -> Result<(KeyEncoding, Arc<KeyIndex>, IndexedRows<'a>)> {
     if let [key] = build_side.keys.as_slice()
-        && let Some((index, sorted)) =
+        && let Some((index, rows)) =
             index_integer_column(key, chunks, build_side.needs_rows, context)?
     {
-        return Ok((KeyEncoding::from_integer_type(key.data_type), index, sorted));
+        return Ok((KeyEncoding::from_integer_type(key.data_type), index, rows));
     }
     let mut reservation = context.create_reservation();
     reservation.grow(estimate_sort_bytes(row_count, build_side.keys.len()))?;
     let (encoding, chunk_keys) = KeyEncoding::build(&build_side.keys, chunks, context)?;
     let (index, sorted) = build_index(&list_runs(&chunk_keys, 0), build_side.needs_rows, context)?;
-    Ok((encoding, index, sorted))
+    Ok((encoding, index.into(), IndexedRows::Sorted(sorted)))
 }
 
 impl JoinTable {
@@ -138,7 +143,7 @@ impl JoinTable {
                 "a join has {row_count} build rows on one scan node, the limit is {MAX_ROW_COUNT}"
             )));
         }
-        let (encoding, index, mut sorted) = index_keys(build_side, chunks, row_count, context)?;
+        let (encoding, index, mut rows) = index_keys(build_side, chunks, row_count, context)?;
 
         let (mut reservation, mut byte_count) = (context.create_reservation(), 0);
         let mut reserve_bytes = |added_bytes| {
@@ -148,18 +153,23 @@ impl JoinTable {
         let mut ranges = None;
         if let Some(operands) = &build_side.range_operands
             && probe_row_count >= MIN_RANGE_PROBE_ROW_COUNT * index.key_count
-            && let Some(index) = RangeIndex::build(operands, chunks, &mut sorted, context)?
+            && let IndexedRows::Sorted(sorted) = &mut rows
+            && let Some(index) = RangeIndex::build(operands, chunks, sorted, context)?
         {
             reserve_bytes(index.get_byte_size())?;
             ranges = Some((operands.clone(), index));
         }
+        let slot_starts = match &mut rows {
+            IndexedRows::Sorted(sorted) => sorted.slot_starts.take(),
+            IndexedRows::Clustered(_) => None,
+        };
         reserve_bytes(
             index.get_byte_size()
-                + sorted.slot_starts.as_deref().map_or(0, size_of_val)
+                + slot_starts.as_deref().map_or(0, size_of_val)
                 + encoding.get_byte_size(),
         )?;
         let order = RowOrder {
-            rows: &sorted.rows,
+            rows: &rows,
             has_null_row: build_side.has_null_row,
             context,
         };
@@ -177,12 +187,12 @@ impl JoinTable {
             columns.push(Arc::new(column));
         }
         let flag_count = if build_side.tracks_matches {
-            sorted.rows.len()
+            rows.count_rows()
         } else {
             0
         };
         reserve_bytes(flag_count)?;
-        let (index, mut filters) = (Arc::new(index), Vec::new());
+        let mut filters = Vec::new();
         for key in &build_side.keys {
             let key_index = if build_side.keys.len() == 1 {
                 Some(index.clone())
@@ -190,7 +200,7 @@ impl JoinTable {
                 && let Some((index, _)) = index_integer_column(key, chunks, false, context)?
             {
                 reserve_bytes(index.get_byte_size())?;
-                Some(Arc::new(index))
+                Some(index)
             } else {
                 None
             };
@@ -203,8 +213,8 @@ impl JoinTable {
             filters,
             match_flags: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),
             columns,
-            null_row: sorted.rows.len() as u32,
-            slot_starts: sorted.slot_starts,
+            null_row: rows.count_rows() as u32,
+            slot_starts,
             encoding,
             index,
             ranges,

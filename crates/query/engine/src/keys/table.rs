@@ -30,6 +30,8 @@ pub struct KeyTable {
     len: usize,
     /// The keys in index order, with the words of each key adjacent.
     words: Vec<i64>,
+    /// The keys from `append_new_keys` that follow those of `words`, with one vector for each word.
+    unindexed_columns: Vec<Vec<i64>>,
     /// The length is a power of two.
     slots: Vec<Slot>,
     /// Random, so that neither the data nor a partitioning by hash can cause systematic collisions.
@@ -59,22 +61,31 @@ impl KeyTable {
         KeyTable {
             len: 0,
             words: Vec::new(),
+            unindexed_columns: Vec::new(),
             slots: vec![EMPTY_SLOT],
             seed: RandomState::default().hash_one(0),
         }
     }
 
     pub fn get_len(&self) -> usize {
-        self.len
+        self.len + self.unindexed_columns.first().map_or(0, Vec::len)
     }
 
     pub fn get_byte_size(&self) -> usize {
-        self.words.capacity() * 8 + self.slots.len() * size_of::<Slot>()
+        let unindexed_count: usize = self.unindexed_columns.iter().map(Vec::capacity).sum();
+        (self.words.capacity() + unindexed_count) * 8 + self.slots.len() * size_of::<Slot>()
     }
 
     /// Each of `columns` has one word of each of `key_count` keys, and every call has as many
     /// columns. Returns the index of each key, and the positions of the keys that got new indexes.
     pub fn insert_keys(&mut self, columns: &[&[i64]], key_count: usize) -> (Vec<u32>, Vec<u32>) {
+        let unindexed_columns = std::mem::take(&mut self.unindexed_columns);
+        if let Some(words) = unindexed_columns.first() {
+            self.insert_keys(
+                &Vec::from_iter(unindexed_columns.iter().map(Vec::as_slice)),
+                words.len(),
+            );
+        }
         self.reserve(self.len + key_count);
         let seeds = vec![self.seed; key_count];
         let hashes = (columns.iter()).fold(seeds, |hashes, words| mix_words(&hashes, words));
@@ -84,6 +95,24 @@ impl KeyTable {
             [first, second, third] => self.probe_keys(&[first, second, third], &hashes),
             _ => self.probe_keys(columns, &hashes),
         }
+    }
+
+    /// Like `insert_keys`, for keys that differ from each other and from all earlier ones. They are
+    /// hashed only if `insert_keys` follows.
+    pub fn append_new_keys(
+        &mut self,
+        columns: &[&[i64]],
+        key_count: usize,
+    ) -> (Vec<u32>, Vec<u32>) {
+        let (first_index, key_count) = (self.get_len() as u32, key_count as u32);
+        self.unindexed_columns.resize(columns.len(), Vec::new());
+        for (words, column) in self.unindexed_columns.iter_mut().zip(columns) {
+            words.extend_from_slice(column);
+        }
+        (
+            (first_index..first_index + key_count).collect(),
+            (0..key_count).collect(),
+        )
     }
 
     /// Makes room for `key_count` keys in total.

@@ -1,12 +1,14 @@
 //! Partitions, peers and frames of sorted rows. A *position* is an index in the sort order.
 
-use std::borrow::Borrow;
+use std::borrow::{Borrow, Cow};
 use std::cell::OnceCell;
 use std::ops::Range;
 use std::rc::Rc;
 
 use lakeshared_columnar::{Column, Value};
-use lakeshared_expression::kernels::{gather_values, map_values};
+use lakeshared_expression::kernels::{
+    build_mask, collect_indexes, gather_values, map_values, zip_values,
+};
 use lakeshared_expression::representation::has_representations;
 use lakeshared_expression::value::{compare_values, is_float};
 use lakeshared_expression::vector::{Rows, Vector};
@@ -14,7 +16,7 @@ use lakeshared_plan::AggregateFunction::{Count, Sum};
 use lakeshared_plan::{DataType, Frame, FrameBound, RankKind, SortKey, Window, WindowFunction};
 use lakeshared_scheduler::ExecutionContext;
 
-use super::sort::{NormalizedKey, normalize_column, sort_rows};
+use super::sort::{NormalizedKey, RowOrder, normalize_column, sort_rows};
 use crate::Result;
 use crate::chunk::Chunk;
 use crate::ties::{has_ordered_integers, list_tie_columns, sort_ties};
@@ -25,6 +27,8 @@ struct Runs {
     indexes: Vec<u32>,
     /// The first position of each run, and then the row count.
     starts: Vec<u32>,
+    /// The first position and the end of the run of each position.
+    limits: [OnceCell<Vec<u32>>; 2],
 }
 
 impl Runs {
@@ -46,7 +50,17 @@ impl Runs {
             (*index, starts[run as usize + 1]) = (run, end);
         }
         starts.truncate(run as usize + 2);
-        Runs { indexes, starts }
+        let limits = Default::default();
+        Runs {
+            indexes,
+            starts,
+            limits,
+        }
+    }
+
+    fn get_limits(&self, is_end: bool) -> &[u32] {
+        let side = usize::from(is_end);
+        self.limits[side].get_or_init(|| gather_values(&self.starts[side..], &self.indexes))
     }
 
     #[inline]
@@ -86,7 +100,7 @@ pub fn sort_peers(
     types: &[DataType],
     columns: &[impl Borrow<Column>],
     keys: &[NormalizedKey],
-    order: &mut [u32],
+    order: &mut RowOrder,
     context: &ExecutionContext,
 ) -> Result<()> {
     let mut key_columns = window.partition_columns.clone();
@@ -106,14 +120,14 @@ pub fn sort_peers(
         !key_columns.contains(index)
             || !has_ordered_integers(columns[*index].borrow(), types[*index])
     });
-    if tie_columns.is_empty() || !depends_on_peer_order(window, types) {
+    if !order.has_ties || tie_columns.is_empty() || !depends_on_peer_order(window, types) {
         return Ok(());
     }
-    let starts = Runs::from_keys(keys, order).starts;
+    let starts = Runs::from_keys(keys, &order.rows).starts;
     let peers = (starts.windows(2)).map(|limits| limits[0] as usize..limits[1] as usize);
     let ties = peers.filter(|positions| positions.len() > 1).collect();
     let tie_columns = (tie_columns.iter()).map(|&index| (columns[index].borrow(), types[index]));
-    sort_ties(order, ties, tie_columns, context)
+    sort_ties(&mut order.rows, ties, tie_columns, context)
 }
 
 pub struct SortedRows<'a> {
@@ -161,14 +175,16 @@ impl<'a> SortedRows<'a> {
             types,
             chunk,
             context,
-            partitions: Runs::from_keys(&keys[..partition_key_count], &order),
+            partitions: Runs::from_keys(&keys[..partition_key_count], &order.rows),
             keys,
-            order: Rc::new(order),
+            order: Rc::new(order.rows),
             peers: OnceCell::new(),
             positions: (0..chunk.row_count as u32).collect(),
         };
-        if let Some(limit) = window.limit {
-            use lakeshared_expression::kernels::{build_mask, collect_indexes};
+        if rows.has_only_first_rows() && chunk.row_count > 0 {
+            rows.positions = rows.partitions.starts.clone();
+            rows.positions.pop();
+        } else if let Some(limit) = window.limit {
             let is_kept = move |rank| rank as usize <= limit.max_rank;
             rows.positions = collect_indexes(&build_mask(&rows.list_ranks(limit.kind), is_kept));
         }
@@ -197,24 +213,46 @@ impl<'a> SortedRows<'a> {
         partition.start + self.order[partition.start..position].partition_point(is_earlier)
     }
 
-    /// Calls `function` with each of `positions` and its partition.
-    fn map_positions<T>(&self, function: impl Fn(u32, Range<u32>) -> T) -> Vec<T> {
-        map_values(&self.positions, |position| {
-            function(position, self.partitions.get_range(position))
-        })
+    /// Returns the element of `values` at each of `positions`.
+    fn select_positions<'v>(&self, values: &'v [u32]) -> Cow<'v, [u32]> {
+        match self.positions.len() == values.len() {
+            true => Cow::Borrowed(values),
+            false => Cow::Owned(gather_values(values, &self.positions)),
+        }
+    }
+
+    /// Returns the first position, or the end, of the partition of each of `positions`.
+    fn list_partition_limits(&self, is_end: bool) -> Cow<'_, [u32]> {
+        self.select_positions(self.partitions.get_limits(is_end))
     }
 
     pub fn list_ranks(&self, kind: RankKind) -> Vec<i64> {
-        if kind == RankKind::RowNumber {
-            return self
-                .map_positions(|position, partition| (position - partition.start + 1).into());
+        if self.has_only_first_rows() {
+            return vec![1; self.positions.len()];
         }
-        let peers = self.get_peers();
-        let get_group = |position: u32| peers.indexes[position as usize];
-        self.map_positions(|position, partition| match kind {
-            RankKind::DenseRank => (get_group(position) - get_group(partition.start) + 1).into(),
-            _ => (peers.get_range(position).start - partition.start + 1).into(),
+        let starts = self.list_partition_limits(false);
+        let (indexes, first_indexes) = match kind {
+            RankKind::RowNumber => (Cow::from(&self.positions), starts),
+            RankKind::Rank => (
+                self.select_positions(self.get_peers().get_limits(false)),
+                starts,
+            ),
+            RankKind::DenseRank => {
+                let groups = &self.get_peers().indexes;
+                (
+                    self.select_positions(groups),
+                    gather_values(groups, &starts).into(),
+                )
+            }
+        };
+        zip_values(&indexes, &first_indexes, |index, first_index| {
+            i64::from(index - first_index + 1)
         })
+    }
+
+    fn has_only_first_rows(&self) -> bool {
+        (self.window.limit)
+            .is_some_and(|limit| limit.kind == RankKind::RowNumber && limit.max_rank == 1)
     }
 
     /// Neither the starts nor the ends of the ranges decrease.
@@ -223,37 +261,40 @@ impl<'a> SortedRows<'a> {
             self.list_bounds(frame.start, false)?,
             self.list_bounds(frame.end, true)?,
         );
-        Ok((starts.into_iter().zip(ends))
-            .map(|(start, end)| start..end.max(start))
-            .collect())
+        Ok(zip_values(&starts, &ends, |start, end| {
+            start..end.max(start)
+        }))
     }
 
-    fn list_bounds(&self, bound: FrameBound, is_end: bool) -> Result<Vec<u32>> {
-        let add_offset = |index: u32, offset: i64, range: Range<u32>| {
-            let index = offset.saturating_add(i64::from(index) + i64::from(is_end));
-            index.max(range.start.into()).min(range.end.into()) as u32
+    /// Returns the first position, or the end, of the frame of each of `positions`.
+    pub fn list_bounds(&self, bound: FrameBound, is_end: bool) -> Result<Vec<u32>> {
+        let add_offset = |indexes: &[u32], offset: i64, max_index: usize| {
+            let max_index = max_index as i64;
+            let offset = offset.clamp(-max_index - 1, max_index) + i64::from(is_end);
+            map_values(indexes, move |index| {
+                (i64::from(index) + offset).max(0).min(max_index) as u32
+            })
         };
-        Ok(match bound {
-            FrameBound::Unbounded if is_end => self.map_positions(|_, partition| partition.end),
-            FrameBound::Unbounded => self.map_positions(|_, partition| partition.start),
-            FrameBound::Rows(offset) => {
-                self.map_positions(|position, partition| add_offset(position, offset, partition))
-            }
+        let bounds = match bound {
+            FrameBound::Unbounded => return Ok(self.list_partition_limits(is_end).into_owned()),
+            FrameBound::Value(column) => return self.search_bounds(column, is_end),
+            FrameBound::Rows(offset) => add_offset(&self.positions, offset, self.order.len()),
             FrameBound::Groups(offset) => {
-                let Runs { indexes, starts } = self.get_peers();
-                self.map_positions(|position, partition| {
-                    let group = add_offset(
-                        indexes[position as usize],
-                        offset,
-                        0..starts.len() as u32 - 1,
-                    );
-                    starts[group as usize]
-                        .max(partition.start)
-                        .min(partition.end)
-                })
+                let Runs {
+                    indexes, starts, ..
+                } = self.get_peers();
+                gather_values(
+                    starts,
+                    &add_offset(&self.select_positions(indexes), offset, starts.len() - 1),
+                )
             }
-            FrameBound::Value(column) => self.search_bounds(column, is_end)?,
-        })
+        };
+        let bounds = zip_values(&bounds, &self.list_partition_limits(false), u32::max);
+        Ok(zip_values(
+            &bounds,
+            &self.list_partition_limits(true),
+            u32::min,
+        ))
     }
 
     /// As in PostgreSQL, a bound never moves back, even where adding a month reorders the limits.

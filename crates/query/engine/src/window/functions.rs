@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Value};
+use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Interpretation, Value};
 use lakeshared_expression::error::create_invalid_plan_error;
-use lakeshared_expression::kernels::{build_mask, map_values};
+use lakeshared_expression::kernels::{build_mask, gather_values, map_values, zip_values};
 use lakeshared_expression::value::{get_storage_class, is_comparable, is_float};
 use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
@@ -97,10 +97,17 @@ pub fn evaluate_window(
     context: &ExecutionContext,
 ) -> Result<Vec<Arc<Column>>> {
     let rows = SortedRows::new(window, types, chunk, context)?;
-    let inputs = (0..types.len()).map(|column| {
-        Ok(match rows.positions.len() == chunk.row_count {
-            true => chunk.columns[column].permute(&rows.order),
-            false => gather_column(&rows, column, &rows.positions),
+    let kept_rows = (rows.positions.len() < chunk.row_count)
+        .then(|| gather_values(&rows.order, &rows.positions));
+    let inputs = chunk.columns.iter().enumerate().map(|(index, column)| {
+        Ok(match (&kept_rows, column.get_interpretation()) {
+            (None, _) => column.permute(&rows.order),
+            (Some(kept_rows), Interpretation::Word | Interpretation::Scaled { .. })
+                if !kept_rows.is_empty() =>
+            {
+                column.select_rows(kept_rows)
+            }
+            _ => gather_column(&rows, index, &rows.positions),
         })
     });
     let results = window
@@ -126,22 +133,20 @@ fn evaluate_function(
             row_index,
             frame,
         } => {
-            let find_position = |frame: Range<u32>| {
-                let origin = if row_index < 0 {
-                    frame.end
+            let (starts, ends) = (
+                rows.list_bounds(frame.start, false)?,
+                rows.list_bounds(frame.end, true)?,
+            );
+            let offset = row_index.min(u32::MAX.into());
+            let positions = zip_values(&starts, &ends, move |start, end| {
+                let (start, end) = (i64::from(start), i64::from(end));
+                let position = offset + if offset < 0 { end } else { start };
+                if (start <= position) & (position < end) {
+                    position as u32
                 } else {
-                    frame.start
-                };
-                let position = u32::try_from(row_index.saturating_add(origin.into())).ok();
-                position
-                    .filter(|position| frame.contains(position))
-                    .unwrap_or(NO_POSITION)
-            };
-            let positions: Vec<_> = rows
-                .list_frames(frame)?
-                .into_iter()
-                .map(find_position)
-                .collect();
+                    NO_POSITION
+                }
+            });
             Ok(gather_column(rows, column, &positions))
         }
         WindowFunction::Aggregate {
@@ -227,6 +232,13 @@ fn gather_column(rows: &SortedRows<'_>, column: usize, positions: &[u32]) -> Col
     let valid_rows =
         vector.get_valid_rows(&build_mask(positions, |position| position != NO_POSITION));
     vector.validity = Some(valid_rows).filter(Bitmap::has_zeros);
+    if vector.interpretation == Interpretation::Word
+        || (rows.types[column] == Numeric
+            && vector.get_scale().is_some()
+            && vector.display_scales.is_none())
+    {
+        return Column::from_integers(&vector.values, vector.get_scale(), vector.validity);
+    }
     let mut builder = ColumnBuilder::new_temporary(get_storage_class(rows.types[column]));
     vector.append_selection_to(&mut builder, &Bitmap::new(positions.len(), true));
     builder.finish()

@@ -26,7 +26,7 @@ pub use self::functions::{evaluate_window, list_window_types};
 pub use self::ranges::split_ranges;
 pub use self::rank_filter::RankFilter;
 use self::slices::split_into_slices;
-use crate::aggregate::Partitioner;
+use crate::aggregate::{Partitioner, concatenate_partition};
 use crate::chunk::{Chunk, ChunkBuilder, count_rows};
 use crate::exchange::Part;
 use crate::pipeline::MorselList;
@@ -40,7 +40,6 @@ const WORK_BYTES_PER_ROW: usize = 32;
 const WORK_BYTES_PER_VALUE: usize = 16;
 /// A bucket is large if it has this many times the rows that it should have.
 const LARGE_BUCKET_FACTOR: usize = 8;
-const PREFETCH_DISTANCE: usize = 2;
 
 struct Bucket {
     window: Arc<Window>,
@@ -54,10 +53,10 @@ struct BucketRows {
     row_count: usize,
     /// The positions to output, or `None` for all.
     visibility: Option<Arc<Bitmap>>,
-    append_rows: Box<RowSource>,
+    load_rows: Box<RowSource>,
 }
 
-type RowSource = dyn Fn(&mut ChunkBuilder) -> Result<()> + Send + Sync;
+type RowSource = dyn Fn(&[DataType]) -> Result<Chunk> + Send + Sync;
 
 impl fmt::Debug for Bucket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -80,15 +79,9 @@ impl DeferredColumns for Bucket {
         }
         let mut reservation = self.context.create_reservation();
         reservation.grow(work_bytes)?;
-        let mut builder = ChunkBuilder::new(&self.types);
-        (self.rows.append_rows)(&mut builder)?;
-        reservation.grow_to(builder.get_byte_size())?;
-        evaluate_window(
-            &self.window,
-            &self.types,
-            &builder.take_chunk(),
-            &self.context,
-        )
+        let chunk = (self.rows.load_rows)(&self.types)?;
+        reservation.grow_to(chunk.get_byte_size())?;
+        evaluate_window(&self.window, &self.types, &chunk, &self.context)
     }
 
     fn may_have_external_datums(&self) -> bool {
@@ -151,7 +144,8 @@ fn list_buckets(
             let read_morsel = |morsel: Morsel| -> BucketRows {
                 let (pipeline, context, row_count) =
                     (pipeline.clone(), context.clone(), morsel.row_count);
-                let append_rows = move |builder: &mut ChunkBuilder| {
+                let load_rows = move |types: &[DataType]| {
+                    let mut builder = ChunkBuilder::new(types);
                     let morsels = MorselList {
                         items: vec![(&pipeline, morsel.clone())],
                         join_tables: &[],
@@ -160,12 +154,13 @@ fn list_buckets(
                     morsels.run_morsel(0, &mut |batch| {
                         builder.append_batch(&batch);
                         Ok(())
-                    })
+                    })?;
+                    Ok(builder.take_chunk())
                 };
                 BucketRows {
                     row_count,
                     visibility: None,
-                    append_rows: Box::new(append_rows),
+                    load_rows: Box::new(load_rows),
                 }
             };
             let morsels = list_buckets(fragment, input, lower_window, false, context)?;
@@ -240,22 +235,12 @@ fn split_into_buckets(
             .iter()
             .map(|sorted| sorted.get_rows(bucket).len())
             .sum();
-        let append_rows = move |builder: &mut ChunkBuilder| {
-            for (index, sorted) in shared_rows.0.iter().enumerate() {
-                if let Some(later_chunk) = shared_rows.0.get(index + PREFETCH_DISTANCE) {
-                    later_chunk.prefetch_rows(bucket);
-                }
-                for (builder, column) in builder.columns.iter_mut().zip(&sorted.chunk.columns) {
-                    builder.append_range(column, sorted.get_rows(bucket));
-                }
-            }
-            builder.row_count = row_count;
-            Ok(())
-        };
+        let load_rows =
+            move |types: &[DataType]| Ok(concatenate_partition(&shared_rows.0, types, bucket));
         BucketRows {
             row_count,
             visibility: None,
-            append_rows: Box::new(append_rows),
+            load_rows: Box::new(load_rows),
         }
     };
     let mut buckets: Vec<_> = (0..partitioner.partition_count)

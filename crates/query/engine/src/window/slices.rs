@@ -85,7 +85,8 @@ pub(super) fn split_into_slices(
             row_count: positions.len(),
             // The bucket's sort gives the same order.
             visibility: Some(Arc::new(visibility)),
-            append_rows: Box::new(move |builder: &mut ChunkBuilder| {
+            load_rows: Box::new(move |types| {
+                let mut builder = ChunkBuilder::new(types);
                 let (columns, order, _) = &*shared_rows;
                 let rows = Rows::Indexes(Rc::new(order[positions.clone()].to_vec()));
                 let selection = Bitmap::new(positions.len(), true);
@@ -93,7 +94,7 @@ pub(super) fn split_into_slices(
                     Vector::from_column(column, &rows).append_selection_to(builder, &selection);
                 }
                 builder.row_count = positions.len();
-                Ok(())
+                Ok(builder.take_chunk())
             }),
         }
     };
@@ -138,5 +139,5 @@ fn sort_on_pool(
     let keys = Vec::from_iter(keys.into_iter().flatten());
     let mut order = sort_rows(keys.iter(), row_count, range_count, context)?;
     sort_peers(window, types, columns, &keys, &mut order, context)?;
-    Ok(order)
+    Ok(order.rows)
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use lakeshared_columnar::{Column, Interpretation};
 use lakeshared_expression::kernels::{
-    fill_masked, gather_values, map_values, run_vectorized, zip_values,
+    build_zipped_mask, fill_masked, gather_values, map_values, run_vectorized, zip_values,
 };
 use lakeshared_expression::value::{compare_values, get_content};
 use lakeshared_expression::vector::{Rows, Vector};
@@ -13,6 +13,7 @@ use lakeshared_plan::{DataType, SortKey};
 use lakeshared_scheduler::{ExecutionContext, map_items};
 
 use crate::Result;
+use crate::ties::has_ordered_integers;
 
 /// A shorter run is left to `sort_short_runs`.
 const MIN_RADIX_LENGTH: usize = 24;
@@ -23,6 +24,12 @@ const YIELD_INTERVAL: usize = 4096;
 /// One work item assigns this many entries to their ranges.
 const SLICE_LENGTH: usize = 32_768;
 const SAMPLES_PER_RANGE: usize = 16;
+
+pub struct RowOrder {
+    pub rows: Vec<u32>,
+    /// False only if no two rows have equal keys.
+    pub has_ties: bool,
+}
 
 pub struct NormalizedKey {
     pub values: Vec<u64>,
@@ -37,7 +44,16 @@ pub fn normalize_column(
     context: &ExecutionContext,
 ) -> Result<Vec<NormalizedKey>> {
     context.check_cancellation()?;
-    let len = column.get_row_count();
+    let (len, span) = (column.get_row_count(), column.get_bounds().get_span());
+    if has_ordered_integers(column, data_type) && column.get_validity().is_none() {
+        let (mut values, codes) = (vec![0; len], column.get_codes());
+        match key.is_descending {
+            true => codes.convert_into(0, &mut values, move |code| span - code),
+            false => codes.convert_into(0, &mut values, std::convert::identity),
+        }
+        let bit_count = u64::BITS - span.leading_zeros();
+        return Ok(vec![NormalizedKey { values, bit_count }]);
+    }
     let vector = Rc::new(Vector::from_column(column, &Rows::Range { start: 0, len }));
     let all_rows = lakeshared_columnar::Bitmap::new(len, true);
     let scaled = (data_type == DataType::Numeric).then(|| vector.to_scaled(&all_rows));
@@ -132,7 +148,7 @@ pub fn sort_rows<'a>(
     row_count: usize,
     range_count: u8,
     context: &ExecutionContext,
-) -> Result<Vec<u32>> {
+) -> Result<RowOrder> {
     // An entry has the next bits of the concatenated keys above the row's index.
     let row_bits = usize::BITS - row_count.max(1).leading_zeros();
     let (mut words, mut free_bits) = (Vec::<Vec<u64>>::new(), 0);
@@ -153,7 +169,11 @@ pub fn sort_rows<'a>(
         }
     }
     let Some((entries, later_words)) = words.split_first_mut() else {
-        return Ok((0..row_count as u32).collect());
+        let rows = (0..row_count as u32).collect();
+        return Ok(RowOrder {
+            rows,
+            has_ties: true,
+        });
     };
     let row_mask = (1 << row_bits) - 1;
     let sort_entries = |entries: &mut [u64]| {
@@ -161,10 +181,14 @@ pub fn sort_rows<'a>(
             row_mask,
             scratch: vec![0; entries.len() + 2 * MIN_RADIX_LENGTH],
             unyielded_count: 0,
+            has_ties: false,
             context,
         };
         sorter.sort_by_words(entries, later_words)?;
-        Ok(map_values(entries, move |entry| (entry & row_mask) as u32))
+        Ok(RowOrder {
+            rows: map_values(entries, move |entry| (entry & row_mask) as u32),
+            has_ties: sorter.has_ties,
+        })
     };
     if range_count <= 1 {
         return sort_entries(entries);
@@ -181,7 +205,10 @@ pub fn sort_rows<'a>(
             (slices.iter()).map(|(entries, starts)| &entries[starts[range]..starts[range + 1]]);
         sort_entries(&mut Vec::from_iter(parts).concat())
     })?;
-    Ok(ranges.concat())
+    Ok(RowOrder {
+        has_ties: ranges.iter().any(|range| range.has_ties),
+        rows: Vec::from_iter(ranges.into_iter().map(|range| range.rows)).concat(),
+    })
 }
 
 /// Returns the greatest entry of each range but the last.
@@ -213,6 +240,7 @@ struct Sorter<'a> {
     row_mask: u64,
     scratch: Vec<u64>,
     unyielded_count: usize,
+    has_ties: bool,
     context: &'a ExecutionContext,
 }
 
@@ -224,11 +252,17 @@ impl Sorter<'_> {
             let max_run_length = self.distribute_entries(entries)?;
             self.sort_short_runs(entries, max_run_length)?;
         }
-        let (row_mask, Some((word, later_words))) = (self.row_mask, later_words.split_first())
-        else {
+        let row_mask = self.row_mask;
+        let is_tie = move |left: u64, right: u64| left ^ right <= row_mask;
+        let has_ties = match entries.len() {
+            ..MIN_RADIX_LENGTH => entries.windows(2).any(|pair| is_tie(pair[0], pair[1])),
+            len => build_zipped_mask(&entries[..len - 1], &entries[1..], is_tie).has_ones(),
+        };
+        let Some((word, later_words)) = later_words.split_first().filter(|_| has_ties) else {
+            self.has_ties |= has_ties;
             return Ok(());
         };
-        for ties in entries.chunk_by_mut(|left, right| left ^ right <= row_mask) {
+        for ties in entries.chunk_by_mut(|&left, &right| is_tie(left, right)) {
             if ties.len() > 1 {
                 ties.iter_mut()
                     .for_each(|entry| *entry = word[(*entry & row_mask) as usize]);

@@ -221,6 +221,12 @@ impl Dimension {
         let scale = match self.values {
             Some((KeyKind::Word, _)) => None,
             Some((KeyKind::Scaled(scale), _)) => Some(scale),
+            Some((KeyKind::Interned, _)) if positions.len() > 2 * self.get_size() => {
+                let all_positions = Vec::from_iter(0..=null_position);
+                return self
+                    .build_column(&all_positions, translator)
+                    .select_rows(positions);
+            }
             Some((KeyKind::Interned, _)) | None => {
                 let mut builder = ColumnBuilder::new(get_storage_class(translator.data_type));
                 for &position in positions {
