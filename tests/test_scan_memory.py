@@ -436,7 +436,6 @@ def test_scan_of_a_large_default_takes_bounded_memory(start_cluster):
     assert read_peak_memory_mib(cluster, "scan1") < 400
 
 
-@pytest.mark.xfail(reason="the system state holds all of pg_multixact", strict=False)
 def test_multixacts_take_bounded_memory(start_cluster):
     cluster = start_cluster(
         "--scan-nodes=1", "--storage-nodes=1", "--set=max_prepared_transactions=200"

@@ -2,7 +2,6 @@
 //!
 //! A chunk is a format version byte, a postcard body, and the CRC-32C of both.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::Bytes;
 
 use crate::relations::{RelationBucket, get_bucket_index};
-use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES, Slru};
+use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES, Segment, Slru, create_empty_slrus};
 use crate::versioned::Versioned;
 use crate::{RelationState, StateError, SystemState};
 
@@ -49,7 +48,7 @@ enum Source<'a> {
     PendingCreations(&'a SystemState),
     PendingDescriptors(&'a SystemState),
     Relations(&'a RelationBucket),
-    Segment(&'a [u8]),
+    Segment(&'a Segment),
     File(&'a [u8]),
 }
 
@@ -73,7 +72,10 @@ impl Chunk<'_> {
             Source::Relations(bucket) => {
                 seal(&(self.version, bucket.iter().collect::<BTreeMap<_, _>>()))
             }
-            Source::Segment(data) | Source::File(data) => seal(&(self.version, Bytes::new(data))),
+            Source::Segment(segment) => {
+                seal(&(self.version, Bytes::new(&segment.read_all_pages())))
+            }
+            Source::File(data) => seal(&(self.version, Bytes::new(data))),
         }
     }
 
@@ -153,31 +155,118 @@ impl SystemState {
     pub fn from_chunks<'a>(
         chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
     ) -> Result<SystemState, StateError> {
-        SystemState::from_partial_chunks(chunks, None)
+        let mut assembler = StateAssembler::default();
+        (chunks.into_iter())
+            .try_for_each(|(name, data)| assembler.add_chunk(name, data.to_vec()))?;
+        assembler.finish_state(None)
     }
 
-    /// Like [`SystemState::from_chunks`], but `chunks` can lack the SLRU segments that
-    /// `known_state`, a state of the same cluster, has in the same version.
-    pub fn from_partial_chunks<'a>(
-        chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
-        known_state: Option<&SystemState>,
-    ) -> Result<SystemState, StateError> {
-        SystemState::assemble_state(chunks, known_state, |_, data| Ok(data.into()))
+    fn add_known_segments(&mut self, known_state: &SystemState, versions: &[(String, Lsn)]) {
+        let versions: BTreeSet<_> = versions.iter().collect();
+        for (index, directory) in SLRU_DIRECTORIES.iter().enumerate() {
+            for (&number, segment) in &known_state.slrus[index].segments {
+                if versions.contains(&(build_segment_name(directory, number), segment.version)) {
+                    self.slrus[index].insert_segment(number, segment.clone());
+                }
+            }
+        }
     }
 
-    /// `unpack_chunk` returns a chunk's encoding. SLRU segments are unpacked one at a time.
-    fn assemble_state<'a>(
-        chunks: impl IntoIterator<Item = (&'a str, &'a [u8])>,
+    /// Frees each SLRU segment that equals one of `other`, and refers to that one instead.
+    pub fn share_segments(&mut self, other: &SystemState) {
+        for (slru, other_slru) in self.slrus.iter_mut().zip(&other.slrus) {
+            slru.share_segments(other_slru);
+        }
+    }
+
+    /// The result has no size limit: PostgreSQL keeps up to 20 GB of multixact members.
+    pub fn encode_base_backup(&self) -> Vec<u8> {
+        let mut data = Vec::new();
+        for chunk in self.list_chunks() {
+            data.append(&mut chunk.encode_backup_entry());
+        }
+        data
+    }
+
+    pub fn decode_base_backup(data: &[u8]) -> Result<SystemState, StateError> {
+        let mut assembler = StateAssembler::default();
+        assembler.add_backup_part(data)?;
+        assembler.finish_state(None)
+    }
+}
+
+/// Restores a state from its chunks in any order, or from the consecutive parts of a base backup. It
+/// spills multixacts as they arrive.
+pub struct StateAssembler {
+    slrus: [Slru; 3],
+    /// The encodings of the chunks that are not SLRU segments, by name.
+    other_chunks: BTreeMap<String, Vec<u8>>,
+    /// The start of a backup entry that continues in the next part.
+    partial_entry: Vec<u8>,
+}
+
+impl Default for StateAssembler {
+    fn default() -> StateAssembler {
+        StateAssembler {
+            slrus: create_empty_slrus(),
+            other_chunks: BTreeMap::new(),
+            partial_entry: Vec::new(),
+        }
+    }
+}
+
+impl StateAssembler {
+    /// `data` is the result of [`Chunk::encode`].
+    pub fn add_chunk(&mut self, name: &str, data: Vec<u8>) -> Result<(), StateError> {
+        let Some((index, number)) = parse_segment_name(name) else {
+            self.other_chunks.insert(name.to_owned(), data);
+            return Ok(());
+        };
+        let (version, segment): (Lsn, &Bytes) = unseal(name, &data)?;
+        if segment.len() != SEGMENT_BYTES {
+            let message = format!("chunk {name} has {} bytes", segment.len());
+            return Err(StateError::Corrupt(message));
+        }
+        let segment = Versioned::new(version, Segment::Resident(segment.to_vec()));
+        self.slrus[index].insert_segment(number, segment);
+        Ok(())
+    }
+
+    pub fn add_backup_part(&mut self, part: &[u8]) -> Result<(), StateError> {
+        let mut buffer = std::mem::take(&mut self.partial_entry);
+        buffer.extend_from_slice(part);
+        let mut remainder = &buffer[..];
+        loop {
+            let (name, data): (&str, &[u8]);
+            ((name, data), remainder) = match postcard::take_from_bytes(remainder) {
+                Err(postcard::Error::DeserializeUnexpectedEnd) => break,
+                Err(error) => return Err(StateError::Corrupt(format!("base backup: {error}"))),
+                Ok(result) => result,
+            };
+            let data = crate::decompress_lz4(data)
+                .map_err(|error| StateError::Corrupt(format!("chunk {name}: {error}")))?;
+            self.add_chunk(name, data)?;
+        }
+        buffer.drain(..buffer.len() - remainder.len());
+        self.partial_entry = buffer;
+        Ok(())
+    }
+
+    /// The added chunks can lack the SLRU segments that `known_state`, a state of the same cluster,
+    /// has in the same version.
+    pub fn finish_state(
+        self,
         known_state: Option<&SystemState>,
-        unpack_chunk: impl Fn(&str, &'a [u8]) -> Result<Cow<'a, [u8]>, StateError>,
     ) -> Result<SystemState, StateError> {
-        let (segments, other_chunks): (Vec<_>, Vec<_>) = (chunks.into_iter())
-            .partition(|(name, _)| SLRU_DIRECTORIES.iter().any(|path| name.starts_with(path)));
-        let other_chunks = (other_chunks.into_iter())
-            .map(|(name, data)| Ok((name, unpack_chunk(name, data)?)))
-            .collect::<Result<Vec<_>, StateError>>()?;
-        let mut chunks: BTreeMap<&str, &[u8]> =
-            (other_chunks.iter().map(|(name, data)| (*name, &data[..]))).collect();
+        if !self.partial_entry.is_empty() {
+            let message = "the base backup ends within an entry";
+            return Err(StateError::Corrupt(message.to_owned()));
+        }
+        let mut chunks: BTreeMap<&str, &[u8]> = (self
+            .other_chunks
+            .iter()
+            .map(|(name, data)| (&name[..], &data[..])))
+        .collect();
         let mut take_chunk = |name: &str| {
             let data = chunks.remove(name);
             data.ok_or_else(|| StateError::Corrupt(format!("chunk {name} is missing")))
@@ -186,7 +275,7 @@ impl SystemState {
             unseal(HEADER_NAME, take_chunk(HEADER_NAME)?)?;
         let mut state = SystemState {
             header,
-            slrus: <[Slru; 3]>::default(),
+            slrus: self.slrus,
             directories: unseal_versioned(DIRECTORIES_NAME, take_chunk(DIRECTORIES_NAME)?)?,
             prepared: unseal_versioned(PREPARED_NAME, take_chunk(PREPARED_NAME)?)?,
             origins: unseal_optional(ORIGINS_NAME, take_chunk(ORIGINS_NAME).ok())?,
@@ -208,15 +297,11 @@ impl SystemState {
             state.add_known_segments(known_state, &expected_versions);
         }
         for (name, data) in chunks {
-            if let Some(path) = name.strip_prefix(FILES_PREFIX) {
-                validate_file_path(path)?;
-                (state.files).insert(path.to_owned(), unseal_versioned(name, data)?);
-            } else {
-                state.add_segment_chunk(name, data)?;
-            }
-        }
-        for (name, data) in segments {
-            state.add_segment_chunk(name, &unpack_chunk(name, data)?)?;
+            let path = name.strip_prefix(FILES_PREFIX);
+            let path =
+                path.ok_or_else(|| StateError::Corrupt(format!("chunk {name} is unknown")))?;
+            validate_file_path(path)?;
+            (state.files).insert(path.to_owned(), unseal_versioned(name, data)?);
         }
         if state.list_versions() != expected_versions {
             let message = "the chunks are not those that the header chunk lists";
@@ -224,69 +309,15 @@ impl SystemState {
         }
         Ok(state)
     }
+}
 
-    fn add_known_segments(&mut self, known_state: &SystemState, versions: &[(String, Lsn)]) {
-        let versions: BTreeSet<_> = versions.iter().collect();
-        for (index, directory) in SLRU_DIRECTORIES.iter().enumerate() {
-            self.slrus[index] = known_state.slrus[index].clone();
-            self.slrus[index].segments.retain(|&number, segment| {
-                versions.contains(&(build_segment_name(directory, number), segment.version))
-            });
-        }
-    }
-
-    /// Frees each SLRU segment that equals one of `other`, and refers to that one instead.
-    pub fn share_segments(&mut self, other: &SystemState) {
-        for (slru, other_slru) in self.slrus.iter_mut().zip(&other.slrus) {
-            for (number, segment) in &mut slru.segments {
-                let other_segment = other_slru.segments.get(number);
-                if let Some(equal_segment) = other_segment.filter(|other| *other == segment) {
-                    segment.clone_from(equal_segment);
-                }
-            }
-        }
-    }
-
-    fn add_segment_chunk(&mut self, name: &str, data: &[u8]) -> Result<(), StateError> {
-        let location = name.rsplit_once('/').and_then(|(directory, file_name)| {
-            let index = SLRU_DIRECTORIES
-                .iter()
-                .position(|&known| known == directory)?;
-            Some((index, u32::from_str_radix(file_name, 16).ok()?))
-        });
-        let (version, segment): (Lsn, &Bytes) = unseal(name, data)?;
-        let Some((index, number)) = location.filter(|_| segment.len() == SEGMENT_BYTES) else {
-            return Err(StateError::Corrupt(format!(
-                "chunk {name} is not an SLRU segment"
-            )));
-        };
-        let segment = Versioned::new(version, segment.to_vec());
-        self.slrus[index].segments.insert(number, segment);
-        Ok(())
-    }
-
-    /// The result has no size limit: PostgreSQL keeps up to 20 GB of multixact members.
-    pub fn encode_base_backup(&self) -> Vec<u8> {
-        let mut data = Vec::new();
-        for chunk in self.list_chunks() {
-            data.append(&mut chunk.encode_backup_entry());
-        }
-        data
-    }
-
-    pub fn decode_base_backup(mut data: &[u8]) -> Result<SystemState, StateError> {
-        let mut entries: Vec<(&str, &[u8])> = Vec::new();
-        while !data.is_empty() {
-            let (entry, remainder) = postcard::take_from_bytes(data)
-                .map_err(|error| StateError::Corrupt(format!("base backup: {error}")))?;
-            entries.push(entry);
-            data = remainder;
-        }
-        SystemState::assemble_state(entries, None, |name, data| {
-            let result = crate::decompress_lz4(data).map(Cow::Owned);
-            result.map_err(|error| StateError::Corrupt(format!("chunk {name}: {error}")))
-        })
-    }
+/// Returns the index of the directory, and the segment's number.
+fn parse_segment_name(name: &str) -> Option<(usize, u32)> {
+    let (directory, file_name) = name.rsplit_once('/')?;
+    let index = SLRU_DIRECTORIES
+        .iter()
+        .position(|&path| path == directory)?;
+    Some((index, u32::from_str_radix(file_name, 16).ok()?))
 }
 
 fn build_segment_name(directory: &str, number: u32) -> String {

@@ -15,7 +15,7 @@ use crate::layout::{
     get_tablespace_path,
 };
 use crate::origins::ORIGIN_FILE_PATH;
-use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES};
+use crate::slru::{SEGMENT_BYTES, SLRU_DIRECTORIES, Segment, create_empty_slrus};
 use crate::state::Header;
 use crate::tablespaces::{TABLESPACE_LOCATION_DIRECTORY, get_location_path};
 use crate::versioned::Versioned;
@@ -104,7 +104,7 @@ pub(crate) fn create_empty_state(control_file: ControlFile) -> Result<SystemStat
             term_first_xid: counters.next_xid,
             control_file: Arc::new(control_file),
         },
-        slrus: Default::default(),
+        slrus: create_empty_slrus(),
         directories: Versioned::default(),
         prepared: Versioned::default(),
         origins: Versioned::default(),
@@ -124,7 +124,8 @@ impl SystemState {
                 if let Ok(number) = u32::from_str_radix(&name, 16) {
                     let mut data = read_file(&file_path)?;
                     data.resize(SEGMENT_BYTES, 0);
-                    (slru.segments).insert(number, Versioned::new(self.header.lsn, data));
+                    let segment = Versioned::new(self.header.lsn, Segment::Resident(data));
+                    slru.insert_segment(number, segment);
                 }
             }
         }

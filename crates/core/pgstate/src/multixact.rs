@@ -4,7 +4,7 @@ use lakeshared_types::{Lsn, PAGE_SIZE, Xid};
 
 use crate::control::is_wrapping_less;
 use crate::error::read_u32;
-use crate::slru::{MULTIXACT_MEMBERS, MULTIXACT_OFFSETS};
+use crate::slru::{MULTIXACT_MEMBERS, MULTIXACT_OFFSETS, Slru};
 use crate::{StateError, SystemState};
 
 pub(crate) const OFFSETS_PER_PAGE: u32 = PAGE_SIZE as u32 / 4;
@@ -33,7 +33,7 @@ impl SystemState {
             let page = self.slrus[MULTIXACT_MEMBERS].get_page(offset / MEMBERS_PER_PAGE);
             let page = page.ok_or_else(build_error)?;
             let (status_index, xid_index) = locate_member(offset);
-            let xid = Xid(read_u32(page, xid_index)?);
+            let xid = Xid(read_u32(&page, xid_index)?);
             if xid != Xid::INVALID && page[status_index] >= FIRST_UPDATE_STATUS {
                 return Ok(Some(xid));
             }
@@ -41,9 +41,14 @@ impl SystemState {
         Ok(None)
     }
 
+    /// Bounds the memory of a state that is used for neither multixact lookups nor a data directory.
+    pub fn discard_multixacts(&mut self) {
+        self.slrus.iter_mut().for_each(Slru::discard_if_large);
+    }
+
     fn get_member_offset(&self, multixact: u32) -> Option<u32> {
         let page = self.slrus[MULTIXACT_OFFSETS].get_page(multixact / OFFSETS_PER_PAGE)?;
-        let offset = read_u32(page, (multixact % OFFSETS_PER_PAGE) as usize * 4).ok()?;
+        let offset = read_u32(&page, (multixact % OFFSETS_PER_PAGE) as usize * 4).ok()?;
         (offset != 0).then_some(offset)
     }
 

@@ -133,7 +133,7 @@ impl SystemState {
                 &vec![0; SEGMENT_BYTES],
             )?;
             for (&number, segment) in &slru.segments {
-                write_segment(number, segment)?;
+                write_segment(number, &segment.read_all_pages())?;
             }
         }
         Ok(())

@@ -100,8 +100,8 @@ impl SystemState {
     /// Returns whether all XIDs of the CLOG word that starts at `xid` have committed or aborted.
     fn has_word_ended(&self, xid: Xid) -> bool {
         let page = self.slrus[CLOG].get_page(xid.0 / XIDS_PER_PAGE);
-        let bytes = page.and_then(|page| page[locate_status_bits(xid).0..].first_chunk());
-        let word = bytes.map_or(0, |bytes| u64::from_le_bytes(*bytes));
+        let bytes = page.and_then(|page| page[locate_status_bits(xid).0..].first_chunk().copied());
+        let word = bytes.map_or(0, u64::from_le_bytes);
         (word ^ word >> 1) & LOW_STATUS_BITS == LOW_STATUS_BITS
     }
 

@@ -152,7 +152,12 @@ impl Follower {
             }
         }
         match record.resource_manager {
-            ResourceManager::Clog | ResourceManager::MultiXact => self.apply_status_record(record),
+            ResourceManager::Clog => self.apply_status_record(record),
+            ResourceManager::MultiXact => {
+                // Backends read multixacts from PostgreSQL's own files.
+                self.state.discard_multixacts();
+                self.apply_status_record(record);
+            }
             ResourceManager::RelationMap => {
                 let database = ByteReader::new(record.main_data).read_u32()?;
                 relation_maps::add_version(self.shared, &self.state, database)?;

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, HashSet};
 use anyhow::{Context as _, ensure};
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{FileKind, FileRef, Manifest, UploadBatch, map_concurrently};
-use lakeshared_pgstate::{Chunk, SystemState};
+use lakeshared_pgstate::{Chunk, StateAssembler, SystemState};
 use lakeshared_types::{BlockNumber, ForkId, Lsn};
 
 use crate::context::Context;
@@ -18,6 +18,8 @@ use crate::state_history::{Checkpoint, is_current_chunk};
 
 const FORMAT_VERSION: u8 = 1;
 const SIZES_PREFIX: &str = "sizes/";
+/// Bounds the memory for segments that wait to be spilled.
+const CHUNKS_PER_DOWNLOAD: usize = 64;
 
 fn add_chunk(batch: &mut UploadBatch<'_>, name: &str, data: &[u8]) -> FileRef {
     let content = [
@@ -123,12 +125,16 @@ fn assemble_state<'a>(
         .filter(|(key, _)| !known_keys.contains(*key))
         .filter_map(|(key, file)| Some((key.rsplit_once('@')?.0, file)))
         .collect();
-    let contents = map_concurrently(&files, context.io_concurrency, |(_, file)| {
-        download_chunk(&context.caches.bucket, file)
-    })?;
-    let names = files.iter().map(|&(name, _)| name);
-    let chunks = names.zip(contents.iter().map(Vec::as_slice));
-    let state = SystemState::from_partial_chunks(chunks, known_state)?;
+    let mut assembler = StateAssembler::default();
+    for files in files.chunks(CHUNKS_PER_DOWNLOAD) {
+        let contents = map_concurrently(files, context.io_concurrency, |(_, file)| {
+            download_chunk(&context.caches.bucket, file)
+        })?;
+        for (&(name, _), content) in files.iter().zip(contents) {
+            assembler.add_chunk(name, content)?;
+        }
+    }
+    let state = assembler.finish_state(known_state)?;
     let state_lsn = state.get_lsn();
     ensure!(
         state_lsn == expected_lsn,

@@ -77,6 +77,11 @@ pub fn run_configured_node(
         Role::Store => create_private_directory(&node.data_directory).map(|()| None)?,
         _ => Some(claim_data_directory(&node)?),
     };
+    if matches!(node.role, Role::Storage | Role::Writer | Role::Reader)
+        && let Err(error) = lakeshared_pgstate::create_multixact_spill_file(&node.data_directory)
+    {
+        tracing::warn!(%error, "cannot create a spill file, so all multixacts stay in memory");
+    }
     lakeshared_monitor::start_server(&node)?;
     if node.role != Role::Store {
         register_node(&node.config)?;

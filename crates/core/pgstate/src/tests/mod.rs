@@ -1,6 +1,7 @@
 //! Tests on synthetic WAL. `tests/test_writer_restart.py` checks the same state with PostgreSQL.
 
 mod creations;
+mod multixact_spill;
 mod pending_descriptors;
 mod writer_files;
 
@@ -18,7 +19,7 @@ use crate::apply::{CLOG_TRUNCATE, MULTIXACT_CREATE, MULTIXACT_TRUNCATE, ORIGIN_D
 use crate::control::ControlFile;
 use crate::import::create_empty_state;
 use crate::transactions::XIDS_PER_PAGE;
-use crate::{Counters, Effect, StateError, SystemState, read_data_directory};
+use crate::{Counters, Effect, StateAssembler, StateError, SystemState, read_data_directory};
 
 const TABLE: RelationId = RelationId {
     tablespace: 1663,
@@ -369,8 +370,9 @@ fn only_unchanged_segments_come_from_a_known_state() {
         let chunks = all_chunks
             .iter()
             .filter(|(name, _)| !name.starts_with(prefix));
-        let chunks = chunks.map(|(name, data)| (&name[..], &data[..]));
-        SystemState::from_partial_chunks(chunks, Some(known_state))
+        let mut assembler = StateAssembler::default();
+        chunks.for_each(|(name, data)| assembler.add_chunk(name, data.clone()).unwrap());
+        assembler.finish_state(Some(known_state))
     };
     assert!(decode_without("pg_", &state).unwrap() == state);
     assert!(decode_without("pg_multixact", &old_state).unwrap() == state);
@@ -381,7 +383,7 @@ fn only_unchanged_segments_come_from_a_known_state() {
     assert!(copy == state);
     for (slru, old_slru) in copy.slrus.iter().zip(&old_state.slrus) {
         for (segment, old_segment) in slru.segments.values().zip(old_slru.segments.values()) {
-            let is_shared = segment.as_ptr() == old_segment.as_ptr();
+            let is_shared = std::ptr::eq(&**segment, &**old_segment);
             assert_eq!(is_shared, segment.version == old_segment.version);
         }
     }
