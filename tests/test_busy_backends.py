@@ -3,9 +3,7 @@
 import os
 from pathlib import Path
 
-import pytest
-
-BUSY_COMMIT_COUNT = 64
+COMMITS_PER_SAMPLE = 64
 
 
 def has_anonymous_code(pid):
@@ -13,18 +11,27 @@ def has_anonymous_code(pid):
     return any(fields[1] == "r-xp" and len(fields) == 5 for fields in rows)
 
 
-@pytest.mark.parametrize("is_enabled", [False, True])
-def test_settings_apply_to_a_backend_that_commits_often(start_cluster, is_enabled):
-    names = ["batch_scheduling", "private_huge_pages"]
-    cluster = start_cluster(*(f"--set=lakeshared.{name}={is_enabled}" for name in names))
-    with cluster.connect(columnar="off") as connection:
+def test_settings_apply_to_a_backend_while_commits_are_frequent(start_cluster):
+    with start_cluster().connect(columnar="off") as connection:
         pid = connection.info.backend_pid
+        assert has_anonymous_code(pid)
         connection.execute("CREATE TABLE events (id int)")
-        assert os.sched_getscheduler(pid) == os.SCHED_OTHER
-        for index in range(BUSY_COMMIT_COUNT):
-            connection.execute("INSERT INTO events VALUES (%s)", [index])
-        assert (os.sched_getscheduler(pid) == os.SCHED_BATCH) == is_enabled
-        assert has_anonymous_code(pid) == is_enabled
+        for rate, expected in [(0, os.SCHED_BATCH), (10**9, os.SCHED_OTHER)]:
+            assert os.sched_getscheduler(pid) != expected
+            connection.execute(f"SET lakeshared.busy_commit_rate = {rate}")
+            for index in range(COMMITS_PER_SAMPLE):
+                connection.execute("INSERT INTO events VALUES (%s)", [index])
+            assert os.sched_getscheduler(pid) == expected
         # This grows the heap past its aligned end.
         sql = "SELECT count(DISTINCT id || ':' || n) FROM events, generate_series(1, 1000) n"
-        assert connection.execute(sql).fetchall() == [(BUSY_COMMIT_COUNT * 1000,)]
+        assert connection.execute(sql).fetchall() == [(COMMITS_PER_SAMPLE * 1000,)]
+
+
+def test_settings_can_be_turned_off(start_cluster):
+    settings = ["batch_scheduling=off", "private_huge_pages=off", "busy_commit_rate=0"]
+    cluster = start_cluster(*(f"--set=lakeshared.{setting}" for setting in settings))
+    with cluster.connect() as connection:
+        for _ in range(COMMITS_PER_SAMPLE + 1):
+            connection.execute("SELECT pg_current_xact_id()")
+        assert os.sched_getscheduler(connection.info.backend_pid) == os.SCHED_OTHER
+        assert not has_anonymous_code(connection.info.backend_pid)

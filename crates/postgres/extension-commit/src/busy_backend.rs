@@ -1,28 +1,39 @@
 //! Kernel settings for a backend that runs many short transactions. See journal/commit-latency.md.
 
+use std::cell::Cell;
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting};
+use lakeshared_log_client::get_cpu_count;
+use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_sys};
 
 use crate::huge_pages::{HUGE_PAGE_BYTES, collapse_range};
 
-/// A backend counts as busy from this write transaction on.
-const BUSY_COMMIT_COUNT: u64 = 64;
+/// A backend measures the writer's rate over this many of its own write transactions.
+const COMMITS_PER_SAMPLE: u32 = 64;
+/// Short transactions take about 5% of the CPU time at this rate.
+const BUSY_RATE_PER_CPU: usize = 250;
 
-/// It raises the peak rate by about a tenth, and is off because it delays commits while other processes
-/// keep every CPU busy. Turn it on for a writer that runs only short transactions.
-static USES_BATCH_SCHEDULING: GucSetting<bool> = GucSetting::<bool>::new(false);
-/// It saves 7 to 9% of a backend's CPU time, and is off because it hides symbols from profilers and
-/// takes more memory. Turn it on for a writer that is short of CPU.
-static USES_PRIVATE_HUGE_PAGES: GucSetting<bool> = GucSetting::<bool>::new(false);
+/// It raises the peak rate by about a tenth. Only busy backends use it, because it delays commits
+/// while other processes keep every CPU busy.
+static USES_BATCH_SCHEDULING: GucSetting<bool> = GucSetting::<bool>::new(true);
+/// It saves 7 to 9% of a backend's CPU time, but hides symbols from profilers.
+static USES_PRIVATE_HUGE_PAGES: GucSetting<bool> = GucSetting::<bool>::new(true);
+static BUSY_RATE: GucSetting<i32> = GucSetting::<i32>::new(-1);
+
+thread_local! {
+    static COMMIT_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// The time and the XID of the last sampled commit.
+    static LAST_SAMPLE: Cell<Option<(Instant, u32)>> = const { Cell::new(None) };
+    static HAS_BATCH_POLICY: Cell<bool> = const { Cell::new(false) };
+    static HAS_COLLAPSED_HEAP: Cell<bool> = const { Cell::new(false) };
+}
 
 /// The postmaster calls this before it forks.
 pub(crate) fn define_settings() {
     GucRegistry::define_bool_guc(
         c"lakeshared.batch_scheduling",
-        c"Keeps a backend that commits often from preempting other processes when it wakes up.",
+        c"Keeps a busy backend from preempting other processes when it wakes up.",
         c"",
         &USES_BATCH_SCHEDULING,
         GucContext::SuBackend,
@@ -30,10 +41,20 @@ pub(crate) fn define_settings() {
     );
     GucRegistry::define_bool_guc(
         c"lakeshared.private_huge_pages",
-        c"Moves the server's code, and the heap of a backend that commits often, into huge pages.",
+        c"Moves the server's code, and the heap of a busy backend, into huge pages.",
         c"",
         &USES_PRIVATE_HUGE_PAGES,
         GucContext::Postmaster,
+        GucFlags::empty(),
+    );
+    GucRegistry::define_int_guc(
+        c"lakeshared.busy_commit_rate",
+        c"Sets the write transactions per second from which a backend that commits often is busy.",
+        c"-1 means 250 for each CPU.",
+        &BUSY_RATE,
+        -1,
+        i32::MAX,
+        GucContext::Suset,
         GucFlags::empty(),
     );
     if USES_PRIVATE_HUGE_PAGES.get() {
@@ -43,18 +64,37 @@ pub(crate) fn define_settings() {
     }
 }
 
+/// The transaction must have an XID.
 pub(crate) fn count_commit() {
-    static COMMIT_COUNT: AtomicU64 = AtomicU64::new(0);
-    if COMMIT_COUNT.fetch_add(1, Relaxed) + 1 != BUSY_COMMIT_COUNT {
+    if COMMIT_COUNT.replace((COMMIT_COUNT.get() + 1) % COMMITS_PER_SAMPLE) != 0 {
         return;
     }
-    // SAFETY: both calls affect only this thread, and a failure leaves its policy unchanged.
-    unsafe {
-        if USES_BATCH_SCHEDULING.get() && libc::sched_getscheduler(0) == libc::SCHED_OTHER {
-            libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+    // SAFETY: the function reads the backend's own state.
+    let xid: u32 = unsafe { pg_sys::GetTopTransactionIdIfAny() }.into();
+    if let Some((last_time, last_xid)) = LAST_SAMPLE.replace(Some((Instant::now(), xid))) {
+        let min_rate = usize::try_from(BUSY_RATE.get());
+        let min_rate = min_rate.unwrap_or_else(|_| BUSY_RATE_PER_CPU * get_cpu_count());
+        let min_xid_count = min_rate as f64 * last_time.elapsed().as_secs_f64();
+        apply_settings(f64::from(xid.wrapping_sub(last_xid)) >= min_xid_count);
+    }
+}
+
+/// A scheduling policy that the operator has chosen stays.
+fn apply_settings(is_busy: bool) {
+    if USES_BATCH_SCHEDULING.get() && is_busy != HAS_BATCH_POLICY.get() {
+        let (old_policy, policy) = match is_busy {
+            true => (libc::SCHED_OTHER, libc::SCHED_BATCH),
+            false => (libc::SCHED_BATCH, libc::SCHED_OTHER),
+        };
+        // SAFETY: both calls affect only this thread, and a failure leaves its policy unchanged.
+        if unsafe {
+            libc::sched_getscheduler(0) == old_policy
+                && libc::sched_setscheduler(0, policy, &std::mem::zeroed()) == 0
+        } {
+            HAS_BATCH_POLICY.set(is_busy);
         }
     }
-    if USES_PRIVATE_HUGE_PAGES.get() {
+    if is_busy && USES_PRIVATE_HUGE_PAGES.get() && !HAS_COLLAPSED_HEAP.replace(true) {
         align_heap_end();
         if let Some(heap) = find_huge_pages(|_, name| name == "[heap]") {
             collapse_range(heap);
@@ -87,12 +127,12 @@ fn find_huge_pages(is_match: impl Fn(&str, &str) -> bool) -> Option<Range<usize>
         .filter(|range| !range.is_empty())
 }
 
-/// Replaces the read-only mappings of the executable with an anonymous copy, because few kernels can
+/// Replaces the code of the executable with an anonymous copy, because few kernels can
 /// put a file's pages into huge pages. A failure leaves them in place.
 fn remap_code() -> Option<()> {
     let path = std::env::current_exe().ok()?;
     let code = find_huge_pages(|permissions, name| {
-        permissions.starts_with("r-") && path.as_os_str() == name
+        permissions.starts_with("r-x") && path.as_os_str() == name
     })?;
     let (code_start, byte_count) = (std::ptr::with_exposed_provenance(code.start), code.len());
     let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
