@@ -8,6 +8,7 @@ from harness.cluster import run_program, wait_until
 from harness.ledger import QUERIES, load_ledger, run_write_mix
 
 LOAN_COUNT = 100_000
+PAGE_BYTES = 8192
 
 
 @pytest.fixture(scope="module")
@@ -25,7 +26,7 @@ def get_statistic(cluster, name):
     return json.loads(text)[name]
 
 
-def test_ledger_stays_exact_while_the_files_are_rolled_back_and_truncated(cluster):
+def test_ledger_stays_exact_while_the_files_are_rolled_back_corrupted_and_truncated(cluster):
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
     paths = list((cluster.get_node("writer1").data_directory / "pgdata/disk_cache").iterdir())
 
@@ -42,6 +43,16 @@ def test_ledger_stays_exact_while_the_files_are_rolled_back_and_truncated(cluste
         check_ledger_after_hits()
         for path, content in old_contents.items():
             path.write_bytes(content)
+        check_ledger_after_hits()
+        for path in paths:
+            content = bytearray(path.read_bytes())
+            # Each page moves to its predecessor's position, or gets a wrong byte in its first tuple.
+            middle = len(content) // PAGE_BYTES // 2 * PAGE_BYTES
+            del content[middle : middle + PAGE_BYTES]
+            for offset in range(PAGE_BYTES - 20, middle, PAGE_BYTES):
+                content[offset] ^= 1
+            with path.open("r+b") as file:
+                file.write(content)
         check_ledger_after_hits()
         cluster.query("VACUUM loans")
         for path in paths:

@@ -1,5 +1,6 @@
-//! Identifiers, the shard map, table descriptors and the panic policy.
+//! Identifiers, the shard map, table descriptors and the policies for panics and background threads.
 
+mod background;
 mod descriptor;
 pub mod failover;
 mod panic;
@@ -8,6 +9,7 @@ mod relation;
 mod service;
 mod shard;
 
+pub use background::{lower_thread_priority, yield_expired_slice};
 pub use descriptor::{ColumnDescriptor, ColumnLayout, Datum, TableDescriptor, type_oids};
 pub use panic::{PanicError, PanicPolicyGuard, abort_on_panic, catch_panic, install_abort_hook};
 pub use position::{FullXid, Generation, Lsn, ParseLsnError, Term, Xid};

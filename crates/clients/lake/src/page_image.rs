@@ -40,6 +40,7 @@ impl PageImageWriter {
         let mut index = [&MAGIC[..], &(pages.len() as u32).to_le_bytes()].concat();
         let mut frames = Vec::new();
         for page in pages {
+            lakeshared_types::yield_expired_slice();
             let frame = compressor.compress(page).expect("zstd accepts any input");
             let checksum = Extent::append_content(&mut frames, &frame).checksum;
             index.extend(

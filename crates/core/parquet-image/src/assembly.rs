@@ -63,6 +63,7 @@ impl ImageAssembler {
         }));
         let overflow = parse_overflow(read_hidden(Hidden::Overflow)?.borrow(), attribute_count)?;
         for (index, (statistics, has_overflow)) in self.attributes.iter_mut().enumerate() {
+            lakeshared_types::yield_expired_slice();
             statistics.add_row_group(read_column(index)?.borrow(), &overflow[index], &live_rows);
             *has_overflow |= !overflow[index].is_empty();
         }

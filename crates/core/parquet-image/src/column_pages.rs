@@ -221,6 +221,7 @@ pub(crate) fn is_large_page(content: &[u8]) -> bool {
 }
 
 fn decompress_page(context: &mut Decompressor, content: &[u8], output: &mut Vec<u8>) -> Result<()> {
+    lakeshared_types::yield_expired_slice();
     let Ok(Some(byte_count @ ..=MAX_PAGE_BYTES)) = zstd::zstd_safe::get_frame_content_size(content)
     else {
         return Err(report_invalid("a page has no valid size"));

@@ -81,6 +81,7 @@ fn find_differing_blocks(
 ) -> Result<HashSet<BlockNumber>> {
     let mut blocks = HashSet::new();
     visit_pages(&FileReader::open(content.clone())?, |block, page| {
+        lakeshared_types::yield_expired_slice();
         if page.ok() != Some(&source.pages[(block - source.first_block) as usize]) {
             blocks.insert(block);
         }
@@ -146,6 +147,7 @@ impl<'a> Encoder<'a> {
         let mut writer = FileWriter::new(&self.file_columns, source.descriptor, page_row_count)?;
         let mut heap_pages = Vec::with_capacity(source.pages.len());
         for (index, page) in source.pages.iter().enumerate() {
+            lakeshared_types::yield_expired_slice();
             let first_row = self.columns[0].is_null.len();
             self.add_page(source.first_block + index as u32, page)?;
             heap_pages.push(HeapPage::new(

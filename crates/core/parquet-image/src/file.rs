@@ -44,6 +44,8 @@ const MAX_DICTIONARY_BYTES: usize = 64 << 10;
 const MAX_DATA_PAGE_BYTES: usize = 256 << 10;
 /// Pages end at multiples of this, which is the block size of the delta encoding.
 const WRITE_BATCH_ROW_COUNT: usize = 128;
+/// A background thread can yield after this many values.
+const ROWS_PER_WRITE: usize = 32 * WRITE_BATCH_ROW_COUNT;
 /// The encoder stays below this, so a larger count is corrupt and must not size an allocation.
 const MAX_ROW_GROUP_ROW_COUNT: usize = 65_536;
 
@@ -131,8 +133,12 @@ impl FileWriter {
             let field = self.arrow_schema.field(index);
             let array = resize_integers(column.into_array()?, field.data_type())?;
             let writers = self.factories[index].create_column_writers(row_group_index)?;
-            for (mut writer, leaf) in writers.into_iter().zip(compute_leaves(field, &array)?) {
-                writer.write(&leaf)?;
+            for (leaf_index, mut writer) in writers.into_iter().enumerate() {
+                for offset in (0..array.len()).step_by(ROWS_PER_WRITE) {
+                    lakeshared_types::yield_expired_slice();
+                    let part = array.slice(offset, ROWS_PER_WRITE.min(array.len() - offset));
+                    writer.write(&compute_leaves(field, &part)?[leaf_index])?;
+                }
                 writer.close()?.append_to_row_group(&mut row_group)?;
             }
         }

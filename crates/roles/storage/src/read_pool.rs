@@ -8,7 +8,7 @@ use lakeshared_types::catch_panic;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::threads::{Semaphore, lower_thread_priority};
+use crate::threads::Semaphore;
 
 pub(crate) const MAX_POOL_THREAD_COUNT: usize = 2048;
 /// The number of the writer's reads that can download at a time. Readers get a fraction of it.
@@ -46,7 +46,7 @@ impl ReadPool {
         let mut decode_count = std::thread::available_parallelism()?.get();
         let mut download_count = MAX_DOWNLOADING_READ_COUNT;
         if is_low_priority {
-            builder.on_thread_start(lower_thread_priority);
+            builder.on_thread_start(lakeshared_types::lower_thread_priority);
             decode_count /= 2;
             download_count /= LOW_PRIORITY_DOWNLOAD_DIVISOR;
         }

@@ -123,6 +123,7 @@ impl PageBuilder {
                 contents = fetch_chunks(chunks)?;
             }
             for (chunk, content) in chunks.iter().zip(contents.drain(..)) {
+                lakeshared_types::yield_expired_slice();
                 for change in chunk.decode_changes(&content, &blocks, after_lsn, target_lsn)? {
                     self.apply_change(change.block, change.lsn, &change.payload)?;
                 }

@@ -2,20 +2,13 @@
 
 use crossbeam_channel::{Receiver, Sender};
 use lakeshared_lake::join_thread;
-
-const BACKGROUND_NICE_VALUE: i32 = 10;
+use lakeshared_types::lower_thread_priority;
 
 pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) fn spawn_thread(name: String, run: impl FnOnce() + Send + 'static) {
     let spawn_result = std::thread::Builder::new().name(name).spawn(run);
     spawn_result.expect("the operating system can start a thread");
-}
-
-/// On Linux, the nice value belongs to the thread, and the threads that it starts inherit it.
-pub(crate) fn lower_thread_priority() {
-    // SAFETY: `setpriority` accesses no memory. A failure leaves the priority unchanged.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, BACKGROUND_NICE_VALUE) };
 }
 
 /// Runs `work` on a temporary thread, since a thread cannot raise its priority again. `work` must

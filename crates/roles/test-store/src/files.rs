@@ -5,8 +5,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use lakeshared_disk::write_with_writeback;
 use parking_lot::{Mutex, RwLock};
 
 const KEY_LOCK_COUNT: usize = 256;
@@ -79,11 +81,11 @@ impl ObjectFiles {
         condition: PutCondition,
     ) -> io::Result<PutOutcome> {
         let path = self.get_path(key)?;
-        let mut upload = tempfile::NamedTempFile::new_in(&self.upload_directory)?;
-        for chunk in body {
-            upload.write_all(chunk)?;
-        }
-        upload.as_file().sync_all()?;
+        let upload = tempfile::NamedTempFile::new_in(&self.upload_directory)?;
+        // A local cluster's log nodes sync to the same disk, and would wait behind a whole object.
+        let file = Arc::new(upload.as_file().try_clone()?);
+        write_with_writeback(&file, 0, &body.concat())?;
+        file.sync_all()?;
 
         let _guards = (self.directory_lock.read(), self.get_key_lock(key).write());
         match (condition, open_file(&path)?) {

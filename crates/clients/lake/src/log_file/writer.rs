@@ -51,6 +51,7 @@ impl ChunkBuffer {
     /// Moves the records to `file`. Returns `None` if there are none.
     fn flush_chunk(&mut self, file: &mut Vec<u8>) -> Option<Chunk> {
         let (min_lsn, max_lsn) = self.lsn_range.take()?;
+        lakeshared_types::yield_expired_slice();
         let chunk = Chunk {
             extent: Extent::append_content(file, &lz4_flex::compress(&self.content)),
             uncompressed_byte_count: self.content.len() as u32,
