@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 from bench.commits.runs import format_transactions
+from bench.storage.failover import measure_failover
 from bench.storage.faults import measure_faults
 from bench.storage.headroom import measure_headroom
 from bench.storage.workload import (
@@ -123,6 +124,7 @@ def measure_shards(ledger: Ledger, arguments: argparse.Namespace) -> str:
 SCENARIOS = {
     "curve": measure_curve,
     "headroom": measure_headroom,
+    "failover": measure_failover,
     "faults": measure_faults,
     "readers": measure_readers,
 }

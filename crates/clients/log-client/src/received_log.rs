@@ -113,6 +113,13 @@ pub fn announce_term(handover: &Handover) {
     lakeshared_net::set_recent_terms(handover.get_term(), &encoded_terms);
 }
 
+impl Handover {
+    /// Ends the process if this term's election has discarded WAL that the process has received.
+    pub fn check_received_wal(&self, cluster_id: &str) {
+        accept_wal(cluster_id, &self.term.history, Lsn::INVALID);
+    }
+}
+
 /// Makes this process check the terms in each handshake, and pass the newest ones on.
 pub fn watch_writer_terms() {
     lakeshared_net::set_peer_terms_handler(|encoded_terms| {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeshared_config::Role;
+use lakeshared_pgstate::{StateAssembler, StateError, SystemState};
 use lakeshared_types::{BlockNumber, ForkId, Lsn, PAGE_SIZE, Page, PageId, ShardId, ShardLayout};
 
 use crate::{
@@ -103,15 +104,15 @@ impl StorageClient {
         }
     }
 
-    /// Returns the serialized system state at `lsn`, which must be the end of the committed log.
-    pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<Bytes, ClientError> {
+    /// Returns the system state at `lsn`, which must be the end of the committed log.
+    pub fn fetch_base_backup(&mut self, lsn: Lsn) -> Result<SystemState, ClientError> {
         Ok(self.fetch_backup_parts(ReadPosition::exactly_at(lsn))?.0)
     }
 
-    /// Returns the serialized system state at or after the LSN of the most advanced follower. The WAL
+    /// Returns the system state at or after the LSN of the most advanced follower. The WAL
     /// after a partitioned follower's LSN can be trimmed. The second value is the concatenated
     /// `encoded_terms` of the parts.
-    pub fn fetch_latest_base_backup(&mut self) -> Result<(Bytes, Vec<u8>), ClientError> {
+    pub fn fetch_latest_base_backup(&mut self) -> Result<(SystemState, Vec<u8>), ClientError> {
         let placement = self.config.get_placement();
         let mut min_lsn = Lsn::INVALID;
         for node in placement.list_shard_followers(Role::Storage, BACKUP_SHARD) {
@@ -128,9 +129,11 @@ impl StorageClient {
     fn fetch_backup_parts(
         &mut self,
         mut position: ReadPosition,
-    ) -> Result<(Bytes, Vec<u8>), ClientError> {
+    ) -> Result<(SystemState, Vec<u8>), ClientError> {
         let mut backup_terms = Vec::new();
-        let (mut backup, mut pending_cursor) = (Vec::new(), Some(BackupCursor::default()));
+        let convert_error = |error: StateError| ClientError::InvalidBackup(error.to_string());
+        let (mut assembler, mut pending_cursor) =
+            (StateAssembler::default(), Some(BackupCursor::default()));
         while let Some(cursor) = pending_cursor {
             let request = Request::BaseBackup { position, cursor };
             let Response::BaseBackup {
@@ -142,11 +145,14 @@ impl StorageClient {
             else {
                 return Err(ClientError::UnexpectedResponse);
             };
-            backup.extend_from_slice(&data);
+            assembler.add_backup_part(&data).map_err(convert_error)?;
             backup_terms.extend(encoded_terms);
             (position, pending_cursor) = (ReadPosition::exactly_at(lsn), next_cursor);
         }
-        Ok((backup.into(), backup_terms))
+        Ok((
+            assembler.finish_state(None).map_err(convert_error)?,
+            backup_terms,
+        ))
     }
 
     pub fn get_shard_status(&mut self, shard: ShardId) -> Result<ShardStatus, ClientError> {

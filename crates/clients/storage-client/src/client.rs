@@ -30,6 +30,8 @@ pub enum ClientError {
     UnknownTicket,
     #[error("a storage node sent a response of the wrong type or size")]
     UnexpectedResponse,
+    #[error("invalid base backup: {0}")]
+    InvalidBackup(String),
 }
 
 /// Identifies a request until its response is collected or it is cancelled.

@@ -4,11 +4,10 @@
 //! can make a read wait longer but never lets it return old data. So it needs no lock and no
 //! eviction.
 
-use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use foldhash::quality::FixedState;
 use lakeshared_types::{ForkId, Lsn, PageId};
+pub use lakeshared_writer_cache::compute_slot_index;
 
 /// This many consecutive blocks have consecutive slots, which saves a scan most cache misses.
 const ADJACENT_BLOCK_COUNT: u32 = 64;
@@ -54,12 +53,6 @@ impl<'a> WrittenLsnTable<'a> {
         );
         &self.slots[(first_index + (page.block % ADJACENT_BLOCK_COUNT) as usize) % self.slots.len()]
     }
-}
-
-/// Returns the same index in every process.
-pub fn compute_slot_index(key: impl Hash, slot_count: usize) -> usize {
-    let hash = FixedState::default().hash_one(key);
-    ((u128::from(hash) * slot_count as u128) >> 64) as usize
 }
 
 #[cfg(test)]

@@ -152,14 +152,15 @@ impl StartState {
     pub(crate) fn fetch_latest(config: &ClusterConfig) -> anyhow::Result<StartState> {
         let mut client = StorageClient::new(config);
         client.set_timeout(REQUEST_TIMEOUT);
-        let (base_backup, encoded_terms) = loop {
+        let (system_state, encoded_terms) = loop {
             match client.fetch_latest_base_backup() {
                 Ok(base_backup) => break base_backup,
+                Err(error @ ClientError::InvalidBackup(_)) => return Err(error.into()),
                 Err(error) => wait_before_retry(&error),
             }
         };
         Ok(StartState {
-            system_state: SystemState::decode_base_backup(&base_backup)?,
+            system_state,
             encoded_terms,
             abort_records: AbortRecords::default(),
             init_forks: Vec::new(),
@@ -172,7 +173,7 @@ impl StartState {
         leadership: &Leadership,
     ) -> anyhow::Result<StartState> {
         let lsn = leadership.get_handover().get_log_end();
-        let mut system_state = SystemState::decode_base_backup(&client.fetch_base_backup(lsn)?)?;
+        let mut system_state = client.fetch_base_backup(lsn)?;
         ensure!(
             system_state.get_lsn() == lsn,
             "storage sent the state at {}, expected {lsn}",
@@ -235,7 +236,9 @@ impl StartState {
             path.join(NodeContext::BASE_BACKUP_TERMS_NAME),
             &self.encoded_terms,
         )?;
-        let base_backup = self.system_state.encode_base_backup();
+        let mut followed_state = self.system_state.clone();
+        followed_state.discard_multixacts();
+        let base_backup = followed_state.encode_base_backup();
         Ok(std::fs::write(
             path.join(NodeContext::BASE_BACKUP_NAME),
             base_backup,
@@ -244,7 +247,9 @@ impl StartState {
 }
 
 fn is_transient_error(error: &anyhow::Error) -> bool {
-    error.is::<ClientError>()
+    error
+        .downcast_ref()
+        .is_some_and(|error| !matches!(error, &ClientError::InvalidBackup(_)))
         || matches!(error.downcast_ref(), Some(BucketError::Unavailable { .. }))
 }
 

@@ -14,6 +14,7 @@ use lakeshared_config::{NodeContext, Role, Topology, WriterSettings};
 use lakeshared_disk::{DiskProbe, measure_disk_space};
 use lakeshared_lease::Phase;
 use lakeshared_log_client::{Leadership, announce_term};
+use lakeshared_writer_cache::StandbyCache;
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
@@ -110,6 +111,9 @@ impl Supervisor<'_> {
         if !self.can_write_to_disk()? {
             self.wait_for_disk()?;
         }
+        let standby_cache = (self.node.role == Role::Writer)
+            .then(|| StandbyCache::start(&self.node.config, &self.data_directory))
+            .transpose()?;
         let preparation = match &self.lease_driver {
             None => self
                 .run_on_thread(|node| StartState::fetch_latest(&node.config))?
@@ -119,6 +123,8 @@ impl Supervisor<'_> {
         let Some((term, start_state)) = preparation else {
             return Ok(Outcome::Stop);
         };
+        let disk_cache = (standby_cache.zip(term.as_ref()))
+            .and_then(|(cache, term)| cache.finish_replay(&term.leadership.get_handover()));
         let mut topology = self.node.config.get_topology();
         if let Err(error) = self.write_start_files(start_state, &topology) {
             if let Some(term) = term {
@@ -131,8 +137,11 @@ impl Supervisor<'_> {
         if let Some(term) = &term {
             term.enter_phase(Phase::Running);
         }
-        let mut server = Server::start(self.build_server_command(leadership.as_deref())?)
-            .context("cannot start PostgreSQL")?;
+        let mut command = self.build_server_command(leadership.as_deref())?;
+        if let Some(cache) = disk_cache {
+            cache.pass_to_command(&mut command)?;
+        }
+        let mut server = Server::start(command).context("cannot start PostgreSQL")?;
         let start_time = Instant::now();
         let mut start_lsn = leadership
             .as_ref()

@@ -12,18 +12,16 @@ use std::time::Duration;
 use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_storage_client::{ReadPosition, StorageClient};
-use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PAGE_SIZE, Page, RelationId};
+use lakeshared_types::{BlockNumber, ForkId, Lsn};
+use lakeshared_writer_cache::{Region, adjust_capacity, publish_region_lists};
 
-use super::index::{Region, split_into_extents};
-use super::{DISK_CACHE, DiskCache, capacity};
+use super::{DISK_CACHE, DiskCache};
 use crate::forks::find_cached_block_count;
 use crate::shared_state::get_shared_state;
 use crate::written_lsn::compute_slot_index;
 
 const THREAD_COUNT: usize = 8;
 const REQUEST_SLOT_COUNT: usize = 8 * THREAD_COUNT;
-/// Each thread has this many requests in flight, which hides the latency of the object store.
-const MAX_CONCURRENT_EXTENT_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -37,13 +35,7 @@ impl FillRequests {
     }
 
     pub(super) fn add_request(&self, region: Region) {
-        let relation = region.fork.relation;
-        let join_halves = |high: u32, low: u32| u64::from(high) << u32::BITS | u64::from(low);
-        let words = [
-            join_halves(relation.tablespace, relation.database),
-            join_halves(relation.relfilenumber, region.index),
-            region.fork.fork as u64,
-        ];
+        let words = region.encode_words();
         let slot = &self.0[compute_slot_index(region, REQUEST_SLOT_COUNT)];
         for (word, value) in slot
             .iter()
@@ -59,15 +51,7 @@ impl FillRequests {
             checksum.swap(0, SeqCst),
             words.each_ref().map(|word| word.load(SeqCst)),
         );
-        let [(tablespace, database), (relfilenumber, index), (_, fork)] =
-            words.map(|word| ((word >> u32::BITS) as u32, word as u32));
-        let relation = RelationId {
-            tablespace,
-            database,
-            relfilenumber,
-        };
-        let fork = relation.with_fork(Fork::ALL[fork as usize]);
-        (checksum == compute_checksum(words)).then_some(Region { fork, index })
+        (checksum == compute_checksum(words)).then(|| Region::decode_words(words))
     }
 }
 
@@ -80,7 +64,6 @@ struct Filler {
     client: StorageClient,
     start_lsn: Lsn,
     get_flush_lsn: fn() -> Lsn,
-    pages: Vec<Page>,
 }
 
 /// `start_lsn` covers every change by earlier writers, and a log majority holds the WAL through the
@@ -93,16 +76,20 @@ pub fn start_filling(
     let Some(cache) = DISK_CACHE.get() else {
         return Ok(());
     };
-    spawn_without_signals("cache-capacity", move || capacity::adjust_capacity(cache))?;
+    spawn_without_signals("cache-capacity", move || {
+        adjust_capacity(&cache.files, || false)
+    })?;
+    spawn_without_signals("region-list", move || {
+        publish_region_lists(config, &cache.files)
+    })?;
     (0..THREAD_COUNT).try_for_each(|thread_index| {
         let run_filler = move || {
-            let (client, pages) = (StorageClient::new(config), Vec::new());
+            let client = StorageClient::new(config);
             Filler {
                 cache,
                 client,
                 start_lsn,
                 get_flush_lsn,
-                pages,
             }
             .serve_requests(thread_index)
         };
@@ -127,48 +114,25 @@ impl Filler {
     }
 
     fn fill_region(&mut self, region: Region) -> Option<()> {
-        let (cache, fork) = (self.cache, region.fork);
-        let blocks = region.get_blocks(find_cached_block_count(fork).unwrap_or(0));
-        let extents = Vec::from_iter(split_into_extents(blocks));
-        let usable_way_count = cache.usable_way_count.lock();
-        for first_page in extents.iter().map(|blocks| fork.with_block(blocks.start)) {
-            (cache.files.index).admit_extent(first_page, extents.len() as u64, *usable_way_count);
-        }
-        drop(usable_way_count);
-        for extents in extents.chunks(MAX_CONCURRENT_EXTENT_COUNT) {
-            let reserve_pages = |blocks| cache.files.reserve_pages(fork, blocks);
-            let reservations = Vec::from_iter(extents.iter().cloned().filter_map(reserve_pages));
-            for run in reservations.chunk_by(|left, right| left.blocks.end == right.blocks.start) {
-                let blocks = run[0].blocks.start..run[run.len() - 1].blocks.end;
-                self.fetch_pages(fork, blocks.clone())?;
-                for reservation in run {
-                    let offset = (reservation.blocks.start - blocks.start) as usize;
-                    reservation.store_pages(&self.pages[offset..]).ok()?;
-                }
+        let block_count = find_cached_block_count(region.fork).unwrap_or(0);
+        for part in region.list_fill_parts() {
+            for run in self.cache.files.reserve_part(region, part, block_count) {
+                let position = self.wait_for_position(region.fork, run.get_blocks());
+                run.store_pages(&run.fetch_pages(&mut self.client, position).ok()?)
+                    .ok()?;
             }
         }
         Some(())
     }
 
-    /// Replaces the content of `self.pages`.
-    fn fetch_pages(&mut self, fork: ForkId, blocks: Range<BlockNumber>) -> Option<()> {
+    /// Returns once the log has the last write-out of each of `blocks`.
+    fn wait_for_position(&self, fork: ForkId, blocks: Range<BlockNumber>) -> ReadPosition {
         let written_lsns = &get_shared_state().written_lsns;
         let get_written_lsn = |block| written_lsns.get_page_lsn(fork.with_block(block));
-        let min_lsn = blocks
-            .clone()
-            .map(get_written_lsn)
-            .fold(self.start_lsn, Lsn::max);
+        let min_lsn = blocks.map(get_written_lsn).fold(self.start_lsn, Lsn::max);
         while (self.get_flush_lsn)() < min_lsn {
             std::thread::sleep(POLL_INTERVAL);
         }
-        let position = ReadPosition::between(min_lsn, (self.get_flush_lsn)());
-        self.pages.resize(blocks.len(), [0; PAGE_SIZE]);
-        let (first_page, mut pages) = (
-            fork.with_block(blocks.start),
-            Vec::from_iter(&mut self.pages),
-        );
-        self.client
-            .read_pages(first_page, &mut pages, position, &mut || {})
-            .ok()
+        ReadPosition::between(min_lsn, (self.get_flush_lsn)())
     }
 }

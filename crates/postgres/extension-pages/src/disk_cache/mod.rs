@@ -1,14 +1,8 @@
 //! The writer's cache of pages on its local disk. See journal/writer-disk-cache.md.
 //!
-//! It holds each page as it was last written out, with its hint bits. The checksums are in memory,
-//! so a file that is corrupt or rolled back causes only misses, and each start has an empty cache.
+//! It holds each page as it was last written out, with its hint bits.
 
-mod capacity;
-mod files;
 mod filler;
-mod index;
-#[cfg(test)]
-mod tests;
 
 use std::cell::{Cell, RefCell};
 use std::ffi::{CString, c_char};
@@ -18,18 +12,16 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lakeshared_disk::measure_disk_space;
 use lakeshared_extension_ffi::shared_memory::share_value;
 use lakeshared_types::{BlockNumber, ForkId, Page, PageId};
-use parking_lot::Mutex;
+use lakeshared_writer_cache::{
+    CacheFiles, CacheSize, Counters, DIRECTORY_NAME, Region, split_into_extents,
+};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
 
-use files::{CacheFiles, Counters, EXTENT_BYTES};
 use filler::FillRequests;
 pub use filler::start_filling;
-use index::{Region, split_into_extents};
 
-const DIRECTORY_NAME: &str = "disk_cache";
 /// A region is fetched from this many recent reads on.
 const MIN_FILL_HEAT: u32 = 4;
 /// A read of a block at most this far after the previous one belongs to a scan or a vacuum.
@@ -50,10 +42,6 @@ thread_local! {
 struct DiskCache {
     files: CacheFiles,
     requests: &'static FillRequests,
-    /// The cache shrinks while its disk has less free space.
-    reserve_bytes: u64,
-    /// Only the process that fills the cache uses it. Its lock serializes the changes of slots.
-    usable_way_count: Mutex<usize>,
 }
 
 pub(crate) fn define_settings() {
@@ -88,7 +76,7 @@ extern "C-unwind" fn show_statistics() -> *const c_char {
     let zeros = Counters::default();
     let counters = DISK_CACHE
         .get()
-        .map_or(&zeros, |cache| cache.files.counters);
+        .map_or(&zeros, |cache| cache.files.get_counters());
     let [hits, misses, writes, fills] = [
         &counters.hit_count,
         &counters.miss_count,
@@ -102,26 +90,19 @@ extern "C-unwind" fn show_statistics() -> *const c_char {
     STATISTICS_TEXT.with_borrow(|text| text.as_ptr())
 }
 
-/// The postmaster calls this before it forks.
+/// The postmaster calls this once, before it forks.
 pub(crate) fn create_cache() -> io::Result<()> {
-    let free_bytes = measure_disk_space(Path::new("."))?.free_bytes;
-    let size_bytes = match u64::try_from(SIZE_MIB.get()) {
-        Ok(size_mib) => (size_mib << 20).min(free_bytes / 10 * 9),
-        Err(_) => free_bytes / 2,
+    let directory = Path::new(DIRECTORY_NAME);
+    // SAFETY: this function runs once.
+    let files = match unsafe { CacheFiles::open_inherited(directory, SIZE_MIB.get()) }? {
+        Some(files) => files,
+        None => match CacheSize::compute(directory, SIZE_MIB.get())? {
+            Some(size) => CacheFiles::create(directory, size)?,
+            None => return Ok(()),
+        },
     };
-    if size_bytes >= EXTENT_BYTES {
-        let files = CacheFiles::create(
-            Path::new(DIRECTORY_NAME),
-            (size_bytes / EXTENT_BYTES) as usize,
-        )?;
-        let requests = share_value(FillRequests::new())?;
-        DISK_CACHE.get_or_init(|| DiskCache {
-            usable_way_count: Mutex::new(files.index.way_count),
-            files,
-            requests,
-            reserve_bytes: (free_bytes - size_bytes) / 4,
-        });
-    }
+    let requests = share_value(FillRequests::new())?;
+    DISK_CACHE.get_or_init(|| DiskCache { files, requests });
     Ok(())
 }
 
@@ -146,9 +127,9 @@ pub(crate) fn read_page(id: PageId, page: &mut Page) -> bool {
             );
         }
     } else if is_hit {
-        cache.files.index.count_read(region);
+        cache.files.index.add_reads(region, 1);
     } else if are_buffers_full()
-        && cache.files.index.count_read(region) >= MIN_FILL_HEAT
+        && cache.files.index.add_reads(region, 1) >= MIN_FILL_HEAT
         // The filler uses only a cached size.
         && crate::forks::get_block_count(id.fork).is_some()
     {

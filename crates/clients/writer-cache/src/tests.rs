@@ -6,8 +6,9 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::files::CacheFiles;
+use super::files::{CacheFiles, CacheSize};
 use super::index::{EXTENT_PAGE_COUNT, REGION_PAGE_COUNT, Region};
+use super::region_list::RegionList;
 
 const FORK: ForkId = ForkId {
     relation: RelationId {
@@ -25,6 +26,15 @@ fn build_page(version: u64) -> Page {
     page
 }
 
+fn create_cache(directory: &tempfile::TempDir, slot_count: usize) -> CacheFiles {
+    let size = CacheSize {
+        setting: -1,
+        slot_count,
+        reserve_bytes: 0,
+    };
+    CacheFiles::create(directory.path(), size).unwrap()
+}
+
 fn read_version(cache: &CacheFiles, id: PageId) -> Option<u64> {
     let mut page = [0; PAGE_SIZE];
     (cache.read_page(id, &mut page)).then(|| u64::from_le_bytes(*page.first_chunk().unwrap()))
@@ -35,7 +45,7 @@ fn concurrent_fills_evictions_and_write_outs_never_yield_an_old_page() {
     const EXTENT_COUNT: usize = 6;
     const USED_PAGE_COUNT: usize = 3;
     let directory = tempfile::tempdir().unwrap();
-    let cache = &CacheFiles::create(directory.path(), 4).unwrap();
+    let cache = &create_cache(&directory, 4);
     let get_id = |extent: usize, index: usize| {
         FORK.with_block(extent as u32 * REGION_PAGE_COUNT + index as u32)
     };
@@ -43,8 +53,8 @@ fn concurrent_fills_evictions_and_write_outs_never_yield_an_old_page() {
     let pages = &<[[(AtomicU64, Mutex<()>); USED_PAGE_COUNT]; EXTENT_COUNT]>::default();
     let run_backend = |seed| {
         let mut random = StdRng::seed_from_u64(seed);
-        while cache.counters.filled_page_count.load(Relaxed) < 3000
-            || cache.counters.hit_count.load(Relaxed) < 10_000
+        while cache.get_counters().filled_page_count.load(Relaxed) < 3000
+            || cache.get_counters().hit_count.load(Relaxed) < 10_000
         {
             let (extent, index) = (
                 random.random_range(0..EXTENT_COUNT),
@@ -93,10 +103,7 @@ fn concurrent_fills_evictions_and_write_outs_never_yield_an_old_page() {
 #[test]
 fn rolled_back_or_truncated_file_is_a_miss() {
     let directory = tempfile::tempdir().unwrap();
-    let (cache, id) = (
-        CacheFiles::create(directory.path(), 1).unwrap(),
-        FORK.with_block(3),
-    );
+    let (cache, id) = (create_cache(&directory, 1), FORK.with_block(3));
     let path = directory.path().join("0");
     cache.index.admit_extent(id, 1, 1);
     cache.write_page(id, || build_page(1));
@@ -112,10 +119,10 @@ fn rolled_back_or_truncated_file_is_a_miss() {
 #[test]
 fn extent_is_replaced_only_by_a_much_hotter_one() {
     let directory = tempfile::tempdir().unwrap();
-    let index = CacheFiles::create(directory.path(), 1).unwrap().index;
+    let index = create_cache(&directory, 1).index;
     let is_admitted_after = |region_index: u32, read_count: u32| {
         let id = FORK.with_block(region_index * REGION_PAGE_COUNT);
-        (0..read_count).for_each(|_| _ = index.count_read(Region::from_page(id)));
+        index.add_reads(Region::from_page(id), read_count);
         index.admit_extent(id, 16, 1);
         index.find_position(id).is_some()
     };
@@ -130,7 +137,7 @@ fn extent_is_replaced_only_by_a_much_hotter_one() {
 #[test]
 fn removal_of_a_way_frees_its_space_and_keeps_the_other_pages() {
     let directory = tempfile::tempdir().unwrap();
-    let cache = CacheFiles::create(directory.path(), 160).unwrap();
+    let cache = create_cache(&directory, 160);
     let get_id = |extent: u32| FORK.with_block(extent * EXTENT_PAGE_COUNT);
     for extent in 0..160 {
         cache.index.admit_extent(get_id(extent), 16, 16);
@@ -146,4 +153,27 @@ fn removal_of_a_way_frees_its_space_and_keeps_the_other_pages() {
             (extent < 150).then_some(extent.into())
         );
     }
+}
+
+#[test]
+fn region_list_names_each_cached_region_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = create_cache(&directory, 16);
+    for block in [0, EXTENT_PAGE_COUNT, 70 * REGION_PAGE_COUNT] {
+        cache.index.admit_extent(FORK.with_block(block), 16, 16);
+    }
+    let build_region = |index| Region { fork: FORK, index };
+    let mut regions = cache.index.list_regions();
+    regions.push(build_region(u32::MAX));
+    let object = RegionList {
+        size_setting: -1,
+        regions,
+    }
+    .encode_object();
+    let list = RegionList::decode_object(&object).unwrap();
+    assert_eq!(
+        (list.size_setting, &list.regions[..]),
+        (-1, &[0, 70].map(build_region)[..])
+    );
+    assert!((0..object.len()).all(|length| RegionList::decode_object(&object[..length]).is_err()));
 }

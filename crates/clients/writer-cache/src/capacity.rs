@@ -1,13 +1,11 @@
 //! Shrinks the cache, one way at a time, while its disk is nearly full or too slow.
 
-use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use lakeshared_disk::measure_disk_space;
 
-use super::files::Counters;
-use super::{DIRECTORY_NAME, DiskCache};
+use crate::files::{CacheFiles, Counters};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const HEAT_HALF_LIFE: Duration = Duration::from_secs(120);
@@ -25,15 +23,14 @@ fn read_io_totals(counters: &Counters) -> (u64, u64) {
     (count, counters.io_nanoseconds.load(Relaxed))
 }
 
-pub(super) fn adjust_capacity(cache: &DiskCache) -> ! {
-    let files = &cache.files;
+pub fn adjust_capacity(files: &CacheFiles, is_stopped: impl Fn() -> bool) {
+    while files.is_empty() && !is_stopped() {
+        std::thread::sleep(CHECK_INTERVAL);
+    }
     let [mut decay_time, mut io_time, mut change_time] = [Instant::now(); 3];
-    let (mut io_totals, mut slow_interval_count) = (read_io_totals(files.counters), 0);
+    let (mut io_totals, mut slow_interval_count) = (read_io_totals(files.get_counters()), 0);
     loop {
         std::thread::sleep(CHECK_INTERVAL);
-        if files.counters.filled_page_count.load(Relaxed) == 0 {
-            continue;
-        }
         if decay_time.elapsed() >= HEAT_HALF_LIFE {
             decay_time = Instant::now();
             files.index.halve_heats();
@@ -41,22 +38,26 @@ pub(super) fn adjust_capacity(cache: &DiskCache) -> ! {
         if io_time.elapsed() >= IO_INTERVAL {
             io_time = Instant::now();
             let (old_count, old_nanoseconds) =
-                std::mem::replace(&mut io_totals, read_io_totals(files.counters));
+                std::mem::replace(&mut io_totals, read_io_totals(files.get_counters()));
             let count = io_totals.0 - old_count;
             let is_slow = count >= MIN_INTERVAL_IO_COUNT
                 && Duration::from_nanos((io_totals.1 - old_nanoseconds) / count)
                     > MAX_MEAN_IO_DURATION;
             slow_interval_count = if is_slow { slow_interval_count + 1 } else { 0 };
         }
-        let free_bytes =
-            measure_disk_space(Path::new(DIRECTORY_NAME)).map_or(0, |space| space.free_bytes);
-        let mut way_count = cache.usable_way_count.lock();
-        if free_bytes < cache.reserve_bytes || slow_interval_count >= MIN_SLOW_INTERVAL_COUNT {
+        let free_bytes = measure_disk_space(&files.directory).map_or(0, |space| space.free_bytes);
+        let mut way_count = files.usable_way_count.lock();
+        if is_stopped() {
+            return;
+        } else if free_bytes < files.size.reserve_bytes
+            || slow_interval_count >= MIN_SLOW_INTERVAL_COUNT
+        {
             (change_time, slow_interval_count) = (Instant::now(), 0);
             *way_count = way_count.saturating_sub(1);
             // The next check repeats a failed truncation, if space is still short.
             let _ = files.remove_way(*way_count);
-        } else if change_time.elapsed() >= GROWTH_DELAY && free_bytes > 2 * cache.reserve_bytes {
+        } else if change_time.elapsed() >= GROWTH_DELAY && free_bytes > 2 * files.size.reserve_bytes
+        {
             change_time = Instant::now();
             *way_count = files.index.way_count.min(*way_count + 1);
         }

@@ -1,0 +1,77 @@
+"""A standby keeps the writer's cached regions current on its own disk, and takes over with them."""
+
+import json
+
+from harness.cluster import run_program, wait_until
+from harness.ledger import QUERIES, load_ledger, run_write_mix
+from harness.writer import get_active_writer, query_when_available
+
+LOAN_COUNT = 50_000
+NOTE_COUNT = 20_000
+# Each page is read once, and in no order. A join could use a scan, which fills no cache.
+SUM_NOTES_SQL = f"""SELECT sum((SELECT version FROM notes WHERE id = step * 7919 % {NOTE_COUNT}))
+                    FROM generate_series(1, {NOTE_COUNT}) step"""
+LOANS_DIGEST_SQL = "SELECT sum(balance * loan_id), sum(days_past_due), count(*) FROM loans"
+
+
+def test_new_writer_reads_current_pages_from_its_disk(start_cluster):
+    cluster = start_cluster(
+        "--standby-writers=1", "--store-latency-ms=0..2", "--set=shared_buffers=2MB"
+    )
+    load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
+    insert_sql = f"""INSERT INTO notes SELECT id, %s, repeat('x', 300)
+                     FROM generate_series(0, {NOTE_COUNT - 1}) id"""
+    with (
+        cluster.connect(columnar="off") as connection,
+        run_write_mix(cluster.dsn, LOAN_COUNT, "--client=4", "--rate=200", "--time=600"),
+    ):
+
+        def is_table_truncated():
+            connection.execute("VACUUM notes")
+            return connection.execute("SELECT pg_relation_size('notes')").fetchone() == (0,)
+
+        writer = get_active_writer(cluster, connection)
+        [standby] = [node.name for node in cluster.list_nodes("writer") if node.name != writer]
+        # The standby then starts from a list that has both tables.
+        cluster.kill_nodes(standby)
+        connection.execute("CREATE TABLE notes (id int PRIMARY KEY, version int, padding text)")
+        connection.execute(insert_sql, [1])
+
+        def are_notes_cached():
+            miss_count = get_statistics(connection)["misses"]
+            connection.execute(SUM_NOTES_SQL)
+            return get_statistics(connection)["misses"] < miss_count + NOTE_COUNT // 10
+
+        wait_until(are_notes_cached, "the writer caches the notes")
+        cluster.start_node(standby)
+        directory = cluster.get_node(standby).data_directory / "pgdata/disk_cache"
+        [(byte_count,)] = connection.execute(
+            "SELECT pg_relation_size('loans') + pg_relation_size('notes')"
+        )
+        wait_until(
+            lambda: sum(path.stat().st_blocks for path in directory.glob("*")) * 512 > byte_count,
+            "the standby has filled its cache",
+        )
+        # The new rows have the blocks of the old ones.
+        connection.execute("DELETE FROM notes")
+        wait_until(is_table_truncated, "the table is truncated")
+        connection.execute(insert_sql, [2])
+        connection.execute("UPDATE loans SET days_past_due = 7 WHERE loan_id % 50 = 0")
+        cluster.kill_nodes(writer)
+
+    query_when_available(cluster, "SELECT pg_current_xact_id()")
+    with cluster.connect(columnar="off") as connection:
+        [(page_count,)] = connection.execute("SELECT pg_relation_size('loans') / 8192")
+        hit_count = get_statistics(connection)["hits"]
+        digest = connection.execute(LOANS_DIGEST_SQL).fetchone()
+        assert get_statistics(connection)["hits"] > hit_count + page_count // 4
+        assert connection.execute(SUM_NOTES_SQL).fetchone() == (2 * NOTE_COUNT,)
+        assert connection.execute(QUERIES["reconciliation"]).fetchone() == (0,)
+        connection.execute("SET lakeshared.columnar = require")
+        assert connection.execute(LOANS_DIGEST_SQL).fetchone() == digest
+    run_program("pg_amcheck", "--install-missing", "--heapallindexed", "-s", "public", cluster.dsn)
+
+
+def get_statistics(connection):
+    [(text,)] = connection.execute("SHOW lakeshared.disk_cache_statistics")
+    return json.loads(text)
