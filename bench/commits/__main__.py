@@ -13,6 +13,7 @@ from bench.commits.bulk_interference import compare_interference, compare_wal_ra
 from bench.commits.comparisons import STOCK_SETTINGS, compare_orders, compare_runs
 from bench.commits.failures import measure_node_failures, measure_writer_failure
 from bench.commits.fixed_rate import measure_sustained_rate
+from bench.commits.outage import measure_outage
 from bench.commits.runs import TMPFS_DIRECTORY
 from bench.commits.scan_phases import compare_scan_phases
 from bench.commits.stalls import measure_stalls
@@ -27,6 +28,7 @@ SCENARIOS = {
     "peak": "Peak commits, alternated with PostgreSQL on its local disk",
     "latency": "One client, alternated with PostgreSQL on its local disk",
     "sustained": "A fixed rate for --minutes",
+    "outage": "A fixed rate and fresh scans while the object store fails for --minutes",
     "stalls": "A fixed rate for --minutes, with the activity during its slowest intervals",
     "bulk": "A fixed rate without and with a bulk transaction, on both systems",
     "pacing": "A fixed rate without and with a bulk update, under three limits of its WAL",
@@ -87,6 +89,8 @@ def run_scenario(
             compare_runs(cluster, stock_dsn, replace(peak, write_client_count=1), arguments.rounds)
         case "sustained":
             measure_sustained_rate(cluster, fixed_rate)
+        case "outage":
+            measure_outage(cluster, fixed_rate)
         case "stalls":
             measure_stalls(cluster, fixed_rate)
         case "bulk":
