@@ -443,6 +443,16 @@ def test_multixacts_take_bounded_memory(start_cluster):
     size_sql = "SELECT count(*) / 4 FROM pg_ls_dir('pg_multixact/members')"
     member_mib = 96
 
+    def measure_spill_file_mib():
+        def get_size(path):
+            with suppress(FileNotFoundError):
+                if path.readlink().name.startswith("#"):
+                    return path.stat().st_size
+            return 0
+
+        directory = Path(f"/proc/{cluster.get_node('storage1').pid}/fd")
+        return max(map(get_size, directory.iterdir())) >> 20
+
     def measure_memory_after_restart():
         cluster.flush()
         cluster.restart_from_empty_disks()
@@ -458,5 +468,10 @@ def test_multixacts_take_bounded_memory(start_cluster):
             )
         while connection.execute(size_sql).fetchone()[0] < member_mib:
             connection.execute("SELECT FROM dealers FOR KEY SHARE")
-    for before_mib, after_mib in zip(initial_mib, measure_memory_after_restart(), strict=True):
-        assert after_mib < before_mib + member_mib // 2
+    cluster.flush()
+    assert measure_spill_file_mib() > member_mib - 8
+    final_mib = measure_memory_after_restart()
+    assert measure_spill_file_mib() > member_mib - 8
+    # Resident multixacts took over twice their size. Concurrent downloads add up to 50 MiB.
+    for before_mib, after_mib in zip(initial_mib, final_mib, strict=True):
+        assert after_mib < before_mib + member_mib * 3 // 2

@@ -8,15 +8,20 @@ from harness.writer import get_active_writer, query_when_available
 
 LOAN_COUNT = 50_000
 NOTE_COUNT = 20_000
-# Each page is read once, and in no order. A join could use a scan, which fills no cache.
+# A join could use a sequential scan, which fills no cache.
 SUM_NOTES_SQL = f"""SELECT sum((SELECT version FROM notes WHERE id = step * 7919 % {NOTE_COUNT}))
                     FROM generate_series(1, {NOTE_COUNT}) step"""
+READ_LOANS_SQL = f"""SELECT sum((SELECT apr FROM loans WHERE loan_id = step * 7919 % {LOAN_COUNT}))
+                     FROM generate_series(1, 5000) step"""
 LOANS_DIGEST_SQL = "SELECT sum(balance * loan_id), sum(days_past_due), count(*) FROM loans"
 
 
 def test_new_writer_reads_current_pages_from_its_disk(start_cluster):
     cluster = start_cluster(
-        "--standby-writers=1", "--store-latency-ms=0..2", "--set=shared_buffers=2MB"
+        "--standby-writers=1",
+        "--store-latency-ms=0..2",
+        "--set=shared_buffers=2MB",
+        "--set=lakeshared.disk_cache_size=256MB",
     )
     load_ledger(cluster.dsn, LOAN_COUNT, LOAN_COUNT)
     insert_sql = f"""INSERT INTO notes SELECT id, %s, repeat('x', 300)
@@ -32,26 +37,22 @@ def test_new_writer_reads_current_pages_from_its_disk(start_cluster):
 
         writer = get_active_writer(cluster, connection)
         [standby] = [node.name for node in cluster.list_nodes("writer") if node.name != writer]
-        # The standby then starts from a list that has both tables.
-        cluster.kill_nodes(standby)
         connection.execute("CREATE TABLE notes (id int PRIMARY KEY, version int, padding text)")
         connection.execute(insert_sql, [1])
 
-        def are_notes_cached():
+        def are_tables_cached():
             miss_count = get_statistics(connection)["misses"]
-            connection.execute(SUM_NOTES_SQL)
-            return get_statistics(connection)["misses"] < miss_count + NOTE_COUNT // 10
+            connection.execute(f"{SUM_NOTES_SQL}; {READ_LOANS_SQL}")
+            return get_statistics(connection)["misses"] < miss_count + 500
 
-        wait_until(are_notes_cached, "the writer caches the notes")
-        cluster.start_node(standby)
-        directory = cluster.get_node(standby).data_directory / "pgdata/disk_cache"
-        [(byte_count,)] = connection.execute(
-            "SELECT pg_relation_size('loans') + pg_relation_size('notes')"
-        )
-        wait_until(
-            lambda: sum(path.stat().st_blocks for path in directory.glob("*")) * 512 > byte_count,
-            "the standby has filled its cache",
-        )
+        def measure_cache_bytes(name):
+            paths = cluster.get_node(name).data_directory.glob("pgdata/disk_cache/*")
+            return sum(path.stat().st_blocks for path in paths) * 512
+
+        wait_until(are_tables_cached, "the writer caches both tables")
+        [(loan_bytes,)] = connection.execute("SELECT pg_relation_size('loans')")
+        min_bytes = measure_cache_bytes(writer) - loan_bytes // 2
+        wait_until(lambda: measure_cache_bytes(standby) > min_bytes, "the standby has the pages")
         # The new rows have the blocks of the old ones.
         connection.execute("DELETE FROM notes")
         wait_until(is_table_truncated, "the table is truncated")

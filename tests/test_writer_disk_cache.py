@@ -46,7 +46,7 @@ def test_ledger_stays_exact_while_the_files_are_rolled_back_corrupted_and_trunca
         check_ledger_after_hits()
         for path in paths:
             content = bytearray(path.read_bytes())
-            # Each page moves to its predecessor's position, or gets a wrong byte in its first tuple.
+            # Each page moves by one position, or gets a wrong bit in its first tuple.
             middle = len(content) // PAGE_BYTES // 2 * PAGE_BYTES
             del content[middle : middle + PAGE_BYTES]
             for offset in range(PAGE_BYTES - 20, middle, PAGE_BYTES):

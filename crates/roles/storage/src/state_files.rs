@@ -19,7 +19,7 @@ use crate::state_history::{Checkpoint, is_current_chunk};
 const FORMAT_VERSION: u8 = 1;
 const SIZES_PREFIX: &str = "sizes/";
 /// Bounds the memory for segments that wait to be spilled.
-const CHUNKS_PER_DOWNLOAD: usize = 64;
+const CHUNKS_PER_DOWNLOAD: usize = 32;
 
 fn add_chunk(batch: &mut UploadBatch<'_>, name: &str, data: &[u8]) -> FileRef {
     let content = [
