@@ -6,6 +6,7 @@ PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
 FUZZ_SECONDS ?= 60
+EXTENSION_STAMPS := $(patsubst %,build/%.stamp,pgvector pgaudit-17 pg-cron pg-partman)
 # `no` saves 17 core-minutes after each change of a PostgreSQL patch, and gives a slower server.
 OPTIMIZE_POSTGRES ?= yes
 SERVER := $(if $(filter no,$(OPTIMIZE_POSTGRES)),build/postgres/src/backend/postgres,build/postgres-optimized)
@@ -72,7 +73,7 @@ build/venv.stamp: requirements-dev.txt | packages
 	$(PYTHON_TOOLS)/pip install --quiet --requirement $<
 	touch $@
 
-test-tools: build/node.stamp build/pgvector.stamp build/promtool build/seaweedfs.stamp | test-packages
+test-tools: build/node.stamp $(EXTENSION_STAMPS) build/promtool build/seaweedfs.stamp | test-packages
 	cargo build --profile $(CARGO_PROFILE) -p lakeshared-cli -p lakeshared-extension --example other_library
 	install -m 755 $(CARGO_OUTPUT)/examples/libother_library.so build/other_library.so
 
@@ -81,8 +82,8 @@ build/node.stamp: tests/clients/package.json tests/clients/package-lock.json | t
 	npm ci --prefix build/node --ignore-scripts --no-audit --no-fund
 	touch $@
 
-build/pgvector.stamp: scripts/build-pgvector.sh build/postgres.stamp
-	scripts/build-pgvector.sh
+$(EXTENSION_STAMPS): build/%.stamp: scripts/build-extension.sh build/postgres.stamp
+	$< $*
 	touch $@
 
 build/seaweedfs.stamp: scripts/install-seaweedfs.py build/venv.stamp

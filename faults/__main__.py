@@ -31,6 +31,9 @@ def parse_arguments() -> argparse.Namespace:
         const=[REPAIR_SCENARIO],
         help="loses machines until the cluster has repaired itself, instead of --scenarios",
     )
+    parser.add_argument(
+        "--extra-nodes", type=int, default=0, help="further storage and scan nodes, for --repair"
+    )
     return parser.parse_args()
 
 
@@ -38,7 +41,12 @@ def main() -> int:
     arguments = parse_arguments()
 
     def run_seed(seed: int) -> None:
-        options = RunOptions(seed, arguments.scenario_count, arguments.scenarios)
+        options = RunOptions(
+            seed,
+            arguments.scenario_count,
+            arguments.scenarios,
+            extra_node_count=arguments.extra_nodes,
+        )
         history = record_history(options, arguments.output_directory / f"seed-{seed}")
         print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)
 

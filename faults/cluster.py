@@ -53,6 +53,7 @@ address = "127.0.0.1:{port}"
 metrics_address = "127.0.0.1:{metrics_port}"
 """
 FIRST_SPARE_PORT = 17000
+LARGE_SHARD_COUNT = 16
 # These evict columns all the time. The other scan node keeps them, and so its cached aggregates.
 EVICTING_NODES = ("scan2", "scan3")
 # The roles whose disks hold nothing durable.
@@ -127,7 +128,9 @@ class IsolatedCluster:
         log_node_count: int,
         placement: str,
         repairs_itself: bool,
+        extra_node_count: int = 0,
     ) -> None:
+        """The extra nodes are spares. A quarter are storage nodes, and the rest scan nodes."""
         self.local = Cluster(directory)
         self.local.start(
             *CLUSTER_OPTIONS,
@@ -135,12 +138,16 @@ class IsolatedCluster:
             f"--log-nodes={log_node_count}",
             f"--config=scan.placement={placement}",
             f"--config=repair.enabled={str(repairs_itself).lower()}",
+            *([f"--config=shard_map.shard_count={LARGE_SHARD_COUNT}"] if extra_node_count else []),
         )
         self.local.stop()
         config_text = self.local.config_path.read_text()
-        spare_names = {role: f"{role}3" for role in SHARDED_ROLES}
-        spare_names["log"] = f"log{log_node_count + 1}"
-        for index, (role, name) in enumerate(spare_names.items()):
+        spare_roles = {f"{role}3": role for role in SHARDED_ROLES}
+        spare_roles[f"log{log_node_count + 1}"] = "log"
+        for index in range(extra_node_count):
+            role = "scan" if index % 4 else "storage"
+            spare_roles[f"{role}{index + 4}"] = role
+        for index, (name, role) in enumerate(spare_roles.items()):
             port_number = FIRST_SPARE_PORT + 2 * index
             config_text += SPARE_NODE_ENTRY.format(
                 name=name, role=role, port=port_number, metrics_port=port_number + 1
@@ -160,7 +167,7 @@ class IsolatedCluster:
                 )
                 self.endpoints[node.role].append(Endpoint(node.name, dsn))
         self.local.config_path.write_text(config_text)
-        self.spare_nodes = [self.nodes[name] for name in spare_names.values()]
+        self.spare_nodes = [self.nodes[name] for name in spare_roles]
         self.limit_table_memory(config_text)
         for node in self.nodes.values():
             node.start()

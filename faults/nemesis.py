@@ -393,7 +393,10 @@ class Nemesis:
         self.injector.recorder.append(new_members)
         storage_nodes = self.shuffle_nodes("storage")
         with ExitStack() as stack:
-            for node in (removed_node, storage_nodes[0], self.shuffle_nodes("scan")[0]):
+            scan_nodes = self.shuffle_nodes("scan")
+            # A cluster with extra nodes also loses an eighth of those.
+            extra_nodes = storage_nodes[3::8] + scan_nodes[3::8]
+            for node in (removed_node, storage_nodes[0], scan_nodes[0], *extra_nodes):
                 kind = self.random.choice(["empty_disk", "partition", "pause"])
                 stack.enter_context(self.inject_fault(kind, node))
             with self.inject_fault("empty_disk", self.get_writers()[0]):

@@ -26,6 +26,7 @@ class RunOptions:
     seed: int
     scenario_count: int
     scenarios: list[str] = field(default_factory=lambda: list(SCENARIO_COUNTS))
+    extra_node_count: int = 0
 
 
 def record_history(
@@ -93,6 +94,7 @@ def main(options: RunOptions, output_directory: Path) -> None:
         log_node_count,
         placement,
         options.scenarios == [REPAIR_SCENARIO],
+        extra_node_count=options.extra_node_count,
     )
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
     for node in cluster.nodes.values():

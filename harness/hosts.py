@@ -71,8 +71,10 @@ class Deployment:
         with self.config_path.open("a") as config_file:
             config_file.write(f"\n[[nodes]]\n{entry}")
 
-    def start_node(self, name: str) -> None:
-        command = [get_program("lakeshared"), "node", name, f"--config={self.config_path}"]
+    def start_node(self, name: str, program: str | None = None) -> None:
+        """`program` selects the `lakeshared` command of another release tree."""
+        command = [program or get_program("lakeshared"), "node", name]
+        command.append(f"--config={self.config_path}")
         command.append(f"--data-dir={self.directory / name}")
         with (self.directory / f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(command, stdout=log_file, stderr=log_file)

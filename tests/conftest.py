@@ -13,6 +13,8 @@ TEST_OPTIONS = [
     "--config=shard_map.blocks_per_stripe=256",
     "--config=storage.flush_interval=3s",
     "--set=shared_buffers=256MB",
+    # The expected outputs of regression suites have no query identifiers.
+    "--set=compute_query_id=regress",
     # A test with few shared buffers then reads every evicted page from storage.
     "--set=lakeshared.disk_cache_size=0",
 ]

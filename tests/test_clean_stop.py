@@ -169,7 +169,6 @@ def test_statistics_survive_a_clean_stop_and_vacuum_finds_its_work_after_a_crash
         FAST_STORE,
         "--set=autovacuum=off",
         "--set=autovacuum_naptime=1s",
-        "--set=shared_preload_libraries=pg_stat_statements",
     )
     cluster.query(
         """CREATE EXTENSION pg_stat_statements;

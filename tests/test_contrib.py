@@ -21,10 +21,9 @@ EXCLUDED_MODULE = "basic_archive"
 # The union of the settings that the modules ask for.
 SETTINGS = [
     "--set=autovacuum=off",
-    "--set=compute_query_id=regress",
     "--set=logical_decoding_work_mem=64kB",
     "--set=max_replication_slots=4",
-    "--set=shared_preload_libraries=pg_stat_statements",
+    "--set=pg_stat_statements.track_utility=on",
 ]
 # dblink and postgres_fdw connect back to the server without a host or a password.
 ACCESS_RULES = "local all all trust\nhost all all all scram-sha-256\n"

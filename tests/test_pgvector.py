@@ -1,4 +1,4 @@
-"""pgvector, built against unpatched headers by scripts/build-pgvector.sh, with tiny caches."""
+"""pgvector, built against unpatched headers by scripts/build-extension.sh, with tiny caches."""
 
 import os
 import shutil

@@ -16,7 +16,7 @@ from harness.transfers import create_accounts, read_transfer_count, run_load
 from harness.writer import pause_processes
 
 POOL_SIZE = 3
-SESSION_STATE = """SELECT current_user, nullif(current_setting('app.tenant', true), ''),
+SESSION_STATE = """SELECT current_user, current_setting('app.tenant', true),
     current_setting('search_path'), current_setting('client_encoding')"""
 
 
@@ -157,6 +157,10 @@ def test_prepared_statements_follow_their_client(cluster, connect):
         "DECLARE held CURSOR WITH HOLD FOR SELECT 1",
         "PREPARE one AS SELECT 1",
         "SET log_statement = ddl",
+        "SELECT setseed(0.5)",
+        "LOAD 'isn'",
+        "SELECT pg_create_physical_replication_slot('own', temporary => true)",
+        "SELECT pg_replication_origin_create('own'), pg_replication_origin_session_setup('own')",
     ],
 )
 def test_session_with_state_that_cannot_move_keeps_its_connection(connect, statement):
@@ -165,6 +169,40 @@ def test_session_with_state_that_cannot_move_keeps_its_connection(connect, state
     pid = get_pid(session)
     assert pid not in [get_pid(connect()) for _ in range(2 * POOL_SIZE)]
     assert get_pid(session) == pid
+
+
+def test_name_of_a_custom_setting_follows_its_client_and_reaches_no_other(connect):
+    session, query = connect(), "SELECT current_setting('app.tenant_7', true)"
+    session.execute("SELECT set_config('app.tenant_7', 'on', true)")
+    assert set(query_every_backend(connect, query).values()) == {(None,)}
+    assert session.execute(query).fetchone() == ("",)
+    with pytest.raises(errors.InvalidParameterValue):
+        session.execute("SELECT set_config('lakeshared.remove_unset_settings', 'on', false)")
+
+
+def test_state_of_an_extension_stays_with_its_client(cluster, connect):
+    cluster.query("CREATE EXTENSION dblink; CREATE EXTENSION hstore")
+    session, query = connect(), "SELECT dblink_get_connections()"
+    session.execute("DO 'BEGIN PERFORM hstore(''a'', ''b''); END'")
+    assert get_pid(session) in query_every_backend(connect)
+    session.execute("SELECT dblink_connect('remote', %s)", [cluster.get_status()["writer_dsn"]])
+    for other_session in [connect() for _ in range(2 * POOL_SIZE)]:
+        assert other_session.execute(query).fetchone() == (None,)
+        other_session.close()
+    assert session.execute(query).fetchone() == (["remote"],)
+
+
+def test_connection_with_an_unknown_preloaded_library_is_not_shared(cluster, connect):
+    log_in = partial(connect, options="-c session_preload_libraries=isn")
+
+    def is_shared():
+        pids = [get_pid(log_in()) for _ in range(POOL_SIZE + 1)]
+        return len(set(pids)) < len(pids)
+
+    assert not is_shared()
+    cluster.query("ALTER SYSTEM SET lakeshared.stateless_libraries = 'other, isn'")
+    cluster.query("SELECT pg_reload_conf()")
+    wait_until(is_shared, "the library counts as stateless")
 
 
 def test_cancellation_reaches_only_its_client(cluster, connect):

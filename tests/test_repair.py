@@ -1,6 +1,7 @@
 """Hosts join with one command, and the cluster replaces lost ones without an operator."""
 
 import subprocess
+import tempfile
 from contextlib import suppress
 from functools import partial
 
@@ -37,6 +38,13 @@ def wait_for_redundancy(deployment):
         return names == expected_names and check_status(deployment).returncode == 0
 
     wait_until(is_settled, "the cluster has full redundancy", 300)
+
+
+def replace_with_file(directory):
+    """It repeats the steps if a node creates the directory again between them."""
+    while directory.is_dir():
+        directory.rename(tempfile.mkdtemp(dir=directory.parent))
+        directory.touch()
 
 
 def wait_for_writer(deployment):
@@ -99,6 +107,16 @@ def test_cluster_survives_the_loss_of_a_zone_and_then_of_further_machines(deploy
     assert wait_for_writer(deployment) == load.transfer_count
     with run_load(*connect_functions) as load:
         deployment.run_join_command("writer3", "writer", "--zone=a")
+        # scan1 keeps running, but each write to its data directory fails.
+        deployment.run_join_command("scan4", "scan", "--zone=a")
+        replace_with_file(deployment.directory / "scan1")
+        wait_until(
+            lambda: "scan1" not in wait_for_node_reports(deployment.config_path),
+            "scan1 is replaced",
+            300,
+        )
+        assert deployment.processes["scan1"].poll() is None
+        deployment.kill_nodes("scan1")
         wait_for_redundancy(deployment)
         deployment.kill_nodes("log3")
 

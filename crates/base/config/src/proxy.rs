@@ -20,6 +20,12 @@ pub struct ProxySettings {
 }
 
 impl ProxySettings {
+    /// The only entry of `lakeshared.session_state` if the session cannot move.
+    pub const PINNED_ENTRY: &[u8] = b"pinned";
+    /// An entry of `lakeshared.session_state` if no other client may get the session's connection.
+    pub const UNSHARABLE_ENTRY: &[u8] = b"unsharable";
+    /// Precedes the name of a custom setting that exists without a value.
+    pub const UNSET_PREFIX: &[u8] = b"-";
     /// Names the session with which a proxy watches a server. It ends once the proxy has left the server.
     pub const APPLICATION_NAME: &str = "lakeshared-internal:proxy";
     /// A launcher creates this file in PostgreSQL's data directory to make proxies leave the server.

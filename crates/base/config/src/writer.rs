@@ -52,6 +52,8 @@ impl WriterSettings {
     pub const COMPLETE_COUNTERS_FILE: &str = "lakeshared_complete_counters";
     /// The file that `ALTER SYSTEM` writes.
     pub const SYSTEM_SETTINGS_FILE: &str = "postgresql.auto.conf";
+    /// A reader's copy of the reloadable values in the writer's `SYSTEM_SETTINGS_FILE`.
+    pub const INHERITED_SETTINGS_FILE: &str = "postgresql.writer.conf";
 }
 
 impl Default for WriterSettings {

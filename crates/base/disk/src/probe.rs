@@ -2,7 +2,7 @@
 //!
 //! Heartbeats and lease renewals need no disk, so such a node would keep its work.
 
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -31,14 +31,32 @@ struct ProbeState {
 pub struct DiskProbe {
     /// Locked during a probe.
     path: Mutex<PathBuf>,
+    write_file: fn(&Path) -> io::Result<()>,
     state: Mutex<ProbeState>,
 }
 
 impl DiskProbe {
     pub fn start(data_directory: &Path) -> io::Result<Arc<DiskProbe>> {
         std::fs::create_dir_all(data_directory)?;
+        DiskProbe::start_thread(data_directory.join("disk-probe"), write_probe_file)
+    }
+
+    /// Its files have no name, so it can run beside another probe, and beside code that lists the directory.
+    pub fn start_unnamed(data_directory: &Path) -> io::Result<Arc<DiskProbe>> {
+        DiskProbe::start_thread(data_directory.to_owned(), |directory| {
+            ignore_exhaustion(
+                tempfile::tempfile_in(directory).and_then(|mut file| file.write_all(&[0])),
+            )
+        })
+    }
+
+    fn start_thread(
+        path: PathBuf,
+        write_file: fn(&Path) -> io::Result<()>,
+    ) -> io::Result<Arc<DiskProbe>> {
         let probe = Arc::new(DiskProbe {
-            path: Mutex::new(data_directory.join("disk-probe")),
+            path: Mutex::new(path),
+            write_file,
             state: Mutex::default(),
         });
         let weak_probe = Arc::downgrade(&probe);
@@ -65,7 +83,7 @@ impl DiskProbe {
     pub fn run_probe(&self) {
         let path = &*self.path.lock();
         self.state.lock().start_time = Some(Instant::now());
-        let error = write_probe_file(path).err();
+        let error = (self.write_file)(path).err();
         let state = ProbeState {
             start_time: None,
             has_last_probe_failed: error.is_some(),
@@ -81,8 +99,12 @@ impl DiskProbe {
 
 /// Creates and removes the file `path`. Exhausted space, descriptors or memory count as success.
 pub fn write_probe_file(path: &Path) -> io::Result<()> {
+    ignore_exhaustion(std::fs::write(path, [0]).and_then(|()| std::fs::remove_file(path)))
+}
+
+fn ignore_exhaustion(result: io::Result<()>) -> io::Result<()> {
     let is_exhaustion = |code| EXHAUSTION_ERRORS.contains(&Errno::from_raw(code));
-    match std::fs::write(path, [0]).and_then(|()| std::fs::remove_file(path)) {
+    match result {
         Err(error) if error.raw_os_error().is_some_and(is_exhaustion) => Ok(()),
         result => result,
     }

@@ -7,6 +7,7 @@
 mod certificate;
 mod connection;
 mod connector;
+mod forwarded_client;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -19,6 +20,7 @@ mod tool_login;
 pub use certificate::{CertificateAuthority, Identity};
 pub use connection::{Connection, Receiver, Sender, configure_socket};
 pub use connector::Connector;
+pub use forwarded_client::ForwardedClient;
 pub use frame::{MAX_MESSAGE_BYTES, check_message_size};
 pub use lakeshared_types::{NodeCredentials, Service};
 pub use recent_terms::{

@@ -142,6 +142,11 @@ impl<T: RelayedValue> RelayClient<T> {
         Ok(())
     }
 
+    /// Sends nothing further until the next `update_threads`.
+    pub fn stop_threads(&mut self) {
+        self.nodes.clear();
+    }
+
     /// Returns the recent values of the other senders, by the name of each log node that answers.
     pub fn copy_peer_values(&self) -> BTreeMap<String, Vec<T>> {
         self.shared.peer_values.lock().copy_values(T::LIFETIME)

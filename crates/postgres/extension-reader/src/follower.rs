@@ -13,6 +13,7 @@ use lakeshared_extension_pages::written_lsn::LsnKey;
 use lakeshared_log_client::{
     Subscription, SubscriptionOptions, import_received_terms, spawn_without_signals,
 };
+use lakeshared_pgformat::custom::INFO_FILE;
 use lakeshared_pgformat::wal::record_types::transaction;
 use lakeshared_pgformat::wal::{Record, ResourceManager, WalDecoder};
 use lakeshared_pgformat::{ByteReader, Event, TransactionEnd};
@@ -22,7 +23,7 @@ use pgrx::prelude::*;
 
 use crate::invalidations::{Message, build_database_drop_message};
 use crate::shared::{Shared, get_shared};
-use crate::{ffi, freshness, history, relation_maps, retention};
+use crate::{ffi, freshness, history, inherited_settings, relation_maps, retention};
 
 /// The log node's delay between batches, which adds to the freshness wait under load.
 const BATCH_INTERVAL: Duration = Duration::from_micros(250);
@@ -62,6 +63,7 @@ impl Follower {
         let path = (shared.node.data_directory).join(NodeContext::BASE_BACKUP_NAME);
         let state = SystemState::decode_base_backup(&std::fs::read(&path)?)?;
         std::fs::remove_file(path)?;
+        inherited_settings::apply_settings(&state, &shared.node.config.writer)?;
         let terms_path = (shared.node.data_directory).join(NodeContext::BASE_BACKUP_TERMS_NAME);
         import_received_terms(&shared.node.config.cluster_id, &std::fs::read(terms_path)?)?;
         let (lsn, next_xid) = (state.get_lsn(), state.get_counters().next_xid);
@@ -161,6 +163,9 @@ impl Follower {
             ResourceManager::RelationMap => {
                 let database = ByteReader::new(record.main_data).read_u32()?;
                 relation_maps::add_version(self.shared, &self.state, database)?;
+            }
+            ResourceManager::Lakeshared if record.info == INFO_FILE => {
+                inherited_settings::apply_settings(&self.state, &self.shared.node.config.writer)?;
             }
             ResourceManager::Tablespace => {
                 (self.state).create_directories(&self.shared.node.data_directory)?;

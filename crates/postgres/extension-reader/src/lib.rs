@@ -22,6 +22,7 @@ mod held_cursors;
 mod history;
 mod history_view;
 mod index_prefetch;
+mod inherited_settings;
 mod invalidations;
 mod lookup_errors;
 mod open_relations;

@@ -1,9 +1,11 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
 mod branch_setup;
+mod forwarded_client;
 mod function_owner;
 mod health;
 mod json_log;
+mod library_use;
 mod session_state;
 mod snapshot_setting;
 mod status;
@@ -34,7 +36,9 @@ pub extern "C-unwind" fn _PG_init() {
     tool_sessions::install_hooks(&node.config);
     transaction_status::install_hook(node);
     health::define_setting(node);
-    session_state::define_setting();
+    forwarded_client::install_hook();
+    library_use::install_hook();
+    session_state::define_settings();
     snapshot_setting::define_setting();
     if node.role == Role::Reader {
         lakeshared_extension_reader::install_hooks(node);

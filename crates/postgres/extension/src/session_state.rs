@@ -1,70 +1,160 @@
-//! The read-only setting from which a proxy learns whether a session can move, and with which settings.
+//! The settings with which a proxy learns whether a session can move, and completes `DISCARD ALL`.
 
 use std::cell::RefCell;
-use std::ffi::{CStr, CString, c_char};
+use std::ffi::{CStr, CString, c_char, c_void};
 use std::mem::offset_of;
 
-use pgrx::pg_sys::{self, GucContext::PGC_USERSET, GucSource::PGC_S_SESSION, Oid};
+use lakeshared_config::ProxySettings;
+use pgrx::pg_sys::GucSource::{PGC_S_DEFAULT, PGC_S_SESSION};
+use pgrx::pg_sys::{self, GucContext::PGC_USERSET, Oid, config_generic};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
+
+use crate::library_use::{LibraryUse, find_stateful_use};
 
 /// PostgreSQL needs a variable, but shows the result of `show_session_state`.
 static SESSION_STATE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
+/// Like `seed`, it is a command, and its value never changes.
+static REMOVE_UNSET_SETTINGS: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 thread_local! {
     static OUTPUT_BUFFER: RefCell<CString> = RefCell::default();
 }
 
-pub(crate) fn define_setting() {
-    // SAFETY: the hook's result is valid until its next call, and PostgreSQL copies it at once.
+unsafe extern "C" {
+    static mut HasExplicitRandomSeed: bool;
+    fn RemovePlaceholderVariable(setting: *mut config_generic);
+}
+
+pub(crate) fn define_settings() {
+    let flags = GucFlags::DISALLOW_IN_FILE | GucFlags::NO_SHOW_ALL;
+    // SAFETY: the show hook's result is valid until its next call, and PostgreSQL copies it at once.
+    // Both hooks are guarded.
     unsafe {
         GucRegistry::define_string_guc_with_hooks(
             c"lakeshared.session_state",
             c"Shows the names of the settings that the session has changed.",
-            c"It shows \"pinned\" if the session has temporary objects, advisory locks or privileged settings.",
+            c"It shows \"pinned\" if the session has state that cannot move to another connection.",
             &SESSION_STATE,
             GucContext::Internal,
-            GucFlags::DISALLOW_IN_FILE | GucFlags::NO_SHOW_ALL,
+            flags,
             None,
             None,
             Some(show_session_state),
+        );
+        GucRegistry::define_bool_guc_with_hooks(
+            c"lakeshared.remove_unset_settings",
+            c"Removes the names of the custom settings that have no value.",
+            c"A proxy sets it after DISCARD ALL.",
+            &REMOVE_UNSET_SETTINGS,
+            GucContext::Userset,
+            flags,
+            Some(remove_unset_settings),
+            None,
+            None,
         );
     }
 }
 
 #[pg_guard]
 extern "C-unwind" fn show_session_state() -> *const c_char {
-    let Some(names) =
-        list_changed_settings().filter(|_| !has_temporary_schema() && !has_advisory_lock())
-    else {
-        return c"pinned".as_ptr();
-    };
+    let entries = list_state_entries().unwrap_or_else(|| vec![ProxySettings::PINNED_ENTRY.into()]);
     OUTPUT_BUFFER.with_borrow_mut(|buffer| {
-        *buffer = CString::new(names.join(&b',')).expect("a name has no null byte");
+        *buffer = CString::new(entries.join(&b',')).expect("a name has no null byte");
         buffer.as_ptr()
     })
 }
 
-/// Includes custom settings, which `pg_settings` omits. Returns `None` if one needs a privilege.
-fn list_changed_settings() -> Option<Vec<Vec<u8>>> {
-    let (mut count, mut names) = (0, Vec::new());
-    // SAFETY: PostgreSQL returns `count` valid pointers, and each setting's name is a C string.
+/// Includes custom settings, which `pg_settings` omits. Returns `None` if the session cannot move.
+fn list_state_entries() -> Option<Vec<Vec<u8>>> {
+    let library_use = find_stateful_use();
+    if library_use == Some(LibraryUse::Requested)
+        || has_process_state()
+        || has_temporary_schema()
+        || has_advisory_lock()
+    {
+        return None;
+    }
+    let mut entries = Vec::new();
+    // SAFETY: the variable belongs to this thread. Local buffers keep `temp_buffers` from changing.
+    if library_use.is_some() || unsafe { pg_sys::NLocBuffer } > 0 {
+        entries.push(ProxySettings::UNSHARABLE_ENTRY.into());
+    }
+    for pointer in list_settings() {
+        // SAFETY: no setting has been removed since `list_settings`, and each name is a C string.
+        let (setting, name) = unsafe { (&*pointer, CStr::from_ptr((*pointer).name).to_bytes()) };
+        // `seed` and the settings of one transaction have `GUC_NO_RESET`. `is_superuser` follows the role.
+        if setting.source == PGC_S_SESSION
+            && setting.flags as u32 & pg_sys::GUC_NO_RESET == 0
+            && name != b"is_superuser"
+        {
+            entries.push((setting.context == PGC_USERSET).then(|| name.to_vec())?);
+        } else if is_unset_placeholder(setting) {
+            entries.push([ProxySettings::UNSET_PREFIX, name].concat());
+        }
+    }
+    Some(entries)
+}
+
+fn list_settings() -> Vec<*mut config_generic> {
+    let mut count = 0;
+    // SAFETY: PostgreSQL returns `count` pointers.
     unsafe {
         let pointers = pg_sys::get_guc_variables(&mut count);
-        for setting in std::slice::from_raw_parts(pointers, count as usize)
-            .iter()
-            .map(|pointer| &**pointer)
+        std::slice::from_raw_parts(pointers, count as usize).to_vec()
+    }
+}
+
+/// Such a custom setting reads as an empty string, whereas one that was never set does not exist.
+fn is_unset_placeholder(setting: &config_generic) -> bool {
+    setting.flags as u32 & pg_sys::GUC_CUSTOM_PLACEHOLDER != 0
+        && (setting.source, setting.reset_source) == (PGC_S_DEFAULT, PGC_S_DEFAULT)
+        && setting.stack.is_null()
+}
+
+/// Refuses `on` except in a `SET` that is its own transaction, because an unfinished query of
+/// `pg_settings` has a pointer to each placeholder.
+#[pg_guard]
+unsafe extern "C-unwind" fn remove_unset_settings(
+    value: *mut bool,
+    _extra: *mut *mut c_void,
+    source: pg_sys::GucSource::Type,
+) -> bool {
+    // SAFETY: PostgreSQL passes a valid `value`, and the checks exclude other users of the placeholders.
+    unsafe {
+        if !value.replace(false) {
+            return true;
+        }
+        let portal = pg_sys::ActivePortal.as_ref();
+        if source != PGC_S_SESSION
+            || portal.is_none_or(|portal| portal.commandTag != pg_sys::CommandTag::CMDTAG_SET)
         {
-            let name = CStr::from_ptr(setting.name);
-            // `seed` and the settings of one transaction have this flag. `is_superuser` follows the role.
-            if setting.source == PGC_S_SESSION
-                && setting.flags as u32 & pg_sys::GUC_NO_RESET == 0
-                && name != c"is_superuser"
-            {
-                names.push((setting.context == PGC_USERSET).then(|| name.to_bytes().to_vec())?);
+            return false;
+        }
+        pg_sys::PreventInTransactionBlock(true, c"SET lakeshared.remove_unset_settings".as_ptr());
+        for setting in list_settings() {
+            if is_unset_placeholder(&*setting) {
+                RemovePlaceholderVariable(setting);
             }
         }
     }
-    Some(names)
+    true
+}
+
+/// Returns whether the session has a random seed, a replication origin, a running backup or a temporary
+/// replication slot. `DISCARD ALL` keeps those.
+fn has_process_state() -> bool {
+    // SAFETY: the variables belong to this thread, and only this process stores its ID in a slot.
+    unsafe {
+        let is_own_slot = |index| {
+            let slots = (&raw const (*pg_sys::ReplicationSlotCtl).replication_slots)
+                .cast::<pg_sys::ReplicationSlot>();
+            (&raw const (*slots.add(index)).active_pid).read_volatile() == pg_sys::MyProcPid
+        };
+        HasExplicitRandomSeed
+            || pg_sys::replorigin_session_origin != 0
+            || pg_sys::get_backup_status() != pg_sys::SessionBackupState::SESSION_BACKUP_NONE
+            || (0..pg_sys::max_replication_slots as usize).any(is_own_slot)
+    }
 }
 
 fn has_temporary_schema() -> bool {

@@ -1,4 +1,4 @@
-//! The contents of `pg_hba.conf` and `pg_ident.conf`: the defaults, and those of an imported server.
+//! The contents of `pg_hba.conf` and `pg_ident.conf`: the defaults, and the rules that the bucket stores.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -31,16 +31,20 @@ const FILE_SETTINGS: [&str; 4] = ["config_file", "data_directory", "hba_file", "
 const PLACEHOLDER_DIRECTORY: &str = "/proc";
 const UNKNOWN_DIRECTORY: &str = "postmaster.opts does not show which directory held the server's configuration; name it with --source-config-dir, even if it is the data directory";
 
-/// The access rules of an imported server, one for each element, without comments.
+/// The access rules from `import` or `set-access-rules`, one for each element, without comments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportedAccessRules {
     hba_rules: Vec<String>,
     ident_maps: Vec<String>,
 }
 
-/// It holds `None` unless the cluster descends from an import.
+/// It holds `None` if the cluster has the default rules.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessRulesRecord(pub Option<ImportedAccessRules>);
+
+impl AccessRulesRecord {
+    pub const OBJECT_NAME: &str = "access/rules";
+}
 
 impl Record for AccessRulesRecord {
     /// Version 1 always has rules, and postcard prefixes `Some` with 1.
@@ -237,8 +241,13 @@ pub(crate) fn format_hba_file(imported: Option<&ImportedAccessRules>, uses_tls: 
     // The cluster's own commands and metrics connect as `postgres`.
     let mut users = vec![("postgres", "scram-sha-256")];
     users.extend(imported.is_none().then_some(("all", PASSWORD_METHOD)));
-    let mut origins = vec![("host", "127.0.0.1/32"), ("host", "::1/128")];
-    origins.extend(uses_tls.then_some(("hostssl", "all")));
+    // Other hosts reach a server without TLS only through a proxy, which requires TLS of them.
+    let remote_kind = if uses_tls { "hostssl" } else { "host" };
+    let origins = [
+        ("host", "127.0.0.1/32"),
+        ("host", "::1/128"),
+        (remote_kind, "all"),
+    ];
     let mut rules = Vec::new();
     for (user, method) in users {
         for (kind, address) in &origins {

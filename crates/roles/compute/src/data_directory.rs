@@ -48,17 +48,13 @@ pub(crate) fn write_configuration(
         true => std::fs::rename(&temporary_path, &settings_path)?,
         false => std::fs::write(&settings_path, "")?,
     }
-    std::fs::write(path.join("postgresql.conf"), &settings.file_contents)?;
-    std::fs::write(path.join("pg_hba.conf"), &settings.access_rules)?;
-    std::fs::write(path.join("pg_ident.conf"), &settings.ident_maps)?;
+    std::fs::write(path.join(WriterSettings::INHERITED_SETTINGS_FILE), "")?;
+    replace_settings_files(path, settings)?;
     std::fs::write(
         path.join(CLUSTER_CONFIG_NAME),
         toml::to_string(&node.config)?,
     )?;
-    if settings.uses_tls {
-        write_server_certificate(path, node)?;
-    }
-    Ok(())
+    write_server_certificate(path, node)
 }
 
 /// Removes the lines of the settings `names` from the file that `ALTER SYSTEM` wrote.
@@ -90,7 +86,9 @@ pub(crate) fn write_topology(path: &Path, topology: &Topology) -> anyhow::Result
     replace_file(path, NodeContext::TOPOLOGY_NAME, &text, 0o644)
 }
 
-pub(crate) fn replace_settings_file(path: &Path, settings: &Settings) -> anyhow::Result<()> {
+pub(crate) fn replace_settings_files(path: &Path, settings: &Settings) -> anyhow::Result<()> {
+    replace_file(path, "pg_hba.conf", &settings.access_rules, 0o644)?;
+    replace_file(path, "pg_ident.conf", &settings.ident_maps, 0o644)?;
     replace_file(path, "postgresql.conf", &settings.file_contents, 0o644)
 }
 
@@ -98,7 +96,8 @@ fn replace_file(directory: &Path, name: &str, text: &str, mode: u32) -> anyhow::
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(text.as_bytes())?;
     (file.as_file()).set_permissions(Permissions::from_mode(mode))?;
-    file.persist(directory.join(name))?;
+    file.persist(directory.join(name))
+        .map_err(std::io::Error::from)?;
     Ok(())
 }
 

@@ -49,11 +49,13 @@ pub fn create_initial_data_directory(
     config: &ClusterConfig,
     work_directory: &Path,
 ) -> anyhow::Result<PathBuf> {
-    prepare_data_directory(config, work_directory, |installation, path| {
-        installation.transfer_ownership(path)?;
-        let mut initdb = installation.build_command("initdb", path);
-        run_to_completion(initdb.args(INITDB_OPTIONS), "").context("initdb failed")
-    })
+    prepare_data_directory(config, work_directory, run_initdb)
+}
+
+pub(crate) fn run_initdb(installation: &Installation, path: &Path) -> anyhow::Result<()> {
+    installation.transfer_ownership(path)?;
+    let mut initdb = installation.build_command("initdb", path);
+    run_to_completion(initdb.args(INITDB_OPTIONS), "").context("initdb failed")
 }
 
 /// Like [`create_initial_data_directory`], but starts from a copy of `source`, which it does not

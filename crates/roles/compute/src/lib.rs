@@ -1,6 +1,7 @@
 //! Writer and reader nodes, which prepare and supervise PostgreSQL.
 
 mod access_rules;
+mod access_rules_check;
 mod clean_stop;
 mod data_directory;
 mod initdb;
@@ -16,6 +17,7 @@ mod supervisor;
 mod writer_checks;
 
 pub use access_rules::{AccessRulesRecord, ImportedAccessRules};
+pub use access_rules_check::check_access_rules;
 pub use initdb::{copy_initial_data_directory, create_initial_data_directory};
 pub use saved_files::{parse_saved_part, upload_saved_files, verify_saved_files};
 pub use settings::check_settings;

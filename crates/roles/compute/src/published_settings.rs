@@ -1,46 +1,75 @@
-//! Follows the PostgreSQL settings that `publish-config` changes while a node runs.
+//! Follows what `publish-config` and `set-access-rules` change while a node runs.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 
+use lakeshared_bucket::Bucket;
 use lakeshared_config::{NodeContext, Topology};
+use lakeshared_log_client::spawn_without_signals;
 
-use crate::access_rules::ImportedAccessRules;
+use crate::access_rules::{AccessRulesRecord, ImportedAccessRules};
 use crate::settings::Settings;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type Values = BTreeMap<String, String>;
 
 pub(crate) struct CurrentSettings<'a> {
     pub(crate) settings: Settings,
     address: &'a str,
-    access_rules: Option<&'a ImportedAccessRules>,
+    access_rules: Option<ImportedAccessRules>,
+    changed_access_rules: Receiver<Option<ImportedAccessRules>>,
     values: Values,
     published_values: Option<Values>,
+    /// Of the topology that has `published_values`.
+    sequence_number: u64,
 }
 
 impl<'a> CurrentSettings<'a> {
     pub(crate) fn new(
         node: &'a NodeContext,
-        access_rules: Option<&'a ImportedAccessRules>,
+        access_rules: Option<&ImportedAccessRules>,
     ) -> anyhow::Result<Self> {
-        let values = node.config.writer.postgres.clone();
+        let (values, topology) = (
+            node.config.writer.postgres.clone(),
+            node.config.get_topology(),
+        );
         Ok(CurrentSettings {
             settings: Settings::build(&node.address, &values, access_rules)?,
             address: &node.address,
-            access_rules,
+            access_rules: access_rules.cloned(),
+            changed_access_rules: follow_access_rules(node, access_rules.cloned())?,
             values,
-            published_values: read_published_values(&node.config.get_topology()),
+            published_values: read_published_values(&topology),
+            sequence_number: topology.sequence_number,
         })
     }
 
-    /// Returns whether `settings` has changed. Only the differences between two publications apply, so a
-    /// node keeps its own value of any other setting.
+    /// Returns whether `settings` has changed.
     pub(crate) fn apply_changes(&mut self, topology: &Topology) -> anyhow::Result<bool> {
-        let Some(new_values) = read_published_values(topology) else {
-            return Ok(false);
-        };
-        let Some(old_values) = self.published_values.replace(new_values.clone()) else {
-            return Ok(false);
-        };
+        let new_values = self.merge_published_values(topology);
+        match self.changed_access_rules.try_iter().last() {
+            Some(rules) => self.access_rules = rules,
+            None if new_values.is_none() => return Ok(false),
+            None => {}
+        }
+        let values = new_values.unwrap_or_else(|| self.values.clone());
+        self.settings = Settings::build(self.address, &values, self.access_rules.as_ref())?;
+        self.values = values;
+        Ok(true)
+    }
+
+    /// Returns `None` if no value changes. Only the differences between two publications apply, so a node
+    /// keeps its own value of any other setting.
+    fn merge_published_values(&mut self, topology: &Topology) -> Option<Values> {
+        if std::mem::replace(&mut self.sequence_number, topology.sequence_number)
+            == topology.sequence_number
+        {
+            return None;
+        }
+        let new_values = read_published_values(topology)?;
+        let old_values = self.published_values.replace(new_values.clone())?;
         let mut values = self.values.clone();
         values.retain(|name, _| old_values.get(name) == new_values.get(name));
         values.extend(
@@ -48,13 +77,32 @@ impl<'a> CurrentSettings<'a> {
                 .into_iter()
                 .filter(|(name, value)| old_values.get(name) != Some(value)),
         );
-        if values == self.values {
-            return Ok(false);
-        }
-        self.settings = Settings::build(self.address, &values, self.access_rules)?;
-        self.values = values;
-        Ok(true)
+        (values != self.values).then_some(values)
     }
+}
+
+/// Sends each change of the stored rules. If their record is lost or unreadable, `rules` stay in force.
+fn follow_access_rules(
+    node: &NodeContext,
+    mut rules: Option<ImportedAccessRules>,
+) -> std::io::Result<Receiver<Option<ImportedAccessRules>>> {
+    let ((sender, receiver), store) = (mpsc::channel(), node.config.object_store.clone());
+    spawn_without_signals("access-rules", move || {
+        let bucket = Bucket::connect(&store).expect("the node has already used these settings");
+        loop {
+            std::thread::sleep(POLL_INTERVAL);
+            match bucket.read_record::<AccessRulesRecord>(AccessRulesRecord::OBJECT_NAME) {
+                Ok(Some(record)) if record.value.0 != rules => {
+                    tracing::info!("the access rules changed");
+                    rules = record.value.0;
+                    let _ = sender.send(rules.clone());
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, "cannot read the access rules"),
+            }
+        }
+    })?;
+    Ok(receiver)
 }
 
 fn read_published_values(topology: &Topology) -> Option<Values> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use lakeshared_config::split_address;
+use lakeshared_config::{WriterSettings, split_address};
 use lakeshared_installation::{Installation, run_to_completion};
 use lakeshared_net::is_tls_host;
 
@@ -41,7 +41,7 @@ const RESERVED_NAMES: [&str; 6] = [
     "port",
 ];
 
-const DEFAULT_SETTINGS: [(&str, &str); 28] = [
+const DEFAULT_SETTINGS: [(&str, &str); 29] = [
     ("max_connections", "500"),
     ("max_prepared_transactions", "100"),
     ("max_worker_processes", "16"),
@@ -72,6 +72,8 @@ const DEFAULT_SETTINGS: [(&str, &str); 28] = [
     // At 40,000 transactions a second, vacuum must keep ahead of XID wraparound.
     ("autovacuum_vacuum_cost_limit", "2000"),
     ("autovacuum_naptime", "15s"),
+    // The text of a utility statement can hold a password, and each `COMMIT` would take one spinlock.
+    ("pg_stat_statements.track_utility", "off"),
     ("timezone", "UTC"),
     ("log_timezone", "UTC"),
     ("lc_messages", "C"),
@@ -81,6 +83,7 @@ const DEFAULT_SETTINGS: [(&str, &str); 28] = [
 
 const MAX_DEFAULT_SHARED_BUFFER_BYTES: u64 = 8 << 30;
 pub(crate) const LIBRARIES_SETTING: &str = "shared_preload_libraries";
+const STATISTICS_LIBRARY: &str = "pg_stat_statements";
 
 #[derive(Debug)]
 pub(crate) struct Settings {
@@ -91,7 +94,6 @@ pub(crate) struct Settings {
     pub(crate) access_rules: String,
     /// The contents of `pg_ident.conf`.
     pub(crate) ident_maps: String,
-    pub(crate) uses_tls: bool,
 }
 
 impl Settings {
@@ -131,6 +133,10 @@ impl Settings {
             file_contents: values
                 .iter()
                 .map(|(name, value)| format_line(name, value))
+                .chain([format_line(
+                    "include",
+                    WriterSettings::INHERITED_SETTINGS_FILE,
+                )])
                 .collect(),
             arguments: arguments
                 .map(|(name, value)| format!("--{name}={value}"))
@@ -139,16 +145,23 @@ impl Settings {
             ident_maps: imported_rules
                 .map(ImportedAccessRules::format_ident_file)
                 .unwrap_or_default(),
-            uses_tls,
         })
     }
 }
 
-/// Returns the value of `shared_preload_libraries` that loads `user_libraries` after `lakeshared`.
+/// Returns the value of `shared_preload_libraries` that loads `user_libraries` after `lakeshared`, and
+/// then `pg_stat_statements` unless they include it.
 pub(crate) fn build_library_list(user_libraries: &str) -> String {
     match user_libraries.trim() {
-        "" | "\"\"" => "lakeshared".to_owned(),
-        libraries => format!("lakeshared,{libraries}"),
+        "" | "\"\"" => format!("lakeshared,{STATISTICS_LIBRARY}"),
+        libraries
+            if libraries
+                .split(',')
+                .any(|name| name.trim() == STATISTICS_LIBRARY) =>
+        {
+            format!("lakeshared,{libraries}")
+        }
+        libraries => format!("lakeshared,{libraries},{STATISTICS_LIBRARY}"),
     }
 }
 
@@ -229,7 +242,9 @@ mod tests {
         let arguments = build_with(LIBRARIES_SETTING, "auto_explain")
             .unwrap()
             .arguments;
-        assert!(arguments.contains(&format!("--{LIBRARIES_SETTING}=lakeshared,auto_explain")));
+        assert!(arguments.contains(&format!(
+            "--{LIBRARIES_SETTING}=lakeshared,auto_explain,{STATISTICS_LIBRARY}"
+        )));
     }
 
     #[test]

@@ -21,7 +21,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 use crate::access_rules::ImportedAccessRules;
 use crate::clean_stop;
 use crate::data_directory::{
-    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, replace_settings_file,
+    CLUSTER_CONFIG_NAME, StartState, remove_system_settings, replace_settings_files,
     write_configuration, write_topology,
 };
 use crate::lease_driver::{HeldTerm, LeaseDriver};
@@ -146,15 +146,21 @@ impl Supervisor<'_> {
         let mut start_lsn = leadership
             .as_ref()
             .map(|term| term.get_handover().get_log_end());
-        let mut settings_sequence_number = 0;
+        let mut is_reload_pending = false;
         let exit_status = self.wait_until(|| {
             self.forward_topology(&mut topology);
+            is_reload_pending |= self.update_settings(&topology);
             // SIGHUP would end a postmaster that has not installed its handlers yet.
-            if settings_sequence_number != topology.sequence_number && self.has_postmaster_started()
-            {
-                settings_sequence_number = topology.sequence_number;
-                if let Err(error) = self.reload_settings(&mut server, &topology) {
-                    tracing::error!("cannot apply the published settings: {error:#}");
+            if is_reload_pending && self.has_postmaster_started() {
+                match self.write_settings_files() {
+                    Ok(()) => {
+                        server.request_reload()?;
+                        is_reload_pending = false;
+                    }
+                    Err(error) => {
+                        tracing::warn!("cannot pass the settings to PostgreSQL: {error:#}");
+                        std::thread::sleep(TOPOLOGY_RETRY_DELAY);
+                    }
                 }
             }
             if let Some(lsn) =
@@ -310,13 +316,15 @@ impl Supervisor<'_> {
         self.data_directory.join("postmaster.opts").exists()
     }
 
-    fn reload_settings(&self, server: &mut Server, topology: &Topology) -> anyhow::Result<()> {
-        let mut current = self.settings.borrow_mut();
-        if current.apply_changes(topology)? {
-            replace_settings_file(&self.data_directory, &current.settings)?;
-            server.request_reload()?;
-        }
-        Ok(())
+    /// Returns whether the settings or the access rules have changed.
+    fn update_settings(&self, topology: &Topology) -> bool {
+        (self.settings.borrow_mut().apply_changes(topology))
+            .inspect_err(|error| tracing::error!("cannot apply the published settings: {error:#}"))
+            .unwrap_or(false)
+    }
+
+    fn write_settings_files(&self) -> anyhow::Result<()> {
+        replace_settings_files(&self.data_directory, &self.settings.borrow().settings)
     }
 
     /// Replaces PostgreSQL's copy of the topology if it is outdated.
@@ -408,6 +416,9 @@ impl Supervisor<'_> {
         topology: &Topology,
     ) -> anyhow::Result<()> {
         write_topology(&self.data_directory, topology)?;
+        if self.update_settings(topology) {
+            self.write_settings_files()?;
+        }
         start_state.write_files(&self.data_directory)?;
         if self.node.role == Role::Reader {
             start_state.write_reader_files(&self.data_directory)?;

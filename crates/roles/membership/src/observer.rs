@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lakeshared_bucket::{Bucket, BucketError, RetryPolicy};
 use lakeshared_config::{ClusterConfig, NodeConfig, Role};
+use lakeshared_disk::DiskProbe;
 use lakeshared_log_client::{
     Heartbeat, LogRecord, MembershipError, RelayClient, begin_member_change, read_boot_clock,
     spawn_without_signals,
@@ -45,7 +47,12 @@ pub(crate) fn start_heartbeats(
     config: &ClusterConfig,
     bucket: &Bucket,
     node: &NodeConfig,
+    data_directory: &Path,
 ) -> io::Result<()> {
+    // A writer whose disk fails resigns instead, and other roles have no work that could move.
+    let disk_probe = matches!(node.role, Role::Log | Role::Storage | Role::Scan)
+        .then(|| DiskProbe::start_unnamed(data_directory))
+        .transpose()?;
     let (config, bucket, node) = (config.clone(), bucket.clone(), node.clone());
     let plan_cell = Arc::<PlanCell>::default();
     let node_name = node.name.clone();
@@ -68,6 +75,14 @@ pub(crate) fn start_heartbeats(
         loop {
             // This comes first, so that a node that fails at each start is never present.
             std::thread::sleep(STEP_INTERVAL);
+            // The node then counts as absent, and is replaced unless its disk recovers in time.
+            if disk_probe
+                .as_ref()
+                .is_some_and(|probe| probe.has_disk_failed())
+            {
+                client.stop_threads();
+                continue;
+            }
             if let Err(error) = client.update_threads() {
                 tracing::warn!(%error, "cannot send heartbeats");
             }

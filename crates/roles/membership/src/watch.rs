@@ -1,6 +1,7 @@
 //! What a node does with the cluster's record: check it at start, register in it, and follow it.
 
 use std::cell::Cell;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
@@ -22,13 +23,17 @@ const PUT_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Waits for the object store, checks that it is usable and holds this cluster, and keeps the
 /// topology of `config` current and `node` registered from then on. It also starts the heartbeats.
-pub fn follow_cluster(config: &ClusterConfig, node: NodeConfig) -> anyhow::Result<()> {
+pub fn follow_cluster(
+    config: &ClusterConfig,
+    node: NodeConfig,
+    data_directory: PathBuf,
+) -> anyhow::Result<()> {
     let (sender, receiver) = mpsc::sync_channel(0);
     let thread_config = config.clone();
     // The client's own threads inherit the signal mask, so it is created on the new thread.
     spawn_without_signals("store-check", move || {
         let config = thread_config;
-        let bucket = match start_polling(&config, node) {
+        let bucket = match start_polling(&config, node, &data_directory) {
             Ok(bucket) => bucket,
             Err(error) => return drop(sender.send(Err(error))),
         };
@@ -48,7 +53,11 @@ pub fn follow_cluster(config: &ClusterConfig, node: NodeConfig) -> anyhow::Resul
     result.with_context(|| describe_bucket(config))
 }
 
-fn start_polling(config: &ClusterConfig, node: NodeConfig) -> anyhow::Result<Bucket> {
+fn start_polling(
+    config: &ClusterConfig,
+    node: NodeConfig,
+    data_directory: &Path,
+) -> anyhow::Result<Bucket> {
     let bucket = Bucket::connect(&config.object_store)?;
     // Later tries have the default policy, whose timeouts grow long enough for a slow store.
     let policy = Cell::new(RetryPolicy {
@@ -59,7 +68,7 @@ fn start_polling(config: &ClusterConfig, node: NodeConfig) -> anyhow::Result<Buc
         ClusterRecord::read(&bucket.with_retry_policy(policy.take()), config)
     })?;
     apply_record(config, &record);
-    start_heartbeats(config, &bucket, &node)?;
+    start_heartbeats(config, &bucket, &node, data_directory)?;
     let (thread_bucket, thread_config) = (bucket.clone(), config.clone());
     spawn_without_signals("registration", move || {
         keep_registered(&thread_bucket, &thread_config, &node)

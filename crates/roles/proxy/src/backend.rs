@@ -74,25 +74,10 @@ impl Backend {
         server: &Server,
         login: &Arc<Login>,
     ) -> Result<Backend> {
-        let (address, reload_time) = (&server.node.address, *server.reload_time.lock());
-        let mut stream = TcpStream::connect(address).await?;
-        lakeshared_net::configure_socket(&stream)?;
-        let peer_address = stream.peer_addr()?;
-        let (host, _) = lakeshared_config::split_address(address).unwrap_or_default();
-        let stream: Box<dyn Stream> = if lakeshared_net::is_tls_host(host) {
-            let mut request = BytesMut::new();
-            frontend::ssl_request(&mut request);
-            stream.write_all(&request).await?;
-            if stream.read_u8().await? != b'S' {
-                return Err(std::io::Error::other(format!("{address} refuses TLS")).into());
-            }
-            let name = host.to_owned().try_into().map_err(std::io::Error::other)?;
-            Box::new(proxy.tls_connector.connect(name, stream).await?)
-        } else {
-            Box::new(stream)
-        };
+        let reload_time = *server.reload_time.lock();
+        let (channel, peer_address) = open_channel(proxy, server).await?;
         let mut backend = Backend {
-            channel: Channel::new(stream, MAX_MESSAGE_BYTES),
+            channel,
             login: login.clone(),
             reload_time,
             cancel_key: CancelKey {
@@ -205,7 +190,29 @@ impl Backend {
     }
 }
 
-fn decode_message(message: &Message) -> Result<backend::Message> {
+/// Also returns the address that the name of `server` resolves to.
+pub(crate) async fn open_channel(proxy: &Proxy, server: &Server) -> Result<(Channel, SocketAddr)> {
+    let address = &server.node.address;
+    let mut stream = TcpStream::connect(address).await?;
+    lakeshared_net::configure_socket(&stream)?;
+    let peer_address = stream.peer_addr()?;
+    let (host, _) = lakeshared_config::split_address(address).unwrap_or_default();
+    let stream: Box<dyn Stream> = if lakeshared_net::is_tls_host(host) {
+        let mut request = BytesMut::new();
+        frontend::ssl_request(&mut request);
+        stream.write_all(&request).await?;
+        if stream.read_u8().await? != b'S' {
+            return Err(std::io::Error::other(format!("{address} refuses TLS")).into());
+        }
+        let name = host.to_owned().try_into().map_err(std::io::Error::other)?;
+        Box::new(proxy.tls_connector.connect(name, stream).await?)
+    } else {
+        Box::new(stream)
+    };
+    Ok((Channel::new(stream, MAX_MESSAGE_BYTES), peer_address))
+}
+
+pub(crate) fn decode_message(message: &Message) -> Result<backend::Message> {
     if message.get_type() == backend::ERROR_RESPONSE_TAG {
         return Err(ProxyError::from_response(message));
     }

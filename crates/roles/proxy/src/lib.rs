@@ -3,6 +3,7 @@
 //! A client keeps its server connection until another client waits for one, or the server stops. It
 //! then carries its settings and prepared statements to its next connection. See `docs/proxy.md`.
 
+mod access_check;
 mod backend;
 mod channel;
 mod error;

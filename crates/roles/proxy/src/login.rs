@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeshared_config::Role;
+use lakeshared_net::ForwardedClient;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_postgres::types::Type;
 
 use crate::Proxy;
+use crate::access_check::check_access;
 use crate::channel::{
     Channel, MAX_LOGIN_MESSAGE_BYTES, MAX_MESSAGE_BYTES, Stream, split_string, write_message,
 };
@@ -28,6 +30,13 @@ const GSS_REQUEST_CODE: u32 = 80_877_104;
 /// Bounds each step for which the proxy waits on an unauthenticated client.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The startup parameters on which access rules depend.
+const ACCESS_PARAMETERS: [&str; 4] = [
+    "user",
+    "database",
+    "replication",
+    ForwardedClient::PARAMETER_NAME,
+];
 /// The second column describes what a server checks or applies only at a login. A login trigger makes
 /// it unique, because `DISCARD ALL` would undo the trigger's settings.
 const ROLE_QUERY: &str = "
@@ -46,8 +55,9 @@ const ROLE_QUERY: &str = "
     WHERE rolname = $1::name AND rolcanlogin AND coalesce(rolvaliduntil > now(), true)";
 
 /// Clients share a server connection only if all of this is equal.
-#[derive(PartialEq, Eq)]
+#[derive(PartialEq, Eq, Hash)]
 pub(crate) struct Login {
+    /// It includes the client's address.
     pub(crate) startup_message: Vec<u8>,
     pub(crate) keys: RoleKeys,
     pub(crate) is_replication: bool,
@@ -78,12 +88,13 @@ pub(crate) async fn serve_client(proxy: Arc<Proxy>, stream: TcpStream, role: Rol
         return;
     };
     let mut client = Channel::new(stream, MAX_LOGIN_MESSAGE_BYTES);
+    let address = peer.ip().to_canonical();
     let result = match packet {
         (CANCEL_REQUEST_CODE, key) => {
             forward_cancellation(&proxy, key).await;
             Ok(())
         }
-        _ if !uses_tls && lakeshared_net::is_tls_host(&peer.ip().to_string()) => Err(build_error(
+        _ if !uses_tls && lakeshared_net::is_tls_host(&address.to_string()) => Err(build_error(
             INVALID_AUTHORIZATION,
             "connections from other hosts require TLS",
         )),
@@ -91,7 +102,7 @@ pub(crate) async fn serve_client(proxy: Arc<Proxy>, stream: TcpStream, role: Rol
             &proxy,
             &mut client,
             role,
-            uses_tls,
+            ForwardedClient { address, uses_tls },
             version,
             &body,
         ))
@@ -154,14 +165,14 @@ async fn authenticate_client(
     proxy: &Proxy,
     client: &mut Channel,
     role: Role,
-    uses_tls: bool,
+    origin: ForwardedClient,
     version: u32,
     body: &[u8],
 ) -> Result<Login> {
     if version >> 16 != PROTOCOL_VERSION >> 16 {
         return Err(build_protocol_error("frontend protocol version"));
     }
-    let (extensions, parameters): (Parameters, Parameters) = parse_parameters(body)?
+    let (extensions, mut parameters): (Parameters, Parameters) = parse_parameters(body)?
         .into_iter()
         .partition(|(name, _)| name.starts_with(b"_pq_."));
     if version != PROTOCOL_VERSION || !extensions.is_empty() {
@@ -175,6 +186,11 @@ async fn authenticate_client(
         );
         write_message(&mut client.output, b'v', &[&version, &count, &names]);
     }
+    let origin_value = origin.format_parameter(proxy.config.list_secrets());
+    parameters.insert(
+        ForwardedClient::PARAMETER_NAME.as_bytes(),
+        origin_value.as_bytes(),
+    );
     let find_text = |name: &str| {
         parameters
             .get(name.as_bytes())
@@ -184,14 +200,21 @@ async fn authenticate_client(
     let user = &find_text("user")
         .ok_or_else(|| build_error(INVALID_AUTHORIZATION, "the startup packet has no user name"))?;
     let database = &find_text("database").unwrap_or(user.clone());
-    let (verifier, catalog_state) =
-        retry_on_servers(proxy, role, |server| fetch_role(server, user, database)).await?;
+    let mut access_parameters = parameters.clone();
+    access_parameters.retain(|name, _| ACCESS_PARAMETERS.map(str::as_bytes).contains(name));
+    let access_message = &build_startup_message(&access_parameters);
+    let (verifier, catalog_state) = retry_on_servers(proxy, role, |server| async move {
+        let (verifier, catalog_state) = fetch_role(&server, user, database).await?;
+        check_access(proxy, &server, access_message, &catalog_state).await?;
+        Ok((verifier, catalog_state))
+    })
+    .await?;
     let verifier =
         verifier.unwrap_or_else(|| Verifier::build_mock(user, &proxy.config.cluster_secret.0));
     let exchange = exchange_proofs(
         client,
         verifier,
-        uses_tls.then_some(&proxy.certificate_hash),
+        origin.uses_tls.then_some(&proxy.certificate_hash),
     );
     let keys = timeout(LOGIN_TIMEOUT, exchange)
         .await
@@ -204,27 +227,31 @@ async fn authenticate_client(
     })?;
     client.max_message_bytes = MAX_MESSAGE_BYTES;
 
-    let fields: Vec<u8> = parameters
-        .iter()
-        .flat_map(|(name, value)| [name, &b"\0"[..], value, b"\0"].concat())
-        .collect();
-    let byte_count = fields.len() as u32 + 9;
     Ok(Login {
-        startup_message: [
-            &byte_count.to_be_bytes()[..],
-            &PROTOCOL_VERSION.to_be_bytes(),
-            &fields,
-            b"\0",
-        ]
-        .concat(),
+        startup_message: build_startup_message(&parameters),
         keys,
         is_replication: find_text("replication").is_some(),
         catalog_state,
     })
 }
 
+fn build_startup_message(parameters: &Parameters) -> Vec<u8> {
+    let fields: Vec<u8> = parameters
+        .iter()
+        .flat_map(|(name, value)| [name, &b"\0"[..], value, b"\0"].concat())
+        .collect();
+    let byte_count = fields.len() as u32 + 9;
+    [
+        &byte_count.to_be_bytes()[..],
+        &PROTOCOL_VERSION.to_be_bytes(),
+        &fields,
+        b"\0",
+    ]
+    .concat()
+}
+
 async fn fetch_role(
-    server: Arc<Server>,
+    server: &Server,
     user: &str,
     database: &str,
 ) -> Result<(Option<Verifier>, String)> {

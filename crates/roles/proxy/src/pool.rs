@@ -5,24 +5,28 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::oneshot;
 
 use crate::backend::Backend;
 
 #[derive(Default)]
 pub(crate) struct Pool {
     state: Mutex<State>,
-    /// Wakes the client that has been idle for the longest time.
-    demand: Notify,
 }
 
 #[derive(Default)]
 struct State {
     max_slot_count: usize,
     slot_count: usize,
-    /// The clients that would give their slots to a waiter.
-    idle_count: usize,
-    waiters: VecDeque<oneshot::Sender<Grant>>,
+    /// The clients that would give their slots to a waiter, from the one that has been idle longest.
+    idle_clients: VecDeque<QueueEntry<Waiter>>,
+    waiters: VecDeque<QueueEntry<Grant>>,
+}
+
+struct QueueEntry<T> {
+    /// Of the client's `Login`.
+    login_hash: u64,
+    sender: oneshot::Sender<T>,
 }
 
 /// The connection, if any, still has the state of its previous client.
@@ -34,27 +38,31 @@ pub(crate) struct Slot(Arc<Pool>);
 /// A waiting client that an idle one is about to serve. If it is dropped, it is first in the queue again.
 pub(crate) struct Waiter {
     pool: Arc<Pool>,
-    sender: Option<oneshot::Sender<Grant>>,
+    entry: Option<QueueEntry<Grant>>,
 }
 
 impl Pool {
-    /// Applies `change`, and then gives free slots to waiters.
+    /// Applies `change`, and then gives each waiter a free slot, or passes it to an idle client.
     fn update_state(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
         change(&mut state);
         let mut senders = Vec::new();
         while state.slot_count < state.max_slot_count
-            && let Some(sender) = state.pop_waiter()
+            && let Some(entry) = state.pop_waiter()
         {
             state.slot_count += 1;
-            senders.push(sender);
+            senders.push(entry.sender);
         }
-        if !state.waiters.is_empty() {
-            self.demand.notify_one();
-        }
+        let pairs: Vec<_> = std::iter::from_fn(|| state.pair_waiter()).collect();
         drop(state);
         for sender in senders {
             let _ = sender.send((Slot(self.clone()), None));
+        }
+        for (entry, idle_client) in pairs {
+            let _ = idle_client.sender.send(Waiter {
+                pool: self.clone(),
+                entry: Some(entry),
+            });
         }
     }
 
@@ -69,39 +77,58 @@ impl Pool {
 
     /// Returns whether a further client would get a slot without waiting for a transaction to end.
     pub(crate) fn has_capacity(&self) -> bool {
-        let state = self.state.lock();
-        state.slot_count + state.waiters.len() < state.max_slot_count + state.idle_count
+        let mut state = self.state.lock();
+        state.remove_busy_clients();
+        state.slot_count + state.waiters.len() < state.max_slot_count + state.idle_clients.len()
     }
 
-    pub(crate) async fn acquire_slot(self: &Arc<Self>) -> Grant {
+    pub(crate) async fn acquire_slot(self: &Arc<Self>, login_hash: u64) -> Grant {
         let (sender, receiver) = oneshot::channel();
-        self.update_state(|state| state.waiters.push_back(sender));
+        self.update_state(|state| state.waiters.push_back(QueueEntry { login_hash, sender }));
         receiver
             .await
             .expect("a waiter is dropped only after its receiver")
     }
 
-    pub(crate) async fn wait_for_waiter(self: &Arc<Self>) -> Waiter {
-        self.state.lock().idle_count += 1;
-        scopeguard::defer!(self.state.lock().idle_count -= 1);
-        loop {
-            // A notification that has no receiver is kept, but only one. So each is passed on.
-            self.demand.notified().await;
-            let mut sender = None;
-            self.update_state(|state| sender = state.pop_waiter());
-            if sender.is_some() {
-                return Waiter {
-                    pool: self.clone(),
-                    sender,
-                };
+    pub(crate) async fn wait_for_waiter(self: &Arc<Self>, login_hash: u64) -> Waiter {
+        let (sender, receiver) = oneshot::channel();
+        self.update_state(|state| {
+            if state.idle_clients.len() > 2 * state.slot_count {
+                state.remove_busy_clients();
             }
-        }
+            state
+                .idle_clients
+                .push_back(QueueEntry { login_hash, sender });
+        });
+        receiver
+            .await
+            .expect("an idle client's entry is dropped only after its receiver")
     }
 }
 
 impl State {
-    fn pop_waiter(&mut self) -> Option<oneshot::Sender<Grant>> {
-        std::iter::from_fn(|| self.waiters.pop_front()).find(|sender| !sender.is_closed())
+    fn pop_waiter(&mut self) -> Option<QueueEntry<Grant>> {
+        std::iter::from_fn(|| self.waiters.pop_front()).find(|entry| !entry.sender.is_closed())
+    }
+
+    fn remove_busy_clients(&mut self) {
+        self.idle_clients.retain(|entry| !entry.sender.is_closed());
+    }
+
+    /// Removes the first waiter, and the idle client that must serve it. It prefers a client with the same
+    /// login, because any other's connection must be replaced.
+    fn pair_waiter(&mut self) -> Option<(QueueEntry<Grant>, QueueEntry<Waiter>)> {
+        while self
+            .idle_clients
+            .pop_front_if(|entry| entry.sender.is_closed())
+            .is_some()
+        {}
+        self.idle_clients.front()?;
+        let waiter = self.pop_waiter()?;
+        let index = (self.idle_clients.iter())
+            .position(|entry| entry.login_hash == waiter.login_hash && !entry.sender.is_closed());
+        let idle_client = self.idle_clients.remove(index.unwrap_or(0));
+        Some((waiter, idle_client.expect("the index is in range")))
     }
 }
 
@@ -113,23 +140,23 @@ impl Drop for Slot {
 
 impl Waiter {
     /// Closes the connection instead if the limit has decreased.
-    pub(crate) fn pass_connection(mut self, slot: Slot, backend: Backend) {
+    pub(crate) fn pass_slot(mut self, slot: Slot, backend: Option<Backend>) {
         let State {
             slot_count,
             max_slot_count,
             ..
         } = *self.pool.state.lock();
-        if let Some(sender) = self.sender.take_if(|_| slot_count <= max_slot_count) {
-            let _ = sender.send((slot, Some(backend)));
+        if let Some(entry) = self.entry.take_if(|_| slot_count <= max_slot_count) {
+            let _ = entry.sender.send((slot, backend));
         }
     }
 }
 
 impl Drop for Waiter {
     fn drop(&mut self) {
-        if let Some(sender) = self.sender.take() {
+        if let Some(entry) = self.entry.take() {
             self.pool
-                .update_state(|state| state.waiters.push_front(sender));
+                .update_state(|state| state.waiters.push_front(entry));
         }
     }
 }

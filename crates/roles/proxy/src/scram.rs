@@ -73,7 +73,7 @@ impl Verifier {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct RoleKeys {
     client_key: Key,
     server_key: Key,

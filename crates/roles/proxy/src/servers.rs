@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 use tokio_postgres::types::Type;
 
+use crate::access_check::AccessCheck;
 use crate::pool::Pool;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,6 +41,7 @@ pub(crate) struct Server {
     pub(crate) node: NodeConfig,
     pub(crate) state: watch::Sender<ServerState>,
     pub(crate) pool: Arc<Pool>,
+    pub(crate) access_check: AccessCheck,
     pub(crate) tool_client: Mutex<Option<Arc<Client>>>,
     /// When it last loaded its access rules.
     pub(crate) reload_time: Mutex<SystemTime>,
@@ -119,6 +121,7 @@ impl Servers {
                     node,
                     state: watch::Sender::new(ServerState::Down),
                     pool: Arc::default(),
+                    access_check: AccessCheck::default(),
                     tool_client: Mutex::default(),
                     reload_time: SystemTime::UNIX_EPOCH.into(),
                     answer_time: Instant::now().into(),

@@ -3,6 +3,7 @@
 //! No request is ever sent twice: if a server connection fails, the client's is closed too.
 
 use std::future::poll_fn;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -77,6 +78,7 @@ struct Session<'a> {
     client: &'a mut Channel,
     role: Role,
     login: Arc<Login>,
+    login_hash: u64,
     cancel_target: Arc<CancelTarget>,
     /// As of the last time that the session left a server connection.
     settings: Settings,
@@ -99,6 +101,7 @@ pub(crate) async fn run_session(
         proxy,
         client,
         role,
+        login_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(&login),
         login: login.into(),
         cancel_target,
         settings: Settings::new(),
@@ -150,7 +153,7 @@ impl Session<'_> {
 
     async fn connect_to_server(&self, server: Arc<Server>) -> Result<Attachment> {
         let (slot, mut previous_backend) = tokio::select! {
-            grant = server.pool.acquire_slot() => grant,
+            grant = server.pool.acquire_slot(self.login_hash) => grant,
             () = self.proxy.servers.wait_for_alternative(&server), if self.role == Role::Reader => {
                 return Err(build_error(TOO_MANY_CONNECTIONS, "the reader has no free connection"));
             }
@@ -197,7 +200,7 @@ impl Session<'_> {
                 _ => tokio::select! {
                     biased;
                     // This comes before the next request, so that a busy client cannot starve the others.
-                    waiter = server.pool.wait_for_waiter(), if is_idle && !is_pinned => Some(waiter),
+                    waiter = server.pool.wait_for_waiter(self.login_hash), if is_idle && !is_pinned => Some(waiter),
                     event = poll_fn(|context| self.poll_transfer(&mut backend, is_idle, context)) => match event? {
                         Event::IdlenessChanged => {
                             is_pinned = self.login.is_replication;
@@ -233,7 +236,11 @@ impl Session<'_> {
                 .add_missing_statements(exported_state.statements);
             *self.cancel_target.key.lock().await = None;
             match waiter {
-                Some(waiter) => waiter.pass_connection(slot, backend),
+                Some(waiter) if exported_state.is_unsharable => {
+                    backend.close_session().await;
+                    waiter.pass_slot(slot, None);
+                }
+                Some(waiter) => waiter.pass_slot(slot, Some(backend)),
                 None => backend.close_session().await,
             }
             return Ok(true);

@@ -1,6 +1,7 @@
 //! Moves a session's settings and prepared statements between server connections.
 
 use bytes::BytesMut;
+use lakeshared_config::ProxySettings;
 use postgres_protocol::message::frontend;
 
 use crate::backend::Backend;
@@ -15,8 +16,7 @@ const EXPORT_QUERY: &str = "
         parameter_types::pg_catalog.oid[], result_types::pg_catalog.oid[] FROM pg_catalog.pg_prepared_statement()
     UNION ALL SELECT 'pin', name, NULL, NULL, NULL FROM pg_catalog.pg_cursor()
     UNION ALL SELECT 'pin', pg_catalog.pg_listening_channels(), NULL, NULL, NULL";
-/// The value of `lakeshared.session_state` if the session cannot move.
-const PINNED_STATE: &[u8] = b"pinned";
+const RESET_QUERIES: [&str; 2] = ["DISCARD ALL", "SET lakeshared.remove_unset_settings = on"];
 const SET_QUERY: &str = "SELECT pg_catalog.set_config($1, $2, false)";
 
 pub(crate) struct Statement {
@@ -25,13 +25,15 @@ pub(crate) struct Statement {
     pub(crate) result_types: Vec<u32>,
 }
 
-/// Names and values, in the client's encoding.
-pub(crate) type Settings = Vec<(Vec<u8>, Vec<u8>)>;
+/// Names and values, in the client's encoding. A custom setting can exist without a value.
+pub(crate) type Settings = Vec<(Vec<u8>, Option<Vec<u8>>)>;
 
 #[derive(Default)]
 pub(crate) struct SessionState {
     pub(crate) settings: Settings,
     pub(crate) statements: Vec<(Vec<u8>, Statement)>,
+    /// Whether the connection can have state that no query resets.
+    pub(crate) is_unsharable: bool,
 }
 
 /// Returns `None` if the idle session has state that cannot move.
@@ -49,7 +51,15 @@ pub(crate) async fn export_state(
             .try_into()
             .map_err(|_| build_protocol_error("session state"))?;
         match &kind[..] {
-            b"setting" if name != PINNED_STATE => state.settings.push((name, text)),
+            b"setting" if name == ProxySettings::UNSHARABLE_ENTRY => state.is_unsharable = true,
+            b"setting" if name != ProxySettings::PINNED_ENTRY => {
+                state
+                    .settings
+                    .push(match name.strip_prefix(ProxySettings::UNSET_PREFIX) {
+                        Some(name) => (name.to_vec(), None),
+                        None => (name, Some(text)),
+                    })
+            }
             b"statement" => state.statements.push((
                 name,
                 Statement {
@@ -82,15 +92,16 @@ pub(crate) async fn import_settings(
     settings: &Settings,
 ) -> Result<()> {
     let output = &mut backend.channel.output;
-    if is_reused {
-        frontend::query("DISCARD ALL", output)?;
+    let reset_queries: &[&str] = if is_reused { &RESET_QUERIES } else { &[] };
+    for query in reset_queries {
+        frontend::query(query, output)?;
     }
     if !settings.is_empty() {
         frontend::parse("", SET_QUERY, [], output)?;
         for (name, value) in settings {
             // The unnamed portal and statement, with two parameters as text.
-            let [name_length, value_length] =
-                [name, value].map(|text| (text.len() as u32).to_be_bytes());
+            let [name_length, value_length] = [Some(name), value.as_ref()]
+                .map(|text| text.map_or(-1, |text| text.len() as i32).to_be_bytes());
             write_message(
                 output,
                 b'B',
@@ -99,7 +110,7 @@ pub(crate) async fn import_settings(
                     &name_length,
                     name,
                     &value_length,
-                    value,
+                    value.as_deref().unwrap_or_default(),
                     b"\0\0",
                 ],
             );
@@ -108,7 +119,7 @@ pub(crate) async fn import_settings(
         frontend::close(b'S', "", output)?;
         frontend::sync(output);
     }
-    for _ in 0..usize::from(is_reused) + usize::from(!settings.is_empty()) {
+    for _ in 0..reset_queries.len() + usize::from(!settings.is_empty()) {
         backend.receive_rows().await?;
     }
     Ok(())

@@ -38,6 +38,8 @@ enum Command {
     Node(node::NodeArguments),
     /// Add this host to a cluster, and run its node in the foreground. It needs no configuration file.
     Join(Box<join::JoinArguments>),
+    /// Replace the access rules of every writer and reader, without a restart.
+    SetAccessRules(cluster::AccessRulesArguments),
     #[command(flatten)]
     Admin(admin::AdminCommand),
     #[command(flatten)]
@@ -56,6 +58,7 @@ fn main() -> ExitCode {
         Command::Local(command) => local::run_command(command),
         Command::Init(arguments) => init::run_command(&arguments),
         Command::Node(arguments) => node::run_node(&arguments),
+        Command::SetAccessRules(arguments) => cluster::set_access_rules(&arguments),
         Command::Join(arguments) => join::run_command(&arguments),
         Command::Admin(command) => admin::run_command(command),
         Command::Data(command) => data::run_command(command),

@@ -85,7 +85,7 @@ pub fn run_configured_node(
     lakeshared_monitor::start_server(&node)?;
     if node.role != Role::Store {
         register_node(&node.config)?;
-        follow_cluster(&node.config, public_entry)?;
+        follow_cluster(&node.config, public_entry, node.data_directory.clone())?;
     }
     match node.role {
         Role::Store => {

@@ -1,8 +1,10 @@
-//! The object that holds an imported server's access rules, so that every node gets them.
+//! The object that holds the access rules, so that every node gets them.
 
-use anyhow::{anyhow, ensure};
+use std::path::PathBuf;
+
+use anyhow::{Context, anyhow, ensure};
 use lakeshared_bucket::Bucket;
-use lakeshared_compute::{AccessRulesRecord, ImportedAccessRules};
+use lakeshared_compute::{AccessRulesRecord, ImportedAccessRules, check_access_rules};
 use lakeshared_config::ClusterConfig;
 use lakeshared_log_client::spawn_without_signals;
 use lakeshared_membership::retry_while_unavailable;
@@ -10,8 +12,51 @@ use lakeshared_membership::{ClusterRecord, use_bucket};
 
 use super::Origin;
 use super::claim::Claim;
+use crate::admin::ConfigFile;
 
-pub(super) const RECORD_NAME: &str = "access/rules";
+pub(super) const RECORD_NAME: &str = AccessRulesRecord::OBJECT_NAME;
+
+#[derive(clap::Args)]
+pub struct AccessRulesArguments {
+    #[command(flatten)]
+    config: ConfigFile,
+    /// The rules, in the format of pg_hba.conf.
+    #[arg(long, value_name = "FILE", required_unless_present = "default")]
+    hba_file: Option<PathBuf>,
+    /// The user name maps, in the format of pg_ident.conf.
+    #[arg(long, value_name = "FILE")]
+    ident_file: Option<PathBuf>,
+    /// Admit every role that has a password, as a new cluster does.
+    #[arg(long, conflicts_with_all = ["hba_file", "ident_file"])]
+    default: bool,
+}
+
+pub fn set_access_rules(arguments: &AccessRulesArguments) -> anyhow::Result<()> {
+    let config = arguments.config.load()?;
+    ensure!(
+        !ImportedAccessRules::is_overridden(&config.writer.postgres),
+        "writer.postgres.hba_file replaces the stored rules; remove it first"
+    );
+    let read_file = |path: &PathBuf| {
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        anyhow::Ok(text.trim_start_matches('\u{feff}').to_owned())
+    };
+    let mut record = AccessRulesRecord(None);
+    if let Some(hba_path) = &arguments.hba_file {
+        let ident_text = arguments.ident_file.as_ref().map(read_file).transpose()?;
+        let rules = ImportedAccessRules::parse_files(
+            &read_file(hba_path)?,
+            &ident_text.unwrap_or_default(),
+        )?;
+        check_access_rules(&rules, tempfile::tempdir()?.path())?;
+        record.0 = Some(rules);
+    }
+    use_bucket(&config, |bucket| {
+        ClusterRecord::read(bucket, &config)?;
+        Ok(bucket.overwrite_record(RECORD_NAME, &record, || Ok(true))?)
+    })
+}
 
 /// Gives the new cluster of `config` the access rules of `origin`.
 pub fn copy_access_rules(
@@ -40,7 +85,7 @@ pub fn copy_access_rules(
     claim.write_record(RECORD_NAME, &AccessRulesRecord(rules))
 }
 
-/// Waits for the object store. Returns `None` unless the cluster descends from an import.
+/// Waits for the object store. Returns `None` if the cluster has the default rules.
 pub fn load_access_rules(config: &ClusterConfig) -> anyhow::Result<Option<ImportedAccessRules>> {
     let config = config.clone();
     // The client's threads must not receive the signals that the supervisor reads.

@@ -1,17 +1,16 @@
 #!/usr/bin/env bash
-# Builds pgvector for the tests into build/pgvector: its `lib` and `share` directories, and its
-# regression suite in `test`.
+# Builds the extension in Debian 13's source package $1 for the tests, into build/$1: its `lib` and
+# `share` directories, and its regression suite in `test`. $2 can name a tarball to use instead.
 #
 # It compiles against PostgreSQL's unpatched headers, so the library has the ABI of a stock build.
-# The source is $PGVECTOR_TARBALL if it is set, and otherwise Debian 13's source package.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
-output_directory=$root/build/pgvector
+output_directory=$root/build/$1
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
-tarball=${PGVECTOR_TARBALL:-$work_directory/tarball}
-[ -f "$tarball" ] || "$root/scripts/fetch-debian-source.sh" pgvector "$tarball"
+tarball=${2:-$work_directory/tarball}
+[ -f "$tarball" ] || "$root/scripts/fetch-debian-source.sh" "$1" "$tarball"
 mkdir "$work_directory/source"
 tar -xf "$tarball" -C "$work_directory/source" --strip-components=1 --no-same-owner
 
@@ -22,7 +21,10 @@ tar -xf "$root/build/postgresql.tar" -C "$work_directory/include" --strip-compon
 
 unset MAKEFLAGS MAKELEVEL MFLAGS
 rm -rf "$output_directory"
-make --silent -C "$work_directory/source" -j"$(nproc)" install OPTFLAGS= \
+make --silent -C "$work_directory/source" -j"$(nproc)" install OPTFLAGS= USE_PGXS=1 \
   PG_CONFIG="$root/dist/bin/pg_config" includedir_server="$work_directory/include" \
-  pkglibdir="$output_directory/lib" datadir="$output_directory/share"
-cp -r "$work_directory/source/test" "$output_directory/test"
+  pkglibdir="$output_directory/lib" datadir="$output_directory/share" \
+  bindir="$output_directory/bin" docdir="$output_directory/doc"
+suite_directory=$work_directory/source
+[ -d "$suite_directory/expected" ] || suite_directory+=/test
+cp -r "$suite_directory" "$output_directory/test"
