@@ -27,7 +27,9 @@ NO_REPAIR = "--config=repair.enabled=false"
 FAST_STORE = "--store-latency-ms=0..2"
 # After this statement, the writer rejects the restore's query for its LSN.
 BREAK_LSN_QUERY = "ALTER FUNCTION current_setting(text) RENAME TO renamed"
-UNPROVEN_ERROR = "commits that are not published"
+UNPUBLISHED_WAL_ERROR = "commits that are not published.*a majority of its log nodes has WAL up to"
+UNPROVEN_ERROR = "commits that are not published.*no majority of its log nodes answers"
+WRITER_TIMEOUT_ERROR = "its writer does not report an LSN: .*did not answer"
 SELECT_XID = "SELECT pg_current_xact_id()::text"
 # A new writer skips 2,048 XIDs.
 ASSIGN_XIDS = "DO $$BEGIN FOR i IN 1..2100 LOOP PERFORM txid_current(); COMMIT; END LOOP; END$$"
@@ -53,9 +55,9 @@ def read_results(connection, columnar):
     return [connection.execute(query).fetchall() for query in QUERIES]
 
 
-def find_published_lsn(start_cluster, source):
+def find_published_lsn(start_cluster, source, cause=""):
     """Returns the LSN that the refusal of a restore without a target states."""
-    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR) as error:
+    with pytest.raises(RuntimeError, match=f"{UNPROVEN_ERROR}.*{cause}") as error:
         start_cluster(FAST_STORE, f"--restore={source.config_path}")
     [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
     return lsn
@@ -362,11 +364,11 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
             start_cluster(FAST_STORE, f"--restore={source_path}", *target_options)
     with (
         pause_processes(list_process_tree(source.get_node("writer1").pid)),
-        pytest.raises(RuntimeError, match=UNPROVEN_ERROR),
+        pytest.raises(RuntimeError, match=f"{UNPUBLISHED_WAL_ERROR}.*{WRITER_TIMEOUT_ERROR}"),
     ):
         start_cluster(FAST_STORE, f"--restore={source_path}", f"--to-time={last_time}")
     source.kill_nodes("writer1")
-    with pytest.raises(RuntimeError, match=UNPROVEN_ERROR) as error:
+    with pytest.raises(RuntimeError, match=UNPUBLISHED_WAL_ERROR) as error:
         start_cluster(FAST_STORE, f"--restore={source_path}")
     with reserve_port_range() as port:
         extended_path = tmp_path / "extended.toml"
@@ -375,7 +377,7 @@ def test_restore_of_a_writer_without_storage_nodes_needs_a_published_target(
             for index in range(3)
         ]
         extended_path.write_text("\n".join([source_path.read_text(), *spare_nodes]))
-        with pytest.raises(RuntimeError, match=UNPROVEN_ERROR):
+        with pytest.raises(RuntimeError, match=UNPUBLISHED_WAL_ERROR):
             start_cluster(FAST_STORE, f"--restore={extended_path}")
     [lsn] = re.findall(r"pass --to-lsn (\S+)", str(error.value))
     for target_option in [f"--to-lsn={lsn}", f"--to-time={published_time}"]:
@@ -452,7 +454,8 @@ def test_restore_of_an_unreachable_source_needs_a_published_target(start_cluster
     source.kill_nodes(*(node.name for node in source.list_nodes() if node.role != "store"))
     restore_option = f"--restore={source.config_path}"
     with drop_connection_requests(source.list_nodes(role)[:2]):
-        lsn = find_published_lsn(start_cluster, source)
+        cause = WRITER_TIMEOUT_ERROR if role == "writer" else ""
+        lsn = find_published_lsn(start_cluster, source, cause)
         restored = start_cluster(FAST_STORE, restore_option, f"--to-lsn={lsn}")
     assert restored.query("TABLE payments") == [(1,)]
 

@@ -159,7 +159,7 @@ impl FileUploader {
             FileKind::Metadata { name } => (format!("metadata/{name}"), "meta"),
         };
         let directory = get_shard_directory(self.shard);
-        let (generation, unique_id) = (self.generation, rand::random::<u64>());
+        let (generation, unique_id) = (self.generation, crate::generate_unique_id());
         let number = match self.archive_number {
             0 => String::new(),
             number => format!("{number}_"),

@@ -33,7 +33,7 @@ impl HistoryPin {
         layout: ShardLayout,
         purpose: &str,
     ) -> Result<HistoryPin, LakeError> {
-        let name = format!("{purpose}-{:016x}", rand::random::<u64>());
+        let name = format!("{purpose}-{:016x}", crate::generate_unique_id());
         let shards: Vec<ShardId> = layout.list_shards().collect();
         let lsns = read_horizon_bounds(bucket, &shards);
         // Without shards no horizon is checked, so the pin keeps whatever history there is.

@@ -115,14 +115,14 @@ impl HoldCache {
     pub fn refresh_holds(&mut self, bucket: &Bucket, shard: ShardId) -> Result<(), BucketError> {
         loop {
             let objects = bucket.list_objects(&get_hold_directory(shard))?;
-            let mut objects: HashSet<ObjectInfo> = objects.into_iter().collect();
-            self.holds.retain(|object, _| objects.remove(object));
+            let mut new_objects: HashSet<&ObjectInfo> = objects.iter().collect();
+            self.holds.retain(|object, _| new_objects.remove(object));
             let mut has_release = false;
-            for object in objects {
+            for object in objects.iter().filter(|object| new_objects.contains(object)) {
                 if let Some(record) = bucket.read_record::<Hold>(&object.name)? {
                     has_release |= record.value.file_names.is_empty();
                     self.holds.insert(
-                        object,
+                        object.clone(),
                         Hold {
                             manifest: None,
                             ..record.value

@@ -8,6 +8,7 @@ mod archive;
 mod backup;
 mod cache;
 mod coverage;
+mod determinism;
 mod error;
 mod files;
 mod gc;
@@ -29,6 +30,7 @@ pub use archive::{Archive, ArchiveReader, IndexEntry};
 pub use backup::{BackupReport, copy_backup, delete_old_backups};
 pub use cache::{CacheDirectory, CachePriority, FileCache, ReadMode};
 pub use coverage::CoverageWatcher;
+pub use determinism::{generate_unique_id, get_creation_time, make_thread_deterministic};
 pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,

@@ -177,7 +177,7 @@ impl PinHolder {
         match stored_pin.filter(|pin| !self.recent_pins.contains(pin)) {
             Some(pin) if self.has_confirmed_write => {
                 tracing::warn!(pin = self.name, "another process has this node's name");
-                self.name += &format!(".{:016x}", rand::random::<u64>());
+                self.name += &format!(".{:016x}", crate::generate_unique_id());
                 self.version = None;
                 self.valid_pin.take_if(|valid_pin| {
                     valid_pin.lsn < pin.lsn || valid_pin.archive_lsn < pin.archive_lsn

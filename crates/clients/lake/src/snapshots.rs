@@ -41,7 +41,7 @@ impl Snapshot {
         last_commit_time: SystemTime,
         expiry_time: Option<SystemTime>,
     ) -> Snapshot {
-        let hold_id = format!("snapshot-{:016x}", rand::random::<u64>());
+        let hold_id = format!("snapshot-{:016x}", crate::generate_unique_id());
         Snapshot {
             lsn,
             last_commit_time,

@@ -3,6 +3,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::{Builder, ScopedJoinHandle};
 
+use crate::determinism::is_thread_deterministic;
+
 pub(crate) const READ_THREAD_COUNT: usize = 16;
 
 /// Returns the thread's result, or continues its panic.
@@ -17,7 +19,7 @@ pub fn map_concurrently<T: Sync, R: Send, E: Send>(
     thread_count: usize,
     convert: impl Fn(&T) -> Result<R, E> + Sync,
 ) -> Result<Vec<R>, E> {
-    if items.len() <= 1 || thread_count <= 1 {
+    if items.len() <= 1 || thread_count <= 1 || is_thread_deterministic() {
         return items.iter().map(convert).collect();
     }
     let next_index = AtomicUsize::new(0);

@@ -6,7 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
-use lakeshared_lake::{FileKind, FileUploader, ImageEntry, Manifest, map_concurrently};
+use lakeshared_lake::{
+    FileKind, FileUploader, ImageEntry, Manifest, generate_unique_id, get_creation_time,
+    map_concurrently,
+};
 use lakeshared_pgstate::SystemState;
 use lakeshared_types::{
     BlockNumber, Generation, Lsn, PAGE_SIZE, Page, ShardId, ShardMap, StripeId,
@@ -38,7 +41,8 @@ pub(crate) fn decode_timestamp(timestamp: i64) -> SystemTime {
 
 /// As in `initdb`, the high half is the Unix time.
 pub(crate) fn generate_system_identifier() -> anyhow::Result<u64> {
-    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs() << 32 | u64::from(rand::random::<u32>()))
+    let age = get_creation_time().duration_since(SystemTime::UNIX_EPOCH)?;
+    Ok(age.as_secs() << 32 | generate_unique_id() >> 32)
 }
 
 type UploadedBatch = (Vec<(StripeId, ImageEntry)>, Vec<DetachedSubscription>);

@@ -4,11 +4,11 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use anyhow::Context as _;
 use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
+use lakeshared_lake::get_creation_time;
 use lakeshared_pgformat::page::{MAX_UNLOGGED_PAGE_LSN, PageHeader, set_page_lsn};
 use lakeshared_pgstate::read_data_directory;
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PAGE_SIZE, ShardMap, StripeId};
@@ -31,7 +31,7 @@ pub fn upload_data_directory(
         bucket,
         shard_map,
         state: &directory.state,
-        last_commit_time: encode_timestamp(SystemTime::now()),
+        last_commit_time: encode_timestamp(get_creation_time()),
         source: &SegmentFiles {
             paths: directory.forks.into_iter().collect(),
             start_lsn: directory.state.get_lsn(),

@@ -13,6 +13,7 @@ use crate::shard::Shard;
 use crate::version::Version;
 
 pub(super) const LONG_RETENTION: Duration = Duration::from_secs(15);
+const BACKUP_PREFIX: &str = "backup";
 const SNAPSHOT_NAMES: [&str; 2] = ["first", "second"];
 
 /// What the checks have seen so far.
@@ -22,6 +23,8 @@ pub(super) struct HistoryLog {
     pub(super) step_times: BTreeMap<String, SystemTime>,
     /// The time of the step that published each covered LSN.
     publications: BTreeMap<Lsn, SystemTime>,
+    /// That of the newest backup that was reported as complete.
+    backup_lsn: Option<Lsn>,
     checked_names: BTreeSet<String>,
     archived_names: BTreeMap<u64, HashSet<String>>,
 }
@@ -119,37 +122,18 @@ impl Simulation {
         ))
     }
 
-    /// The command can crash or pause at each write, while the nodes collect garbage.
+    /// Two commands can overlap. Each can crash or pause at each request, while the nodes collect garbage.
     pub(super) fn run_history_command(&self) -> anyhow::Result<()> {
-        let Some(backup_bucket) = self.backup_bucket.try_lock() else {
+        let Some(slot) = self.command_slots.iter().find_map(Mutex::try_lock) else {
             return Ok(());
         };
-        let (bucket, name) = (
-            self.store.connect_client().0,
-            SNAPSHOT_NAMES[self.choose_index(2)],
-        );
-        let (snapshots, manifest) = (
-            read_snapshots(&self.bucket)?,
-            self.last_manifest.lock().clone(),
-        );
-        let other_lsn = snapshots
-            .values()
-            .find(|item| item.is_readable(SystemTime::now()))
-            .map(|item| item.lsn);
-        let lsn = (other_lsn.filter(|_| self.choose_index(4) == 0)).unwrap_or_else(|| {
-            self.choose_lsn(manifest.gc.retention_horizon, manifest.covered_lsn)
-        });
-        let run_command = || match snapshots.get(name) {
-            Some(snapshot) => Ok(snapshot.delete(&bucket, self.get_command_shards(), name)?),
-            None => anyhow::Ok(
-                self.open_source(&bucket, lsn)?
-                    .0
-                    .create_snapshot(name, None)?,
-            ),
+        let bucket = self.store.connect_client().0;
+        let result = match self.choose_index(3) {
+            0 => self.run_backup(&bucket),
+            _ => self.create_or_delete_snapshot(&bucket),
         };
-        match run_command() {
+        match result {
             Err(error) if error.to_string().contains("outside retention") => {}
-            // A delayed write of a crashed command can land during this one.
             Err(error)
                 if matches!(
                     error.downcast_ref(),
@@ -157,23 +141,70 @@ impl Simulation {
                 ) => {}
             result => _ = allow_store_errors(result)?,
         }
-        self.delete_command_pins()?;
+        drop(slot);
+        if !self.command_slots.iter().any(Mutex::is_locked) {
+            self.delete_command_pins()?;
+        }
         self.check_snapshots()?;
+        self.check_backups()
+    }
+
+    fn create_or_delete_snapshot(&self, bucket: &Bucket) -> anyhow::Result<()> {
+        let (name, snapshots) = (
+            SNAPSHOT_NAMES[self.choose_index(2)],
+            read_snapshots(bucket)?,
+        );
+        if let Some(snapshot) = snapshots.get(name) {
+            return Ok(snapshot.delete(bucket, self.get_command_shards(), name)?);
+        }
+        let manifest = read_manifest(&self.bucket, SHARD)?;
+        let other = snapshots
+            .values()
+            .find(|item| item.is_readable(SystemTime::now()));
+        let lsn = match other.filter(|_| self.choose_index(4) == 0) {
+            Some(other) => other.lsn,
+            None => self.choose_lsn(manifest.gc.retention_horizon, manifest.covered_lsn),
+        };
+        let (source, _directory) = self.open_source(bucket, lsn)?;
+        Ok(source.create_snapshot(name, None)?)
+    }
+
+    fn run_backup(&self, bucket: &Bucket) -> anyhow::Result<()> {
         let lsn = read_manifest(&self.bucket, SHARD)?.covered_lsn;
-        self.open_source(&self.bucket, lsn)?
-            .0
-            .copy_backup(&backup_bucket)?;
-        delete_old_backups(
-            &backup_bucket,
+        let (source, _directory) = self.open_source(bucket, lsn)?;
+        let destination = bucket.with_prefix(BACKUP_PREFIX);
+        source.copy_backup(&destination)?;
+        let mut log = self.history_log.lock();
+        log.backup_lsn = log.backup_lsn.max(Some(lsn));
+        drop(log);
+        Ok(delete_old_backups(
+            &destination,
             self.get_command_shards(),
             Duration::ZERO,
             SystemTime::now(),
-        )?;
-        let backups = read_snapshots(&backup_bucket)?;
-        ensure!(backups.len() <= 2, "old backups remain: {backups:?}");
-        (backups.values()).try_for_each(|backup| {
-            self.check_source(&self.open_source(&backup_bucket, backup.lsn)?.0)
-        })
+        )?)
+    }
+
+    fn check_backups(&self) -> anyhow::Result<()> {
+        let bucket = self.bucket.with_prefix(BACKUP_PREFIX);
+        let mut backups = read_snapshots(&bucket)?;
+        backups.retain(|_, backup| backup.is_readable(SystemTime::now()));
+        let expected_lsn = self.history_log.lock().backup_lsn;
+        ensure!(
+            expected_lsn <= backups.values().map(|backup| backup.lsn).max(),
+            "the backup of {expected_lsn:?} is lost"
+        );
+        for (name, backup) in backups {
+            let check_backup = || {
+                let (source, _directory) = self.open_source(&bucket, backup.lsn)?;
+                for file in source.manifests[0].list_files() {
+                    file.download_content(&bucket)?;
+                }
+                self.check_source(&source)
+            };
+            check_backup().context(name)?;
+        }
+        Ok(())
     }
 
     /// The pin of a crashed command expires by the real clock.
@@ -237,6 +268,7 @@ impl Simulation {
 
     pub(super) fn check_and_delete_snapshots(&self) -> anyhow::Result<()> {
         self.check_snapshots()?;
+        self.check_backups()?;
         for (name, snapshot) in read_snapshots(&self.bucket)? {
             snapshot.delete(&self.bucket, self.get_command_shards(), &name)?;
         }

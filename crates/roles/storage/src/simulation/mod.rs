@@ -13,14 +13,16 @@ mod tests;
 mod thread_limits;
 mod workload;
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, ObjectStoreConfig, Secret};
-use lakeshared_lake::{FileCache, LakeError, Manifest, PinHolder, read_manifest};
+use lakeshared_lake::{
+    FileCache, LakeError, Manifest, PinHolder, make_thread_deterministic, read_manifest,
+};
 use lakeshared_storage_client::StorageError;
 use lakeshared_types::{Lsn, ShardId};
 use parking_lot::Mutex;
@@ -65,6 +67,8 @@ struct Simulation {
     bucket: Bucket,
     directory: TempDir,
     random: Mutex<StdRng>,
+    /// That of the next thread that runs actions.
+    name_seed: AtomicU64,
     time: Mutex<SystemTime>,
     workload: Mutex<Workload>,
     /// A paused process keeps its mutex locked, so the actions during the pause skip it.
@@ -74,8 +78,8 @@ struct Simulation {
     pin: Mutex<Option<(Lsn, Arc<Manifest>)>>,
     last_manifest: Mutex<Arc<Manifest>>,
     history_log: Mutex<history::HistoryLog>,
-    /// A running history command keeps it locked.
-    backup_bucket: Mutex<Bucket>,
+    /// Each running history command has locked one.
+    command_slots: [Mutex<()>; 2],
     violation: Mutex<Option<anyhow::Error>>,
 }
 
@@ -114,10 +118,9 @@ impl Simulation {
         Arc::new_cyclic(|simulation: &Weak<Simulation>| {
             let simulation = simulation.clone();
             let run_during_pause = move || {
-                simulation
-                    .upgrade()
-                    .unwrap()
-                    .run_actions(PAUSE_ACTION_COUNT)
+                let simulation = simulation.upgrade().unwrap();
+                make_thread_deterministic(simulation.name_seed.fetch_add(1, Ordering::SeqCst));
+                simulation.run_actions(PAUSE_ACTION_COUNT)
             };
             let store = Arc::new(SharedStore::new(plan, scenario.bug, run_during_pause));
             let (mut config, directory) = (build_config(), tempfile::tempdir().unwrap());
@@ -140,11 +143,12 @@ impl Simulation {
                 last_manifest: Mutex::new(read_manifest(&bucket, SHARD).unwrap()),
                 random: Mutex::new(random),
                 time: Mutex::new(SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 30)),
+                name_seed: AtomicU64::new(scenario.seed << 32 | 1),
                 nodes: Default::default(),
                 reader: Mutex::default(),
                 pin: Mutex::default(),
                 history_log: Mutex::default(),
-                backup_bucket: Bucket::create_in_memory().unwrap().into(),
+                command_slots: Default::default(),
                 violation: Mutex::default(),
                 config,
                 store,
@@ -172,10 +176,11 @@ impl Simulation {
             if self.violation.lock().is_some() {
                 return;
             }
-            if let Err(error) = self
-                .run_random_action()
-                .and_then(|()| self.check_manifest())
-            {
+            let mut result = self.run_random_action();
+            if self.store.has_changed.swap(false, Ordering::SeqCst) {
+                result = result.and_then(|()| self.check_manifest());
+            }
+            if let Err(error) = result {
                 self.violation.lock().get_or_insert(error);
             }
         }
@@ -413,6 +418,7 @@ fn allow_store_errors<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>>
 
 /// Returns the trace of object store requests before the faults end.
 fn run_scenario(scenario: Scenario) -> anyhow::Result<Vec<String>> {
+    make_thread_deterministic(scenario.seed << 32);
     let simulation = Simulation::create(scenario);
     simulation.run_actions(scenario.action_count);
     let trace = simulation.store.plan.lock().trace.clone();

@@ -60,7 +60,7 @@ pub(super) struct FaultPlan {
     /// A fault for the write with this index.
     pub(super) scripted_fault: Option<(usize, Fault)>,
     pub(super) write_count: usize,
-    /// Each request and its fault, without the random part of object names.
+    /// Each request and its fault.
     pub(super) trace: Vec<String>,
 }
 
@@ -90,9 +90,7 @@ impl FaultPlan {
         if let ("delete", Some(Fault::Timeout(delivery))) = (operation, fault) {
             fault = Some(Fault::Outage(delivery));
         }
-        let name = path.as_ref();
-        let stem = name.rsplit_once('-').map_or(name, |(stem, _)| stem);
-        self.trace.push(format!("{operation} {stem} {fault:?}"));
+        self.trace.push(format!("{operation} {path} {fault:?}"));
         fault
     }
 }
@@ -100,6 +98,8 @@ impl FaultPlan {
 pub(super) struct SharedStore {
     pub(super) objects: Arc<InMemory>,
     pub(super) plan: Mutex<FaultPlan>,
+    /// Each write of a client sets it.
+    pub(super) has_changed: AtomicBool,
     bug: Option<SeededBug>,
     delayed_writes: Mutex<Vec<Write>>,
     run_during_pause: Box<dyn Fn() + Send + Sync>,
@@ -115,6 +115,7 @@ impl SharedStore {
             objects: Arc::default(),
             plan: Mutex::new(plan),
             bug,
+            has_changed: true.into(),
             delayed_writes: Mutex::default(),
             run_during_pause: Box::new(run_during_pause),
         }
@@ -154,6 +155,7 @@ impl SharedStore {
     }
 
     fn apply_write(&self, write: Write) -> Result<Option<PutResult>> {
+        self.has_changed.store(true, Ordering::SeqCst);
         let operation = async {
             match write {
                 Write::Put(path, payload, mut options) => {

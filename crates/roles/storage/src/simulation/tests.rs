@@ -1,4 +1,4 @@
-//! Simulated runs. `LAKESHARED_SIMULATION_SEEDS` sets the number of seeds of the random one.
+//! Simulated runs. `LAKESHARED_SIMULATION_SEEDS` sets the seeds of the random ones, as `COUNT` or `FIRST..END`.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
@@ -28,8 +28,9 @@ fn build_random_scenario(seed: u64) -> Scenario {
 }
 
 fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
-    let seed_count = std::env::var("LAKESHARED_SIMULATION_SEEDS");
-    0..seed_count.map_or(default_count, |count| count.parse().unwrap())
+    let text = std::env::var("LAKESHARED_SIMULATION_SEEDS").unwrap_or(default_count.to_string());
+    let (first_seed, end_seed) = text.split_once("..").unwrap_or(("0", &text));
+    first_seed.parse().unwrap()..end_seed.parse().unwrap()
 }
 
 fn run_scenarios(scenarios: &[Scenario]) -> anyhow::Result<()> {
@@ -44,15 +45,18 @@ fn random_faults_lose_nothing() {
     run_scenarios(&Vec::from_iter(list_seeds(24).map(build_random_scenario))).unwrap();
 }
 
-#[test]
-fn random_faults_lose_no_archive_snapshot_or_backup() {
-    let build_scenario = |seed| Scenario {
+fn build_archive_scenario(seed: u64) -> Scenario {
+    Scenario {
         has_archives: true,
         // Commands add writes, and each pause at a write adds actions.
         fault_probability: [0.005, 0.02][seed as usize % 2],
         ..build_random_scenario(seed)
-    };
-    run_scenarios(&Vec::from_iter(list_seeds(8).map(build_scenario))).unwrap();
+    }
+}
+
+#[test]
+fn random_faults_lose_no_archive_snapshot_or_backup() {
+    run_scenarios(&Vec::from_iter(list_seeds(8).map(build_archive_scenario))).unwrap();
 }
 
 #[test]
@@ -88,10 +92,12 @@ fn crash_or_pause_at_each_write_loses_nothing() {
 
 #[test]
 fn runs_are_reproducible() {
-    let [first_trace, second_trace] =
-        [(); 2].map(|()| run_scenario(build_random_scenario(2)).unwrap());
-    assert_eq!(first_trace, second_trace);
-    assert!(first_trace.iter().any(|request| request.contains("Pause")));
+    for scenario in [build_random_scenario(2), build_archive_scenario(1)] {
+        let traces =
+            map_concurrently(&[scenario; 2], 2, |&scenario| run_scenario(scenario)).unwrap();
+        assert_eq!(traces[0], traces[1]);
+        assert!(traces[0].iter().any(|request| request.contains("Pause")));
+    }
 }
 
 fn find_violation(bug: SeededBug) -> String {

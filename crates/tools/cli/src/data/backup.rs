@@ -8,6 +8,7 @@ use humantime::format_rfc3339_micros;
 use lakeshared_bucket::{Bucket, BucketError, Record};
 use lakeshared_config::{ClusterConfig, ObjectStoreConfig};
 use lakeshared_lake::delete_old_backups;
+use lakeshared_membership::load_topology;
 use serde::{Deserialize, Serialize};
 
 use super::WorkDirectory;
@@ -92,6 +93,8 @@ fn run_backup(
     destination: &Bucket,
     work_directory: &Path,
 ) -> anyhow::Result<()> {
+    // The placement can have changed since the previous backup.
+    load_topology(config)?;
     for name in RESTORED_RECORD_NAMES {
         match source.get_object(name) {
             // A restore reports a record that must exist.

@@ -2,12 +2,17 @@
 //! the files of a snapshot of the parent.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, Versioned};
+use lakeshared_compute::read_stop_lsn;
 use lakeshared_config::{ClusterConfig, ObjectStoreConfig};
 use lakeshared_lake::{Snapshot, read_snapshots};
+use lakeshared_log_client::LogRecord;
+use lakeshared_membership::{ClusterRecord, RECORD_NAME};
 use lakeshared_storage::{HistorySource, InitialShards};
+use lakeshared_types::Term;
 
 use super::WorkDirectory;
 use super::restore::TargetOptions;
@@ -17,6 +22,9 @@ use crate::cluster::{Origin, create_cluster};
 
 /// Precedes the name in the branch's key prefix, and in the name of its snapshot.
 const NAME_PREFIX: &str = "branches/";
+const DELETED_CLUSTER_ID: &str = "a branch whose deletion has not finished";
+/// Nodes poll the cluster's record each second. An upload after the listing would stay.
+const NODE_EXIT_DELAY: Duration = Duration::from_secs(3);
 const MAX_SCRIPT_BYTES: usize = 1 << 19;
 
 #[derive(clap::Subcommand)]
@@ -43,10 +51,13 @@ pub enum BranchCommand {
         #[command(flatten)]
         config: ConfigFile,
     },
-    /// Delete all objects of a branch. Stop its nodes first.
+    /// Delete all objects of a branch whose writer has stopped cleanly. Its other nodes exit.
     Delete {
         #[arg(value_parser = parse_name)]
         name: String,
+        /// Also deletes a branch whose writer runs or has crashed.
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         config: ConfigFile,
     },
@@ -195,13 +206,17 @@ pub(super) fn run_command(command: BranchCommand) -> anyhow::Result<()> {
                 }
             }
         }
-        BranchCommand::Delete { name, config } => delete_branch(&config.load()?, &name)?,
+        BranchCommand::Delete {
+            name,
+            force,
+            config,
+        } => delete_branch(&config.load()?, &name, force)?,
     }
     Ok(())
 }
 
 /// The snapshot goes last, so an interrupted deletion stays in the list.
-fn delete_branch(parent: &ClusterConfig, name: &str) -> anyhow::Result<()> {
+fn delete_branch(parent: &ClusterConfig, name: &str, is_forced: bool) -> anyhow::Result<()> {
     let (parent_bucket, snapshot_name) =
         (connect_to_bucket(parent)?, format!("{NAME_PREFIX}{name}"));
     let snapshot = read_snapshots(&parent_bucket)?.remove(&snapshot_name);
@@ -213,12 +228,34 @@ fn delete_branch(parent: &ClusterConfig, name: &str) -> anyhow::Result<()> {
             .any(|name| name.starts_with(NAME_PREFIX)),
         "branch {name:?} has branches; delete those first"
     );
+    if let Some(Versioned {
+        value: mut record,
+        version,
+    }) = ClusterRecord::find(&bucket)?
+    {
+        ensure!(
+            is_forced || !record.is_complete || has_stopped_writer(&bucket)?,
+            "the writer of branch {name:?} runs or has crashed; stop it cleanly, or pass --force"
+        );
+        // No node runs with this record, and no creation takes it over.
+        (record.is_complete, record.cluster_id) = (false, DELETED_CLUSTER_ID.to_owned());
+        (bucket.swap_record(RECORD_NAME, &version, &record))
+            .context("cannot mark the branch as deleted; repeat the command")?;
+        std::thread::sleep(NODE_EXIT_DELAY);
+    }
     let objects = bucket.list_objects("")?;
     bucket.delete_objects(&Vec::from_iter(
         objects
             .iter()
             .map(|object| &object.name)
-            .filter(|name| !name.is_empty()),
+            .filter(|name| !name.is_empty() && *name != RECORD_NAME),
     ))?;
+    bucket.delete_object(RECORD_NAME)?;
     Ok(snapshot.delete(&parent_bucket, parent.shard_map, &snapshot_name)?)
+}
+
+/// Only the bucket can prove it. A firewall or a pause makes a running node fail any request.
+fn has_stopped_writer(bucket: &Bucket) -> anyhow::Result<bool> {
+    let has_started = LogRecord::read(bucket)?.registry.takeover_term != Term::default();
+    Ok(!has_started || read_stop_lsn(bucket)?.is_some())
 }

@@ -56,6 +56,13 @@ pub(super) fn publish_target(
     if matches!(target, RestoreTarget::Lsn(_)) {
         return Ok(());
     }
+    let error = match (end_lsn, log_end_lsn) {
+        (Some(_), _) => error,
+        (None, Some(lsn)) => {
+            error.context(format!("a majority of its log nodes has WAL up to {lsn}"))
+        }
+        (None, None) => error.context("no majority of its log nodes answers"),
+    };
     Err(error.context(format!(
         "the source can have commits that are not published; start its log nodes, storage nodes and writer, or pass --to-lsn {published_lsn} to restore only the published commits; if it runs behind a firewall or runs another release of Lakeshared, pass the result of its own `lakeshared flush` as --to-lsn",
     )))
