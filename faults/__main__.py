@@ -34,6 +34,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--extra-nodes", type=int, default=0, help="further storage and scan nodes, for --repair"
     )
+    parser.add_argument(
+        "--operator",
+        action="store_true",
+        help="adds archives, snapshots, branches, backups and a doubling of the shard count",
+    )
     return parser.parse_args()
 
 
@@ -46,6 +51,7 @@ def main() -> int:
             arguments.scenario_count,
             arguments.scenarios,
             extra_node_count=arguments.extra_nodes,
+            has_operator=arguments.operator,
         )
         history = record_history(options, arguments.output_directory / f"seed-{seed}")
         print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)

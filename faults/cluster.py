@@ -24,7 +24,6 @@ QUERY_MEMORY_MIB = 2
 CLUSTER_OPTIONS = [
     "--standby-writers=1",
     "--readers=1",
-    "--retention=3s",
     "--config=test_store.gateway_failure_rate=0.03",
     "--config=shard_map.blocks_per_stripe=64",
     "--config=repair.delay=15s",
@@ -128,12 +127,14 @@ class IsolatedCluster:
         log_node_count: int,
         placement: str,
         repairs_itself: bool,
+        extra_options: list[str],
         extra_node_count: int = 0,
     ) -> None:
         """The extra nodes are spares. A quarter are storage nodes, and the rest scan nodes."""
         self.local = Cluster(directory)
         self.local.start(
             *CLUSTER_OPTIONS,
+            *extra_options,
             f"--set=shared_buffers={shared_buffers}",
             f"--log-nodes={log_node_count}",
             f"--config=scan.placement={placement}",

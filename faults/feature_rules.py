@@ -1,4 +1,4 @@
-"""The rules for sequences, logical decoding and DDL."""
+"""The rules for sequences, logical decoding, DDL, snapshots, branches and backups."""
 
 import bisect
 import itertools
@@ -7,6 +7,7 @@ from collections.abc import Iterator
 
 from faults.feature_schema import DOCUMENT_COUNT, compute_score_sum
 from faults.history import History
+from faults.schema import COPY_PATHS
 
 
 def check_sequences(history: History) -> Iterator[str]:
@@ -50,3 +51,17 @@ def check_schema_changes(history: History) -> Iterator[str]:
         expected_totals = [DOCUMENT_COUNT, compute_score_sum(item.number)]
         if item.totals and item.totals != expected_totals:
             yield f"expected the totals {expected_totals} in {item}"
+
+
+def check_copies(history: History) -> Iterator[str]:
+    """A snapshot, branch or backup is readable after all faults, and not after its deletion."""
+    end_time = max((fault.ended_at for fault in history.faults), default=0)
+    all_reads = [read for read in history.list_successful_reads() if read.copy_kind]
+    for copy in history.copies:
+        reads = [read for read in all_reads if read.snapshot_id == copy.name]
+        final_paths = {read.path for read in reads if read.invoked_at > end_time}
+        if copy.is_kept and (paths := set(COPY_PATHS) - final_paths):
+            yield f"{copy} could not be read by {sorted(paths)} after the faults"
+        for read in reads:
+            if read.invoked_at > copy.deleted_at:
+                yield f"{copy} was deleted before {read}"

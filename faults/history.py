@@ -50,6 +50,19 @@ class Read:
     lsn: int = 0
     results: dict[str, Rows] = field(default_factory=dict)  # By the names in `faults.schema`.
     error: str = ""
+    copy_kind: str = ""  # That of the `Copy` whose name is `snapshot_id`, if any.
+
+
+@dataclass
+class Copy:
+    """A snapshot, branch or backup whose creation succeeded. It is recorded after each change."""
+
+    kind: str
+    name: str
+    lsn: int
+    requested_at: float  # It has the commits that were acknowledged before this.
+    is_kept: bool = True
+    deleted_at: float = math.inf  # When its deletion succeeded.
 
 
 @dataclass
@@ -159,6 +172,7 @@ Record = (
     | Revision
     | LogMembers
     | Publication
+    | Copy
 )
 RECORD_TYPES = {record_type.__name__: record_type for record_type in get_args(Record)}
 
@@ -177,6 +191,7 @@ class History:
     revisions: list[Revision] = field(default_factory=list)
     log_members: list[LogMembers] = field(default_factory=list)
     publications: list[Publication] = field(default_factory=list)
+    copies: list[Copy] = field(default_factory=list)
 
     def list_acknowledged_writes(self) -> list[Write]:
         return [write for write in self.writes if write.outcome == "ok"]
@@ -202,6 +217,7 @@ def load_history(directory: Path) -> History:
     writes: dict[int, Write] = {}
     reads: dict[tuple[str, float], Read] = {}
     log_members: dict[float, LogMembers] = {}
+    copies: dict[str, Copy] = {}
     for path in sorted(directory.glob("*.jsonl")):
         for line in path.read_text().splitlines():
             fields = json.loads(line)
@@ -230,6 +246,9 @@ def load_history(directory: Path) -> History:
                     log_members[record.started_at] = record
                 case Publication():
                     history.publications.append(record)
+                case Copy():
+                    copies[record.name] = record
+    history.copies = list(copies.values())
     history.log_members = list(log_members.values())
     history.writes = sorted(writes.values(), key=lambda write: write.invoked_at)
     history.reads = sorted(reads.values(), key=lambda read: read.invoked_at)

@@ -40,15 +40,16 @@ def read_publication(path: Path) -> Publication:
 def record_publications(injector: Injector, history_directory: Path) -> Iterator[None]:
     """Polls the store's files, and so can miss a manifest that is replaced at once."""
     recorder = Recorder(history_directory, "manifests")
-    paths = list(injector.cluster.local.bucket_directory.glob("shards/*/manifest"))
+    directory = injector.cluster.local.bucket_directory
     stop_event = threading.Event()
 
     def poll_manifests() -> None:
         publications: dict[Path, Publication] = {}
         while not stop_event.wait(POLL_INTERVAL):
-            for path in paths:
-                with injector.remount_lock:
-                    publication = read_publication(path)
+            with injector.remount_lock:
+                paths = directory.glob("shards/*/manifest")
+                latest_publications = {path: read_publication(path) for path in paths}
+            for path, publication in latest_publications.items():
                 if publication != publications.get(path):
                     publications[path] = publication
                     recorder.append(publication)

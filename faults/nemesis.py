@@ -86,6 +86,8 @@ class Nemesis:
             self.wait_for_recovery()
             for kind in list_scan_activities(self.cluster):
                 self.injector.recorder.append(Activity(kind))
+
+    def wait_for_background_work(self) -> None:
         end_time = time.monotonic()
         for event in FEATURE_EVENTS:
             self.wait_for_event(event, end_time)
@@ -155,7 +157,10 @@ class Nemesis:
 
     def wait_for_garbage_collection(self) -> None:
         """Waits until every shard has deleted one of its current log files."""
-        directories = self.cluster.local.bucket_directory.glob("shards/*/log")
+        bucket_directory = self.cluster.local.bucket_directory
+        # After a doubling, the IDs have five digits.
+        directories = list(bucket_directory.glob("shards/?????/log"))
+        directories = directories or list(bucket_directory.glob("shards/*/log"))
         shard_files = [list(directory.iterdir()) for directory in directories]
         self.wait_until(
             lambda: (

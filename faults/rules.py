@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from faults.feature_rules import check_schema_changes, check_sequences, check_slots
+from faults.feature_rules import check_copies, check_schema_changes, check_sequences, check_slots
 from faults.history import History, Publication, Read, Write
 from faults.model import (
     EMPTY_POSITIONS,
@@ -46,7 +46,7 @@ Messages = Iterator[str]
 
 def get_read_kind(read: Read) -> str:
     if read.as_of:
-        return "as_of"
+        return read.copy_kind or "as_of"
     return read.path if read.server in WRITERS or read.path not in READ_PATHS else "reader"
 
 
@@ -449,6 +449,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "slots": lambda evidence: check_slots(evidence.history),
     "slot_order": check_slot_order,
     "schema_changes": lambda evidence: check_schema_changes(evidence.history),
+    "copies": lambda evidence: check_copies(evidence.history),
     "progress": check_progress,
     "availability": check_availability,
     "incidents": check_incidents,

@@ -5,11 +5,13 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
 from faults.activities import PREWARMING, PUSHED_JOINS, are_joins_pushed_down
 from faults.cluster import CACHE_ROLES, IsolatedCluster
+from faults.copies import ARCHIVE_OPTIONS, Operator
 from faults.final_state import READ_ERRORS, create_tables, finish_workload, read_final_states
 from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
@@ -27,6 +29,7 @@ class RunOptions:
     scenario_count: int
     scenarios: list[str] = field(default_factory=lambda: list(SCENARIO_COUNTS))
     extra_node_count: int = 0
+    has_operator: bool = False  # See `faults.copies`.
 
 
 def record_history(
@@ -56,10 +59,12 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
         run_workload(writers, readers, options.seed, history_directory) as progress,
         record_publications(injector, history_directory),
     ):
+        nemesis = Nemesis(injector, progress, options.seed)
+        operator = Operator(injector, options.seed, progress, history_directory)
         try:
-            Nemesis(injector, progress, options.seed).run_scenarios(
-                options.scenarios, options.scenario_count
-            )
+            with operator.run_in_background() if options.has_operator else nullcontext():
+                nemesis.run_scenarios(options.scenarios, options.scenario_count)
+            nemesis.wait_for_background_work()
         except TimeoutError as error:
             print_event(f"{error}; node reports: {cluster.local.get_node_reports()}")
             recorder.append(Incident(time.monotonic(), str(error)))
@@ -72,6 +77,7 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
         finish_workload(writers, recorder)
         for state in read_final_states(writers, cluster.local):
             recorder.append(state)
+        operator.read_final_copies()
         if are_joins_pushed_down(writers):
             recorder.append(Activity(PUSHED_JOINS))
     except READ_ERRORS as error:
@@ -94,6 +100,7 @@ def main(options: RunOptions, output_directory: Path) -> None:
         log_node_count,
         placement,
         options.scenarios == [REPAIR_SCENARIO],
+        ARCHIVE_OPTIONS if options.has_operator else ["--retention=3s"],
         extra_node_count=options.extra_node_count,
     )
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)

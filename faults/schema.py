@@ -31,6 +31,8 @@ CREATE_TABLES = f"""
 """
 
 READ_PATHS = ("index", "pages", "columnar", "auto", "join")
+# Each snapshot, branch and backup is read by these.
+COPY_PATHS = ("index", "pages", "columnar")
 # Reads only the snapshot's LSN. It needs no page, so a writer that is cut off can still run it.
 LSN_PATH = "lsn"
 # Uses the value indexes of scan nodes, and a CTE with two readers.

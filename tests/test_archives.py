@@ -256,6 +256,8 @@ def test_snapshot_and_branch_outlast_retention(start_cluster, tmp_path):
     for columnar in ["off", "require"]:
         with branch.connect_to_reader(columnar=columnar) as connection:
             assert connection.execute(totals).fetchall() == [(4_999_900, 0)]
+    with pytest.raises(RuntimeError, match="runs or has crashed"):
+        parent.run_admin_command("branch", "delete", "staging")
     assert "No problem found" in branch.run_admin_command("verify")
     branch.stop()
     assert list_paths(parent.bucket_directory, image_pattern)
@@ -287,7 +289,7 @@ def test_backup_and_branch_under_load(start_cluster, tmp_path):
                 process.kill()
             assert all(line.startswith("Backed up") for line in lines)
             min_count = load.transfer_count
-            branch = start_cluster(f"--branch={source.config_path}")
+            branch = start_cluster(f"--branch={source.config_path}", "--branch-name=live")
         with branch.connect() as branch_connection:
             assert read_transfer_count(branch_connection, "off") >= min_count
         with run_load(branch.connect) as branch_load:
@@ -297,7 +299,9 @@ def test_backup_and_branch_under_load(start_cluster, tmp_path):
             assert count == branch_load.transfer_count
             assert read_transfer_count(branch_connection, "require") == count
         check_databases(branch)
-        branch.stop()
+        source.run_admin_command("branch", "delete", "live", "--force")
+        assert source.run_admin_command("branch", "list") == ""
+        branch.kill_nodes(*(node.name for node in branch.list_nodes()))
         expected_count = read_transfer_count(connection, "off")
         source.run_admin_command("backup", f"--to={backup_path}")
         with pytest.raises(RuntimeError, match="holds backups"):

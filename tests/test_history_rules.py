@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from faults.history import (
+    Copy,
     Delivery,
     Fault,
     FinalState,
@@ -22,7 +23,7 @@ from faults.history import (
 )
 from faults.report import Report
 from faults.rules import EXPIRED_SNAPSHOT_ERROR, FINAL_STATE_SOURCES, RULES, check_history
-from faults.schema import ACCOUNT_COUNT, INITIAL_BALANCE, LSN_PATH
+from faults.schema import ACCOUNT_COUNT, COPY_PATHS, INITIAL_BALANCE, LSN_PATH
 
 TOTAL_BALANCE = ACCOUNT_COUNT * INITIAL_BALANCE
 WEIGHTED_BALANCE = sum(range(ACCOUNT_COUNT + 1)) * INITIAL_BALANCE
@@ -120,6 +121,26 @@ def history():
         ],
         log_members=[LogMembers(["log1", "log2", "log3"])],
     )
+
+
+def add_backup(history, lsn=300, tokens=(11, 22, 33), **overrides):
+    history.copies.append(Copy("backup", "nightly", lsn, 25, **overrides))
+    fields = {"snapshot_id": "nightly", "snapshot_requested_at": 25, "copy_kind": "backup"}
+    for path in COPY_PATHS:
+        history.reads.append(replace(build_read(path, 50, lsn, tokens), as_of=lsn, **fields))
+
+
+def lose_file_of_backup(history):
+    add_backup(history)
+    history.reads[-1].outcome = "failed"
+
+
+def read_deleted_backup(history):
+    add_backup(history, is_kept=False, deleted_at=40)
+
+
+def omit_acknowledged_commit_from_backup(history):
+    add_backup(history, 100, [11])
 
 
 def lose_prepared_transaction(history):
@@ -395,6 +416,9 @@ VIOLATIONS = {
     hang_while_another_write_is_refused: {"refusal"},
     refuse_with_internal_error: {"refusal"},
     crash_node: {"incidents"},
+    lose_file_of_backup: {"copies"},
+    read_deleted_backup: {"copies"},
+    omit_acknowledged_commit_from_backup: {"freshness"},
     lose_prepared_transaction: {"prepared_transactions"},
     repeat_sequence_value: {"sequences"},
     skip_decoded_entry: {"slots"},

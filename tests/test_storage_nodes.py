@@ -276,10 +276,12 @@ def test_history_expires_while_both_followers_of_a_shard_are_down(start_cluster)
         "storage3 has the heartbeats of the others",
     )
     with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '5s'")
         connection.execute(sql)
         cluster.kill_nodes(*STORAGE_NODES)
         lsn = parse_lsn(connection.execute(sql).fetchone()[0])
     wait_until(
         lambda: any(shard["gc_horizon"] >= lsn for shard in get_shards(cluster, "storage3")),
         "the history floor advances",
+        15,
     )

@@ -8,6 +8,8 @@
 //! A doubling of the shard count has the same three steps. Until its end, each new shard has its
 //! parent's followers, so it is independent of any change.
 
+use std::ops::RangeInclusive;
+
 use lakeshared_types::{ShardId, ShardLayout, ShardMap};
 use serde::{Deserialize, Serialize};
 
@@ -128,6 +130,11 @@ impl Placement {
 
     pub fn get_doubling_phase(&self) -> Option<ChangePhase> {
         self.doubling_phase
+    }
+
+    /// Returns those of the layouts whose shards are followed.
+    pub fn get_doubling_counts(&self) -> RangeInclusive<u8> {
+        self.doubling_count..=self.doubling_count + u8::from(self.doubling_phase.is_some())
     }
 
     /// Returns the layout of [`Self::list_shards`].

@@ -199,11 +199,24 @@ impl Bucket {
 
     /// Returns the objects at any depth below `directory`, sorted by name.
     pub fn list_objects(&self, directory: &str) -> Result<Vec<ObjectInfo>, BucketError> {
+        self.list_matching_objects(directory, |_| true)
+    }
+
+    /// Like [`Self::list_objects`], but only the objects whose names match take memory.
+    pub fn list_matching_objects(
+        &self,
+        directory: &str,
+        is_match: impl Fn(&str) -> bool,
+    ) -> Result<Vec<ObjectInfo>, BucketError> {
+        let is_match = &is_match;
         let path = &Path::from(check_relative_name(directory)?);
         let list_once = |attempt: Attempt| async move {
             let mut stream = self.store.list(Some(path));
             let mut objects = Vec::new();
             while let Some(object) = attempt.run_request(stream.try_next()).await? {
+                if !is_match(object.location.as_ref()) {
+                    continue;
+                }
                 objects.push(ObjectInfo {
                     name: object.location.into(),
                     byte_count: object.size,

@@ -43,7 +43,7 @@ pub struct IndexEntry {
     pub(crate) archive_time: SystemTime,
     /// 0 for an archive. A page's entries have the next lower level.
     level: u8,
-    file: FileRef,
+    pub(crate) file: FileRef,
 }
 
 /// An archive, and the files of the pages above it.
@@ -148,20 +148,24 @@ impl ArchiveReader {
         };
         let archive = self.find_archive(gc, |entry| lsn < entry.end_lsn)?;
         match archive.filter(|archive| archive.entry.start_lsn <= lsn) {
-            Some(archive) => self.read_archive(shard, &archive),
+            Some(archive) => self.read_archive(current, &archive),
             None => self.manifests.get_or_insert_with(&(shard, lsn, true), || {
-                read_snapshot_manifest(&self.bucket, shard, lsn)?.ok_or_else(build_error)
+                let manifest = read_snapshot_manifest(&self.bucket, current, lsn)?;
+                Ok(narrow_manifest(manifest.ok_or_else(build_error)?, current))
             }),
         }
     }
 
+    /// Returns the part of `archive` that belongs to the shard of `current`.
     pub fn read_archive(
         &self,
-        shard: ShardId,
+        current: &Manifest,
         archive: &Archive,
     ) -> Result<Arc<Manifest>, LakeError> {
-        let key = (shard, archive.entry.end_lsn, false);
-        (self.manifests).get_or_insert_with(&key, || self.download_archive(archive))
+        let key = (current.shard, archive.entry.end_lsn, false);
+        (self.manifests).get_or_insert_with(&key, || {
+            Ok(narrow_manifest(self.download_archive(archive)?, current))
+        })
     }
 
     fn download_archive(&self, archive: &Archive) -> Result<Arc<Manifest>, LakeError> {
@@ -217,5 +221,15 @@ impl ArchiveReader {
         let files = manifest.list_files().chain(&manifest.gc.segments);
         let files = files.chain(&archive.pages).chain([&archive.entry.file]);
         Ok(files.map(|file| file.name.clone()).collect())
+    }
+}
+
+/// `earlier` belongs to the shard of `current`, or to one of its ancestors.
+fn narrow_manifest(earlier: Arc<Manifest>, current: &Manifest) -> Arc<Manifest> {
+    match current.gc.shard_count {
+        Some(count) if earlier.shard != current.shard => {
+            Arc::new(earlier.narrow_to_shard(current.shard, count))
+        }
+        _ => earlier,
     }
 }

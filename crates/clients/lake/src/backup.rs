@@ -30,18 +30,22 @@ pub struct BackupReport {
 pub fn copy_backup(
     source: &Bucket,
     destination: &Bucket,
-    shard_map: ShardMap,
     snapshot: &Snapshot,
     mut manifests: Vec<Manifest>,
 ) -> Result<BackupReport, LakeError> {
-    let name = format!("backup-{:016X}", snapshot.lsn.0);
-    match read_snapshots(destination)?.get(&name) {
-        Some(previous) if previous.is_readable(SystemTime::now()) => {
-            return Ok(BackupReport::default());
-        }
-        Some(previous) => previous.delete(destination, shard_map, &name)?,
-        None => {}
+    let mut attempts = read_snapshots(destination)?;
+    attempts.retain(|_, other| other.lsn == snapshot.lsn);
+    if attempts
+        .values()
+        .any(|other| other.is_readable(SystemTime::now()))
+    {
+        return Ok(BackupReport::default());
     }
+    // An earlier attempt keeps its holds. Otherwise a cleanup could delete files that this one finds.
+    let name = match attempts.len() {
+        0 => format!("backup-{:016X}", snapshot.lsn.0),
+        count => format!("backup-{:016X}.{count}", snapshot.lsn.0),
+    };
     let mut missing_files = BTreeMap::<String, FileRef>::new();
     for file in manifests.iter_mut().flat_map(Manifest::list_files_mut) {
         let source_file = file.clone();
@@ -99,6 +103,7 @@ pub fn delete_old_backups(
         .nth(KEPT_NEWEST_COUNT - 1)
         .map(|item| item.lsn);
     let (mut kept_days, mut held_names) = (HashSet::new(), HashSet::new());
+    let mut kept_snapshots = Vec::new();
     for (name, snapshot) in &snapshots {
         let time = snapshot.last_commit_time;
         let day = time
@@ -113,13 +118,22 @@ pub fn delete_old_backups(
         {
             held_names.extend(read_held_names(
                 destination,
-                shard_map.get_initial_layout(),
+                shard_map.get_layout(snapshot.doubling_count),
                 &snapshot.hold_id,
             )?);
             holds.retain(|hold| !hold.name.ends_with(&snapshot.hold_id));
+            kept_snapshots.push((name, snapshot));
         } else {
             snapshot.delete(destination, shard_map, name)?;
         }
+    }
+    // A later cleanup can have emptied those holds, while newer backups need the same files.
+    let latest_snapshots = read_snapshots(destination)?;
+    if kept_snapshots
+        .into_iter()
+        .any(|(name, snapshot)| latest_snapshots.get(name) != Some(snapshot))
+    {
+        return Ok(());
     }
     holds.retain(|hold| has_elapsed(RELEASED_HOLD_LIFETIME, hold.modification_time, now));
     let names = files.iter().chain(&holds).map(|object| &object.name);

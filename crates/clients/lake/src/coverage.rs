@@ -1,4 +1,4 @@
-//! Tracking of the LSN that every shard's manifest covers.
+//! Tracking of the LSN that every shard's manifest covers. It follows the splits of shards.
 
 use lakeshared_bucket::{Bucket, RecordUpdate, RecordVersion};
 use lakeshared_types::{Lsn, ShardId};
@@ -18,6 +18,8 @@ struct ShardCoverage {
     covered_lsn: Lsn,
     slot_lsn: Option<Lsn>,
     version: Option<RecordVersion>,
+    /// Whether the children are watched.
+    is_split: bool,
 }
 
 /// Reads only the manifests that can hold the minimum back: each about once per flush, however
@@ -35,6 +37,7 @@ impl CoverageWatcher {
             covered_lsn: Lsn::INVALID,
             slot_lsn: None,
             version: None,
+            is_split: false,
         });
         CoverageWatcher {
             bucket,
@@ -64,7 +67,16 @@ impl CoverageWatcher {
             }
             let poll_shard = |shard: &ShardCoverage| self.poll_shard(shard);
             let polled = map_concurrently(&self.shards[..count], READ_THREAD_COUNT, poll_shard)?;
-            let lsns = polled.iter().map(|shard| shard.covered_lsn);
+            let polled = polled.concat();
+            let is_polled = |shard: &&ShardCoverage| {
+                self.shards[..count]
+                    .iter()
+                    .any(|other| other.shard == shard.shard)
+            };
+            let lsns = polled
+                .iter()
+                .filter(is_polled)
+                .map(|shard| shard.covered_lsn);
             min_polled_lsn = lsns.fold(min_polled_lsn, Lsn::min);
             self.shards.splice(..count, polled);
             self.shards.sort_by_key(|shard| shard.covered_lsn);
@@ -72,23 +84,44 @@ impl CoverageWatcher {
         }
     }
 
-    fn poll_shard(&self, known: &ShardCoverage) -> Result<ShardCoverage, LakeError> {
+    /// Returns the shard unless it is retired, and its children if they are new.
+    fn poll_shard(&self, known: &ShardCoverage) -> Result<Vec<ShardCoverage>, LakeError> {
         let shard = known.shard;
         let root = match &known.version {
-            None => read_root(&self.bucket, shard)?,
+            None => match read_root(&self.bucket, shard) {
+                Err(LakeError::MissingManifest(_)) if shard.get_doubling_count() > 0 => {
+                    return Ok(vec![known.clone()]);
+                }
+                result => result?,
+            },
             Some(version) => match self
                 .bucket
                 .poll_record(&get_manifest_name(shard), version)?
             {
-                RecordUpdate::Unchanged => return Ok(known.clone()),
+                RecordUpdate::Unchanged => return Ok(vec![known.clone()]),
                 RecordUpdate::Changed(root) => root,
             },
         };
-        Ok(ShardCoverage {
+        let (split, slot_lsn) = (root.value.gc.split, root.value.slot_lsn);
+        let children = split
+            .filter(|_| !known.is_split)
+            .into_iter()
+            .flat_map(|split| {
+                split.children.map(|shard| ShardCoverage {
+                    shard,
+                    covered_lsn: split.lsn,
+                    slot_lsn,
+                    version: None,
+                    is_split: false,
+                })
+            });
+        let coverage = (!root.value.is_retired()).then_some(ShardCoverage {
             shard,
             covered_lsn: root.value.covered_lsn,
-            slot_lsn: root.value.slot_lsn,
+            slot_lsn,
             version: Some(root.version),
-        })
+            is_split: split.is_some(),
+        });
+        Ok(children.chain(coverage).collect())
     }
 }

@@ -20,6 +20,8 @@ pub enum LakeError {
     NotCached,
     #[error("shard {0} has no manifest")]
     MissingManifest(ShardId),
+    #[error("a doubling has replaced shard {0}; repeat the command or the query")]
+    RetiredShard(ShardId),
     /// The caller must stop publishing and deleting.
     #[error("{owner} owns shard {shard} at generation {generation}")]
     Fenced {

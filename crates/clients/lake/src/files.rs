@@ -24,7 +24,7 @@ pub struct FileRef {
 impl FileRef {
     /// Makes a file of the cluster at `prefix` readable by another cluster in the same bucket.
     pub fn add_foreign_prefix(&mut self, prefix: &str) {
-        if !self.name.starts_with('/') {
+        if !is_foreign_file(&self.name) {
             let segments = [""].into_iter().chain(prefix.split_terminator('/'));
             self.name = Vec::from_iter(segments.chain([&*self.name])).join("/");
         }
@@ -241,6 +241,11 @@ pub(crate) fn parse_archive_number(name: &str) -> u64 {
     digits
         .and_then(|(digits, _)| digits.parse().ok())
         .unwrap_or(0)
+}
+
+/// Returns whether the file belongs to an ancestor of a branch.
+pub fn is_foreign_file(name: &str) -> bool {
+    name.starts_with('/')
 }
 
 /// Returns whether garbage collection of `shard` may delete the file.

@@ -6,6 +6,9 @@
 //!
 //! A dropped file that an archive names passes to the archives. It is dropped again when the last of
 //! them expires.
+//!
+//! A file that a shard has inherited in a split is tracked in the same way, but only forgotten at the end.
+//! [`crate::sweep_retired_shards`] then deletes it.
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -16,7 +19,9 @@ use lakeshared_config::ClusterConfig;
 use lakeshared_types::Lsn;
 use parking_lot::Mutex;
 
-use crate::files::{get_shard_directory, is_owned_by, parse_archive_number, parse_generation};
+use crate::files::{
+    get_shard_directory, is_foreign_file, is_owned_by, parse_archive_number, parse_generation,
+};
 use crate::manifest::DroppedFile;
 use crate::pins::read_min_pinned_lsns;
 use crate::{ArchiveReader, GcState, HoldCache, LakeError, Manifest, ShardOwner};
@@ -167,7 +172,10 @@ impl Collector {
                 _ => collection.deleted_names.push(name.clone()),
             }
         }
-        self.bucket.delete_objects(&collection.deleted_names)?;
+        let exclusive_names = (collection.deleted_names.iter())
+            .filter(|name| gc.split.is_none() && is_owned_by(name, self.manifest.shard));
+        self.bucket
+            .delete_objects(&Vec::from_iter(exclusive_names))?;
         self.expire_archives(
             cache,
             gc.retention_horizon.min(archive_lsn),
@@ -211,9 +219,7 @@ impl Collector {
                 Some(next_archive) => cache.archives.list_needed_names(next_archive)?,
                 None => self.list_current_names().cloned().collect(),
             };
-            names.retain(|name| {
-                !kept_names.contains(name) && is_owned_by(name, self.manifest.shard)
-            });
+            names.retain(|name| !kept_names.contains(name) && !is_foreign_file(name));
             (collection.released_files)
                 .extend(names.into_iter().map(|name| (name, archive.entry.end_lsn)));
             collection.first_archive_number = archive.entry.number + 1;
@@ -231,16 +237,17 @@ impl Collector {
     /// A fenced owner's upload can land late, so call this from time to time.
     pub fn sweep_orphans(&self) -> Result<usize, LakeError> {
         let (manifest, gc) = (&self.manifest, &self.manifest.gc);
-        if gc.takeover_archive_number < gc.swept_archive_number {
+        if gc.takeover_archive_number < gc.swept_archive_number || gc.split.is_some() {
             return Ok(0);
         }
+        let is_candidate = |name: &str| {
+            parse_generation(name).is_some_and(|other| other < manifest.generation)
+                && gc.swept_archive_number <= parse_archive_number(name)
+        };
         let objects = self
             .bucket
-            .list_objects(&get_shard_directory(manifest.shard))?;
-        let mut orphan_names: BTreeSet<String> = (objects.into_iter().map(|object| object.name))
-            .filter(|name| parse_generation(name).is_some_and(|other| other < manifest.generation))
-            .filter(|name| gc.swept_archive_number <= parse_archive_number(name))
-            .collect();
+            .list_matching_objects(&get_shard_directory(manifest.shard), is_candidate)?;
+        let mut orphan_names = BTreeSet::from_iter(objects.into_iter().map(|object| object.name));
         for name in self.list_current_names().chain(gc.dropped_files.keys()) {
             orphan_names.remove(name);
         }
@@ -336,7 +343,10 @@ impl ShardOwner {
     }
 
     /// Publishes the effect of `change`, which also receives the covered LSN, if it has any.
-    fn update_gc_state(&mut self, change: impl Fn(&mut GcState, Lsn)) -> Result<(), LakeError> {
+    pub(crate) fn update_gc_state(
+        &mut self,
+        change: impl Fn(&mut GcState, Lsn),
+    ) -> Result<(), LakeError> {
         let mut gc = self.get_manifest().gc.clone();
         change(&mut gc, self.get_manifest().covered_lsn);
         if gc == self.get_manifest().gc {

@@ -20,7 +20,7 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(120);
 /// meanwhile keeps its files, and its history from `gc.retention_horizon` on.
 pub struct HistoryPin {
     bucket: Bucket,
-    shards: Vec<ShardId>,
+    layout: ShardLayout,
     /// It stops advancing once the pin may have expired.
     valid_until: Arc<Mutex<SystemTime>>,
     renewal: Option<(mpsc::Sender<()>, JoinHandle<()>)>,
@@ -51,7 +51,7 @@ impl HistoryPin {
         });
         Ok(HistoryPin {
             bucket: bucket.clone(),
-            shards,
+            layout,
             valid_until,
             renewal: Some((stop_sender, thread)),
         })
@@ -61,13 +61,13 @@ impl HistoryPin {
         &self.bucket
     }
 
-    pub fn list_shards(&self) -> &[ShardId] {
-        &self.shards
+    pub fn get_layout(&self) -> ShardLayout {
+        self.layout
     }
 
     /// Returns the current manifests, in shard order.
     pub fn read_manifests(&self) -> Result<Vec<Arc<Manifest>>, LakeError> {
-        read_manifests(&self.bucket, &self.shards)
+        read_manifests(&self.bucket, &Vec::from_iter(self.layout.list_shards()))
     }
 
     /// Returns the manifests whose history includes `lsn`, which must be within retention.

@@ -23,6 +23,7 @@ mod page_image;
 mod pins;
 mod row_activity;
 mod snapshots;
+mod split;
 mod threads;
 mod watcher;
 
@@ -34,7 +35,7 @@ pub use determinism::{generate_unique_id, get_creation_time, make_thread_determi
 pub use error::LakeError;
 pub use files::{
     Extent, FileKind, FileRef, FileUploader, UploadBatch, get_manifest_name, get_shard_directory,
-    get_write_probe_name, is_relation_image,
+    get_write_probe_name, is_foreign_file, is_relation_image,
 };
 pub use gc::{Collection, Collector, Retention};
 pub use history::{ShardReader, StripeEvent, StripeHistory};
@@ -61,5 +62,6 @@ pub use row_activity::{RowActivity, WordBounds};
 pub use snapshots::{
     Snapshot, SnapshotCatalog, find_snapshot_at, is_valid_snapshot_name, read_snapshots,
 };
+pub use split::{read_live_roots, read_shard_trees, retire_shards, sweep_retired_shards};
 pub use threads::{join_thread, map_concurrently};
 pub use watcher::{ManifestWatcher, read_manifest, read_manifests, read_roots};

@@ -9,6 +9,7 @@ use lakeshared_types::{Generation, Lsn, RelationId, ShardId, StripeId, TableDesc
 use serde::{Deserialize, Serialize};
 
 use crate::archive::ArchiveIndex;
+use crate::split::Split;
 use crate::{Extent, FileRef, RowActivity};
 
 /// The files suffice to rebuild the shard's pages at each LSN from `gc.history_floor` to
@@ -134,6 +135,17 @@ impl LogSummary {
         }
     }
 
+    pub(crate) fn filter_stripes(&self, is_kept: impl Fn(StripeId) -> bool) -> LogSummary {
+        let row_activities = self.row_activities.iter().filter(|item| is_kept(item.0));
+        LogSummary {
+            activities: self
+                .list_activities()
+                .filter(|item| is_kept(item.0))
+                .collect(),
+            row_activities: row_activities.cloned().collect(),
+        }
+    }
+
     /// Returns `None` if the file can have any change of the stripe's rows.
     pub fn find_row_activity(&self, stripe: StripeId) -> Option<&RowActivity> {
         match (self.row_activities).binary_search_by_key(&stripe, |(stripe, _)| *stripe) {
@@ -200,6 +212,12 @@ pub struct GcState {
     pub(crate) takeover_archive_number: u64,
     /// No orphan has a lower archive number in its name.
     pub(crate) swept_archive_number: u64,
+    /// In a shard that a split has created, that of its layout. Archives and snapshots from before the
+    /// split have more stripes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) shard_count: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) split: Option<Split>,
 }
 
 impl GcState {
@@ -215,6 +233,8 @@ impl GcState {
             archives: ArchiveIndex::default(),
             takeover_archive_number: 0,
             swept_archive_number: 0,
+            shard_count: None,
+            split: None,
         }
     }
 

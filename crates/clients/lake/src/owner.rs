@@ -7,7 +7,7 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_types::ShardId;
 use parking_lot::Mutex;
 
-use crate::files::{get_manifest_name, is_owned_by};
+use crate::files::{get_manifest_name, is_foreign_file};
 use crate::gc::CollectorCache;
 use crate::manifest::DroppedFile;
 use crate::manifest_format::{Delta, StoredManifest, encode_part};
@@ -167,7 +167,7 @@ fn record_dropped_files(published: &Manifest, next: &Manifest) -> GcState {
 
 /// `published` is the last manifest that names `file`.
 fn drop_file(gc: &mut GcState, published: &Manifest, file: &FileRef) {
-    if is_owned_by(&file.name, published.shard) {
+    if !is_foreign_file(&file.name) {
         let dropped_file = DroppedFile {
             last_covered_lsn: published.covered_lsn,
             drop_time: None,

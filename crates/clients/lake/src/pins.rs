@@ -7,8 +7,8 @@ use lakeshared_types::{Lsn, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::LakeError;
+use crate::split::read_live_roots;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
-use crate::watcher::read_roots;
 
 const PIN_DIRECTORY: &str = "pins";
 /// How long the pin of a stopped node delays garbage collection.
@@ -65,7 +65,7 @@ pub struct PinHolder {
 }
 
 impl PinHolder {
-    /// `shards` are those that the node reads. The pin expires `lifetime` after each renewal.
+    /// The node reads `shards` or their descendants. The pin expires `lifetime` after each renewal.
     pub fn new(
         bucket: Bucket,
         node_name: &str,
@@ -199,7 +199,7 @@ impl PinHolder {
         if !is_lsn_new && !is_archive_lsn_new {
             return Ok(());
         }
-        let bounds = read_roots(&self.bucket, &self.shards)?
+        let bounds = read_live_roots(&self.bucket, &self.shards)?
             .into_iter()
             .flat_map(|root| {
                 [

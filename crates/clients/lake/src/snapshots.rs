@@ -26,6 +26,9 @@ pub struct Snapshot {
     pub expiry_time: Option<SystemTime>,
     pub is_complete: bool,
     pub(crate) hold_id: String,
+    /// That of the layout whose shards have the holds.
+    #[serde(default)]
+    pub doubling_count: u8,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -40,6 +43,7 @@ impl Snapshot {
         lsn: Lsn,
         last_commit_time: SystemTime,
         expiry_time: Option<SystemTime>,
+        doubling_count: u8,
     ) -> Snapshot {
         let hold_id = format!("snapshot-{:016x}", crate::generate_unique_id());
         Snapshot {
@@ -48,6 +52,7 @@ impl Snapshot {
             expiry_time,
             is_complete: false,
             hold_id,
+            doubling_count,
         }
     }
 
@@ -94,7 +99,13 @@ impl Snapshot {
                 manifest: Some(ManifestRoot::from_manifest(manifest)),
                 expiry_time: self.expiry_time,
             };
-            bucket.create_record(&get_hold_name(manifest.shard, &self.hold_id), &hold)
+            match bucket.create_record(&get_hold_name(manifest.shard, &self.hold_id), &hold) {
+                // A deletion has released the hold.
+                Err(BucketError::Conflict { .. }) => {
+                    Err(LakeError::UnknownSnapshot(name.to_owned()))
+                }
+                result => Ok(result?),
+            }
         })?;
         check_files()?;
         update_catalog(bucket, |snapshots| {
@@ -127,7 +138,11 @@ impl Snapshot {
             }
             Ok(())
         })?;
-        release_holds(bucket, shard_map.get_initial_layout(), &self.hold_id)?;
+        release_holds(
+            bucket,
+            shard_map.get_layout(self.doubling_count),
+            &self.hold_id,
+        )?;
         update_catalog(bucket, |snapshots| {
             snapshots.retain(|_, entry| entry.hold_id != self.hold_id);
             Ok(())
@@ -162,14 +177,25 @@ pub fn find_snapshot_at(
         .find(|(_, snapshot)| snapshot.lsn == lsn && snapshot.is_readable(SystemTime::now())))
 }
 
+/// Returns the manifest of the shard of `current`, or of its ancestor, in a snapshot at `lsn`.
 pub(crate) fn read_snapshot_manifest(
     bucket: &Bucket,
-    shard: ShardId,
+    current: &Manifest,
     lsn: Lsn,
 ) -> Result<Option<Arc<Manifest>>, LakeError> {
-    find_snapshot_at(bucket, lsn)?.map_or(Ok(None), |(_, snapshot)| {
-        snapshot.read_manifest(bucket, shard)
-    })
+    let Some((_, snapshot)) = find_snapshot_at(bucket, lsn)? else {
+        return Ok(None);
+    };
+    let (shard, shard_count) = (current.shard, current.gc.shard_count);
+    let later_count = shard
+        .get_doubling_count()
+        .checked_sub(snapshot.doubling_count);
+    let later_count = later_count.ok_or(LakeError::RetiredShard(shard))?;
+    let index = shard_count.and_then(|count| shard.get_index().checked_rem(count >> later_count));
+    snapshot.read_manifest(
+        bucket,
+        ShardId::new(snapshot.doubling_count, index.unwrap_or(shard.get_index())),
+    )
 }
 
 fn update_catalog(

@@ -30,6 +30,9 @@ impl ManifestWatcher {
     ) -> Result<ManifestWatcher, LakeError> {
         loop {
             let (shard, version) = (root.value.shard, root.version);
+            if root.value.is_retired() {
+                return Err(LakeError::RetiredShard(shard));
+            }
             match root.value.load_segments(bucket, known) {
                 Ok(stored) => {
                     return Ok(ManifestWatcher {

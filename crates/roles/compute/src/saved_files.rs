@@ -14,7 +14,7 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::WriterSettings;
-use lakeshared_lake::{map_concurrently, read_manifest};
+use lakeshared_lake::{map_concurrently, read_live_roots};
 use lakeshared_log_client::LogRecord;
 use lakeshared_pgstate::{decompress_lz4, read_unlogged_lsn, write_unlogged_lsn};
 use lakeshared_types::{Fork, Lsn, ShardId};
@@ -245,7 +245,8 @@ pub(crate) fn delete_saved_files(bucket: &Bucket, lsn: Lsn) -> Result<(), Bucket
 /// Fails if a part is missing or damaged, unless the published log has grown past its LSN.
 pub fn verify_saved_files(bucket: &Bucket) -> anyhow::Result<()> {
     let log_id = LogRecord::read(bucket)?.log_id;
-    let start_name = format_directory_name(read_manifest(bucket, ShardId(0))?.covered_lsn);
+    let roots = read_live_roots(bucket, &[ShardId(0)])?;
+    let start_name = format_directory_name(roots[0].covered_lsn);
     let read_part =
         |name: &str| Part::decode_object(&bucket.get_object(name)?).context(name.to_owned());
     for object in bucket.list_objects(SAVED_FILES_DIRECTORY)? {

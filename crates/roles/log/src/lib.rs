@@ -109,7 +109,7 @@ fn open_node(context: &NodeContext, fatal_errors: Sender<NodeError>) -> anyhow::
         lease: acceptor.get_lease_mut().clone(),
         acceptor: acceptor.into(),
         record_index: RecordIndex::new(config.shard_map, MAX_SHARED_SUMMARY_COUNT).into(),
-        subscription_limit: SubscriptionLimit::new(config.shard_map),
+        subscription_limit: SubscriptionLimit::default(),
         status_lock: ().into(),
         stop_state: Default::default(),
         heartbeat_relay: Default::default(),
@@ -129,7 +129,7 @@ fn read_shared_state(
     config: &ClusterConfig,
 ) -> anyhow::Result<(LogRecord, Vec<Lsn>)> {
     let shards: Vec<_> = config.shard_map.list_initial_shards().collect();
-    let manifests = lakeshared_lake::read_roots(bucket, &shards)?;
+    let manifests = lakeshared_lake::read_live_roots(bucket, &shards)?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     Ok((LogRecord::read(bucket)?, covered_lsns.collect()))
 }

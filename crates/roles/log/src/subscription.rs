@@ -61,7 +61,10 @@ pub(crate) fn serve_subscription(
     if filter.is_some_and(|filter| matches!(filter.scope, FilterScope::Pages)) {
         node.raise_required_lsn(start_lsn);
     }
-    let Some(permit) = node.subscription_limit.acquire_permit() else {
+    let Some(permit) = node
+        .subscription_limit
+        .acquire_permit(node.config.get_shard_layout())
+    else {
         tracing::debug!("closed a subscription because the node is at its limit");
         return Ok(());
     };

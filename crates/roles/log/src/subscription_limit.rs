@@ -4,7 +4,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use lakeshared_types::ShardMap;
+use lakeshared_types::ShardLayout;
 
 /// Two storage and two scan followers, and as many again while the shard moves.
 const SUBSCRIPTIONS_PER_SHARD: usize = 8;
@@ -17,8 +17,8 @@ const WEIGHT_RATIO: f64 = 1.25;
 /// The available CPUs can change while the node runs.
 const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
 
+#[derive(Default)]
 pub(crate) struct SubscriptionLimit {
-    max_count: usize,
     count: AtomicUsize,
 }
 
@@ -30,16 +30,10 @@ pub(crate) struct SubscriptionPermit<'a> {
 }
 
 impl SubscriptionLimit {
-    pub(crate) fn new(shard_map: ShardMap) -> SubscriptionLimit {
-        let shard_count = usize::from(shard_map.shard_count);
-        SubscriptionLimit {
-            max_count: shard_count * SUBSCRIPTIONS_PER_SHARD + EXTRA_SUBSCRIPTION_COUNT,
-            count: 0.into(),
-        }
-    }
-
-    pub(crate) fn acquire_permit(&self) -> Option<SubscriptionPermit<'_>> {
-        let increment = |count: usize| (count < self.max_count).then_some(count + 1);
+    pub(crate) fn acquire_permit(&self, layout: ShardLayout) -> Option<SubscriptionPermit<'_>> {
+        let max_count = usize::from(layout.get_shard_count()) * SUBSCRIPTIONS_PER_SHARD
+            + EXTRA_SUBSCRIPTION_COUNT;
+        let increment = |count: usize| (count < max_count).then_some(count + 1);
         (self.count)
             .fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)
             .ok()?;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant, SystemTime};
 
 use lakeshared_consensus::LogStorage;
-use lakeshared_lake::{CoverageWatcher, LakeError, ManifestRoot, read_roots};
+use lakeshared_lake::{CoverageWatcher, LakeError, ManifestRoot, read_live_roots};
 use lakeshared_types::Lsn;
 
 use crate::disk::DiskLog;
@@ -87,7 +87,7 @@ fn update_required_lsn(node: &Node) -> Result<(), LakeError> {
 
 fn read_all_manifests(node: &Node) -> Result<Vec<ManifestRoot>, LakeError> {
     let shards: Vec<_> = node.config.shard_map.list_initial_shards().collect();
-    read_roots(&node.bucket, &shards)
+    read_live_roots(&node.bucket, &shards)
 }
 
 /// Returns the LSN that every shard covered `window` ago, according to the manifests. The

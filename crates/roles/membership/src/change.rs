@@ -23,7 +23,7 @@ use crate::readiness::{check_next_followers, check_urgent_followers, find_max_ap
 use crate::record::{ClusterRecord, RECORD_NAME, apply_record, describe_bucket};
 use crate::watch::POLL_INTERVAL;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Every node that can reach the object store has seen a new placement after this long.
 const PROPAGATION_TIME: Duration = POLL_INTERVAL.saturating_mul(4);
 /// A scan node that does not answer is assumed to run earlier scans for this long.
@@ -32,7 +32,7 @@ const UNRESPONSIVE_NODE_TIMEOUT: Duration = Duration::from_secs(60);
 const WRITE_MARKER: &str = "SELECT pg_log_standby_snapshot()::text";
 /// A change then proceeds without a writer, which can need the change to start.
 const MARKER_ATTEMPT_COUNT: u32 = 3;
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) struct Change<'a> {
     config: &'a ClusterConfig,
@@ -210,7 +210,7 @@ impl Change<'_> {
     }
 
     /// Returns the end of a new WAL record.
-    fn write_marker(&self) -> anyhow::Result<Lsn> {
+    pub(crate) fn write_marker(&self) -> anyhow::Result<Lsn> {
         let run_query = || query_writer(self.config, WRITE_MARKER);
         let result = (1..MARKER_ATTEMPT_COUNT)
             .fold(run_query(), |result, _| result.or_else(|_| run_query()));
@@ -230,6 +230,11 @@ impl Change<'_> {
             return Ok(());
         }
         self.report_progress("The new followers serve; waiting for earlier scans to end");
+        self.wait_for_earlier_scans(timeout);
+        self.apply_step(Placement::finish_change)
+    }
+
+    pub(crate) fn wait_for_earlier_scans(&self, timeout: Duration) {
         std::thread::sleep(PROPAGATION_TIME);
         let start_time = Instant::now();
         let mut answer_times = HashMap::new();
@@ -259,7 +264,6 @@ impl Change<'_> {
             }
             std::thread::sleep(CHECK_INTERVAL);
         }
-        self.apply_step(Placement::finish_change)
     }
 
     /// Returns whether a repair waits, and either is urgent or takes no shard from a running scan node.

@@ -3,6 +3,7 @@
 mod change;
 mod change_lease;
 mod commands;
+mod doubling;
 mod observer;
 mod readiness;
 mod record;
@@ -16,6 +17,7 @@ pub use commands::{
     ChangeTimeouts, add_nodes, adopt_configured_nodes, finalize_upgrade, rebalance_shards,
     remove_nodes, replace_stopped_nodes,
 };
+pub use doubling::set_shard_count;
 pub use record::{
     ClusterRecord, RECORD_NAME, describe_bucket, load_topology, load_topology_within, use_bucket,
 };

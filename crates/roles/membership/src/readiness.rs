@@ -143,7 +143,11 @@ fn find_covered_lsn(report: &NodeReport, shard: ShardId) -> Option<Lsn> {
 }
 
 /// Returns the applied LSN, or the reason if the node of `report` is not ready to serve `shard`.
-fn check_shard(report: &NodeReport, shard: ShardId, committed_lsn: Lsn) -> anyhow::Result<Lsn> {
+pub(crate) fn check_shard(
+    report: &NodeReport,
+    shard: ShardId,
+    committed_lsn: Lsn,
+) -> anyhow::Result<Lsn> {
     let applied_lsn = match &report.state {
         NodeState::Shards(shards) => {
             let status = shards.iter().find(|status| status.shard == shard);

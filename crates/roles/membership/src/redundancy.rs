@@ -55,6 +55,16 @@ pub fn list_redundancy_problems(
         }
     }
 
+    if placement.get_doubling_phase().is_some() {
+        let layout = config
+            .shard_map
+            .get_layout(*placement.get_doubling_counts().end());
+        problems.push(format!(
+            "`lakeshared set-shard-count {}` has not finished",
+            layout.get_shard_count()
+        ));
+    }
+
     for role in [Role::Writer, Role::Reader] {
         let mut servers = reports.iter().filter(|report| report.role == role);
         let (count, ready_count) = (

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use lakeshared_bucket::Bucket;
 use lakeshared_lake::{FileUploader, Manifest, map_concurrently};
 use lakeshared_pgstate::{BRANCH_SCRIPT_PATH, SystemState};
-use lakeshared_types::Generation;
+use lakeshared_types::{Generation, ShardMap};
 
 use crate::context::IO_CONCURRENCY;
 use crate::creation::{InitialShards, StripeContent, StripeSource, generate_system_identifier};
@@ -23,20 +23,31 @@ const SHARED_CHUNK_PREFIXES: [&str; 3] = ["pg_xact/", "pg_multixact/", "relation
 
 impl HistorySource {
     /// Uploads to `bucket` only what differs in a branch. A snapshot must hold the files of the
-    /// parent, whose key prefix in the same S3 bucket is `parent_prefix`.
+    /// parent, whose key prefix in the same S3 bucket is `parent_prefix`. The shard count of
+    /// `shard_map` must be a multiple of the parent's.
     pub fn build_branch(
         &self,
         bucket: &Bucket,
+        shard_map: ShardMap,
         parent_prefix: &str,
         initial_script: &[u8],
     ) -> anyhow::Result<InitialShards> {
+        ensure!(
+            usize::from(shard_map.shard_count).is_multiple_of(self.manifests.len()),
+            "the parent's shard count has changed; repeat the command"
+        );
         let mut state = self.position.state.clone();
         state.remove_slots();
         state.add_xid_gap()?;
         state.set_system_identifier(generate_system_identifier()?);
         // An empty script would count as finished.
         state.put_file(BRANCH_SCRIPT_PATH, &[initial_script, b"\n"].concat())?;
-        let mut manifests = self.manifests.clone();
+        let sources = shard_map
+            .list_initial_shards()
+            .zip(self.manifests.iter().cycle());
+        let mut manifests = Vec::from_iter(
+            sources.map(|(shard, source)| source.narrow_to_shard(shard, shard_map.shard_count)),
+        );
         let files = manifests.iter_mut().flat_map(Manifest::list_files_mut);
         files.for_each(|file| file.add_foreign_prefix(parent_prefix));
         let shared_chunks: BTreeMap<_, _> = (manifests[HISTORY_INDEX].state_chunks.iter())
@@ -59,7 +70,7 @@ impl HistorySource {
             };
             batch.upload_files(IO_CONCURRENCY)?;
             let subscriptions =
-                self.replace_subscriptions(&parent, &state, &uploader, &mut manifest)?;
+                Self::replace_subscriptions(shard_map, &parent, &state, &uploader, &mut manifest)?;
             anyhow::Ok((manifest, subscriptions))
         })?;
         let (manifests, subscriptions): (Vec<_>, Vec<_>) = results.into_iter().unzip();
@@ -72,13 +83,13 @@ impl HistorySource {
 
     /// Gives `manifest` its own images of `pg_subscription`, with each subscription detached.
     fn replace_subscriptions(
-        &self,
+        shard_map: ShardMap,
         parent: &SourceCluster<'_>,
         state: &SystemState,
         uploader: &FileUploader,
         manifest: &mut Manifest,
     ) -> anyhow::Result<Vec<DetachedSubscription>> {
-        let (shard_map, shard) = (self.context.shard_map, manifest.shard);
+        let shard = manifest.shard;
         let stripes = (state
             .list_forks()
             .filter(|&(fork, _)| is_subscription_catalog(state, fork)))

@@ -8,6 +8,7 @@ mod catalog;
 mod connection;
 mod context;
 mod creation;
+mod doubling;
 mod freeze_timer;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;

@@ -241,7 +241,22 @@ impl Node {
                 placement.list_shard_followers(Role::Storage, shard)[0].name
                     == self.context.node_name
             };
-            std::thread::sleep(warmer.run_round(&self.list_shards(), is_preferred));
+            // During a doubling, the other layout has the same stripes and mostly the same files.
+            let (layout, mut shards) = (
+                placement.get_layout(self.config.shard_map),
+                self.list_shards(),
+            );
+            for other in shards.extract_if(.., |shard| {
+                shard.id.get_doubling_count() != layout.doubling_count
+            }) {
+                other.mark_warm();
+                for (stripe, heat) in other.take_heats() {
+                    if let Ok(shard) = self.get_shard(layout.get_shard(stripe)) {
+                        shard.add_heat(stripe, heat);
+                    }
+                }
+            }
+            std::thread::sleep(warmer.run_round(&shards, is_preferred));
         }
     }
 

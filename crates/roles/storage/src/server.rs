@@ -134,7 +134,9 @@ fn classify_error(shard: &Shard, lsn: Lsn, error: anyhow::Error) -> StorageError
             ..
         }) => return StorageError::BelowHorizon { lsn, horizon },
         Some(LakeError::NotCached) => return StorageError::NotCached,
-        Some(LakeError::Bucket(BucketError::Unavailable { .. })) => true,
+        Some(LakeError::Bucket(BucketError::Unavailable { .. }) | LakeError::RetiredShard(_)) => {
+            true
+        }
         Some(LakeError::Bucket(BucketError::NotFound { name })) => {
             let is_dropped = wait_until_dropped(shard, name);
             let version = shard.get_version();

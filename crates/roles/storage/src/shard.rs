@@ -283,6 +283,10 @@ impl Shard {
         *self.heats.lock().entry(stripe).or_default() += heat;
     }
 
+    pub(crate) fn take_heats(&self) -> HashMap<StripeId, f64> {
+        std::mem::take(&mut self.heats.lock())
+    }
+
     pub(crate) fn has_heat(&self, stripe: StripeId) -> bool {
         self.heats.lock().contains_key(&stripe)
     }

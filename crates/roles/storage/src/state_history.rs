@@ -159,16 +159,18 @@ pub(crate) fn list_change_files(
     })
 }
 
-/// Returns the chunks from which the state at `lsn` is rebuilt.
-pub(crate) fn list_chunks_for_lsn(manifest: &Manifest, lsn: Lsn) -> BTreeMap<String, FileRef> {
+/// Returns the current chunks, or else the checkpoint and the changes that lead to `lsn`, if any.
+pub(crate) fn list_chunks_for_lsn(
+    manifest: &Manifest,
+    lsn: Lsn,
+    uses_current_chunks: bool,
+) -> BTreeMap<String, FileRef> {
     let chunks = manifest.state_chunks.iter();
     let checkpoint = list_checkpoints(manifest)
         .into_iter()
         .rfind(|item| item.lsn <= lsn);
     let chunks: Vec<_> = match checkpoint {
-        _ if is_history_shard(manifest.shard) && has_state_at(manifest, lsn) => {
-            chunks.filter(|(key, _)| is_current_chunk(key)).collect()
-        }
+        _ if uses_current_chunks => chunks.filter(|(key, _)| is_current_chunk(key)).collect(),
         Some(checkpoint) => {
             let prefix = checkpoint.get_key_prefix();
             let changes = list_change_files(manifest, checkpoint.lsn, lsn);
@@ -220,4 +222,13 @@ pub(crate) fn remove_expired_states(manifest: &mut Manifest) {
         Checkpoint::parse_key(key).is_none_or(|checkpoint| base_lsn <= checkpoint.lsn)
             && parse_changes_key(key).is_none_or(|end_lsn| base_lsn < end_lsn)
     });
+}
+
+/// Removes the earlier states from a child of the history shard, unless it is the next one.
+pub(crate) fn remove_inherited_states(manifest: &mut Manifest) {
+    if !is_history_shard(manifest.shard) {
+        (manifest.state_chunks).retain(|key, _| {
+            !key.starts_with(CHECKPOINT_PREFIX) && !key.starts_with(CHANGES_PREFIX)
+        });
+    }
 }

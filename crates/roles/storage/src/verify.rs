@@ -1,25 +1,25 @@
 //! Verification of a cluster's objects against its manifests.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::SystemTime;
 
 use anyhow::{Context as _, bail, ensure};
 use bytes::Bytes;
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
-    ArchiveReader, FileRef, HistoryPin, HoldCache, ImageEntry, ImageKind, LakeError, LogFile,
-    LogFileEntry, Manifest, decode_page_image, map_concurrently, read_manifest,
+    FileRef, HistoryPin, ImageEntry, ImageKind, LakeError, LogFile, LogFileEntry, Manifest,
+    decode_page_image, map_concurrently, read_manifest,
 };
 use lakeshared_parquet_image::{ImageReader, ImageSummary, SummarizedImage};
 use lakeshared_pgformat::BlockChange;
-use lakeshared_types::{Lsn, ShardId, StripeId};
+use lakeshared_types::{Lsn, StripeId};
 
 use crate::catalog::Catalog;
 use crate::context::{Context, IO_CONCURRENCY};
 use crate::creation::ProgressCallback;
+use crate::history::check_history;
 use crate::state_files::{decode_chunk, download_state};
 
 #[derive(Debug, Default)]
@@ -49,7 +49,7 @@ pub fn verify_objects(
     let context = Context::new(config, "verify", bucket.clone(), work_directory)?;
     let mut report = ObjectReport::default();
     let mut manifests = Vec::new();
-    for &shard in pin.list_shards() {
+    for shard in pin.get_layout().list_shards() {
         let manifest = read_manifest(bucket, shard).map_err(anyhow::Error::from);
         manifests.extend(report.record_result(manifest)?);
     }
@@ -76,18 +76,24 @@ pub fn verify_objects(
             report.record_result(result.context(format!("shard {}", manifest.shard)))?;
         }
     }
-    for &shard in pin.list_shards() {
-        report.record_result(check_held_files(bucket, shard))?;
-    }
-    for manifest in &manifests {
-        report.record_result(check_archived_files(bucket, manifest))?;
+    for shard in config.shard_map.list_initial_shards() {
+        // An unreadable manifest has been reported.
+        if manifests
+            .iter()
+            .any(|manifest| manifest.shard.get_index() == shard.get_index())
+        {
+            check_history(bucket, shard, &manifests, &mut report)?;
+        }
     }
     pin.check_continuity()?;
     Ok(report)
 }
 
 impl ObjectReport {
-    fn record_result<T>(&mut self, result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    pub(crate) fn record_result<T>(
+        &mut self,
+        result: anyhow::Result<T>,
+    ) -> anyhow::Result<Option<T>> {
         match result {
             Err(error) if !is_environment_failure(&error) => {
                 self.problems.push(format!("{error:#}"));
@@ -221,49 +227,6 @@ fn check_image(
         "the image has {} pages, but the manifest has {}",
         pages.len(),
         image.block_count
-    );
-    Ok(())
-}
-
-/// Checks that each archive within retention decodes, and that its files exist.
-fn check_archived_files(bucket: &Bucket, manifest: &Manifest) -> anyhow::Result<()> {
-    let reader = ArchiveReader::new(bucket.clone());
-    let mut archives = reader
-        .iterate_archives(&manifest.gc, 0)
-        .collect::<Result<Vec<_>, _>>()?;
-    archives.retain(|archive| manifest.gc.retention_horizon < archive.entry.end_lsn);
-    if archives.is_empty() {
-        return Ok(());
-    }
-    let objects = bucket.list_objects(&lakeshared_lake::get_shard_directory(manifest.shard))?;
-    let stored_names: BTreeSet<String> = objects.into_iter().map(|object| object.name).collect();
-    map_concurrently(&archives, IO_CONCURRENCY, |archive| {
-        let (mut missing_names, lsn) = (reader.list_needed_names(archive)?, archive.entry.end_lsn);
-        missing_names.retain(|name| !name.starts_with('/') && !stored_names.contains(name));
-        ensure!(
-            missing_names.is_empty(),
-            "objects of the history before LSN {lsn} are missing: {missing_names:?}"
-        );
-        Ok(())
-    })?;
-    Ok(())
-}
-
-/// The caller's pin keeps the files of a hold that is released meanwhile.
-fn check_held_files(bucket: &Bucket, shard: ShardId) -> anyhow::Result<()> {
-    let mut holds = HoldCache::default();
-    holds.refresh_holds(bucket, shard)?;
-    let mut missing_names: BTreeSet<&String> = holds.list_file_names(SystemTime::now());
-    // The listing lacks the files of a branch's parent.
-    missing_names.retain(|name| !name.starts_with('/'));
-    if !missing_names.is_empty() {
-        for object in bucket.list_objects(&lakeshared_lake::get_shard_directory(shard))? {
-            missing_names.remove(&object.name);
-        }
-    }
-    ensure!(
-        missing_names.is_empty(),
-        "objects of published snapshots are missing: {missing_names:?}"
     );
     Ok(())
 }

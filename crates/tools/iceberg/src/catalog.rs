@@ -6,8 +6,8 @@ use std::time::SystemTime;
 use anyhow::{Context, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::{is_relation_image, read_held_names, release_holds};
-use lakeshared_types::{Lsn, ShardMap};
+use lakeshared_lake::{is_relation_image, read_held_names, read_shard_trees, release_holds};
+use lakeshared_types::{Lsn, ShardId, ShardLayout, ShardMap};
 
 use crate::field_ids::TableVersion;
 use crate::location::CATALOG_DIRECTORY;
@@ -116,11 +116,14 @@ impl Warehouse {
 
     /// Returns whether the snapshot reuses an image whose field IDs are attribute numbers of `source`.
     fn has_table_images(&self, snapshot_id: i64, source: &SourceTable) -> anyhow::Result<bool> {
-        let names = read_held_names(
-            &self.bucket,
-            self.shard_map.get_initial_layout(),
-            &build_hold_id(snapshot_id),
-        )?;
+        let mut names = Vec::new();
+        for layout in self.list_layouts()? {
+            names.extend(read_held_names(
+                &self.bucket,
+                layout,
+                &build_hold_id(snapshot_id),
+            )?);
+        }
         let mut leaves = source
             .leaves
             .iter()
@@ -193,6 +196,14 @@ impl Warehouse {
         Ok(())
     }
 
+    /// Returns every layout that the cluster has had. A snapshot has its holds in one of them.
+    fn list_layouts(&self) -> anyhow::Result<Vec<ShardLayout>> {
+        let roots = read_shard_trees(&self.bucket, &[ShardId(0)])?;
+        Ok(self
+            .shard_map
+            .list_layouts_of(roots.iter().map(|root| root.shard)))
+    }
+
     fn write_version_hint(&self, name: &TableName) -> Result<(), BucketError> {
         let hint_name = format!("{}/{VERSION_HINT_NAME}", name.get_metadata_directory());
         self.bucket.synchronize_object(&hint_name, || {
@@ -207,11 +218,9 @@ impl Warehouse {
 
     fn delete_expired_snapshots(&self, table: &TableRecord) -> anyhow::Result<()> {
         for &snapshot_id in &table.expired_ids {
-            release_holds(
-                &self.bucket,
-                self.shard_map.get_initial_layout(),
-                &build_hold_id(snapshot_id),
-            )?;
+            for layout in self.list_layouts()? {
+                release_holds(&self.bucket, layout, &build_hold_id(snapshot_id))?;
+            }
             self.delete_directory(&table.name.get_snapshot_directory(snapshot_id))?;
         }
         self.update_table(&table.name, |current| {

@@ -85,7 +85,8 @@ fn fetch_shard_statuses(
 ) -> anyhow::Result<Vec<ShardStatus>> {
     let mut client = StorageClient::for_node(config, &node.name);
     client.set_timeout(REQUEST_TIMEOUT);
-    let shards = config.get_placement().list_followed_shards(&node.name);
+    let mut shards = config.get_placement().list_followed_shards(&node.name);
+    shards.retain(|shard| shard.get_doubling_count() >= client.get_shard_layout().doubling_count);
     shards
         .into_iter()
         .map(|shard| Ok(client.get_shard_status(shard)?))

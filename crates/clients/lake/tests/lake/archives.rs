@@ -84,7 +84,7 @@ fn snapshot_keeps_only_its_files_until_it_expires() {
     let fixture = Fixture::new();
     let mut owner = fixture.acquire_shard("first");
     let file = run_hour(&mut owner, 0);
-    let snapshot = Snapshot::new(Lsn(1000), get_time(0), Some(get_time(110)));
+    let snapshot = Snapshot::new(Lsn(1000), get_time(0), Some(get_time(110)), 0);
     let manifests = [(**owner.get_manifest()).clone()];
     snapshot
         .create(&fixture.bucket, "kept", &manifests, || Ok(()))

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use lakeshared_lake::{FileCache, LakeError, LogFile, LogFileEntry, Manifest, ReadMode};
+use lakeshared_types::{Lsn, ShardId};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
@@ -14,11 +15,19 @@ const ESTIMATED_FILE_COUNT: usize = 64;
 /// A parsed index is about this many times as large as a stored one.
 const MEMORY_FACTOR: u64 = 2;
 
+/// An open file keeps its manifest entry. That of a snapshot can end earlier, and shards that share the
+/// file list different stripes.
+type EntryKey = (ShardId, String, Lsn);
+
+fn build_key(shard: ShardId, entry: &LogFileEntry) -> EntryKey {
+    (shard, entry.file.name.clone(), entry.end_lsn)
+}
+
 #[derive(Clone)]
 struct IndexWeighter;
 
-impl Weighter<String, Arc<LogFile>> for IndexWeighter {
-    fn weight(&self, _: &String, file: &Arc<LogFile>) -> u64 {
+impl Weighter<EntryKey, Arc<LogFile>> for IndexWeighter {
+    fn weight(&self, _: &EntryKey, file: &Arc<LogFile>) -> u64 {
         measure_index(file.get_entry())
     }
 }
@@ -29,8 +38,7 @@ fn measure_index(entry: &LogFileEntry) -> u64 {
 
 pub struct LogIndexes {
     cache: FileCache,
-    /// By file name.
-    files: Cache<String, Arc<LogFile>, IndexWeighter>,
+    files: Cache<EntryKey, Arc<LogFile>, IndexWeighter>,
 }
 
 impl LogIndexes {
@@ -41,9 +49,16 @@ impl LogIndexes {
     }
 
     /// Fetches the missing indexes in one round of requests.
-    pub fn open_files(&self, entries: &[LogFileEntry]) -> Result<Vec<Arc<LogFile>>, LakeError> {
-        let mut files =
-            Vec::from_iter(entries.iter().map(|entry| self.files.get(&entry.file.name)));
+    pub fn open_files(
+        &self,
+        shard: ShardId,
+        entries: &[LogFileEntry],
+    ) -> Result<Vec<Arc<LogFile>>, LakeError> {
+        let mut files = Vec::from_iter(
+            entries
+                .iter()
+                .map(|entry| self.files.get(&build_key(shard, entry))),
+        );
         let missing_files =
             Vec::from_iter((files.iter_mut().zip(entries)).filter(|(file, _)| file.is_none()));
         let extents =
@@ -51,7 +66,7 @@ impl LogIndexes {
         let contents = self.cache.fetch_extents(&extents, READ_MODE)?;
         for ((slot, entry), content) in missing_files.into_iter().zip(contents) {
             let file = Arc::new(LogFile::parse_index(&self.cache, entry, &content)?);
-            (self.files).insert(entry.file.name.clone(), slot.insert(file).clone());
+            (self.files).insert(build_key(shard, entry), slot.insert(file).clone());
         }
         Ok(files.into_iter().flatten().collect())
     }
@@ -62,13 +77,48 @@ impl LogIndexes {
         let entries = &manifest.log_files;
         for old_entry in &previous.log_files {
             if entries.iter().all(|entry| entry.file != old_entry.file) {
-                self.files.remove(&old_entry.file.name);
+                self.files.remove(&build_key(manifest.shard, old_entry));
             }
         }
         let byte_count: u64 = entries.iter().map(measure_index).sum();
         if byte_count * u64::from(shard_count) * 2 <= self.files.capacity() {
             // The load that needs an index reports its error.
-            let _ = self.open_files(entries);
+            let _ = self.open_files(manifest.shard, entries);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lakeshared_bucket::Bucket;
+    use lakeshared_lake::{FileUploader, LogFileWriter, Outcome};
+    use lakeshared_types::{Generation, Xid};
+
+    use super::*;
+
+    #[test]
+    fn entry_of_a_snapshot_hides_nothing_from_later_scans() {
+        let (bucket, directory) = (
+            Bucket::create_in_memory().unwrap(),
+            tempfile::tempdir().unwrap(),
+        );
+        let mut writer = LogFileWriter::new(Lsn(100), Lsn(300));
+        writer.add_outcome(Lsn(250), Outcome::Commit(Xid(7)));
+        let uploader = FileUploader::new(bucket.clone(), ShardId(0), Generation(0));
+        let entry = uploader.upload_log_file(&writer.finish_file()).unwrap();
+        let snapshot_entry = LogFileEntry {
+            end_lsn: Lsn(200),
+            file_end_lsn: Some(entry.end_lsn),
+            ..entry.clone()
+        };
+        let indexes = LogIndexes::new(
+            FileCache::open(bucket, directory.path(), 1 << 20).unwrap(),
+            0,
+        );
+        let outcome_counts = [snapshot_entry, entry].map(|entry| {
+            let files = indexes.open_files(ShardId(0), &[entry]).unwrap();
+            files[0].iterate_outcomes(Lsn::INVALID, Lsn::MAX).count()
+        });
+        assert_eq!(outcome_counts, [0, 1]);
     }
 }

@@ -68,7 +68,8 @@ fn open_log_files(
             },
         )
     });
-    (shard.resources.log_indexes).open_files(&entries[first_index.unwrap_or(entries.len())..])
+    (shard.resources.log_indexes)
+        .open_files(shard.id, &entries[first_index.unwrap_or(entries.len())..])
 }
 
 /// Returns one result for each of `loads`, unless an error concerns all of them.

@@ -1,15 +1,46 @@
 //! The manifest of a single LSN. Nothing here does I/O.
 
+use std::sync::Arc;
+
 use lakeshared_lake::{Activity, GcState, LogSummary, Manifest};
+use lakeshared_types::Lsn;
 
 use super::position::Position;
 use crate::catalog::Catalog;
 use crate::maintenance::{build_tables, remove_expired_history};
-use crate::state_history::list_chunks_for_lsn;
+use crate::state_history::{HISTORY_INDEX, has_state_at, list_chunks_for_lsn};
 
-/// Returns a manifest that covers exactly the LSN of `position`, and names only the files of
-/// `manifest` that reads at it need. Only that of the history shard has a system state.
-pub(super) fn clip_manifest(manifest: &Manifest, position: &Position) -> anyhow::Result<Manifest> {
+/// Returns the manifest from which the system state at `lsn` is loaded. The history shard's changes need
+/// not stop at an LSN that only another shard has published.
+pub(super) fn find_state_manifest(manifests: &[Arc<Manifest>], lsn: Lsn) -> &Manifest {
+    let manifest = manifests
+        .iter()
+        .find(|manifest| has_state_at(manifest, lsn));
+    manifest.unwrap_or(&manifests[HISTORY_INDEX])
+}
+
+/// Returns manifests that cover exactly the LSN of `position`, and name only the files that reads at it
+/// need. Only that of the history shard, and that of [`find_state_manifest`], have a system state.
+pub(super) fn clip_manifests(
+    manifests: &[Arc<Manifest>],
+    position: &Position,
+) -> anyhow::Result<Vec<Manifest>> {
+    let lsn = position.state.get_lsn();
+    let state_shard = find_state_manifest(manifests, lsn).shard;
+    manifests
+        .iter()
+        .map(|manifest| {
+            let keeps_state = manifest.shard == state_shard && has_state_at(manifest, lsn);
+            clip_manifest(manifest, position, keeps_state)
+        })
+        .collect()
+}
+
+fn clip_manifest(
+    manifest: &Manifest,
+    position: &Position,
+    keeps_state: bool,
+) -> anyhow::Result<Manifest> {
     let (mut catalog, lsn) = (Catalog::decode(manifest)?, position.state.get_lsn());
     let clipped = &mut catalog.manifest;
     (clipped.covered_lsn, clipped.slot_lsn, clipped.gc) = (lsn, None, GcState::new(lsn));
@@ -63,6 +94,6 @@ pub(super) fn clip_manifest(manifest: &Manifest, position: &Position) -> anyhow:
     });
     storage_state.alteration_lsns = alteration_lsns.collect();
     remove_expired_history(&mut catalog);
-    catalog.manifest.state_chunks = list_chunks_for_lsn(manifest, lsn);
+    catalog.manifest.state_chunks = list_chunks_for_lsn(manifest, lsn, keeps_state);
     Ok(catalog.into_manifest())
 }

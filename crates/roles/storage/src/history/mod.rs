@@ -4,6 +4,7 @@ mod clip;
 mod position;
 mod requests;
 mod source;
+mod verification;
 mod visibility;
 
 use std::collections::VecDeque;
@@ -27,6 +28,7 @@ pub(crate) use position::find_last_commit_time;
 pub(crate) use position::find_position;
 pub(crate) use requests::answer_history_request;
 pub use source::HistorySource;
+pub(crate) use verification::check_history;
 pub(crate) use visibility::resolve_visibility;
 
 const CACHED_VERSION_COUNT: usize = 32;

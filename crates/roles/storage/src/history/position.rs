@@ -139,7 +139,7 @@ fn find_manifest(
 ) -> Result<Arc<Manifest>, LakeError> {
     let archives = &context.history.archives;
     match archives.find_archive(&current.gc, is_match)? {
-        Some(archive) => archives.read_archive(current.shard, &archive),
+        Some(archive) => archives.read_archive(current, &archive),
         None => Ok(current.clone()),
     }
 }

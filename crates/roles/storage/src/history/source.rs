@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use anyhow::ensure;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{
@@ -12,11 +13,10 @@ use lakeshared_lake::{
 };
 use lakeshared_types::{Lsn, ShardId};
 
-use super::clip::clip_manifest;
+use super::clip::{clip_manifests, find_state_manifest};
 use super::position::{Position, RestoreTarget, find_position, load_position};
 use crate::context::Context;
 use crate::creation::decode_timestamp;
-use crate::state_history::HISTORY_INDEX;
 
 /// It reads only the cluster's bucket, and keeps the position's files with a temporary pin.
 pub struct HistorySource {
@@ -58,18 +58,25 @@ impl HistorySource {
         };
         let (position, manifests, newest_lsn): (_, Vec<Arc<Manifest>>, _) = match &snapshot {
             Some((name, snapshot)) => {
-                let manifests =
-                    map_concurrently(pin.list_shards(), concurrency, |&shard: &ShardId| {
-                        snapshot
-                            .read_manifest(bucket, shard)?
-                            .ok_or_else(|| LakeError::UnknownSnapshot(name.clone()))
-                    })?;
-                let manifest = &manifests[HISTORY_INDEX];
-                (
-                    load_position(&context, manifest, snapshot.lsn, Lsn::INVALID)?,
-                    manifests,
-                    None,
-                )
+                let layout = pin
+                    .get_layout()
+                    .shard_map
+                    .get_layout(snapshot.doubling_count);
+                let shards = Vec::from_iter(layout.list_shards());
+                let manifests = map_concurrently(&shards, concurrency, |&shard: &ShardId| {
+                    snapshot
+                        .read_manifest(bucket, shard)?
+                        .ok_or_else(|| LakeError::UnknownSnapshot(name.clone()))
+                })?;
+                let manifest = find_state_manifest(&manifests, snapshot.lsn);
+                let position = load_position(&context, manifest, snapshot.lsn, Lsn::INVALID)?;
+                // The snapshot lacks the files of any other LSN.
+                ensure!(
+                    position.state.get_lsn() == snapshot.lsn,
+                    "snapshot {name:?} has no system state at its LSN {}",
+                    snapshot.lsn
+                );
+                (position, manifests, None)
             }
             None => {
                 let current = pin.read_manifests()?;
@@ -87,11 +94,9 @@ impl HistorySource {
                 )
             }
         };
-        let manifests = manifests
-            .iter()
-            .map(|manifest| clip_manifest(manifest, &position));
+
         Ok(HistorySource {
-            manifests: manifests.collect::<anyhow::Result<_>>()?,
+            manifests: clip_manifests(&manifests, &position)?,
             context,
             position,
             newest_lsn,
@@ -109,13 +114,23 @@ impl HistorySource {
         decode_timestamp(self.position.last_commit_time)
     }
 
+    fn build_snapshot(&self, expiry_time: Option<SystemTime>) -> Snapshot {
+        let doubling_count = self.manifests[0].shard.get_doubling_count();
+        Snapshot::new(
+            self.get_lsn(),
+            self.get_last_commit_time(),
+            expiry_time,
+            doubling_count,
+        )
+    }
+
     /// Keeps the position's files under `name`.
     pub fn create_snapshot(
         &self,
         name: &str,
         expiry_time: Option<SystemTime>,
     ) -> Result<(), LakeError> {
-        let snapshot = Snapshot::new(self.get_lsn(), self.get_last_commit_time(), expiry_time);
+        let snapshot = self.build_snapshot(expiry_time);
         snapshot.create(self.pin.get_bucket(), name, &self.manifests, || {
             self.check_protection()
         })
@@ -123,11 +138,10 @@ impl HistorySource {
 
     /// Copies the position to the backups in `destination`.
     pub fn copy_backup(&self, destination: &Bucket) -> Result<BackupReport, LakeError> {
-        let snapshot = Snapshot::new(self.get_lsn(), self.get_last_commit_time(), None);
+        let snapshot = self.build_snapshot(None);
         copy_backup(
             self.pin.get_bucket(),
             destination,
-            self.context.shard_map,
             &snapshot,
             self.manifests.clone(),
         )

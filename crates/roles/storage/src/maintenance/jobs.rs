@@ -9,7 +9,7 @@ use lakeshared_lake::{
     merge_log_files,
 };
 use lakeshared_pgstate::SystemState;
-use lakeshared_types::StripeId;
+use lakeshared_types::{Lsn, StripeId};
 
 use super::history::{compute_outcome_floor, find_table};
 use crate::context::Context;
@@ -74,7 +74,15 @@ impl Job {
     fn merge_files(&self, indexes: Range<usize>) -> anyhow::Result<JobOutput> {
         let (context, catalog) = (&self.context, &self.version.catalog);
         let history_floor = catalog.manifest.gc.history_floor;
-        let get_stripe_floor = catalog.index_image_lsns(history_floor);
+        let get_image_lsn = catalog.index_image_lsns(history_floor);
+        // An inherited file also has the stripes of other shards.
+        let get_stripe_floor = |stripe| match context
+            .shard_map
+            .contains_stripe(catalog.manifest.shard, stripe)
+        {
+            true => get_image_lsn(stripe),
+            false => Lsn::MAX,
+        };
         let floors = MergeFloors {
             get_stripe_floor: &get_stripe_floor,
             outcome_floor: compute_outcome_floor(catalog),

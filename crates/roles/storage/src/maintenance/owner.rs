@@ -15,6 +15,7 @@ use super::jobs::{Job, JobOutput, Task};
 use super::policy::Policy;
 use super::{Environment, Timer, adopt_manifest};
 use crate::catalog::Catalog;
+use crate::doubling::DoublingWork;
 use crate::head::FrozenLayer;
 use crate::images::split_into_batches;
 use crate::shard::Shard;
@@ -62,6 +63,7 @@ pub(super) struct Owner {
     job_failure_time: Option<SystemTime>,
     gc_timer: Timer,
     sweep_timer: Timer,
+    doubling: DoublingWork,
 }
 
 impl Owner {
@@ -84,6 +86,7 @@ impl Owner {
             job_failure_time: None,
             gc_timer: Timer::new(gc_interval.clamp(MIN_GC_INTERVAL, MAX_GC_INTERVAL)),
             sweep_timer: Timer::new(SWEEP_INTERVAL),
+            doubling: DoublingWork::default(),
         })
     }
 
@@ -135,7 +138,14 @@ impl Owner {
             let finish = |collection| self.ownership.finish_collection(&collection);
             report_gc_failure(shard.id, receiver.recv()?.and_then(finish));
         }
+        if let Err(error) = (self.doubling).split_if_due(shard, &mut self.ownership) {
+            tracing::warn!(shard = %shard.id, %error, "cannot split the shard");
+        }
         if is_gc_due {
+            report_gc_failure(
+                shard.id,
+                self.doubling.collect_ancestors(shard, environment),
+            );
             report_gc_failure(shard.id, self.start_collection(shard, environment));
         }
         self.install_manifest(shard)

@@ -142,7 +142,8 @@ impl Policy<'_> {
             .state
             .list_forks()
             .map(|(_, fork)| u64::from(fork.block_count));
-        let shard_page_count = fork_sizes.sum::<u64>() / u64::from(self.shard_map.shard_count);
+        let layout = self.shard_map.get_layout_of(self.catalog.manifest.shard);
+        let shard_page_count = fork_sizes.sum::<u64>() / u64::from(layout.get_shard_count());
         let is_request_covered = requested_lsn <= self.catalog.manifest.covered_lsn;
         let mut backlogs: Vec<_> = (compute_backlogs(self.catalog).into_iter())
             .filter(|(stripe, _)| !unscannable_stripes.contains(stripe))

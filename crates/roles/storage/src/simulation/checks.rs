@@ -10,7 +10,7 @@ use lakeshared_lake::{
 };
 use lakeshared_parquet_image::{ImageSummary, SummarizedImage};
 use lakeshared_pgformat::{BlockChange, RowChange};
-use lakeshared_types::{BlockNumber, Lsn, ShardMap, StripeId, Xid};
+use lakeshared_types::{BlockNumber, Lsn, ShardId, ShardMap, StripeId, Xid};
 
 use super::SHARD;
 use super::workload::{MAX_BLOCK_COUNT, Workload, list_forks};
@@ -20,9 +20,13 @@ use crate::maintenance::is_imaged_through;
 use crate::shard::Shard;
 
 pub(super) fn list_stripes(shard_map: ShardMap) -> Vec<StripeId> {
+    list_stripes_of(shard_map, SHARD)
+}
+
+pub(super) fn list_stripes_of(shard_map: ShardMap, shard: ShardId) -> Vec<StripeId> {
     let forks = list_forks().into_iter();
     forks
-        .flat_map(|fork| list_shard_stripes(shard_map, SHARD, fork, 0..MAX_BLOCK_COUNT))
+        .flat_map(|fork| list_shard_stripes(shard_map, shard, fork, 0..MAX_BLOCK_COUNT))
         .collect()
 }
 
@@ -87,7 +91,7 @@ pub(super) fn check_tables(
         ShardReader::open(files, manifest.clone())?,
         manifest.covered_lsn,
     );
-    let mut stripes = list_stripes(shard_map);
+    let mut stripes = list_stripes_of(shard_map, manifest.shard);
     stripes.retain(|stripe| manifest.tables.contains_key(&stripe.fork.relation));
     for stripe in stripes {
         let mut expected_rows = BTreeSet::new();

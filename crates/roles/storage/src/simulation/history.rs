@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use lakeshared_lake::{ArchiveReader, HistoryPin, delete_old_backups, read_snapshots};
-use lakeshared_types::ShardMap;
+use lakeshared_lake::{
+    ArchiveReader, HistoryPin, delete_old_backups, read_manifests, read_snapshots,
+};
+use lakeshared_types::{ShardLayout, ShardMap};
 
 use super::*;
 use crate::context::Context;
@@ -36,6 +38,31 @@ impl Simulation {
             shard_count: 1,
             ..self.config.shard_map
         }
+    }
+
+    fn get_command_layout(&self) -> ShardLayout {
+        let doubling_count = self.config.get_shard_layout().doubling_count;
+        self.get_command_shards().get_layout(doubling_count)
+    }
+
+    fn read_command_manifests(&self) -> Result<Vec<Arc<Manifest>>, LakeError> {
+        read_manifests(
+            &self.bucket,
+            &Vec::from_iter(self.get_command_layout().list_shards()),
+        )
+    }
+
+    /// Returns the oldest and the newest LSN that all shards have.
+    fn find_retained_lsns(&self) -> Result<(Lsn, Lsn), LakeError> {
+        let manifests = self.read_command_manifests()?.into_iter();
+        Ok(
+            manifests.fold((Lsn::INVALID, Lsn::MAX), |(oldest, newest), manifest| {
+                (
+                    oldest.max(manifest.gc.retention_horizon),
+                    newest.min(manifest.covered_lsn),
+                )
+            }),
+        )
     }
 
     /// `names` are the objects that exist.
@@ -111,11 +138,7 @@ impl Simulation {
             io_concurrency: 1,
             ..Context::new(&self.config, "command", bucket.clone(), directory.path())?
         };
-        let pin = HistoryPin::acquire(
-            bucket,
-            self.get_command_shards().get_initial_layout(),
-            "command",
-        )?;
+        let pin = HistoryPin::acquire(bucket, self.get_command_layout(), "command")?;
         Ok((
             HistorySource::open_with_pin(context, pin, RestoreTarget::Lsn(lsn))?,
             directory,
@@ -157,25 +180,25 @@ impl Simulation {
         if let Some(snapshot) = snapshots.get(name) {
             return Ok(snapshot.delete(bucket, self.get_command_shards(), name)?);
         }
-        let manifest = read_manifest(&self.bucket, SHARD)?;
+        let (oldest_lsn, newest_lsn) = self.find_retained_lsns()?;
         let other = snapshots
             .values()
             .find(|item| item.is_readable(SystemTime::now()));
         let lsn = match other.filter(|_| self.choose_index(4) == 0) {
             Some(other) => other.lsn,
-            None => self.choose_lsn(manifest.gc.retention_horizon, manifest.covered_lsn),
+            None => self.choose_lsn(oldest_lsn, newest_lsn),
         };
         let (source, _directory) = self.open_source(bucket, lsn)?;
         Ok(source.create_snapshot(name, None)?)
     }
 
     fn run_backup(&self, bucket: &Bucket) -> anyhow::Result<()> {
-        let lsn = read_manifest(&self.bucket, SHARD)?.covered_lsn;
+        let (_, lsn) = self.find_retained_lsns()?;
         let (source, _directory) = self.open_source(bucket, lsn)?;
         let destination = bucket.with_prefix(BACKUP_PREFIX);
         source.copy_backup(&destination)?;
         let mut log = self.history_log.lock();
-        log.backup_lsn = log.backup_lsn.max(Some(lsn));
+        log.backup_lsn = log.backup_lsn.max(Some(source.get_lsn()));
         drop(log);
         Ok(delete_old_backups(
             &destination,
@@ -197,7 +220,7 @@ impl Simulation {
         for (name, backup) in backups {
             let check_backup = || {
                 let (source, _directory) = self.open_source(&bucket, backup.lsn)?;
-                for file in source.manifests[0].list_files() {
+                for file in source.manifests.iter().flat_map(Manifest::list_files) {
                     file.download_content(&bucket)?;
                 }
                 self.check_source(&source)
@@ -222,11 +245,14 @@ impl Simulation {
     /// Reads with no upper bound, as a branch does once its log has advanced.
     fn check_source(&self, source: &HistorySource) -> anyhow::Result<()> {
         let (context, lsn) = (&source.context, source.get_lsn());
-        let version = Version::new(&source.manifests[0], None)?;
+        let versions = (source.manifests.iter())
+            .map(|manifest| Version::new(manifest, None))
+            .collect::<anyhow::Result<Vec<_>>>()?;
         for stripe in list_stripes(context.shard_map) {
             let blocks = context.shard_map.get_block_range(stripe);
             let mut builder = PageBuilder::new(stripe, blocks.clone(), Lsn::MAX);
-            builder.apply_version(context, &version, &[], context.get_download_mode())?;
+            let version = &versions[usize::from(stripe.get_shard_index(versions.len() as u16))];
+            builder.apply_version(context, version, &[], context.get_download_mode())?;
             for (page, actual) in blocks
                 .map(|block| stripe.fork.with_block(block))
                 .zip(&builder.pages)
@@ -248,19 +274,53 @@ impl Simulation {
         {
             let (source, _directory) = self.open_source(&self.bucket, snapshot.lsn)?;
             self.check_source(&source)?;
-            let branch = Arc::new(
-                source
-                    .build_branch(&self.bucket, "", b"")?
-                    .manifests
-                    .remove(0),
-            );
-            self.check_tables(&branch)?;
-            let context = Arc::new(source.context);
-            for manifest in [read_manifest(&self.bucket, SHARD)?, branch] {
-                let shard = Shard::load(&context, &manifest)?;
-                for stripe in list_stripes(context.shard_map) {
-                    check_pages(&shard, &self.workload.lock(), stripe, snapshot.lsn)?;
-                }
+            let branch_map = ShardMap {
+                shard_count: self.config.get_shard_layout().get_shard_count(),
+                ..self.config.shard_map
+            };
+            let branch_bucket = self.bucket.with_prefix("branches/check");
+            let mut branch = source
+                .build_branch(&branch_bucket, branch_map, "", b"")?
+                .manifests;
+            branch.truncate(self.get_command_layout().get_shard_count().into());
+            self.check_shards(
+                &self.bucket,
+                self.config.shard_map,
+                &self.read_command_manifests()?,
+                snapshot.lsn,
+            )?;
+            self.check_shards(
+                &branch_bucket,
+                branch_map,
+                &Vec::from_iter(branch.into_iter().map(Arc::new)),
+                snapshot.lsn,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Reads all pages at `lsn` on a node with an empty disk, and scans the tables.
+    pub(super) fn check_shards(
+        &self,
+        bucket: &Bucket,
+        shard_map: ShardMap,
+        manifests: &[Arc<Manifest>],
+        lsn: Lsn,
+    ) -> anyhow::Result<()> {
+        let (directory, workload) = (tempfile::tempdir()?, self.workload.lock());
+        let context = Arc::new(Context {
+            shard_map,
+            ..Context::new(&self.config, "check", bucket.clone(), directory.path())?
+        });
+        // A child can lag behind the parent of which a snapshot was made.
+        for manifest in manifests
+            .iter()
+            .filter(|manifest| lsn <= manifest.covered_lsn)
+        {
+            check_tables(&context.caches.files, shard_map, manifest, &workload)?;
+            let shard = Shard::load(&context, manifest)?;
+            for stripe in list_stripes_of(shard_map, shard.id) {
+                check_pages(&shard, &workload, stripe, lsn)?;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 
 mod base_backups;
 mod checks;
+mod doubling;
 mod followers;
 mod groups;
 mod history;
@@ -14,14 +15,14 @@ mod thread_limits;
 mod workload;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, ensure};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_config::{ClusterConfig, ObjectStoreConfig, Secret};
 use lakeshared_lake::{
-    FileCache, LakeError, Manifest, PinHolder, make_thread_deterministic, read_manifest,
+    FileCache, LakeError, Manifest, PinHolder, make_thread_deterministic, read_manifest, read_roots,
 };
 use lakeshared_storage_client::StorageError;
 use lakeshared_types::{Lsn, ShardId};
@@ -32,7 +33,9 @@ use tempfile::TempDir;
 
 use crate::import::upload_data_directory;
 use crate::spill::spill_oldest_layer;
-use checks::{check_files_exist, check_pages, check_tables, list_object_names, list_stripes};
+use checks::{
+    check_files_exist, check_pages, check_tables, list_object_names, list_stripes, list_stripes_of,
+};
 use node::SimulatedNode;
 use store::{Fault, FaultPlan, SeededBug, SharedStore};
 use workload::{Workload, write_data_directory};
@@ -53,6 +56,8 @@ struct Scenario {
     bug: Option<SeededBug>,
     /// Whether retention exceeds the manifest window, and history commands run.
     has_archives: bool,
+    /// Whether the cluster starts with one shard, which is split twice after `action_count` actions.
+    has_doublings: bool,
 }
 
 struct Reader {
@@ -80,6 +85,7 @@ struct Simulation {
     history_log: Mutex<history::HistoryLog>,
     /// Each running history command has locked one.
     command_slots: [Mutex<()>; 2],
+    doubling: OnceLock<doubling::Doubling>,
     violation: Mutex<Option<anyhow::Error>>,
 }
 
@@ -127,6 +133,9 @@ impl Simulation {
             if scenario.has_archives {
                 config.retention = history::LONG_RETENTION;
             }
+            if scenario.has_doublings {
+                config.shard_map.shard_count = 1;
+            }
             let bucket = Bucket::new(store.objects.clone()).unwrap();
             write_data_directory(directory.path());
             let shards =
@@ -149,6 +158,7 @@ impl Simulation {
                 pin: Mutex::default(),
                 history_log: Mutex::default(),
                 command_slots: Default::default(),
+                doubling: OnceLock::new(),
                 violation: Mutex::default(),
                 config,
                 store,
@@ -178,7 +188,10 @@ impl Simulation {
             }
             let mut result = self.run_random_action();
             if self.store.has_changed.swap(false, Ordering::SeqCst) {
-                result = result.and_then(|()| self.check_manifest());
+                result = result.and_then(|()| match self.doubling.get() {
+                    Some(doubling) => self.check_shard_tree(doubling),
+                    None => self.check_manifest(),
+                });
             }
             if let Err(error) = result {
                 self.violation.lock().get_or_insert(error);
@@ -191,27 +204,42 @@ impl Simulation {
         match self.choose_index(100) {
             0..15 => (0..12).for_each(|_| self.workload.lock().append_random_operation()),
             15..18 => _ = self.store.deliver_delayed_write(self.choose_index(100)),
-            18..20 => self.move_pin(),
+            18..20 if self.doubling.get().is_none() => self.move_pin(),
             20..22 if self.config.retention == history::LONG_RETENTION => {
                 return self.run_history_command();
             }
-            _ => return self.run_node_action(self.choose_index(self.nodes.len())),
+            _ => {
+                if let Some(doubling) = self.doubling.get() {
+                    return self.run_doubling_action(doubling);
+                }
+                let index = self.choose_index(self.nodes.len());
+                return self.run_node_action(&self.nodes[index], SHARD, index);
+            }
         }
         Ok(())
     }
 
     fn start_node(&self, index: usize) -> anyhow::Result<SimulatedNode> {
-        SimulatedNode::start(&self.config, index, self.store.connect_client())
+        self.start_follower(SHARD, index)
     }
 
-    fn run_node_action(&self, index: usize) -> anyhow::Result<()> {
-        let Some(mut slot) = self.nodes[index].try_lock() else {
+    fn start_follower(&self, shard: ShardId, index: usize) -> anyhow::Result<SimulatedNode> {
+        SimulatedNode::start(&self.config, shard, index, self.store.connect_client())
+    }
+
+    fn run_node_action(
+        &self,
+        slot: &Mutex<Option<SimulatedNode>>,
+        shard: ShardId,
+        index: usize,
+    ) -> anyhow::Result<()> {
+        let Some(mut slot) = slot.try_lock() else {
             return Ok(());
         };
         let Some(node) = slot.as_mut().filter(|node| !node.has_crashed()) else {
             *slot = None;
             if self.choose_index(10) == 0 {
-                *slot = allow_store_errors(self.start_node(index))?;
+                *slot = allow_store_errors(self.start_follower(shard, index))?;
             }
             return Ok(());
         };
@@ -246,6 +274,9 @@ impl Simulation {
     fn check_random_read(&self, node: &SimulatedNode) -> anyhow::Result<()> {
         let stripes = list_stripes(self.config.shard_map);
         let stripe = stripes[self.choose_index(stripes.len())];
+        if !self.config.shard_map.contains_stripe(node.shard.id, stripe) {
+            return Ok(());
+        }
         let applied_lsn = node.shard.get_applied_lsn();
         let history_floor = get_oldest_lsn(node.shard.get_version().get_manifest());
         let lsn = self.choose_lsn(history_floor.min(applied_lsn), applied_lsn);
@@ -253,7 +284,9 @@ impl Simulation {
         let workload = self.workload.lock().clone();
         let result = check_pages(&node.shard, &workload, stripe, lsn);
         // A read below the node's floor also uses the stored manifest, which can be newer.
-        let stored_horizon = read_manifest(&self.bucket, SHARD)?.gc.retention_horizon;
+        let stored_horizon = read_roots(&self.bucket, &[node.shard.id])?[0]
+            .gc
+            .retention_horizon;
         let node_floor = node.shard.get_version().get_manifest().gc.history_floor;
         match result {
             Err(error)
@@ -410,6 +443,7 @@ fn allow_store_errors<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>>
     match error.downcast_ref() {
         Some(
             LakeError::Fenced { .. }
+            | LakeError::RetiredShard(_)
             | LakeError::Bucket(BucketError::Unavailable { .. } | BucketError::NotFound { .. }),
         ) => Ok(None),
         _ => Err(error),
@@ -421,14 +455,26 @@ fn run_scenario(scenario: Scenario) -> anyhow::Result<Vec<String>> {
     make_thread_deterministic(scenario.seed << 32);
     let simulation = Simulation::create(scenario);
     simulation.run_actions(scenario.action_count);
+    if scenario.has_doublings {
+        simulation.run_doublings();
+    }
     let trace = simulation.store.plan.lock().trace.clone();
     let violation = simulation.violation.lock().take();
-    let result = violation.map_or_else(|| simulation.settle_and_check(), Err);
+    let result = violation.map_or_else(
+        || match simulation.doubling.get() {
+            Some(doubling) => simulation.settle_doubled_shards(doubling),
+            None => simulation.settle_and_check(),
+        },
+        Err,
+    );
     let Scenario {
         seed,
         scripted_fault,
         ..
     } = scenario;
+    if result.is_err() && std::env::var_os("LAKESHARED_SIMULATION_TRACE").is_some() {
+        println!("{}", trace.join("\n"));
+    }
     result.with_context(|| format!("seed {seed}, scripted fault {scripted_fault:?}"))?;
     Ok(trace)
 }

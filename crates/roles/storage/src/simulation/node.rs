@@ -9,7 +9,7 @@ use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{CoverageWatcher, LayoutLimits, ManifestWatcher};
 use lakeshared_log_client::ShardBatch;
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, ShardId};
 use tempfile::TempDir;
 
 use super::SHARD;
@@ -72,11 +72,12 @@ impl SimulatedNode {
     /// Starts with an empty disk. Node 0 is the preferred follower.
     pub(super) fn start(
         config: &ClusterConfig,
+        shard: ShardId,
         index: usize,
         (bucket, has_crashed): (Bucket, Arc<AtomicBool>),
     ) -> anyhow::Result<SimulatedNode> {
         let directory = tempfile::tempdir()?;
-        let watcher = ManifestWatcher::open(&bucket, SHARD)?;
+        let watcher = ManifestWatcher::open(&bucket, shard)?;
         let mut context = Context {
             io_concurrency: 1,
             coverage: CoverageWatcher::new(bucket.clone(), [SHARD]).into(),

@@ -60,6 +60,19 @@ fn random_faults_lose_no_archive_snapshot_or_backup() {
 }
 
 #[test]
+fn random_faults_lose_nothing_in_a_doubling() {
+    let build_scenario = |seed| Scenario {
+        seed,
+        action_count: 400,
+        fault_probability: 0.005,
+        has_archives: seed % 3 != 0,
+        has_doublings: true,
+        ..Scenario::default()
+    };
+    run_scenarios(&Vec::from_iter(list_seeds(8).map(build_scenario))).unwrap();
+}
+
+#[test]
 fn crash_or_pause_at_each_write_loses_nothing() {
     let scenario = Scenario {
         seed: 1,

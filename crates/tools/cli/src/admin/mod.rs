@@ -88,6 +88,15 @@ pub enum AdminCommand {
         #[command(flatten)]
         timeouts: ChangeTimeouts,
     },
+    /// Double the shard count until it is COUNT, while the cluster runs. It cannot be undone.
+    SetShardCount {
+        #[arg(value_name = "COUNT")]
+        shard_count: u16,
+        #[command(flatten)]
+        config: ConfigFile,
+        #[command(flatten)]
+        timeouts: ChangeTimeouts,
+    },
     /// Store the settings of the configuration for the nodes that `join` starts. Running writers
     /// and readers reload the PostgreSQL settings that change.
     PublishConfig {
@@ -182,6 +191,11 @@ pub fn run_command(command: AdminCommand) -> anyhow::Result<()> {
         AdminCommand::Rebalance { config, timeouts } => {
             lakeshared_membership::rebalance_shards(&config.load()?, timeouts)
         }
+        AdminCommand::SetShardCount {
+            shard_count,
+            config,
+            timeouts,
+        } => lakeshared_membership::set_shard_count(&config.load()?, shard_count, timeouts),
         AdminCommand::PublishConfig { config } => {
             let (config, work_directory) = (config.load()?, tempfile::tempdir()?);
             lakeshared_compute::check_settings(&config.writer.postgres, work_directory.path())?;

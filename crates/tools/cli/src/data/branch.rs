@@ -12,7 +12,7 @@ use lakeshared_lake::{Snapshot, read_snapshots};
 use lakeshared_log_client::LogRecord;
 use lakeshared_membership::{ClusterRecord, RECORD_NAME};
 use lakeshared_storage::{HistorySource, InitialShards};
-use lakeshared_types::Term;
+use lakeshared_types::{ShardMap, Term};
 
 use super::WorkDirectory;
 use super::restore::TargetOptions;
@@ -72,6 +72,7 @@ pub struct BranchOptions {
 pub struct PreparedBranch<'a> {
     options: &'a BranchOptions,
     parent: &'a ClusterConfig,
+    shard_map: ShardMap,
     source: HistorySource,
     /// That of an earlier attempt. It is read before the claim, so it is never a later attempt's.
     previous_snapshot: Option<Snapshot>,
@@ -86,6 +87,14 @@ pub fn locate_branch(parent: &ClusterConfig, name: &str) -> ObjectStoreConfig {
     ObjectStoreConfig {
         prefix: path.trim_start_matches('/').to_owned(),
         ..parent.object_store.clone()
+    }
+}
+
+/// A branch starts with the present shard count of `parent`, whose topology must be loaded.
+pub fn get_branch_shard_map(parent: &ClusterConfig) -> ShardMap {
+    ShardMap {
+        shard_count: parent.get_shard_layout().get_shard_count(),
+        ..parent.shard_map
     }
 }
 
@@ -130,12 +139,6 @@ impl BranchOptions {
             expected.format_location()
         );
         ensure!(
-            config.shard_map == parent.shard_map,
-            "the branch's shard_map must be the parent's: shard_count = {} and blocks_per_stripe = {}",
-            parent.shard_map.shard_count,
-            parent.shard_map.blocks_per_stripe
-        );
-        ensure!(
             config.cluster_id != parent.cluster_id
                 && config.cluster_secret != parent.cluster_secret,
             "the branch has the parent's cluster_id or cluster_secret; write its configuration with `lakeshared init`"
@@ -146,7 +149,15 @@ impl BranchOptions {
         );
         let mut snapshots =
             read_snapshots(&connect_to_cluster_bucket(parent).context("cannot read the parent")?)?;
+        let expected = get_branch_shard_map(parent);
+        ensure!(
+            config.shard_map == expected,
+            "the branch's shard_map must be the parent's: shard_count = {} and blocks_per_stripe = {}",
+            expected.shard_count,
+            expected.blocks_per_stripe
+        );
         Ok(PreparedBranch {
+            shard_map: config.shard_map,
             options: self,
             parent,
             source: target.open_source(parent, work_directory)?,
@@ -166,9 +177,12 @@ impl PreparedBranch<'_> {
             snapshot.delete(&Bucket::connect(store)?, self.parent.shard_map, &name)?;
         }
         self.source.create_snapshot(&name, None)?;
-        let shards =
-            self.source
-                .build_branch(bucket, &store.prefix, &self.options.initial_script)?;
+        let shards = self.source.build_branch(
+            bucket,
+            self.shard_map,
+            &store.prefix,
+            &self.options.initial_script,
+        )?;
         println!(
             "Branch {} starts at LSN {}.",
             self.options.name, shards.start_lsn

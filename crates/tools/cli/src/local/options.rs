@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use lakeshared_config::{ClusterConfig, LogFormat, NodeConfig, Role, split_address};
+use lakeshared_membership::load_topology;
 
 use crate::cluster::Origin;
 use crate::config_file::{generate_config, generate_secret, override_key, parse_assignment};
-use crate::data::branch::{BranchOptions, locate_branch};
+use crate::data::branch::{BranchOptions, get_branch_shard_map, locate_branch};
 use crate::data::restore::{TargetOptions, inherit_settings};
 use crate::data::snapshot::parse_name;
 
@@ -138,6 +139,8 @@ impl UpOptions {
                 config.writer.superuser_password.clone(),
             );
             inherit_settings(&mut config, &parent);
+            load_topology(&parent).context("cannot read the parent")?;
+            config.shard_map = get_branch_shard_map(&parent);
             config.writer.superuser_password = password;
             config.object_store = locate_branch(&parent, &self.get_branch_name(&config));
         }

@@ -1,13 +1,21 @@
 """Times reads of archived history, a snapshot, a branch and backups."""
 
-import argparse
+import random
 import time
+from argparse import Namespace
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from functools import partial
+from itertools import chain
 
-from harness.cluster import Cluster, run_temporary_cluster
+from bench.measurement import format_latencies
+from harness.cluster import Cluster, Connection, run_temporary_cluster
 
 OPTIONS = ["--readers=1", "--set=shared_buffers=512MB"]
+OLD_READER_COUNT = 4
+PHASE_SECONDS = 5
+THINK_SECONDS = 0.002
 POINT_READ = "SELECT balance FROM loans WHERE id = %s"
 
 
@@ -62,18 +70,36 @@ def measure_copies(cluster: Cluster, timestamp: str) -> None:
             print(cluster.run_admin_command("backup", f"--to={backup_path}"), end="")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", type=int, default=2_000_000)
-    parser.add_argument("--runs", type=int, default=3)
-    arguments = parser.parse_args()
+def time_point_reads(connection: Connection, row_count: int, seconds: float) -> list[float]:
+    milliseconds, end_time = [], time.monotonic() + seconds
+    while (start_time := time.monotonic()) < end_time:
+        connection.execute(POINT_READ, [random.randint(1, row_count)])
+        milliseconds.append((time.monotonic() - start_time) * 1000)
+        time.sleep(THINK_SECONDS)
+    return milliseconds
+
+
+def measure_interference(cluster: Cluster, timestamp: str, arguments: Namespace) -> None:
+    """Times current point reads on the reader, alone and beside sessions that read the past."""
+    with ExitStack() as stack, ThreadPoolExecutor(OLD_READER_COUNT) as executor:
+        current, *old_readers = (
+            stack.enter_context(cluster.connect_to_reader()) for _ in range(OLD_READER_COUNT + 1)
+        )
+        for reader in old_readers:
+            reader.execute(f"SET lakeshared.as_of = '{timestamp}'")
+        read_rows = partial(time_point_reads, row_count=arguments.rows, seconds=PHASE_SECONDS)
+        read_rows(current)
+        for readers in [[], old_readers] * arguments.runs:
+            old_results = executor.map(read_rows, readers)
+            print(f"current reads beside {len(readers)}: {format_latencies(read_rows(current))}")
+            print(f"  old reads: {format_latencies(chain.from_iterable(old_results))}")
+
+
+def measure_positions(arguments: Namespace) -> None:
     options = ["--config=storage.manifest_window=5s", "--config=storage.flush_interval=2s"]
     with run_temporary_cluster(*OPTIONS, *options) as cluster:
         timestamp = create_history(cluster, arguments.rows)
         for _ in range(arguments.runs):
             measure_reads(cluster, timestamp, arguments.rows)
         measure_copies(cluster, timestamp)
-
-
-if __name__ == "__main__":
-    main()
+        measure_interference(cluster, timestamp, arguments)

@@ -1,0 +1,125 @@
+//! Doubles the shard count.
+//!
+//! Each step is one conditional PUT of the cluster's record, after which the cluster is fully usable.
+//! Storage nodes create and retire the manifests. The steps take no lease, so repairs continue.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use lakeshared_config::{ChangePhase, ClusterConfig, Placement, SHARDED_ROLES};
+use lakeshared_monitor::{NodeReport, fetch_cluster_report};
+use lakeshared_storage_client::StorageClient;
+use lakeshared_types::{Lsn, ShardLayout};
+
+use crate::change::{CHECK_INTERVAL, Change, PUBLICATION_TIMEOUT};
+use crate::readiness::{check_shard, find_max_applied_lsn};
+use crate::{ChangeTimeouts, ClusterRecord, load_topology, rebalance_shards};
+
+/// Also finishes an interrupted call. Afterwards, it spreads the shards over the nodes.
+pub fn set_shard_count(
+    config: &ClusterConfig,
+    shard_count: u16,
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
+    let change = Change::open(config)?;
+    let get_newest_layout = |placement: &Placement| {
+        config
+            .shard_map
+            .get_layout(*placement.get_doubling_counts().end())
+    };
+    let layouts =
+        std::iter::successors(Some(get_newest_layout(&config.get_placement())), |layout| {
+            layout.get_next_layout()
+        });
+    let counts = Vec::from_iter(layouts.map(ShardLayout::get_shard_count));
+    ensure!(
+        counts.contains(&shard_count),
+        "the shard count can only double, so it must be one of {counts:?}"
+    );
+    loop {
+        let placement = config.get_placement();
+        let layout = get_newest_layout(&placement);
+        let count = layout.get_shard_count();
+        match placement.get_doubling_phase() {
+            None if count >= shard_count => return rebalance_shards(config, timeouts),
+            None => {}
+            Some(ChangePhase::Loading) => {
+                eprintln!("Loading {count} new shards");
+                wait_until_ready(config, &change, layout, timeouts.load_timeout)
+                    .context("the new shards do not serve yet; repeat the command to go on")?;
+            }
+            Some(ChangePhase::Draining) => {
+                eprintln!("The {count} new shards serve; waiting for earlier scans to end");
+                change.wait_for_earlier_scans(timeouts.drain_timeout);
+            }
+        }
+        let get_step = |placement: &Placement| {
+            (
+                placement.get_doubling_counts(),
+                placement.get_doubling_phase(),
+            )
+        };
+        ClusterRecord::update(&change.bucket, config, |record| {
+            if get_step(&record.placement) == get_step(&placement) {
+                record.placement.advance_doubling();
+            }
+            Ok(())
+        })?;
+    }
+}
+
+fn wait_until_ready(
+    config: &ClusterConfig,
+    change: &Change<'_>,
+    layout: ShardLayout,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let check_once = || {
+        load_topology(config)?;
+        let reports = fetch_cluster_report(config);
+        let lsn = change
+            .write_marker()
+            .unwrap_or_else(|_| find_max_applied_lsn(&reports));
+        let mut client = StorageClient::new(config);
+        client.set_timeout(PUBLICATION_TIMEOUT);
+        // Only an owner splits a shard, and only a shard with work gets a new one.
+        client.flush_shards(lsn, false)?;
+        client.flush_layout(layout, lsn, false)?;
+        check_followers(
+            &config.get_placement(),
+            layout,
+            &fetch_cluster_report(config),
+            lsn,
+        )
+    };
+    let start_time = Instant::now();
+    loop {
+        match check_once() {
+            Err(_) if start_time.elapsed() < timeout => std::thread::sleep(CHECK_INTERVAL),
+            result => return result,
+        }
+    }
+}
+
+/// Fails unless each shard of `layout` has a storage and a scan node that have applied `lsn`.
+fn check_followers(
+    placement: &Placement,
+    layout: ShardLayout,
+    reports: &[NodeReport],
+    lsn: Lsn,
+) -> anyhow::Result<()> {
+    for role in SHARDED_ROLES {
+        for shard in layout.list_shards() {
+            let followers = placement.list_shard_followers(role, shard);
+            let is_ready = |report: &NodeReport| {
+                followers.iter().any(|node| node.name == report.name)
+                    && check_shard(report, shard, lsn).is_ok_and(|applied_lsn| applied_lsn >= lsn)
+            };
+            ensure!(
+                reports.iter().any(is_ready),
+                "shard {shard} has no ready {role} follower"
+            );
+        }
+    }
+    Ok(())
+}
