@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use crate::{Bitmap, Bounds, Codes, Column, DatumList, Interpretation};
 
+pub const MAX_ROWS_PER_MOVED_ENTRY: usize = 3;
+
 /// Some consecutive rows of a column.
 pub type ColumnRange<'a> = (&'a Column, Range<usize>);
 
@@ -63,6 +65,78 @@ impl Column {
             ..*self
         };
         column.tighten_bounds()
+    }
+
+    /// Moves each row to its element of `positions`, which lists each row once.
+    pub fn scatter_rows(&self, positions: &[u32]) -> Column {
+        assert_eq!(positions.len(), self.row_count);
+        if let Some(column) = self.try_scatter_datums(positions) {
+            return column;
+        }
+        let codes = match (&self.codes, &self.validity) {
+            (Codes::Constant, None) => Codes::Constant,
+            (Codes::Constant, Some(validity)) if !validity.has_ones() => Codes::Constant,
+            (Codes::U8(codes), None) => Codes::U8(scatter_values(codes.iter().copied(), positions)),
+            (Codes::U16(codes), None) => {
+                Codes::U16(scatter_values(codes.iter().copied(), positions))
+            }
+            (Codes::U32(codes), None) => {
+                Codes::U32(scatter_values(codes.iter().copied(), positions))
+            }
+            (Codes::U64(codes), None) => {
+                Codes::U64(scatter_values(codes.iter().copied(), positions))
+            }
+            _ => return self.permute_with_datums(&scatter_values(0.., positions)),
+        };
+        Column {
+            codes,
+            validity: self.validity.clone(),
+            interpretation: self.interpretation.clone(),
+            ..*self
+        }
+    }
+
+    /// Gives each row its own datum if a dictionary has few rows for each entry. Reading a range of
+    /// rows then reads consecutive memory.
+    fn try_scatter_datums(&self, positions: &[u32]) -> Option<Column> {
+        let Interpretation::Datums(datums) = &self.interpretation else {
+            return None;
+        };
+        if datums.len() * MAX_ROWS_PER_MOVED_ENTRY < self.row_count
+            || self.may_have_toasted_datums()
+        {
+            return None;
+        }
+        let (mut entries, first_entry) = (vec![0; self.row_count], self.bounds.min as u32);
+        (self.codes).convert_into(0, &mut entries, move |code| first_entry + code as u32);
+        let entries = scatter_values(entries.into_iter(), positions);
+        // In a loop of their own, the cache misses of the offsets overlap.
+        let values = Vec::from_iter(entries.iter().map(|&entry| datums.get(entry as usize)));
+        let byte_count: usize = values.iter().map(|value| value.len()).sum();
+        if byte_count > datums.get_byte_size() * MAX_ROWS_PER_MOVED_ENTRY || values.is_empty() {
+            return None;
+        }
+        let uuids: Option<Vec<[u8; 16]>> =
+            values.iter().map(|&value| value.try_into().ok()).collect();
+        let mut moved_datums = match uuids {
+            Some(uuids) => DatumList::from_fixed_length(uuids.into_flattened(), 16),
+            None => {
+                // Reading the bytes in their order first brings them into the cache.
+                std::hint::black_box(datums.get_buffers().0.iter().step_by(64).max());
+                let mut moved_datums = DatumList::with_capacity_of(datums);
+                values.iter().for_each(|value| _ = moved_datums.push(value));
+                moved_datums
+            }
+        };
+        moved_datums.shrink_to_fit();
+        Some(Column {
+            bounds: Bounds::new(0, self.row_count as i64 - 1),
+            codes: Codes::Sequence,
+            validity: (self.validity.as_ref())
+                .map(|valid| valid.gather(&scatter_values(0.., positions))),
+            interpretation: Interpretation::Datums(Arc::new(moved_datums)),
+            ..*self
+        })
     }
 
     /// Returns the rows of `ranges`, each of which is not empty. Returns `None` for NULLs, dictionaries,
@@ -124,6 +198,16 @@ impl Column {
         }
         self
     }
+}
+
+/// Unlike a gather, this reads `values` in their order, so they need not be in the cache.
+fn scatter_values<T: Copy + Default>(values: impl Iterator<Item = T>, positions: &[u32]) -> Vec<T> {
+    let mut output = vec![T::default(); positions.len()];
+    let targets = output.as_mut_slice();
+    for (&position, value) in positions.iter().zip(values) {
+        targets[position as usize] = value;
+    }
+    output
 }
 
 /// Returns `narrow` of the difference between each integer and `min`.

@@ -17,6 +17,7 @@ mod value_index;
 pub use bitmap::Bitmap;
 pub use builder::ColumnBuilder;
 pub use column::{Column, Interpretation, StorageClass};
+pub use copying::MAX_ROWS_PER_MOVED_ENTRY;
 pub use datum_list::{DatumList, Interner};
 pub use mixed_scales::MixedScales;
 pub use packed::{Bounds, Codes};

@@ -16,14 +16,15 @@ use lakeshared_plan::{DataType, Expression};
 use lakeshared_scheduler::{ExecutionContext, Reservation, Worker, run_workers, stream_items};
 
 use crate::Result;
-use crate::aggregate::Grouper;
+use crate::aggregate::{GroupIds, Grouper};
 use crate::chunk::{Chunk, ChunkBuilder};
 use crate::pipeline::MorselList;
 
 const BITMAP_BYTES: usize = 8192;
 /// A list of this length is half as large as a bitmap.
 const MAX_LIST_LENGTH: usize = 2048;
-const INITIAL_LIST_CAPACITY: usize = 32;
+/// With a power of two, the ends of all lists would share few sets of the cache.
+const INITIAL_LIST_CAPACITY: usize = 28;
 const LIST_GROWTH_FACTOR: usize = 4;
 /// The sets of all threads are merged in this many parts for each thread.
 const MERGE_PARTS_PER_THREAD: usize = 4;
@@ -355,7 +356,13 @@ impl SetCollector<'_> {
             };
             let first_page = vector.bounds.min >> u16::BITS;
             let page_count = (vector.bounds.get_span() >> u16::BITS) as usize + 2;
-            let slot_count = page_count.saturating_mul(self.grouper.get_slot_count());
+            let has_one_group = matches!(groups, GroupIds::Single(_));
+            let group_count = if has_one_group {
+                1
+            } else {
+                self.grouper.get_slot_count()
+            };
+            let slot_count = page_count.saturating_mul(group_count);
             // The set of each group and page, if there are few.
             let mut known_sets = vec![
                 usize::MAX;
@@ -365,11 +372,12 @@ impl SetCollector<'_> {
                     0
                 }
             ];
-            let mut previous = (usize::MAX, 0, 0);
+            let (known_sets, mut previous) = (known_sets.as_mut_slice(), (usize::MAX, 0, 0));
+            let group_stride = if has_one_group { 0 } else { page_count };
             let find_row_set = |&row: &u32| {
                 let (group, page) = (groups.get(row as usize), values[row as usize] >> u16::BITS);
                 let slot =
-                    (group.wrapping_mul(page_count)).wrapping_add((page - first_page) as usize);
+                    (group.wrapping_mul(group_stride)).wrapping_add((page - first_page) as usize);
                 match known_sets.get_mut(slot) {
                     Some(set @ &mut usize::MAX) => {
                         *set = find_set(group, page);
@@ -387,9 +395,10 @@ impl SetCollector<'_> {
             // In a loop of their own, the insertions do not wait for the lookups.
             let set_indexes: Vec<usize> = rows.iter().map(find_row_set).collect();
             let sets = sets.as_mut_slice();
-            for (&row, set_index) in rows.iter().zip(set_indexes) {
-                self.set_bytes += sets[set_index].insert_offset(values[row as usize] as u16);
-            }
+            let insert_row = move |(&row, set_index): (&u32, usize)| {
+                sets[set_index].insert_offset(values[row as usize] as u16)
+            };
+            self.set_bytes += rows.iter().zip(set_indexes).map(insert_row).sum::<usize>();
             self.row_count += rows.len();
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, Column, Interpretation};
+use lakeshared_columnar::{Bitmap, Column, Interpretation, MAX_ROWS_PER_MOVED_ENTRY};
 use lakeshared_expression::batch::{Batch, split_into_batches};
 use lakeshared_expression::function::is_result_size_error;
 use lakeshared_expression::kernels::collect_indexes;
@@ -28,6 +28,8 @@ const MAX_FILTER_SELECTIVITY: f64 = 0.4;
 const MIN_COPIED_ROW_COUNT: usize = if cfg!(test) { 40 } else { 4096 };
 const MAX_COPIED_BYTES: usize = 6 << 20;
 const MAX_DICTIONARY_BYTES_PER_ROW: usize = 80;
+/// A partitioning reads a larger dictionary at random, unless it moves the entries.
+const MAX_CACHED_ENTRY_COUNT: usize = 512;
 const COPY_MEMORY_DIVISOR: usize = 256;
 
 /// The operators between one source and the output.
@@ -97,7 +99,9 @@ impl FilteredMorsel<'_> {
         let is_compact = |column: &&Arc<Column>| match column.get_interpretation() {
             Interpretation::Datums(datums) => {
                 !column.may_have_toasted_datums()
-                    && datums.len() <= row_count
+                    && (datums.len() <= MAX_CACHED_ENTRY_COUNT
+                        || datums.len() * MAX_ROWS_PER_MOVED_ENTRY >= row_count)
+                    && datums.len() <= 2 * row_count
                     && datums.get_byte_size() <= row_count * MAX_DICTIONARY_BYTES_PER_ROW
             }
             _ => true,

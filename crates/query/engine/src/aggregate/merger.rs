@@ -14,7 +14,8 @@ use parking_lot::Mutex;
 use super::aggregator::Aggregator;
 use super::dense::DenseAggregator;
 use super::partition::{PartitionedChunk, Partitioner, concatenate_partition};
-use super::specification::{Grouping, Output};
+use super::specification::{Function, Grouping, Output};
+use super::unique_keys::RepeatedKeys;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder, MAX_CHUNK_BYTES, MAX_CHUNK_ROW_COUNT, count_rows};
 
@@ -87,10 +88,12 @@ impl<'a> GroupMerger<'a> {
         let (row_count, is_small) = (count_rows(&self.chunks), self.is_small());
         let has_spare_memory = self.estimate_table_bytes()
             <= self.context.get_available_bytes() / OPTIONAL_MERGE_MEMORY_DIVISOR;
+        let fits_final_merge = estimate_merge_bytes(row_count, self.byte_count)
+            <= self.context.get_available_bytes() / OPTIONAL_MERGE_MEMORY_DIVISOR;
         let should_merge = self.chunks.len() > 1
             && (self.grouping.keys.is_empty()
                 || is_small && has_spare_memory
-                || !(is_merged_locally && has_spare_memory)
+                || !(is_merged_locally && fits_final_merge)
                     && ignore_memory_limit(self.has_many_duplicates())? == Some(true));
         if should_merge && !is_small {
             return self.finish(&Ok, sink);
@@ -107,6 +110,7 @@ impl<'a> GroupMerger<'a> {
 
     /// Passes the transformed groups to `sink`.
     pub fn finish(mut self, transform: &Transform<'_>, sink: &mut ChunkSink<'_>) -> Result<()> {
+        self.remove_unique_rows(transform, sink)?;
         let (grouping, context, row_count) =
             (self.grouping, self.context, count_rows(&self.chunks));
         if self.is_small() {
@@ -140,6 +144,52 @@ impl<'a> GroupMerger<'a> {
             merge_partition,
             &mut |chunks| chunks.into_iter().try_for_each(&mut *sink),
         )
+    }
+
+    /// If most rows have unique keys, passes those to `sink`, transformed, and keeps the others.
+    fn remove_unique_rows(
+        &mut self,
+        transform: &Transform<'_>,
+        sink: &mut ChunkSink<'_>,
+    ) -> Result<()> {
+        let (grouping, context, row_count) =
+            (self.grouping, self.context, count_rows(&self.chunks));
+        if self.is_small()
+            || row_count < MAX_SERIAL_CHUNK_ROW_COUNT
+            || !Partitioner::choose(grouping, &self.chunks, 1).is_hashed()
+            || !self
+                .chunks
+                .iter()
+                .all(|chunk| has_final_results(grouping, chunk))
+        {
+            return Ok(());
+        }
+        let keys = ignore_memory_limit(RepeatedKeys::find(&grouping.keys, &self.chunks, context))?;
+        let Some(keys) = keys.flatten() else {
+            return Ok(());
+        };
+        let (chunks, types) = (
+            std::mem::take(&mut self.chunks),
+            grouping.list_output_types(),
+        );
+        let split_chunk = |index: usize| {
+            let [unique_rows, other_rows] = keys.split_chunk(index, chunks[index].clone(), &types);
+            Ok((transform(Vec::from_iter(unique_rows))?, other_rows))
+        };
+        stream_items(
+            context,
+            chunks.len(),
+            row_count,
+            split_chunk,
+            &mut |(groups, other_rows)| {
+                self.chunks.extend(other_rows);
+                groups.into_iter().try_for_each(&mut *sink)
+            },
+        )?;
+        drop((keys, chunks));
+        self.byte_count = self.chunks.iter().map(Chunk::get_byte_size).sum();
+        self.reservation = context.create_reservation();
+        self.reservation.grow(self.byte_count)
     }
 
     /// Tells whether a merge removes at least half of the rows, in a sample of the keys.
@@ -210,12 +260,33 @@ impl<'a> GroupMerger<'a> {
     }
 }
 
+/// Returns the peak memory for merging `row_count` rows whose encoded size is `byte_count`.
+pub fn estimate_merge_bytes(row_count: usize, byte_count: usize) -> usize {
+    const MERGE_BYTES_PER_ROW: usize = 16;
+    row_count * MERGE_BYTES_PER_ROW + 3 * byte_count
+}
+
 /// Other threads can take the memory that was free when an optional step began.
 fn ignore_memory_limit<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if is_memory_limit_error(&error) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Returns true only if a merge would not change a row of `chunk` that is alone in its group.
+fn has_final_results(grouping: &Grouping, chunk: &Chunk) -> bool {
+    use Function::*;
+    let is_final = |(output, column): (&Output, &Arc<Column>)| match output.function {
+        SumCounts => column.get_validity().is_none(),
+        SumNumeric => !column.may_have_toasted_datums(),
+        function => matches!(function, SumInteger | Min | Max | AnyValue),
+    };
+    (grouping
+        .outputs
+        .iter()
+        .zip(&chunk.columns[grouping.keys.len()..]))
+    .all(is_final)
 }
 
 /// Returns true only if a merge would not change the rows of `chunk`. It detects ascending keys,
@@ -226,12 +297,9 @@ fn is_merged(grouping: &Grouping, chunk: &Chunk) -> bool {
         let (keys, _) = Rows::Range { start: 0, len }.decode_integers(&chunk.columns[0]);
         keys.is_sorted_by(|left, right| left < right)
     };
-    let is_final = |(output, column): (&Output, &Arc<Column>)| {
-        output.function.is_exact_sum() && column.get_validity().is_none()
-    };
     matches!(&grouping.keys[..], [key] if key.data_type.is_by_value() && !is_float(key.data_type))
         && chunk.columns[0].get_validity().is_none()
-        && (grouping.outputs.iter().zip(&chunk.columns[1..])).all(is_final)
+        && has_final_results(grouping, chunk)
         && has_ascending_keys()
 }
 

@@ -19,9 +19,11 @@ mod representatives;
 mod runs;
 mod specification;
 mod sum;
+mod unique_keys;
 mod wide_keys;
 
 pub use grouper::{GroupIds, Grouper};
+pub use merger::estimate_merge_bytes;
 pub use parallel::{PartialMerger, stream_partial_results};
 pub use partition::{Partitioner, concatenate_partition};
 pub use specification::AggregationPlan;

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder};
-use lakeshared_expression::batch::{Batch, split_into_batches};
+use lakeshared_expression::batch::split_into_batches;
 use lakeshared_expression::kernels::{build_mask, map_values, prefetch};
 use lakeshared_expression::scalar::Scalar;
-use lakeshared_expression::value::{get_storage_class, is_float};
+use lakeshared_expression::value::get_storage_class;
 use lakeshared_plan::DataType;
 use lakeshared_scheduler::yield_if_due;
 
@@ -15,6 +15,7 @@ use super::specification::Grouping;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder, count_rows};
 use crate::exchange::KeyRanges;
+use crate::join::get_integer_column;
 use crate::keys::hash_keys;
 
 /// A partition gets about this many rows.
@@ -25,18 +26,22 @@ const MAX_PARTITION_COUNT: usize = 1024;
 /// Each partition then fits the dense aggregator, and rows in key order need not move.
 const MAX_RANGE_SPAN_PER_ROW: u64 = 7;
 
-/// The dense table for a range of this many keys fits the second cache level, whatever its rows.
-const RANGE_KEY_COUNT: u64 = 12_288;
+/// The dense table for the first number of keys fits the second cache level. For the second number,
+/// the part that each row updates does.
+const RANGE_KEY_COUNTS: [u64; 2] = [12_288, 49_152];
+/// With more ranges, each has too few rows in each chunk.
+const MAX_SMALL_RANGE_COUNT: usize = 320;
+const SAMPLES_PER_RANGE: usize = 8;
+const MAX_RANGE_SKEW: usize = 5;
 const PREFETCHED_LINE_COUNT: usize = 16;
-const PREFETCHED_ROW_COUNT: usize = 128;
 
 /// It makes the hash independent of the one that assigned the rows to this node.
 const HASH_SEED: u64 = 0x5851_f42d_4c95_7f2d;
 
 #[derive(Clone, Copy)]
 pub struct Partitioner {
-    /// Ranges of the first column. Without them, rows are partitioned by hash.
-    ranges: Option<KeyRanges>,
+    /// The ranges, and the index of their column. Without them, rows are partitioned by hash.
+    ranges: Option<(KeyRanges, usize)>,
     pub partition_count: usize,
 }
 
@@ -97,25 +102,70 @@ impl Partitioner {
         let row_count = count_rows(chunks);
         let hashed =
             Partitioner::from_count(row_count.div_ceil(PARTITION_ROW_COUNT).max(min_count));
-        let [key] = grouping.keys.as_slice() else {
+        let integer_key = match &grouping.keys[..] {
+            [key] => measure_integer_key(key, chunks),
+            _ => None,
+        };
+        let is_dense = |(_, bounds): &(_, Bounds)| {
+            bounds.get_span() / MAX_RANGE_SPAN_PER_ROW <= row_count as u64
+        };
+        let Some((index, bounds)) = integer_key.filter(is_dense) else {
             return hashed;
         };
-        let bounds = chunks.iter().map(|chunk| chunk.columns[0].get_bounds());
-        let bounds = bounds.reduce(Bounds::union).unwrap_or_default();
-        let span = bounds.get_span();
-        if !key.data_type.is_by_value()
-            || is_float(key.data_type)
-            || span / MAX_RANGE_SPAN_PER_ROW > row_count as u64
-        {
+        let [small_count, large_count] =
+            RANGE_KEY_COUNTS.map(|count| (bounds.get_span() / count) as usize);
+        let count = small_count
+            .min(MAX_SMALL_RANGE_COUNT)
+            .max(large_count)
+            .max(2 * min_count);
+        Partitioner::from_ranges(index, bounds, count.min(hashed.partition_count))
+    }
+
+    /// Partitions by ranges of the first of `keys` if a sample shows that they have similar sizes, and
+    /// otherwise by hash. Ranges leave fewer bits to sort, and their output is clustered by that key.
+    pub fn prefer_ranges(keys: &[Scalar], chunks: &[Chunk], partition_count: usize) -> Partitioner {
+        let hashed = Partitioner::from_count(partition_count);
+        let Some((index, bounds)) = keys
+            .first()
+            .and_then(|key| measure_integer_key(key, chunks))
+            .filter(|_| partition_count > 1)
+        else {
             return hashed;
+        };
+        let ranged = Partitioner::from_ranges(index, bounds, hashed.partition_count * 3 / 2);
+        let (ranges, _) = ranged.ranges.expect("the partitioner has ranges");
+        let row_step = count_rows(chunks) / (hashed.partition_count * SAMPLES_PER_RANGE) + 1;
+        let (mut sample_counts, mut row) = (vec![0; ranged.partition_count], 0);
+        for column in chunks.iter().map(|chunk| &chunk.columns[index]) {
+            while row < column.get_row_count() {
+                let key =
+                    (column.get_bounds().min).wrapping_add_unsigned(column.get_codes().get(row));
+                let is_valid = column.get_validity().is_none_or(|valid| valid.get(row));
+                sample_counts[if is_valid { ranges.find_range(key) } else { 0 }] += 1;
+                row += row_step;
+            }
+            row -= column.get_row_count();
         }
-        let max_count = ((span / RANGE_KEY_COUNT) as usize).max(2 * min_count);
-        let (ranges, partition_count) =
-            KeyRanges::split_bounds(bounds, max_count.min(hashed.partition_count));
+        match sample_counts
+            .iter()
+            .all(|&count| count <= SAMPLES_PER_RANGE * MAX_RANGE_SKEW)
+        {
+            true => ranged,
+            false => hashed,
+        }
+    }
+
+    fn from_ranges(column_index: usize, bounds: Bounds, max_count: usize) -> Partitioner {
+        let (ranges, partition_count) = KeyRanges::split_bounds(bounds, max_count);
+        let ranges = Some((ranges, column_index));
         Partitioner {
-            ranges: Some(ranges),
+            ranges,
             partition_count,
         }
+    }
+
+    pub fn is_hashed(&self) -> bool {
+        self.ranges.is_none()
     }
 
     /// Partitions by hash.
@@ -158,24 +208,14 @@ impl Partitioner {
         for partition in 0..self.partition_count {
             starts[partition + 1] += starts[partition];
         }
-        let (mut positions, mut order) = (starts.clone(), vec![0; chunk.row_count]);
-        for start in (0..chunk.row_count).step_by(PREFETCHED_ROW_COUNT) {
-            let rows = start..chunk.row_count.min(start + PREFETCHED_ROW_COUNT);
-            // The permutation would otherwise wait for memory in a random order.
-            for column in &chunk.columns {
-                let lines = column.get_codes().get_bytes(rows.clone()).chunks(64);
-                lines.for_each(|line| prefetch(&line[0]));
-            }
-            let (positions, order) = (positions.as_mut_slice(), order.as_mut_slice());
-            for (&partition, row) in partitions[rows].iter().zip(start as u32..) {
-                let position = &mut positions[usize::from(partition)];
-                order[*position as usize] = row;
-                *position += 1;
-            }
-        }
+        let mut cursors = starts.clone();
+        let positions = Vec::from_iter(partitions.iter().map(|&partition| {
+            let cursor = &mut cursors[usize::from(partition)];
+            std::mem::replace(cursor, *cursor + 1)
+        }));
         for column in &mut chunk.columns {
             yield_if_due();
-            *column = Arc::new(column.permute_with_datums(&order));
+            *column = Arc::new(column.scatter_rows(&positions));
         }
         Ok(PartitionedChunk {
             chunk,
@@ -186,27 +226,38 @@ impl Partitioner {
 
     /// Returns the partition of each row.
     fn list_partitions(&self, keys: &[Scalar], chunk: &Chunk) -> Result<Vec<u16>> {
-        if let Some(ranges) = self.ranges {
-            return Ok(ranges.assign_stored_keys(&chunk.columns[0]));
+        if let Some((ranges, index)) = self.ranges {
+            return Ok(ranges.assign_stored_keys(&chunk.columns[index]));
         }
-        let mut partitions = Vec::with_capacity(chunk.row_count);
-        split_into_batches(
-            &chunk.columns,
-            &Bitmap::new(chunk.row_count, true),
-            |batch| {
-                yield_if_due();
-                partitions.extend(self.assign_partitions(keys, &batch)?);
-                Result::Ok(())
-            },
-        )?;
-        Ok(partitions)
-    }
-
-    fn assign_partitions(&self, keys: &[Scalar], batch: &Batch<'_>) -> Result<Vec<u16>> {
-        let hashes = hash_keys(keys, batch, HASH_SEED)?;
         let partition_count = self.partition_count as u64;
-        Ok(map_values(&hashes, move |hash| {
+        hash_chunk(keys, chunk, move |hash| {
             ((hash >> 32).wrapping_mul(partition_count) >> 32) as u16
-        }))
+        })
     }
+}
+
+/// Returns `convert` of the hash of `keys` for each row.
+pub fn hash_chunk<T>(
+    keys: &[Scalar],
+    chunk: &Chunk,
+    convert: impl Fn(u64) -> T + Copy,
+) -> Result<Vec<T>> {
+    let mut values = Vec::with_capacity(chunk.row_count);
+    split_into_batches(
+        &chunk.columns,
+        &Bitmap::new(chunk.row_count, true),
+        |batch| {
+            yield_if_due();
+            values.extend(map_values(&hash_keys(keys, &batch, HASH_SEED)?, convert));
+            Result::Ok(())
+        },
+    )?;
+    Ok(values)
+}
+
+/// Returns the index and the bounds of the column of `chunks` that `key` is, if it holds integers or times.
+fn measure_integer_key(key: &Scalar, chunks: &[Chunk]) -> Option<(usize, Bounds)> {
+    let index = get_integer_column(key)?;
+    let bounds = chunks.iter().map(|chunk| chunk.columns[index].get_bounds());
+    Some((index, bounds.reduce(Bounds::union)?))
 }

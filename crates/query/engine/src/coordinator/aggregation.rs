@@ -12,16 +12,13 @@ use super::holistic::is_holistic;
 use super::lowering::{Coordinator, list_plan_types, mark_columns};
 use super::stage::{Relation, create_input, group_parts};
 use super::{Task, TaskNode};
-use crate::aggregate::AggregationPlan;
+use crate::aggregate::{AggregationPlan, estimate_merge_bytes};
 use crate::exchange::{Part, Partitioning};
 use crate::fragment::Mode;
 use crate::{Fragment, Result};
 
 /// Partial results go only to the coordinator, so more of them travel inline than of a broadcast.
 const PARTIAL_INLINE_FACTOR: usize = 16;
-
-/// The memory for merging one row is about this, in addition to three times its encoded size.
-const MERGE_BYTES_PER_ROW: usize = 16;
 
 /// The distinct values of a group are spread over partitions if the groups have at least this many
 /// on average. Otherwise the groups themselves spread the work.
@@ -91,8 +88,8 @@ impl Coordinator<'_> {
         aggregates: &[Aggregate],
     ) -> Result<Rc<Relation>> {
         let row_count: usize = partials.iter().map(Relation::count_rows).sum();
-        let byte_count = row_count * MERGE_BYTES_PER_ROW
-            + 3 * partials.iter().map(Relation::count_bytes).sum::<usize>();
+        let byte_count =
+            estimate_merge_bytes(row_count, partials.iter().map(Relation::count_bytes).sum());
         let is_large = byte_count > self.limits.get_table_bytes()
             || self.limits.can_gain_by_partitioning(row_count);
         let is_combinable =

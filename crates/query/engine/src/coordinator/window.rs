@@ -139,6 +139,10 @@ impl Coordinator<'_> {
         };
         let mut pending_rows = self.exchange_rows(&branches, &types, window, task_count, 0)?;
         let (mut rows, mut next_index) = (Relation::new(&types), 0);
+        // After an overestimate, several partitions make one task.
+        let max_row_count = TASK_ROW_COUNT.min(pending_rows.count_rows() / self.limits.node_count);
+        let max_byte_count = self.limits.get_source_bytes() / 2;
+        let (mut task_row_count, mut task_bytes) = (0, 0);
         for round in 1.. {
             let mut large_rows = Relation::new(&types);
             for parts in group_parts(&pending_rows.parts, |part| part.partition_index).into_values()
@@ -158,12 +162,17 @@ impl Coordinator<'_> {
                 } else if byte_count > self.context.get_available_bytes() / ROW_COPY_COUNT {
                     return Err(create_partition_size_error(row_count));
                 }
+                (task_row_count, task_bytes) =
+                    (task_row_count + row_count, task_bytes + byte_count);
+                if task_row_count > max_row_count || task_bytes > max_byte_count {
+                    (next_index, task_row_count, task_bytes) =
+                        (next_index + 1, row_count, byte_count);
+                }
                 task_rows
                     .parts
                     .iter_mut()
                     .for_each(|part| part.partition_index = next_index);
                 rows.parts.append(&mut task_rows.parts);
-                next_index += 1;
             }
             if large_rows.parts.is_empty() {
                 break;

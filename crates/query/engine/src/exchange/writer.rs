@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bounds, Column};
-use lakeshared_expression::batch::Batch;
+use lakeshared_columnar::{Bitmap, Bounds, Column};
+use lakeshared_expression::batch::{Batch, split_into_batches};
 use lakeshared_expression::error::create_invalid_plan_error;
 use lakeshared_expression::kernels::{collect_indexes, fill_masked, map_values};
 use lakeshared_expression::scalar::{ExpressionCompiler, Scalar};
 use lakeshared_expression::value::get_storage_class;
-use lakeshared_expression::vector::Vector;
+use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_plan::{DataType, Expression};
 use lakeshared_scheduler::Reservation;
 use lakeshared_scheduler::{OutputWorker, OverflowSink, run_output_workers};
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Part;
 use crate::Result;
-use crate::chunk::{Chunk, ChunkBuilder};
+use crate::chunk::{Chunk, ChunkBuilder, MAX_CHUNK_BYTES};
 use crate::keys::hash_keys;
 use crate::pipeline::MorselList;
 
@@ -30,6 +30,7 @@ const BUILDER_MEMORY_DIVISOR: usize = 4;
 const MIN_CHUNK_ROW_COUNT: usize = 256;
 /// A writer hands over its chunks before this many writers like it would exhaust the memory.
 const MAX_WRITER_COUNT: usize = 256;
+const MIN_STAGED_PARTITION_COUNT: usize = if cfg!(test) { 3 } else { 32 };
 const MAX_HELD_PART_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,11 @@ impl KeyRanges {
 
     pub fn get_first_key(self, range_index: usize) -> i64 {
         (self.min).wrapping_add_unsigned((range_index as u64) << self.shift)
+    }
+
+    /// `key` lies within the ranges.
+    pub fn find_range(self, key: i64) -> usize {
+        key.abs_diff(self.min).wrapping_shr(self.shift) as usize
     }
 
     /// Returns the index of the range of each of `keys`, which lie within the ranges.
@@ -112,6 +118,8 @@ struct RowWriter<'a> {
     max_chunk_row_count: usize,
     /// One for each partition, with only the used columns.
     builders: Vec<ChunkBuilder>,
+    /// Collects small batches, so that each partition gets many rows at once. It has all columns.
+    staged_rows: Option<ChunkBuilder>,
     parts: Vec<Part>,
     part_bytes: usize,
     /// Covers the largest size that `builders` and `parts` have had after a morsel.
@@ -142,6 +150,10 @@ pub fn materialize_rows(
     let builder_count = partition_count * context.get_thread_count();
     let builder_bytes = context.get_available_bytes() / BUILDER_MEMORY_DIVISOR / builder_count;
     let row_bytes = 2 * size_of::<i64>() * used_types.len().max(1);
+    let stages_rows = partition_count >= MIN_STAGED_PARTITION_COUNT
+        && used_types.len() == types.len()
+        && keys.iter().all(|key| key.as_column().is_some())
+        && builder_bytes * partition_count >= 4 * MAX_CHUNK_BYTES;
     let create_writer = || RowWriter {
         morsels,
         types,
@@ -152,6 +164,7 @@ pub fn materialize_rows(
         builders: (0..partition_count)
             .map(|_| ChunkBuilder::new(&used_types))
             .collect(),
+        staged_rows: stages_rows.then(|| ChunkBuilder::new(types)),
         parts: Vec::new(),
         part_bytes: 0,
         reservation: context.create_reservation(),
@@ -179,6 +192,35 @@ impl RowWriter<'_> {
             self.builders[0].append_batch(&batch);
             return self.finish_full_chunk(0);
         }
+        let Some(staged_rows) = &mut self.staged_rows else {
+            return self.distribute_batch(batch);
+        };
+        staged_rows.append_batch(&batch);
+        match staged_rows.is_full() {
+            true => self.distribute_staged_rows(),
+            false => Ok(()),
+        }
+    }
+
+    fn distribute_staged_rows(&mut self) -> Result<()> {
+        let chunk = self.staged_rows.as_mut().map(ChunkBuilder::take_chunk);
+        let Some(chunk) = chunk.filter(|chunk| chunk.row_count > 0) else {
+            return Ok(());
+        };
+        let (len, all_rows) = (chunk.row_count, Bitmap::new(chunk.row_count, true));
+        if chunk.may_have_toasted_datums() {
+            return split_into_batches(&chunk.columns, &all_rows, |batch| {
+                self.distribute_batch(batch)
+            });
+        }
+        self.distribute_batch(Batch::from_columns(
+            &chunk.columns,
+            &Rows::Range { start: 0, len },
+            all_rows,
+        ))
+    }
+
+    fn distribute_batch(&mut self, mut batch: Batch<'_>) -> Result<()> {
         if batch.selection.has_zeros() {
             batch = batch.gather(&Rc::new(collect_indexes(&batch.selection)));
         }
@@ -188,6 +230,9 @@ impl RowWriter<'_> {
             .collect();
         let mut start = 0;
         for (partition_index, end) in ends.into_iter().enumerate() {
+            if start == end {
+                continue;
+            }
             let builder = &mut self.builders[partition_index];
             builder.row_count += end - start;
             for (column, vector) in builder.columns.iter_mut().zip(&vectors) {
@@ -290,7 +335,12 @@ impl OutputWorker for RowWriter<'_> {
                 Ok(())
             })?,
         }
-        let builder_bytes: usize = self.builders.iter().map(ChunkBuilder::get_byte_size).sum();
+        let builder_bytes: usize = self
+            .builders
+            .iter()
+            .chain(&self.staged_rows)
+            .map(ChunkBuilder::get_byte_size)
+            .sum();
         // Builders have a minimum size, so they must not fail a query with a low limit.
         let context = self.morsels.context;
         let max_bytes =
@@ -309,6 +359,7 @@ impl OutputWorker for RowWriter<'_> {
     }
 
     fn finish(&mut self) -> Result<()> {
+        self.distribute_staged_rows()?;
         for partition_index in 0..self.builders.len() {
             if self.builders[partition_index].row_count > 0 {
                 self.finish_chunk(partition_index)?;

@@ -15,7 +15,7 @@ use lakeshared_scheduler::ExecutionContext;
 
 use super::blocks::{Block, RANKED_BLOCK_SHIFT};
 use super::index::{KeyIndex, Layout};
-use super::parallel::{SLICE_LEN, concatenate_slices, fill_slices, map_runs, split_length};
+use super::parallel::{SLICE_LEN, create_default_values, fill_slices, map_runs, split_length};
 use super::sort::{MAX_RANKED_SPAN, measure_columns};
 use crate::Result;
 
@@ -53,7 +53,7 @@ impl<'a> ClusteredKeys<'a> {
         reservation.grow(block_count * size_of::<Block>() + flag_count)?;
 
         // Unlike a bit, a byte can be set without a locked instruction.
-        let flags = concatenate_slices(context, split_length(flag_count), 0, |_, _| ())?;
+        let flags = create_default_values(context, flag_count)?;
         let flags = Vec::from_iter(flags.into_iter().map(AtomicBool::new));
         map_runs(context, chunks.len(), row_count, |index| {
             let flags = flags.as_slice();

@@ -18,6 +18,7 @@ mod table_cache;
 
 pub use key_filter::ColumnFilter;
 pub use key_set::estimate_key_set_bytes;
+pub use parallel::create_default_values;
 pub use probe::JoinProbe;
 pub use ranges::{RangeCondition, RangeOperands, parse_condition};
 pub use sort::estimate_ranked_bytes;

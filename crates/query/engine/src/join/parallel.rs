@@ -90,6 +90,13 @@ pub fn concatenate_slices<T: Copy + Default + Send>(
     Ok(fill_slices(context, (lengths, padding_len), row_count, fill_slice)?.0)
 }
 
+pub fn create_default_values<T: Copy + Default + Send>(
+    context: &ExecutionContext,
+    len: usize,
+) -> Result<Vec<T>> {
+    concatenate_slices(context, split_length(len), 0, |_, _| ())
+}
+
 /// Returns the element of `values` at each of `rows`, followed by `padding_len` default values.
 pub fn gather_rows<T: Copy + Default + Send + Sync>(
     context: &ExecutionContext,

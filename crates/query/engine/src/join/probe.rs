@@ -4,11 +4,11 @@ use std::mem::replace;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_columnar::{Bitmap, Bounds, Interpretation};
 use lakeshared_expression::batch::{BATCH_ROW_COUNT, Batch, BatchColumn, is_sparse};
 use lakeshared_expression::function::is_result_size_error;
 use lakeshared_expression::kernels::{
-    collect_indexes, fill_masked, gather_values, subtract_rows, zip_values,
+    collect_indexes, fill_masked, gather_values, prefetch, subtract_rows, zip_values,
 };
 use lakeshared_expression::scalar::{Predicate, Scalar, apply_predicates};
 use lakeshared_expression::vector::{Rows, Vector};
@@ -24,6 +24,8 @@ const MAX_EXISTENCE_PAIR_COUNT: u32 = 64;
 
 /// Pairs are written in steps of this length, so that short runs cause no branch misprediction.
 const PAIR_STEP: usize = 8;
+
+const MAX_CACHED_FLAG_COUNT: usize = 1 << 19;
 
 #[derive(Debug)]
 pub struct JoinProbe {
@@ -81,7 +83,7 @@ impl JoinProbe {
                 None if self.kind == JoinKind::Left && self.conditions.is_empty() => {
                     fill_masked(&mut slots, &matched_rows, false, table.null_row);
                     let mut batch = batch.clone();
-                    append_build_columns(&mut batch, table, slots);
+                    append_outer_columns(&mut batch, table, slots, &matched_rows);
                     return consume(batch);
                 }
                 None => self.join_unique(table, batch, matched_rows, slots, consume)?,
@@ -139,6 +141,9 @@ impl JoinProbe {
             }
             // Two threads can both find a flag unset, which only repeats the row.
             let is_new = |row: u32| !flags[row as usize].load(Relaxed);
+            if flags.len() > MAX_CACHED_FLAG_COUNT {
+                (build_rows.iter()).for_each(|&row| prefetch(&flags[row as usize]));
+            }
             retain_branchless(&mut build_rows, is_new);
             retain_branchless(&mut build_rows, |row| {
                 let was_new = is_new(row);
@@ -355,6 +360,37 @@ fn append_build_columns<'a>(batch: &mut Batch<'a>, table: &'a JoinTable, build_r
     let rows = Rows::Indexes(Rc::new(build_rows));
     let columns = table.columns.iter();
     (batch.columns).extend(columns.map(|column| BatchColumn::from_rows(column, rows.clone())));
+}
+
+/// Like `append_build_columns`. `build_rows` has the table's NULL row except for `matched_rows`, which
+/// saves gathering the validity of a column without other NULLs.
+fn append_outer_columns<'a>(
+    batch: &mut Batch<'a>,
+    table: &'a JoinTable,
+    build_rows: Vec<u32>,
+    matched_rows: &Bitmap,
+) {
+    let rows = Rows::Indexes(Rc::new(build_rows));
+    for (column, &has_nulls) in table.columns.iter().zip(&table.null_flags) {
+        let interpretation = column.get_interpretation();
+        if has_nulls
+            || !matches!(
+                interpretation,
+                Interpretation::Word | Interpretation::Scaled { .. }
+            )
+        {
+            batch
+                .columns
+                .push(BatchColumn::from_rows(column, rows.clone()));
+            continue;
+        }
+        let (values, bounds) = rows.decode_integers(column);
+        let validity = Some(matched_rows.clone()).filter(Bitmap::has_zeros);
+        batch.columns.push(BatchColumn::Computed(Rc::new(Vector {
+            interpretation: interpretation.clone(),
+            ..Vector::from_bounded_words(values, bounds, validity)
+        })));
+    }
 }
 
 fn append_null_columns<'a>(batch: &mut Batch<'a>, table: &'a JoinTable) {

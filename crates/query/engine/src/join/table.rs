@@ -64,6 +64,8 @@ pub struct JoinTable {
     pub match_flags: Vec<AtomicBool>,
     /// For an outer join, a batch of NULLs for each column.
     pub null_columns: Vec<Column>,
+    /// For each column, whether an indexed row is NULL.
+    pub null_flags: Vec<bool>,
     /// One for each key.
     pub filters: Vec<Option<ColumnFilter>>,
     encoding: KeyEncoding,
@@ -208,7 +210,11 @@ impl JoinTable {
         }
         let null_columns = (columns.iter().filter(|_| build_side.has_null_row))
             .map(|column| Column::from_constant(column.get_class(), &Datum::Null, BATCH_ROW_COUNT));
+        let has_nulls = |column: &Arc<Column>| {
+            (column.get_validity()).is_some_and(|valid| valid.count_ones() < rows.count_rows())
+        };
         Ok(JoinTable {
+            null_flags: columns.iter().map(has_nulls).collect(),
             null_columns: null_columns.collect(),
             filters,
             match_flags: (0..flag_count).map(|_| AtomicBool::new(false)).collect(),

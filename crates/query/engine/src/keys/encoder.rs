@@ -152,15 +152,30 @@ fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
 
 /// Returns the two words of each `uuid`.
 pub fn split_uuids(vector: &Vector) -> [Rc<Vector>; 2] {
-    let pairs = map_values(&vector.values, |entry| {
-        match vector.interpretation.get_value(entry) {
-            Value::Bytes(bytes) => bytemuck::try_pod_read_unaligned(bytes).unwrap_or([0_i64; 2]),
-            _ => [0; 2],
-        }
-    });
+    let pairs =
+        match &vector.interpretation {
+            Interpretation::Datums(datums) if datums.get_buffers().0.len() == datums.len() * 16 => {
+                let (uuids, _) = datums.get_buffers().0.as_chunks::<16>();
+                Vec::from_iter(
+                    (vector.values.iter()).map(|&entry| bytemuck::cast(uuids[entry as usize])),
+                )
+            }
+            // A NULL row can refer to an empty entry.
+            interpretation => Vec::from_iter(vector.values.iter().map(|&entry| {
+                match interpretation.get_value(entry) {
+                    Value::Bytes(bytes) => {
+                        bytemuck::try_pod_read_unaligned(bytes).unwrap_or([0_i64; 2])
+                    }
+                    _ => [0; 2],
+                }
+            })),
+        };
     [0, 1].map(|index| {
         Rc::new(Vector::from_words(
-            map_values(&pairs, move |pair| pair[index]),
+            map_values(
+                &pairs,
+                move |pair: [i64; 2]| if index == 0 { pair[0] } else { pair[1] },
+            ),
             vector.validity.clone(),
         ))
     })

@@ -4,7 +4,8 @@ use lakeshared_columnar::Value;
 use lakeshared_plan::AggregateFunction::{AnyValue, Count, Max, Min, Sum};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
-    Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan, ScanError,
+    Aggregate, ArithmeticOperator, ComparisonOperator, DataType, DateUnit, Plan, RankKind,
+    RankLimit, ScanError, SortKey, Window, WindowFunction,
 };
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_types::Datum;
@@ -231,4 +232,132 @@ fn groupings_larger_than_memory_spill() {
         let (rows, spilled_bytes) = cluster.run_plan(&groups).unwrap();
         assert!(spilled_bytes > 0 && Ok(format_rows(&groups, rows)) == expected);
     }
+}
+
+/// Returns morsels' rows of `TYPES`. The first three columns depend on one of `key_count` keys.
+fn generate_keyed_rows(key_count: i64, key_step: i64) -> Vec<Vec<Row>> {
+    let random = &mut SmallRng::seed_from_u64(0);
+    let mut generate_row = |part_index: i64| {
+        let key = random.random_range(0..key_count);
+        // Equal keys have different scales in different morsels.
+        let (mantissa, scale) = if part_index == 3 {
+            (key * 10, 3)
+        } else {
+            (key, 2)
+        };
+        vec![
+            if part_index == 5 && key % 500 == 0 {
+                Datum::Null
+            } else {
+                Datum::Word(key * key_step)
+            },
+            encode_text(&format!("key {key}")),
+            Value::Scaled { mantissa, scale }.to_datum(),
+            Datum::Word(random.random_range(0..1_000_000)),
+        ]
+    };
+    Vec::from_iter((0..12).map(|index| (0..4500).map(|_| generate_row(index)).collect()))
+}
+
+#[test]
+fn nearly_unique_keys_match_the_reference() {
+    let distinct_count = Aggregate {
+        is_distinct: true,
+        ..create_call(Count, Some(Column(1)))
+    };
+    let totals = vec![
+        create_call(Sum, Some(Column(2))),
+        create_call(Count, None),
+        create_call(Max, Some(Column(3))),
+    ];
+    let is_kept = Column(3).compare_with(
+        ComparisonOperator::Greater,
+        Expression::from_word(DataType::Int4, 999),
+    );
+    for (key_count, key_step) in [
+        (1 << 40, 1),
+        (300_000, 1),
+        (300_000, 1 << 20),
+        (9000, 1 << 20),
+    ] {
+        let parts = generate_keyed_rows(key_count, key_step);
+        let tables = [Vec::from_iter(
+            parts.iter().map(|rows| create_morsel(&TYPES, rows)),
+        )];
+        let (scan, rows) = (scan_all_columns(0, &TYPES), [parts.concat()]);
+        for plan in [
+            scan.clone()
+                .add_aggregation(vec![Column(0)], totals.clone()),
+            scan.clone()
+                .add_aggregation(vec![Column(2), Column(0)], totals.clone()),
+            scan.clone()
+                .add_aggregation(Vec::new(), vec![distinct_count.clone()]),
+            scan.add_filter(vec![is_kept.clone()])
+                .add_aggregation(vec![Column(1)], totals.clone()),
+        ] {
+            let expected = Ok(format_rows(&plan, interpret_plan(&plan, &rows).unwrap()));
+            let context = &create_context(usize::MAX);
+            assert!(
+                run_in_context(&plan, &tables, 1, context) == expected,
+                "{key_count} {plan:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn first_rows_of_many_partitions_match_the_reference() {
+    for (key_count, kind, max_rank) in [
+        (300_000, RankKind::RowNumber, 1),
+        (700, RankKind::Rank, 3),
+        (700, RankKind::DenseRank, 20),
+    ] {
+        let parts = generate_keyed_rows(key_count, 3);
+        let tables = [Vec::from_iter(
+            parts.iter().map(|rows| create_morsel(&TYPES, rows)),
+        )];
+        let plan = scan_all_columns(0, &TYPES).add_window(Window {
+            partition_columns: vec![0],
+            sort_keys: vec![SortKey::new(3, true)],
+            functions: vec![WindowFunction::Rank(kind)],
+            limit: Some(RankLimit { kind, max_rank }),
+            // The overestimate gives many partitions of the exchange.
+            estimated_row_count: 1 << 28,
+            estimated_partition_count: 1 << 28,
+        });
+        let expected = Ok(format_rows(
+            &plan,
+            interpret_plan(&plan, &[parts.concat()]).unwrap(),
+        ));
+        assert!(
+            run_in_context(&plan, &tables, 1, &create_context(usize::MAX)) == expected,
+            "{kind:?}"
+        );
+    }
+}
+
+#[test]
+fn top_n_larger_than_memory_spills() {
+    const MEMORY_LIMIT_BYTES: usize = 8 << 20;
+    let types = [DataType::Int8; 2];
+    let create_row = |index: i64| {
+        vec![
+            Datum::Word(index * 7919 % 400_000),
+            Datum::Word(index << 40),
+        ]
+    };
+    let rows = Vec::from_iter((0..400_000).map(create_row));
+    let tables = [Vec::from_iter(
+        rows.chunks(8000).map(|rows| create_morsel(&types, rows)),
+    )];
+    let plan = Plan::TopN {
+        input: Box::new(scan_all_columns(0, &types)),
+        keys: vec![SortKey::new(0, true)],
+        row_count: 300_001,
+    };
+    let limits = StageLimits::new(1, MEMORY_LIMIT_BYTES);
+    let mut cluster =
+        ExchangeCluster::new(&tables, limits, MEMORY_LIMIT_BYTES, MEMORY_LIMIT_BYTES / 8);
+    let (actual, spilled_bytes) = cluster.run_plan(&plan).unwrap();
+    assert!(spilled_bytes > 0 && actual == interpret_plan(&plan, &[rows]).unwrap());
 }

@@ -221,7 +221,8 @@ fn split_into_buckets(
     context: &ExecutionContext,
 ) -> Result<Vec<BucketRows>> {
     let (row_count, byte_count) = (count_rows(chunks), count_bytes(chunks));
-    let partitioner = Partitioner::from_count(if keys.is_empty() { 1 } else { bucket_count });
+    let partitioner =
+        Partitioner::prefer_ranges(keys, chunks, if keys.is_empty() { 1 } else { bucket_count });
     let mut reservation = context.create_reservation();
     reservation.grow(byte_count)?;
     let sorted_chunks = map_items(context, chunks.len(), row_count, |index| {

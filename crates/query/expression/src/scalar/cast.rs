@@ -2,10 +2,13 @@
 
 use std::rc::Rc;
 
-use lakeshared_columnar::{Bitmap, Interpretation};
+use lakeshared_columnar::{Bitmap, Bounds, Interpretation};
 use lakeshared_plan::DataType::{self, Date, Float4, Float8, Timestamp};
 
-use super::datetime::{convert_date_to_timestamp, convert_timestamp_to_date};
+use super::datetime::{
+    END_TIMESTAMP_DAY, MICROS_PER_DAY, MIN_DAY, convert_date_to_timestamp,
+    convert_timestamp_to_date,
+};
 use crate::Result;
 use crate::error::create_integer_overflow_error;
 use crate::kernels::map_values;
@@ -40,7 +43,21 @@ pub fn cast_vector(
             encode_float(Float8, decode_float(Float4, word))
         })),
         (_, Float8) => create_words(map_values(words, |word| encode_float(Float8, word as f64))),
-        (Timestamp, _) => create_words(map_values(words, convert_timestamp_to_date)),
+        (Timestamp, _) => {
+            let [min, max] =
+                [operand.bounds.min, operand.bounds.max].map(convert_timestamp_to_date);
+            match min == max {
+                true => Vector::from_bounded_words(
+                    vec![min; words.len()],
+                    Bounds::new(min, max),
+                    operand.validity.clone(),
+                ),
+                false => create_words(map_values(words, convert_timestamp_to_date)),
+            }
+        }
+        (Date, _) if Bounds::new(MIN_DAY, END_TIMESTAMP_DAY - 1).contains(operand.bounds) => {
+            create_words(map_values(words, |date| date * MICROS_PER_DAY))
+        }
         (Date, _) => operand.try_map_words(active, |_, date| convert_date_to_timestamp(date))?,
         (_, DataType::Numeric) => Rc::unwrap_or_clone(operand).into_scaled(0, None),
         (DataType::Numeric, _) if operand.get_scale() == Some(0) => {

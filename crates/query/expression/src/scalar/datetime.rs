@@ -20,7 +20,7 @@ pub const MICROS_PER_DAY: i64 = SECONDS_PER_DAY * MICROS_PER_SECOND;
 /// 4714-11-24 BC, the first valid date and timestamp.
 pub const MIN_DAY: i64 = -2_451_545;
 /// 294277-01-01, the first day that has no valid timestamp.
-const END_TIMESTAMP_DAY: i64 = 106_751_983;
+pub const END_TIMESTAMP_DAY: i64 = 106_751_983;
 const NEGATIVE_INFINITE_DATE: i64 = i32::MIN as i64;
 const INFINITE_DATE: i64 = i32::MAX as i64;
 

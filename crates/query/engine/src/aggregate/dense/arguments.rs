@@ -69,16 +69,21 @@ impl<'a> SharedArgument<'a> {
         filter_bit: usize,
     ) -> Column {
         let index = self.first_addend_index;
-        let null_counts = totals.count_nulls(index, groups, filter_bit);
-        let value_counts = zip_values(
-            &totals.count_rows(groups, filter_bit),
-            &null_counts,
-            i64::wrapping_sub,
-        );
+        let count_values = || {
+            let null_counts = totals.count_nulls(index, groups, filter_bit);
+            zip_values(
+                &totals.count_rows(groups, filter_bit),
+                &null_counts,
+                i64::wrapping_sub,
+            )
+        };
         if function == Function::Count {
-            return Column::from_integers(&value_counts, None, None);
+            return Column::from_integers(&count_values(), None, None);
         }
-        let validity = build_mask(&value_counts, |count| count > 0);
+        let validity = match filter_bit == 0 && totals.null_counts[index].is_empty() {
+            true => Bitmap::new(groups.len(), true),
+            false => build_mask(&count_values(), |count| count > 0),
+        };
         if let Some(wide) = &self.wide {
             return wide.build_sums(totals, index, groups, filter_bit, &validity);
         }
