@@ -3,6 +3,7 @@
 import argparse
 import os
 import sys
+import tempfile
 import time
 import tomllib
 from contextlib import ExitStack, closing
@@ -15,18 +16,29 @@ from bench.options import create_parser
 from bench.query_suite import are_rows_equal, start_cluster
 from bench.scans.loading import run_concurrently
 from harness.cluster import Cluster, Row, wait_until
+from harness.ledger import run_write_mix
 
 ROWS_PER_DAY = 1_000_000
 BATCH_ROW_COUNT = 20_000
+CREATE_SQL = (
+    "CREATE TABLE IF NOT EXISTS events (paid_on date, dealer_id int, cents int, channel int)"
+)
 INSERT_SQL = """INSERT INTO events
     SELECT date '2020-01-01' + {day}, (hashint8(id) & 2147483647) % 5000,
            5000 + (hashint8(-id) & 2147483647) % 90000, (hashint8(3 * id) & 63)
     FROM generate_series({first_id}::bigint, {last_id}) id"""
+# It changes no result. Nine of ten updates go to the last fiftieth of the table.
+WRITE_SCRIPT = r"""\set first_block CASE WHEN random(1, 10) = 1 THEN 0 ELSE :blocks * 49 / 50 END
+\set block random(:first_block, :blocks - 1)
+\set line random(1, 185)
+UPDATE events SET channel = channel + 1 WHERE ctid = format('(%s,%s)', :block::int, :line::int)::tid
+"""
 QUERIES = {
     "one day": "SELECT count(*), sum(cents) FROM events WHERE paid_on = '2020-01-08'",
     "one column": "SELECT count(*), sum(cents) FROM events",
     "by dealer": "SELECT dealer_id, sum(cents) FROM events GROUP BY 1 ORDER BY 1",
 }
+UPDATE_COUNT_SQL = "SELECT pg_stat_get_tuples_updated('events'::regclass)"
 # Short retention and small page caches keep the disk space of one machine low.
 CLUSTER_OPTIONS = [
     *["--readers=0", "--scan-nodes=1", "--storage-nodes=1", "--log-nodes=1", "--retention=2s"],
@@ -43,6 +55,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add_option("--rows", type=int, default=100_000_000, help="the table grows to this size")
     add_option("--runs", type=int, default=3, help="alternating runs of each query")
     add_option("--queries", nargs="+", choices=list(QUERIES), default=list(QUERIES), help="to run")
+    add_option("--write-rate", type=int, default=0, help="updates a second, after DuckDB's runs")
+    add_option("--write-seconds", type=int, default=60, help="of updates before the first scan")
     add_option("--scan-cores", type=int, default=8, help="for the scan node and for DuckDB")
     add_option("--data-dir", type=Path, help="keep the cluster running here")
     add_option("--httpfs", default="httpfs", help="DuckDB's installed extension, or its file")
@@ -56,22 +70,23 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     return parser.parse_known_args()
 
 
+def list_event_inserts(first_id: int, end_id: int) -> list[str]:
+    return [
+        INSERT_SQL.format(
+            day=start // ROWS_PER_DAY, first_id=start, last_id=start + BATCH_ROW_COUNT - 1
+        )
+        for start in range(first_id, end_id, BATCH_ROW_COUNT)
+    ]
+
+
 def load_events(cluster: Cluster, row_count: int) -> None:
-    cluster.query(
-        "CREATE TABLE IF NOT EXISTS events (paid_on date, dealer_id int, cents int, channel int)"
-    )
+    cluster.query(CREATE_SQL)
     with cluster.connect(columnar="require") as connection:
         [(old_count,)] = connection.execute("SELECT count(*) FROM events")
     if old_count >= row_count:
         return
     cluster.kill_nodes("scan1", empty_disks=True)
-    statements = [
-        INSERT_SQL.format(
-            day=start // ROWS_PER_DAY, first_id=start, last_id=start + BATCH_ROW_COUNT - 1
-        )
-        for start in range(old_count, row_count, BATCH_ROW_COUNT)
-    ]
-    run_concurrently(cluster.dsn, statements)
+    run_concurrently(cluster.dsn, list_event_inserts(old_count, row_count))
     cluster.flush(image_all_stripes=True)
     cluster.start()
 
@@ -106,9 +121,8 @@ def time_duckdb(cluster: Cluster, sql: str, thread_count: int, extension: str) -
     return rows
 
 
-def restart_scan_node(cluster: Cluster, cpus: list[int], keeps_disk: bool) -> None:
-    """Also removes the node's files from the kernel's page cache."""
-    directory = cluster.get_node("scan1").data_directory
+def measure_scan_disk(cluster: Cluster) -> int:
+    """Waits until the scan node has written its downloads."""
     sizes = [-1]
 
     def is_disk_unchanged() -> bool:
@@ -116,6 +130,13 @@ def restart_scan_node(cluster: Cluster, cpus: list[int], keeps_disk: bool) -> No
         return sizes[-1] == sizes[-2]
 
     wait_until(is_disk_unchanged, "the scan node has written its cache")
+    return sizes[-1]
+
+
+def restart_scan_node(cluster: Cluster, cpus: list[int], keeps_disk: bool) -> None:
+    """Also removes the node's files from the kernel's page cache."""
+    directory = cluster.get_node("scan1").data_directory
+    measure_scan_disk(cluster)
     cluster.kill_nodes("scan1")
     for path in [*directory.glob("images/*"), *directory.glob("files/*")]:
         if not keeps_disk:
@@ -128,27 +149,28 @@ def restart_scan_node(cluster: Cluster, cpus: list[int], keeps_disk: bool) -> No
     pin_process(cluster.get_node("scan1").pid or 0, cpus)
 
 
+def start_writes(stack: ExitStack, cluster: Cluster, rate: int) -> None:
+    script_path = Path(stack.enter_context(tempfile.TemporaryDirectory())) / "update.sql"
+    script_path.write_text(WRITE_SCRIPT)
+    [(block_count,)] = cluster.query("SELECT pg_relation_size('events') / 8192")
+    options = [f"--rate={rate}", f"--define=blocks={block_count}", "--client=64", "--time=86400"]
+    stack.enter_context(run_write_mix(cluster.dsn, 0, *options, scripts=[str(script_path)]))
+
+
 def time_scan(cluster: Cluster, sql: str, tier: str) -> list[Row]:
-    scan_pid, store_pid = (cluster.get_node(name).pid or 0 for name in ["scan1", "store"])
-
-    def read_counters() -> list[float]:
-        store_bytes = int(Path(f"/proc/{store_pid}/io").read_text().split()[1])
-        return [read_cpu_seconds([scan_pid]), read_cpu_seconds([store_pid]), store_bytes / MIB]
-
+    scan_pid = cluster.get_node("scan1").pid or 0
     with cluster.connect(columnar="require") as connection:
         connection.execute("SET lakeshared.aggregate_cache = off")
         # This waits until the node follows the log, and reads no image.
         connection.execute("SELECT count(*) FROM events WHERE paid_on < '2000-01-01'")
-        counters, start_time = read_counters(), time.perf_counter()
+        disk_bytes = measure_scan_disk(cluster)
+        start_cpu_seconds, start_time = read_cpu_seconds([scan_pid]), time.perf_counter()
         cursor = connection.execute(sql)
-        seconds = time.perf_counter() - start_time
-        scan_cpu, store_cpu, mib = (
-            new - old for new, old in zip(read_counters(), counters, strict=True)
-        )
         print(
-            f"  {tier}: {seconds * 1000:.0f} ms, {scan_cpu:.2f} core-s,"
-            f" {read_resident_bytes(scan_pid) / MIB:.0f} MiB resident;"
-            f" the store sent {mib:.1f} MiB in {store_cpu:.2f} core-s"
+            f"  {tier}: {(time.perf_counter() - start_time) * 1000:.0f} ms,"
+            f" {read_cpu_seconds([scan_pid]) - start_cpu_seconds:.2f} core-s,"
+            f" {read_resident_bytes(scan_pid) / MIB:.0f} MiB resident,"
+            f" {(measure_scan_disk(cluster) - disk_bytes) / MIB:.1f} MiB added to the disk cache"
         )
         return cursor.fetchall()
 
@@ -161,17 +183,24 @@ def main() -> int:
         cluster = start_cluster(stack, arguments.data_dir, options)
         load_events(cluster, arguments.rows)
         os.sched_setaffinity(0, cpus)
-        for name in [name for name in arguments.queries for _ in range(arguments.runs)]:
+        names = [name for name in arguments.queries for _ in range(arguments.runs)]
+        results: dict[str, list[list[Row]]] = {name: [] for name in names}
+        for name in names if arguments.duckdb_threads else []:
             print(f"{name}:", flush=True)
-            results = [
-                time_duckdb(cluster, QUERIES[name], count, arguments.httpfs)
-                for count in arguments.duckdb_threads
-            ]
+            for count in arguments.duckdb_threads:
+                results[name].append(time_duckdb(cluster, QUERIES[name], count, arguments.httpfs))
+        if arguments.write_rate:
+            start_writes(stack, cluster, arguments.write_rate)
+            time.sleep(arguments.write_seconds)
+        for name in names:
+            [(update_count,)] = cluster.query(UPDATE_COUNT_SQL)
+            print(f"{name}, after {update_count:,} updates:", flush=True)
             for tier in ["object store", "disk", "memory"]:
                 if tier != "memory":
                     restart_scan_node(cluster, cpus, keeps_disk=tier == "disk")
-                results.append(time_scan(cluster, QUERIES[name], tier))
-            wrong_count += sum(not are_rows_equal(rows, results[0]) for rows in results)
+                results[name].append(time_scan(cluster, QUERIES[name], tier))
+        for first, *others in results.values():
+            wrong_count += sum(not are_rows_equal(rows, first) for rows in others)
     print(f"{wrong_count} results differ")
     return 1 if wrong_count else 0
 

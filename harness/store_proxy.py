@@ -1,5 +1,6 @@
 """Records a command's requests to a local cluster's object store, so that a test can repeat one."""
 
+import socket
 import threading
 import tomllib
 from collections.abc import Callable, Iterator
@@ -64,6 +65,7 @@ def record_store_requests(
     for method in ["GET", "HEAD", "PUT", "POST", "DELETE"]:
         setattr(ProxyHandler, f"do_{method}", ProxyHandler.forward_request)
     with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as server:
+        server.socket.listen(socket.SOMAXCONN)
         threading.Thread(target=server.serve_forever).start()
         try:
             config_path = cluster.config_path.with_name("proxied.toml")

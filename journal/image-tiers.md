@@ -9,7 +9,7 @@ the least recently used, so one pass over history replaced every column that had
 
 | Option | Outcome |
 |---|---|
-| Decoded columns | Rejected. They save 1 to 2 ns a value, but take 4 bytes where Parquet has 2.3 to 3.1, and 1 where it has 0.2 to 0.8. Sixteen cores decode about 10 GB of Parquet a second, so the disk is the limit |
+| Decoded columns | Rejected at first; see [packed columns](packed-columns.md). They save 1 to 2 ns a value, but take 4 bytes where Parquet has 2.3 to 3.1, and 1 where it has 0.2 to 0.8. Sixteen cores decode about 10 GB of Parquet a second, so the disk is the limit |
 | Sparse copies of objects, as on storage nodes | Rejected. That cache evicts whole files, and sorts all of them for each eviction |
 | **One file for each column of an image, as downloaded** | Chosen. The manifest's checksum verifies it, so it needs no sync and no index, and outlasts a restart |
 

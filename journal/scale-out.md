@@ -61,3 +61,8 @@ Warming a follower before the switch would remove the stall, and is not built.
 
 Two `remove-nodes` commands started together. The second replaced the first one's change, as designed, but the
 first kept waiting for loads that had been cancelled, with an hour's timeout. It now polls the record and fails.
+
+## Sixteen scan nodes with stripes
+
+The questions: do 16 scan nodes under `adaptive` give 90% of the sum of their separate throughputs, and what do the loss or the addition of one, a
+cold scan, or too little memory do to the p99 at that size? One machine cannot answer them, because 64 scan cores and 16 disks do not fit in it.

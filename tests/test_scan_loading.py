@@ -9,6 +9,7 @@ import pytest
 
 from harness.cluster import Cluster, wait_until
 from harness.ledger import compare_scan_paths
+from harness.store_proxy import record_store_requests
 
 
 def test_scan_that_outlasts_retention_finishes_and_delays_no_other_table(
@@ -123,11 +124,26 @@ def test_first_scan_of_many_partitions_loads_them_together(
     )
     cluster.flush(image_all_stripes=True)
     cluster.kill_nodes("scan1", empty_disks=True)
-    cluster.start("--config=scan.file_cache_mib=0")
-    with cluster.connect(columnar="require") as connection:
+    image_paths, has_enough_requests = set(), threading.Event()
+
+    def delay_images(request):
+        """No image arrives until half of them were requested."""
+        if ".parquet" not in request.path:
+            return True
+        image_paths.add(request.path)
+        if len(image_paths) >= partition_count // 2:
+            has_enough_requests.set()
+        return has_enough_requests.wait(60)
+
+    with (
+        record_store_requests(cluster, delay_images) as (config_path, _),
+        cluster.run_node_process("scan1", config_path),
+        cluster.connect(columnar="require") as connection,
+    ):
+        cluster.wait_for_node_reports("scan1")
         rows = connection.execute("SELECT sum(id) FROM events").fetchall()
     assert rows == [(sum(range(partition_count)),)]
-    assert cluster.read_log("scan1").count("loaded tables") <= 10
+    assert len(image_paths) == partition_count
 
 
 @pytest.mark.parametrize("row_count", [0, 1000])

@@ -26,6 +26,8 @@ EDGE_VALUES = {
     "bool": ["false", "true"],
 }
 STRIPE_COUNT = 9
+# Each Parquet page starts with it.
+ZSTD_MAGIC = bytes.fromhex("28b52ffd")
 
 
 @pytest.fixture(scope="module")
@@ -57,6 +59,15 @@ def cluster(start_module_cluster):
 def restart_scan_node(cluster, empty_disks):
     cluster.kill_nodes("scan1", empty_disks=empty_disks)
     cluster.start()
+
+
+def read_cache_files(cluster):
+    """Returns the content of each file by its path."""
+    contents = {}
+    for path in cluster.get_node("scan1").data_directory.glob("images/*"):
+        with suppress(FileNotFoundError):
+            contents[path] = path.read_bytes()
+    return contents
 
 
 def explain_scan(cluster, sql):
@@ -117,8 +128,7 @@ def test_only_needed_columns_are_fetched_and_the_disk_keeps_them(cluster):
         return [node[f"{tier} Bytes"] for tier in ["Memory", "Disk", "Object Store"]]
 
     def get_disk_bytes():
-        paths = cluster.get_node("scan1").data_directory.glob("images/*")
-        return sum(path.stat().st_size for path in paths)
+        return sum(map(len, read_cache_files(cluster).values()))
 
     column_bytes = 4 * ROW_COUNT
     assert 0 < get_tier_bytes("paid_on = '2020-03-01'")[2] < column_bytes / 15
@@ -132,6 +142,38 @@ def test_only_needed_columns_are_fetched_and_the_disk_keeps_them(cluster):
     wait_until(lambda: get_disk_bytes() >= fetched_bytes, "the column is on the disk")
     restart_scan_node(cluster, empty_disks=False)
     assert get_tier_bytes() == [0, fetched_bytes, 0]
+
+
+def test_columns_that_exceed_the_memory_are_packed_on_the_disk(cluster, request):
+    def restart_with_memory(memory_mib):
+        cluster.kill_nodes("scan1", empty_disks=True)
+        cluster.start(f"--config=scan.table_memory_mib={memory_mib}")
+
+    def check_answer(sql):
+        with cluster.connect() as connection:
+            connection.execute("SET lakeshared.aggregate_cache = off")
+            assert compare_scan_paths(connection, {sql: sql}) == []
+
+    def find_packed_files():
+        check_answer(total_sql)
+        files = [
+            (path, content)
+            for path, content in read_cache_files(cluster).items()
+            if len(content) > 4096 and ZSTD_MAGIC not in content
+        ]
+        return files if len(files) >= 6 else None
+
+    request.addfinalizer(lambda: restart_with_memory(0))
+    restart_with_memory(1)
+    total_sql = "SELECT sum(amount), max(paid_on), max(memo) FROM payments"
+    files = wait_until(find_packed_files, "the disk has packed columns")
+    check_answer(total_sql)
+    for index, (path, content) in enumerate(files):
+        flipped_content = content[:-99] + bytes([content[-99] ^ 1]) + content[-98:]
+        path.write_bytes([flipped_content, files[index - 1][1], b""][index % 3])
+    check_answer(total_sql)
+    for _ in range(3):
+        check_answer("SELECT * FROM edges ORDER BY block")
 
 
 def test_idle_sessions_take_no_threads(cluster):

@@ -30,11 +30,22 @@ STEP_COUNT = 12
 LARGE_TABLE_INTERVAL = 7
 MAX_LARGE_QUERY_COUNT = 100
 OUT_OF_MEMORY = "53000"
+# Scan nodes then evict columns, bases and tails, and rebase stripes, while GC deletes their files.
+EVICTION_OPTIONS = [
+    "--retention=2s",
+    "--store-latency-ms=0..2",
+    "--config=shard_map.blocks_per_stripe=16",
+    "--config=storage.flush_interval=200ms",
+    "--config=storage.reimage_percent=1",
+    "--config=scan.table_memory_mib=1",
+    "--config=scan.file_cache_mib=1",
+    "--config=scan.column_cache_mib=1",
+]
 # Only `fan_out` makes nodes exchange the rows of small tables.
 CLUSTER_OPTIONS = [
     # A loaded machine can stall all nodes for longer than the default lease.
-    ["--config=log.lease=20s", f"--config=scan.placement={placement}"]
-    for placement in ["fan_out", "adaptive", "fan_out"]
+    ["--config=log.lease=20s", f"--config=scan.placement={placement}", *options]
+    for placement, options in [("fan_out", []), ("adaptive", []), ("fan_out", EVICTION_OPTIONS)]
 ]
 TAKE_SNAPSHOT_SQL = "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT 1"
 # A sort below a join evaluates its keys for more rows, and a sorted input lets LIMIT stop early.
@@ -300,4 +311,6 @@ class Round:
         for shape, pattern in SHAPE_PATTERNS.items():
             self.report.counts[shape] += bool(re.search(pattern, str(scans)))
         self.report.counts["image"] += any(scan.get("Image Rows") for scan in scans)
+        for tier in ("Disk", "Object Store"):
+            self.report.counts[tier.lower()] += any(scan.get(f"{tier} Bytes") for scan in scans)
         self.report.counts["tail"] += any(scan.get("Tail Rows") for scan in scans)

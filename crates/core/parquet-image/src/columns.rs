@@ -52,6 +52,11 @@ impl ImageColumn<'_> {
         self.select_parts().into_iter().flatten()
     }
 
+    /// Returns the one of [`Self::list_parts`] that no other column needs.
+    pub fn get_value_part(&self) -> Option<ImagePart> {
+        self.select_parts()[1]
+    }
+
     /// Returns the row index, the values and the overflow values, each if it is needed.
     fn select_parts(&self) -> [Option<ImagePart>; 3] {
         let (header, Some(stored)) = (&self.summary.header, &self.stored) else {

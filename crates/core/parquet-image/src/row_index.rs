@@ -162,6 +162,11 @@ impl LiveRows {
         })
     }
 
+    /// Returns the first row and the row count of each run of consecutive offsets.
+    pub(crate) fn list_runs(&self) -> impl Iterator<Item = (RowVersion, u16)> {
+        self.runs.iter().map(|run| (run.first_row, run.row_count))
+    }
+
     /// Returns the index of each row in the row group.
     pub(crate) fn get_indexes(&self) -> &[u32] {
         self.indexes.get_or_init(|| {

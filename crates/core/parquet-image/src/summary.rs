@@ -111,6 +111,18 @@ impl ImageSummary {
         Ok(rows)
     }
 
+    /// Like `decode_rows`, but returns only the first of the rows that differ in nothing but their
+    /// consecutive offsets, with their number.
+    pub fn decode_runs(
+        &self,
+        row_group: usize,
+        row_index: &[u8],
+    ) -> Result<Vec<(RowVersion, u16)>> {
+        Ok(Vec::from_iter(
+            self.decode_live_rows(row_group, row_index)?.list_runs(),
+        ))
+    }
+
     pub(crate) fn decode_live_rows(
         &self,
         row_group: usize,

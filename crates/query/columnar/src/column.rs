@@ -1,5 +1,8 @@
 //! An immutable encoded column.
 
+mod bit_packing;
+mod disk_encoding;
+
 use std::sync::Arc;
 
 use lakeshared_pgformat::varlena::{Varlena, has_one_byte_header, is_external};

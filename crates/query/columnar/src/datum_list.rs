@@ -26,6 +26,11 @@ impl DatumList {
         DatumList { bytes, end_offsets }
     }
 
+    /// Reverses `get_buffers`.
+    pub(crate) fn from_buffers(bytes: Vec<u8>, end_offsets: Vec<usize>) -> DatumList {
+        DatumList { bytes, end_offsets }
+    }
+
     pub(crate) fn with_capacity_of(other: &DatumList) -> DatumList {
         DatumList {
             bytes: Vec::with_capacity(other.bytes.len()),

@@ -167,8 +167,17 @@ impl Codes {
 
     /// Checks that there are `row_count` codes and that the largest equals `span`.
     pub(crate) fn is_well_formed(&self, row_count: usize, span: u64) -> bool {
-        fn check<T: Copy + Ord + Into<u64>>(codes: &[T], row_count: usize, span: u64) -> bool {
-            codes.len() == row_count && codes.iter().copied().max().map_or(0, T::into) == span
+        #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+        fn check<T: Copy + Default + Ord + Into<u64>>(
+            codes: &[T],
+            row_count: usize,
+            span: u64,
+        ) -> bool {
+            let mut max = T::default();
+            for &code in codes {
+                max = if code > max { code } else { max };
+            }
+            codes.len() == row_count && max.into() == span
         }
         match self {
             Codes::Constant => span == 0,

@@ -99,6 +99,10 @@ fn values_survive_building_gathering_and_serialization() {
                 postcard::from_bytes(&postcard::to_stdvec(&column).unwrap()).as_ref(),
                 Ok(&column)
             );
+            assert_eq!(
+                Column::from_packed_bytes(&column.to_packed_bytes()).as_ref(),
+                Some(&column)
+            );
 
             let selection: Bitmap = datums.iter().map(|_| random.random_bool(0.7)).collect();
             merged.append_rows(&column, selection.iter_ones());
@@ -272,6 +276,49 @@ fn temporary_builder_shares_a_dictionary_until_another_one_follows() {
                 actual.get_value(row),
                 columns[indexes[row / 200]].get_value(row % 200)
             );
+        }
+    }
+}
+
+#[test]
+fn packing_is_exact_and_uses_the_structure_of_the_values() {
+    type Generator = fn(i64, i64) -> i64;
+    // Each generator maps a row's index and a random number to its value.
+    let cases: [(Generator, usize); 8] = [
+        (|_, number| number, 64),
+        (|_, number| number & 0x1fff, 13),
+        (|_, number| number >> 24, 40),
+        (|_, number| (number & 0xff) * 1_000_000, 8),
+        (|row, number| row * 7_777_777 + (number & 15), 5),
+        (|row, _| i64::MAX - row * 100_003 / 7, 2),
+        (|row, _| (row / 50).wrapping_mul(0x5851_f42d_4c95_7f2d), 3),
+        (
+            |_, number| if number % 50 == 0 { number >> 56 } else { 0 },
+            2,
+        ),
+    ];
+    let random = &mut StdRng::seed_from_u64(1);
+    for (index, (generate_value, bit_count)) in cases.into_iter().enumerate() {
+        for row_count in [1, 2, 63, 64, 65, 255, 256, 257, 1000, 65_536] {
+            let values = (0..row_count).map(|row| generate_value(row as i64, random.random()));
+            let values = Vec::from_iter(values);
+            for shift in [0, 32, 48, 56] {
+                let values = Vec::from_iter(values.iter().map(|value| value << shift >> shift));
+                let column = Column::from_integers(&values, None, None);
+                let content = column.to_packed_bytes();
+                assert!(
+                    shift > 0
+                        || content.len() <= 100 + bit_count * 32 + row_count * (bit_count + 1) / 8
+                        || row_count <= 1000,
+                    "case {index}: {}",
+                    content.len()
+                );
+                assert_eq!(
+                    Column::from_packed_bytes(&content[..content.len() - 1]),
+                    None
+                );
+                assert_eq!(Column::from_packed_bytes(&content), Some(column));
+            }
         }
     }
 }

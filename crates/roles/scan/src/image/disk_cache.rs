@@ -1,6 +1,6 @@
 //! Parts of images on the local disk, one file each, kept across restarts.
 //!
-//! Files are not synced, because each read is verified against a checksum from the manifest.
+//! Files are not synced, because each read is verified against a checksum.
 //!
 //! A part is on *probation* until it is read again, and then *protected*. Only parts on probation are
 //! evicted, so one pass over other data displaces no protected one. The victim is a random one, so a
@@ -30,6 +30,11 @@ pub struct PartKey(u128);
 
 impl PartKey {
     pub fn new(object_name: &str, part: &ImagePart) -> PartKey {
+        PartKey::for_variant(object_name, part, &[])
+    }
+
+    /// Identifies content that is a function of `part` and `variant`.
+    pub fn for_variant(object_name: &str, part: &ImagePart, variant: &[u8]) -> PartKey {
         // A branch reads its parent's objects under another directory.
         let file_name = object_name.rsplit('/').next().unwrap_or_default();
         let mut hasher = blake3::Hasher::new();
@@ -37,9 +42,14 @@ impl PartKey {
         for number in [part.offset, part.byte_count.into(), part.checksum.into()] {
             hasher.update(&number.to_le_bytes());
         }
+        hasher.update(variant);
         PartKey(u128::from_le_bytes(
             hasher.finalize().as_bytes().as_chunks().0[0],
         ))
+    }
+
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_le_bytes()
     }
 }
 
@@ -180,24 +190,31 @@ impl DiskCache {
         self.max_bytes.min((self.get_byte_count() + free_bytes) / 2)
     }
 
-    pub fn contains_part(&self, key: PartKey) -> bool {
-        self.index.lock().entries.contains_key(&key)
+    /// Returns the disk space of a cached part.
+    pub fn get_part_size(&self, key: PartKey) -> Option<usize> {
+        Some(self.index.lock().entries.get(&key)?.byte_count as usize)
     }
 
-    /// Returns verified bytes. A missing or damaged file is forgotten.
-    pub fn read_part(&self, key: PartKey, part: &ImagePart) -> Option<Bytes> {
+    fn contains_part(&self, key: PartKey) -> bool {
+        self.get_part_size(key).is_some()
+    }
+
+    /// Returns bytes that pass `is_valid`. A missing or damaged file is forgotten.
+    pub fn read_part(&self, key: PartKey, is_valid: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
         let path = self.get_path(key);
-        let content = fs::read(&path)
-            .ok()
-            .filter(|content| part.matches_content(content));
+        let content = fs::read(&path).ok().filter(|content| is_valid(content));
         if content.is_some() {
             self.index.lock().set_protection(key, true);
         } else if self.contains_part(key) {
             tracing::warn!(path = %path.display(), "the cache file is corrupt; fetching it again");
-            self.index.lock().remove_entry(key);
-            self.delete_file(key);
+            self.remove_part(key);
         }
         content.map(Bytes::from)
+    }
+
+    pub fn remove_part(&self, key: PartKey) {
+        self.index.lock().remove_entry(key);
+        self.delete_file(key);
     }
 
     /// Only one thread at a time may call it.

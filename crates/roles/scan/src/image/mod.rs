@@ -1,6 +1,8 @@
 //! Segments whose columns are read from a Parquet image on demand.
 
 mod disk_cache;
+mod download_limiter;
+mod packed_column;
 mod parts;
 
 use std::convert::Infallible;
@@ -15,9 +17,12 @@ use lakeshared_parquet_image::{
 use lakeshared_types::TableDescriptor;
 use rayon::prelude::*;
 
+use self::packed_column::{PackedColumn, unpack_row_group};
 use self::parts::ImageFile;
 pub use self::parts::PartReader;
-use crate::store::{ColumnGroup, ColumnSource, ColumnStore, ColumnSummary, LoadError, PartRead};
+use crate::store::{
+    ColumnGroup, ColumnSource, ColumnStore, ColumnSummary, Encoding, LoadError, PartRead,
+};
 use crate::table::{Address, HiddenColumn, SealedRows};
 
 const CONVERSION_THREAD_COUNT: usize = 8;
@@ -43,9 +48,9 @@ struct ImageContents {
     segments: Vec<Arc<SealedRows>>,
 }
 
-pub type ImageRowsResult = Result<Vec<Vec<RowVersion>>, LoadError>;
+pub type ImageRowsResult = Result<Vec<Vec<(RowVersion, u16)>>, LoadError>;
 
-/// Passes the index of each of `images` to `consume`, with the rows of each of its segments.
+/// Passes the index of each of `images` to `consume`, with the runs of rows of each of its segments.
 pub fn read_rows(images: &[Arc<Image>], consume: &(dyn Fn(usize, ImageRowsResult) + Sync)) {
     let old_images = Vec::from_iter(images.iter().filter(|image| image.contents.get().is_none()));
     let Ok(_) = map_concurrently(&old_images, CONVERSION_THREAD_COUNT, |image| {
@@ -132,7 +137,7 @@ impl Image {
 
     fn decode_rows(&self, row_index: &[u8]) -> ImageRowsResult {
         let summary = &self.get_contents()?.summary;
-        let rows = list_live_row_groups(summary).map(|index| summary.decode_rows(index, row_index));
+        let rows = list_live_row_groups(summary).map(|index| summary.decode_runs(index, row_index));
         (rows.collect::<Result<_, _>>()).map_err(|error| self.file.report_damage(error))
     }
 
@@ -225,39 +230,51 @@ impl RowGroupColumns {
         column: HiddenColumn,
         row_index: &[u8],
     ) -> Result<Column, ImageError> {
-        let get_word = |RowVersion {
-                            block,
-                            offset,
-                            attribute_count,
-                            ..
-                        }| match column {
-            HiddenColumn::Address => Address { block, offset }.to_word(),
-            _ => i64::from(attribute_count),
-        };
-        let rows = self.summary.decode_rows(self.row_group, row_index)?;
-        Ok(Column::from_integers(
-            &Vec::from_iter(rows.into_iter().map(get_word)),
-            None,
-            None,
-        ))
+        let mut words = Vec::with_capacity(self.summary.get_row_groups()[self.row_group].row_count);
+        for (row, row_count) in self.summary.decode_runs(self.row_group, row_index)? {
+            let RowVersion { block, offset, .. } = row;
+            let (first_word, step) = match column {
+                HiddenColumn::Address => (Address { block, offset }.to_word(), 1),
+                _ => (row.attribute_count.into(), 0),
+            };
+            words.extend((0..i64::from(row_count)).map(|index| first_word + index * step));
+        }
+        Ok(Column::from_integers(&words, None, None))
     }
 }
 
 impl ColumnSource for RowGroupColumns {
     fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>> {
-        let parts = Vec::from_iter(indexes.iter().map(|&index| self.list_parts(index)));
-        let mut reads = self
-            .parts
-            .request_parts(&self.file, &parts.concat())
-            .into_iter();
-        Vec::from_iter(
-            parts
-                .iter()
-                .map(|parts| reads.by_ref().take(parts.len()).collect()),
-        )
+        let (mut column_reads, mut parts, mut positions) = (Vec::new(), Vec::new(), Vec::new());
+        for (position, &index) in indexes.iter().enumerate() {
+            let name = &self.file.file.name;
+            let packed_read =
+                PackedColumn::describe_column(name, &self.summary, &self.descriptor, index)
+                    .and_then(|column| self.parts.request_packed_column(&self.file, column));
+            if packed_read.is_none() {
+                parts.extend(self.list_parts(index));
+                positions.resize(parts.len(), position);
+            }
+            column_reads.push(Vec::from_iter(packed_read));
+        }
+        for (position, read) in positions
+            .into_iter()
+            .zip(self.parts.request_parts(&self.file, &parts))
+        {
+            column_reads[position].push(read);
+        }
+        column_reads
     }
 
-    fn decode_column(&self, index: usize, contents: &[Bytes]) -> Result<Column, LoadError> {
+    fn decode_column(&self, index: usize, reads: &[Arc<PartRead>]) -> Result<Column, LoadError> {
+        if let [read] = reads
+            && read.encoding == Encoding::Packed
+        {
+            return unpack_row_group(&read.wait_for_result()?, self.row_group)
+                .ok_or_else(|| self.file.report_damage("a cached column is malformed"));
+        }
+        let contents: Result<Vec<_>, _> = reads.iter().map(|read| read.wait_for_result()).collect();
+        let contents = &contents?;
         let attributes = &self.descriptor.columns;
         let result = match attributes.get(index) {
             Some(descriptor) => (self.summary.open_column(index, descriptor))

@@ -11,20 +11,23 @@ use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_lake::FileRef;
 use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, SummarizedImage};
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
+use lakeshared_types::catch_panic;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use super::disk_cache::{DiskCache, PartKey};
-use crate::store::{ColumnStore, LoadError, PartRead, Tier};
+use super::download_limiter::DownloadLimiter;
+use super::packed_column::PackedColumn;
+use crate::store::{ColumnStore, Encoding, LoadError, PartRead, Tier};
 
 /// Each download has its own connection, so they also get at most a quarter of the descriptors.
 const MAX_DOWNLOAD_COUNT: u64 = 1024;
 /// A thread receives, decrypts and verifies about 1 GB a second.
 const CORES_PER_NETWORK_THREAD: usize = 4;
-/// The queue depth of the local disk.
-const DISK_THREAD_COUNT: usize = 16;
+/// Packing is outside the scheduler's control, so it gets only a part of the decoding threads.
+const PACKING_THREAD_DIVISOR: usize = 2;
 const MAX_CONVERSION_COUNT: usize = 8;
 /// One request covers two parts if their gap is at most this, or an eighth of their size.
 const MAX_SMALL_GAP_BYTES: u64 = 16 << 10;
@@ -58,17 +61,25 @@ pub struct PartReader {
     /// It is dropped first, so that no task has the last reference to `state`.
     runtime: Runtime,
     state: Arc<ReaderState>,
-    store: Arc<ColumnStore>,
     reads: Mutex<HashMap<PartKey, Weak<PartRead>>>,
 }
 
 struct ReaderState {
+    store: Arc<ColumnStore>,
     bucket: Bucket,
-    download_permits: Semaphore,
+    downloads: DownloadLimiter,
     conversion_permits: Semaphore,
+    packing_permits: Semaphore,
     local: Arc<LocalParts>,
-    write_queue: Sender<(PartKey, Bytes)>,
+    write_queue: Sender<PartWrite>,
     max_backlog_bytes: usize,
+}
+
+struct PartWrite {
+    key: PartKey,
+    content: Bytes,
+    /// The part to delete once `content` is on the disk.
+    replaced_key: Option<PartKey>,
 }
 
 struct LocalParts {
@@ -125,23 +136,29 @@ impl PartReader {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .thread_name("scan-fetch")
             .worker_threads(core_count.div_ceil(CORES_PER_NETWORK_THREAD))
-            .max_blocking_threads(DISK_THREAD_COUNT)
+            .max_blocking_threads(2 * MAX_CONVERSION_COUNT)
             .enable_all()
             .build()?;
         let download_count = MAX_DOWNLOAD_COUNT.min(getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4);
         let state = ReaderState {
             bucket,
-            download_permits: Semaphore::new(download_count as usize),
+            downloads: DownloadLimiter::new(download_count as usize),
             conversion_permits: Semaphore::new(MAX_CONVERSION_COUNT),
+            packing_permits: Semaphore::new(
+                store
+                    .get_decode_pool()
+                    .current_num_threads()
+                    .div_ceil(PACKING_THREAD_DIVISOR),
+            ),
             local,
             write_queue,
             max_backlog_bytes: (MIN_BACKLOG_BYTES.max(store.get_limits().memory_bytes / 16))
                 .min(max_disk_bytes as usize),
+            store,
         };
         Ok(PartReader {
             runtime,
             state: Arc::new(state),
-            store,
             reads: Mutex::default(),
         })
     }
@@ -155,7 +172,14 @@ impl PartReader {
         let mut downloads = Vec::new();
         let request_part = |&part: &ImagePart| {
             let key = PartKey::new(&image.file.name, &part);
-            let (read, is_new) = self.register_read(key, part);
+            let (read, is_new) = self.register_read(key, || {
+                let tier = self
+                    .state
+                    .local
+                    .get_part_size(key)
+                    .map_or(Tier::Bucket, |_| Tier::Disk);
+                (self.state.store).create_read(tier, Encoding::Parquet, part.byte_count as usize)
+            });
             if is_new {
                 let request = Request {
                     key,
@@ -180,8 +204,61 @@ impl PartReader {
         reads
     }
 
+    /// Returns `None` if the caller should decode the column from its parts instead. A column is packed
+    /// when a scan reads it from the disk while the memory is full, because more reads will follow.
+    pub fn request_packed_column(
+        &self,
+        image: &Arc<ImageFile>,
+        column: PackedColumn,
+    ) -> Option<Arc<PartRead>> {
+        let (state, key, part) = (&self.state, column.key, column.value_part);
+        let byte_count = state.local.get_part_size(key).or_else(|| {
+            let is_due = !state.store.has_free_memory()
+                && state.local.backlog.lock().1 < state.max_backlog_bytes;
+            is_due.then(|| {
+                state
+                    .local
+                    .get_part_size(PartKey::new(&image.file.name, &part))
+            })?
+        })?;
+        let (read, is_new) = self.register_read(key, || {
+            state
+                .store
+                .create_read(Tier::Disk, Encoding::Packed, byte_count)
+        });
+        if is_new {
+            let request = Request {
+                key,
+                part,
+                read: Arc::downgrade(&read),
+            };
+            let (state, image, runtime) =
+                (state.clone(), image.clone(), self.runtime.handle().clone());
+            self.state.store.start_disk_read(move || {
+                if request.read.strong_count() == 0 {
+                    return;
+                }
+                match state
+                    .local
+                    .read_part(key, |content| column.matches_content(content))
+                {
+                    Some(content) => request.finish_read(|| Ok(content)),
+                    None => drop(runtime.spawn(async move {
+                        let result = state.pack_column(&image, column).await;
+                        request.finish_read(|| result);
+                    })),
+                }
+            });
+        }
+        Some(read)
+    }
+
     /// Also returns whether the read has yet to be started.
-    fn register_read(&self, key: PartKey, part: ImagePart) -> (Arc<PartRead>, bool) {
+    fn register_read(
+        &self,
+        key: PartKey,
+        create_read: impl FnOnce() -> Arc<PartRead>,
+    ) -> (Arc<PartRead>, bool) {
         let mut reads = self.reads.lock();
         if let Some(read) = reads.get(&key).and_then(Weak::upgrade)
             && !matches!(read.get_result(), Some(Err(_)))
@@ -193,24 +270,23 @@ impl PartReader {
             let read_count = reads.len();
             reads.reserve(read_count);
         }
-        let tier = match self.state.local.contains_part(key) {
-            true => Tier::Disk,
-            false => Tier::Bucket,
-        };
-        let read = self.store.create_read(tier, part.byte_count as usize);
+        let read = create_read();
         reads.insert(key, Arc::downgrade(&read));
         (read, true)
     }
 
     fn start_local_read(&self, image: Arc<ImageFile>, request: Request) {
-        let state = self.state.clone();
-        self.runtime.spawn_blocking(move || {
+        let (state, runtime) = (self.state.clone(), self.runtime.handle().clone());
+        self.state.store.start_disk_read(move || {
             if request.read.strong_count() == 0 {
                 return;
             }
-            match state.local.read_part(request.key, &request.part) {
+            match state
+                .local
+                .read_part(request.key, |content| request.part.matches_content(content))
+            {
                 Some(content) => request.finish_read(|| Ok(content)),
-                None => drop(tokio::spawn(state.serve_download(
+                None => drop(runtime.spawn(state.serve_download(
                     image,
                     request.part.get_range(),
                     vec![request],
@@ -227,6 +303,7 @@ impl PartReader {
                 (self.state).cache_part(
                     PartKey::new(&image.file.name, &part),
                     converted.read_part(&part)?,
+                    None,
                 );
             }
             Ok::<_, ImageError>(())
@@ -269,19 +346,22 @@ impl ReaderState {
         range: Range<u64>,
         requests: Vec<Request>,
     ) {
-        let _permit = self.download_permits.acquire().await;
-        if requests
-            .iter()
-            .all(|request| request.read.strong_count() == 0)
-        {
-            return;
-        }
-        match self.download_parts(&image, range, &requests).await {
+        let parts = Vec::from_iter(requests.iter().map(|request| request.part));
+        let download = async {
+            match requests
+                .iter()
+                .any(|request| request.read.strong_count() > 0)
+            {
+                true => self.download_parts(&image, range, &parts).await,
+                false => Err(LoadError::Unavailable("the read was cancelled".to_owned())),
+            }
+        };
+        match self.downloads.run_download(download).await {
             Ok(contents) => requests
                 .iter()
                 .zip(contents)
                 .for_each(|(request, content)| {
-                    self.cache_part(request.key, content.clone());
+                    self.cache_part(request.key, content.clone(), None);
                     request.finish_read(|| Ok(content));
                 }),
             Err(error) => {
@@ -290,14 +370,54 @@ impl ReaderState {
         }
     }
 
+    async fn pack_column(
+        &self,
+        image: &ImageFile,
+        column: PackedColumn,
+    ) -> Result<Bytes, LoadError> {
+        let mut contents = Vec::new();
+        for &part in &column.source_parts {
+            contents.push(self.fetch_part(image, part).await?);
+        }
+        let _permit = self.packing_permits.acquire().await;
+        let (key, replaced_key) = (
+            column.key,
+            PartKey::new(&image.file.name, &column.value_part),
+        );
+        let (sender, receiver) = oneshot::channel();
+        let pack_parts = move || anyhow::Ok(catch_panic(|| column.pack_parts(&contents))??);
+        (self.store.get_decode_pool()).spawn_fifo(move || drop(sender.send(pack_parts())));
+        let result = receiver.await.expect("the task sends a result");
+        let content = result.map_err(|error| image.report_damage(error))?;
+        self.store.record_progress(Tier::Disk);
+        self.cache_part(key, content.clone(), Some(replaced_key));
+        Ok(content)
+    }
+
+    async fn fetch_part(&self, image: &ImageFile, part: ImagePart) -> Result<Bytes, LoadError> {
+        let (key, local) = (PartKey::new(&image.file.name, &part), self.local.clone());
+        let (sender, receiver) = oneshot::channel();
+        self.store.start_disk_read(move || {
+            drop(sender.send(local.read_part(key, |content| part.matches_content(content))));
+        });
+        if let Ok(Some(content)) = receiver.await {
+            return Ok(content);
+        }
+        let parts = [part];
+        let download = self.download_parts(image, part.get_range(), &parts);
+        let content = self.downloads.run_download(download).await?.remove(0);
+        self.cache_part(key, content.clone(), None);
+        Ok(content)
+    }
+
     async fn download_parts(
         &self,
         image: &ImageFile,
         range: Range<u64>,
-        requests: &[Request],
+        parts: &[ImagePart],
     ) -> Result<Vec<Bytes>, LoadError> {
         let split_content = |content: &Bytes, content_offset: u64| -> Option<Vec<Bytes>> {
-            let get_part = |Request { part, .. }: &Request| {
+            let get_part = |part: &ImagePart| {
                 let suffix = content.get((part.offset - content_offset) as usize..)?;
                 let bytes = suffix.get(..part.byte_count as usize)?;
                 part.matches_content(bytes)
@@ -306,7 +426,7 @@ impl ReaderState {
                         false => Bytes::copy_from_slice(bytes),
                     })
             };
-            requests.iter().map(get_part).collect()
+            parts.iter().map(get_part).collect()
         };
         match image.has_summary {
             true => {
@@ -347,6 +467,7 @@ impl ReaderState {
                     .download_range(&image.file.name, range.clone())
                     .await?,
             ) {
+                self.store.record_progress(Tier::Bucket);
                 return Ok(value);
             }
         }
@@ -355,35 +476,50 @@ impl ReaderState {
         )))
     }
 
-    fn cache_part(&self, key: PartKey, content: Bytes) {
+    fn cache_part(&self, key: PartKey, content: Bytes, replaced_key: Option<PartKey>) {
         let (contents, byte_count) = &mut *self.local.backlog.lock();
         if *byte_count < self.max_backlog_bytes && contents.insert(key, content.clone()).is_none() {
             *byte_count += content.len();
             // The receiver ends only after this sender.
-            let _ = self.write_queue.send((key, content));
+            let _ = self.write_queue.send(PartWrite {
+                key,
+                content,
+                replaced_key,
+            });
         }
     }
 }
 
 impl LocalParts {
-    fn contains_part(&self, key: PartKey) -> bool {
-        self.backlog.lock().0.contains_key(&key) || self.disk.contains_part(key)
+    fn get_part_size(&self, key: PartKey) -> Option<usize> {
+        let byte_count = self.backlog.lock().0.get(&key).map(Bytes::len);
+        byte_count.or_else(|| self.disk.get_part_size(key))
     }
 
-    fn read_part(&self, key: PartKey, part: &ImagePart) -> Option<Bytes> {
+    fn read_part(&self, key: PartKey, is_valid: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
         let content = self.backlog.lock().0.get(&key).cloned();
-        content.or_else(|| self.disk.read_part(key, part))
+        content.or_else(|| self.disk.read_part(key, is_valid))
     }
 
-    fn write_parts(&self, writes: impl Iterator<Item = (PartKey, Bytes)>) {
+    fn write_parts(&self, writes: impl Iterator<Item = PartWrite>) {
         set_thread_class(ThreadClass::Compute);
         let mut has_failed = false;
-        for (key, content) in writes {
+        for PartWrite {
+            key,
+            content,
+            replaced_key,
+        } in writes
+        {
             let result = self.disk.write_part(key, &content);
             if let (Err(error), false) = (&result, has_failed) {
                 tracing::warn!(%error, "cannot write to the image cache");
             }
             has_failed = result.is_err();
+            if let Some(replaced_key) = replaced_key
+                && self.disk.get_part_size(key).is_some()
+            {
+                self.disk.remove_part(replaced_key);
+            }
             let (contents, byte_count) = &mut *self.backlog.lock();
             contents.remove(&key);
             *byte_count -= content.len();

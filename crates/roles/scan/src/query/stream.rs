@@ -13,7 +13,7 @@ use lakeshared_plan::{ScanError, TierBytes};
 use lakeshared_scheduler::{check_current_query, run_blocking, yield_if_due};
 use parking_lot::Mutex;
 
-use crate::store::{ColumnGroup, LoadError, PartRead, Tier};
+use crate::store::{ColumnGroup, ColumnStore, LoadError, PartRead, Tier};
 
 /// At 100 ms for the slowest request, the window allows 2.7 GB or 5,000 requests a second.
 const MAX_WINDOW_BYTES: usize = 256 << 20;
@@ -161,11 +161,6 @@ impl ColumnStream {
         segment: StreamSegment,
     ) -> Arc<dyn DeferredColumns> {
         let (mut window, segment) = (self.window.lock(), Arc::new(segment));
-        if !segment.group.has_source() {
-            let indexes = segment.missing_indexes.iter();
-            let sizes = indexes.map(|&index| segment.group.get_summary(index).byte_count as u64);
-            window.tier_bytes.disk += sizes.sum::<u64>();
-        }
         window.segments.push(segment.clone());
         window.extend_window(0);
         Arc::new(DeferredSegment {
@@ -190,8 +185,10 @@ impl ColumnStream {
     }
 }
 
-/// The outer error is that of a cancelled query.
+/// The outer error is that of a cancelled query. `timeout` counts from the end of the node's last
+/// read from the same tier, because a saturated tier is still faster than the row path.
 fn wait_for_read(
+    store: &ColumnStore,
     read: &PartRead,
     timeout: Duration,
 ) -> Result<Result<Bytes, LoadError>, ScanError> {
@@ -201,7 +198,7 @@ fn wait_for_read(
             return Ok(result);
         }
         check_current_query()?;
-        if start_time.elapsed() >= timeout {
+        if start_time.max(store.get_progress_time(read.tier)).elapsed() >= timeout {
             let message = format!("a read of an image has taken over {timeout:?}");
             return Ok(Err(LoadError::Unavailable(message)));
         }
@@ -224,17 +221,17 @@ impl DeferredColumns for DeferredSegment {
         for ((column, &index), reads) in missing_columns.zip(&segment.missing_indexes).zip(reads) {
             let report_error = |error| {
                 segment.group.record_error(index, &error);
-                match segment.group.has_source() {
+                match segment.group.has_source() || matches!(error, LoadError::Unavailable(_)) {
                     true => stream.record_error(error),
                     false => error.into(),
                 }
             };
-            let contents = reads
-                .iter()
-                .map(|read| wait_for_read(read, stream.timeout)?.map_err(report_error));
-            let contents: Vec<_> = contents.collect::<Result<_, _>>()?;
+            for read in &reads {
+                wait_for_read(segment.group.get_store(), read, stream.timeout)?
+                    .map_err(report_error)?;
+            }
             yield_if_due();
-            let result = segment.group.load_column(index, &contents);
+            let result = segment.group.load_column(index, &reads);
             *column = Some(result.map_err(report_error)?);
         }
         Ok(columns.into_iter().flatten().collect())
@@ -264,7 +261,7 @@ impl fmt::Debug for DeferredSegment {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::store::{ColumnSource, ColumnStore, StoreLimits};
+    use crate::store::{ColumnSource, Encoding, StoreLimits};
 
     const READ_BYTES: usize = 1024;
     const WINDOW_READ_COUNT: usize = 8;
@@ -274,10 +271,14 @@ mod tests {
 
     impl ColumnSource for UnfinishedReads {
         fn request_columns(&self, _: &[usize]) -> SegmentReads {
-            vec![vec![self.0.create_read(Tier::Bucket, READ_BYTES)]]
+            vec![vec![self.0.create_read(
+                Tier::Bucket,
+                Encoding::Parquet,
+                READ_BYTES,
+            )]]
         }
 
-        fn decode_column(&self, _: usize, _: &[Bytes]) -> Result<Column, LoadError> {
+        fn decode_column(&self, _: usize, _: &[Arc<PartRead>]) -> Result<Column, LoadError> {
             unreachable!("no read finishes")
         }
     }

@@ -9,7 +9,7 @@ use lakeshared_columnar::{Column, ValueIndex};
 use lakeshared_types::catch_panic;
 use parking_lot::Mutex;
 
-use super::{ColumnStore, LocalFile, MemoryCharge, PartRead};
+use super::{ColumnStore, Encoding, LocalFile, MemoryCharge, PartRead, Tier};
 
 /// A smaller column is not worth a file.
 const MIN_EVICTED_BYTES: usize = 1024;
@@ -36,8 +36,8 @@ pub trait ColumnSource: Send + Sync {
     /// Starts the reads that each of the columns at `indexes` needs.
     fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>>;
 
-    /// `contents` has the results of the column's reads.
-    fn decode_column(&self, index: usize, contents: &[Bytes]) -> Result<Column, LoadError>;
+    /// Waits for `reads`, which are those of the column.
+    fn decode_column(&self, index: usize, reads: &[Arc<PartRead>]) -> Result<Column, LoadError>;
 }
 
 /// What is known about a column that is not in memory. It is an estimate until the first load.
@@ -220,13 +220,33 @@ impl ColumnGroup {
     pub fn request_columns(&self, indexes: &[usize]) -> Vec<Vec<Arc<PartRead>>> {
         match &self.source {
             Some(source) => source.request_columns(indexes),
-            None => vec![Vec::new(); indexes.len()],
+            None => Vec::from_iter(
+                indexes
+                    .iter()
+                    .map(|&index| Vec::from_iter(self.request_file(index))),
+            ),
         }
     }
 
+    fn request_file(&self, index: usize) -> Option<Arc<PartRead>> {
+        let file = self.slots[index].lock().file.clone()?;
+        let read = (self.store).create_read(Tier::Disk, Encoding::Packed, file.get_byte_count());
+        let pending_read = Arc::downgrade(&read);
+        self.store.start_disk_read(move || {
+            if let Some(read) = pending_read.upgrade() {
+                read.finish_read(read_file(&file));
+            }
+        });
+        Some(read)
+    }
+
     /// Returns the column, and keeps it in memory if it can displace less useful ones.
-    pub fn load_column(&self, index: usize, contents: &[Bytes]) -> Result<Arc<Column>, LoadError> {
-        let column = self.decode_column(index, contents)?;
+    pub fn load_column(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+    ) -> Result<Arc<Column>, LoadError> {
+        let column = self.finish_reads(index, reads)?;
         if !self.is_resident(index) {
             let earlier_use = self.slots[index].lock().earlier_use;
             self.store.make_room(column.get_byte_size(), earlier_use);
@@ -245,24 +265,11 @@ impl ColumnGroup {
 
     /// Returns the column without keeping it in memory.
     pub fn read_column(&self, index: usize) -> Result<Arc<Column>, LoadError> {
-        let column = self.slots[index].lock().get_column();
-        column.map_or_else(
-            || self.finish_reads(index, &self.request_columns(&[index])[0]),
-            Ok,
-        )
-    }
-
-    /// Like `read_column`, for `reads` from `request_columns`.
-    pub(super) fn finish_reads(
-        &self,
-        index: usize,
-        reads: &[Arc<PartRead>],
-    ) -> Result<Arc<Column>, LoadError> {
-        let contents: Result<Vec<_>, _> = reads.iter().map(|read| read.wait_for_result()).collect();
-        self.decode_column(
-            index,
-            &contents.inspect_err(|error| self.record_error(index, error))?,
-        )
+        if let Some(column) = self.slots[index].lock().get_column() {
+            return Ok(column);
+        }
+        let reads = (self.source.as_ref()).map(|source| source.request_columns(&[index]).remove(0));
+        self.finish_reads(index, &reads.unwrap_or_default())
     }
 
     /// Tells whether the only copy of the column is missing or corrupt. It reads no image.
@@ -284,7 +291,12 @@ impl ColumnGroup {
         }
     }
 
-    fn decode_column(&self, index: usize, contents: &[Bytes]) -> Result<Arc<Column>, LoadError> {
+    /// Like `read_column`, for `reads` from `request_columns`.
+    pub(super) fn finish_reads(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+    ) -> Result<Arc<Column>, LoadError> {
         let file = match &*self.slots[index].lock() {
             Slot {
                 state: ColumnState::Resident(column),
@@ -293,9 +305,14 @@ impl ColumnGroup {
             slot => slot.file.clone(),
         };
         let decode = || match &self.source {
-            Some(source) => source.decode_column(index, contents),
+            Some(source) => source.decode_column(index, reads),
             None => {
-                decode_file(&file.expect("a column without a source is evicted only to a file"))
+                let file = file.expect("a column without a source is evicted only to a file");
+                let content = reads
+                    .first()
+                    .map_or_else(|| read_file(&file), |read| read.wait_for_result())?;
+                Column::from_packed_bytes(&content)
+                    .ok_or_else(|| LoadError::Lost("an evicted column is malformed".to_owned()))
             }
         };
         let result =
@@ -349,17 +366,12 @@ impl ColumnGroup {
         if self.has_source() || self.slots[index].lock().file.is_some() {
             return;
         }
-        let buffer = Vec::with_capacity(column.get_byte_size());
-        let content = postcard::to_io(column, buffer).expect("a column is serializable");
-        if let Ok(file) = self.store.write_file(&content) {
+        if let Ok(file) = self.store.write_file(&column.to_packed_bytes()) {
             self.slots[index].lock().file = Some(Arc::new(file));
         }
     }
 }
 
-fn decode_file(file: &LocalFile) -> Result<Column, LoadError> {
-    let content = file.read_content();
-    let content = content.map_err(|error| LoadError::Lost(error.to_string()))?;
-    postcard::from_bytes(&content)
-        .map_err(|error| LoadError::Lost(format!("an evicted column is malformed: {error}")))
+fn read_file(file: &LocalFile) -> Result<Bytes, LoadError> {
+    (file.read_content().map(Bytes::from)).map_err(|error| LoadError::Lost(error.to_string()))
 }

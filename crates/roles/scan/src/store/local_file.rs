@@ -44,7 +44,7 @@ impl LocalDirectory {
             directory: self.clone(),
             number: self.next_number.fetch_add(1, Ordering::Relaxed),
             byte_count: content.len(),
-            checksum: crc32c::crc32c(content),
+            checksum: crc_fast::crc32_iscsi(content),
         };
         // The directory is a cache too, and can have been deleted.
         fs::create_dir_all(&self.path)?;
@@ -58,16 +58,22 @@ impl LocalDirectory {
 }
 
 impl LocalFile {
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     /// Verifies the checksum.
     pub fn read_content(&self) -> io::Result<Vec<u8>> {
         let path = self.get_path();
         let mut content = vec![0; self.byte_count];
         let result = File::open(&path)
             .and_then(|file| file.read_exact_at(&mut content, 0))
-            .and_then(|()| match crc32c::crc32c(&content) == self.checksum {
-                true => Ok(content),
-                false => Err(io::Error::other("the checksum does not match")),
-            });
+            .and_then(
+                |()| match crc_fast::crc32_iscsi(&content) == self.checksum {
+                    true => Ok(content),
+                    false => Err(io::Error::other("the checksum does not match")),
+                },
+            );
         result.map_err(|error| io::Error::other(format!("cannot read {}: {error}", path.display())))
     }
 

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::Sender;
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 use lakeshared_types::{abort_on_panic, catch_panic};
 use parking_lot::Mutex;
@@ -23,8 +24,10 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 pub use self::group::{ColumnGroup, ColumnSource, ColumnSummary, LoadError};
 use self::local_file::{LocalDirectory, LocalFile};
-pub use self::part_read::{PartRead, Tier};
+pub use self::part_read::{Encoding, PartRead, Tier};
 
+/// The queue depth of the local disk.
+const DISK_THREAD_COUNT: usize = 16;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// A scan evicts no column that was used this recently.
 const PROTECTION_TIME: Duration = Duration::from_secs(5);
@@ -61,7 +64,12 @@ pub struct ColumnStore {
     is_warming: AtomicBool,
     candidates: Mutex<Candidates>,
     decode_pool: ThreadPool,
+    disk_queue: Sender<DiskTask>,
+    /// The end of the last read from each [`Tier`].
+    progress_times: Arc<[Mutex<Instant>; 2]>,
 }
+
+type DiskTask = Box<dyn FnOnce() + Send>;
 
 /// A column's last use, group and index.
 type Candidate = (Option<Instant>, Weak<ColumnGroup>, usize);
@@ -103,7 +111,25 @@ impl ColumnStore {
             .num_threads(limits.thread_count)
             .start_handler(|_| set_thread_class(ThreadClass::Compute))
             .thread_name(|index| format!("scan-decode-{index}"));
+        let (disk_queue, tasks) = crossbeam_channel::unbounded::<DiskTask>();
+        let progress_times = Arc::new([Instant::now(); 2].map(Mutex::new));
+        for (tasks, times) in
+            std::iter::repeat_n((tasks, progress_times.clone()), DISK_THREAD_COUNT)
+        {
+            let run_tasks = move || {
+                let _policy = abort_on_panic();
+                for task in tasks {
+                    task();
+                    *times[Tier::Disk as usize].lock() = Instant::now();
+                }
+            };
+            std::thread::Builder::new()
+                .name("scan-read".to_owned())
+                .spawn(run_tasks)?;
+        }
         Ok(Arc::new(ColumnStore {
+            disk_queue,
+            progress_times,
             limits,
             memory_bytes: Arc::default(),
             overhead_bytes: Arc::default(),
@@ -184,10 +210,23 @@ impl ColumnStore {
     }
 
     /// Creates a read whose content counts as table memory.
-    pub fn create_read(&self, tier: Tier, byte_count: usize) -> Arc<PartRead> {
+    pub fn create_read(&self, tier: Tier, encoding: Encoding, byte_count: usize) -> Arc<PartRead> {
         let charges = [&self.memory_bytes, &self.read_bytes]
             .map(|total| MemoryCharge::new(total, byte_count));
-        Arc::new(PartRead::new(tier, byte_count, charges))
+        Arc::new(PartRead::new(tier, encoding, byte_count, charges))
+    }
+
+    /// Queues `read_file` for a thread that may wait for the local disk.
+    pub fn start_disk_read(&self, read_file: impl FnOnce() + Send + 'static) {
+        (self.disk_queue.send(Box::new(read_file))).expect("the threads outlive the queue");
+    }
+
+    pub fn record_progress(&self, tier: Tier) {
+        *self.progress_times[tier as usize].lock() = Instant::now();
+    }
+
+    pub fn get_progress_time(&self, tier: Tier) -> Instant {
+        *self.progress_times[tier as usize].lock()
     }
 
     pub fn get_read_bytes(&self) -> usize {

@@ -1,4 +1,4 @@
-//! An asynchronous read of a part of an image, which threads share and wait for.
+//! An asynchronous read of a part of an image or of a local file, which threads share and wait for.
 
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -14,10 +14,18 @@ pub enum Tier {
     Bucket,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Parquet,
+    /// See `Column::to_packed_bytes`.
+    Packed,
+}
+
 /// Dropping it frees the content, or cancels the read if that has not started.
 pub struct PartRead {
     /// Where the part was when it was requested.
     pub tier: Tier,
+    pub encoding: Encoding,
     pub byte_count: usize,
     result: OnceLock<Result<Bytes, LoadError>>,
     lock: Mutex<()>,
@@ -26,9 +34,15 @@ pub struct PartRead {
 }
 
 impl PartRead {
-    pub(super) fn new(tier: Tier, byte_count: usize, charges: [MemoryCharge; 2]) -> PartRead {
+    pub(super) fn new(
+        tier: Tier,
+        encoding: Encoding,
+        byte_count: usize,
+        charges: [MemoryCharge; 2],
+    ) -> PartRead {
         PartRead {
             tier,
+            encoding,
             byte_count,
             result: OnceLock::new(),
             lock: Mutex::new(()),

@@ -3,7 +3,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use lakeshared_columnar::Column;
 use tempfile::TempDir;
 
@@ -46,7 +45,7 @@ impl ColumnSource for CountingSource {
         vec![Vec::new(); indexes.len()]
     }
 
-    fn decode_column(&self, index: usize, _: &[Bytes]) -> Result<Column, LoadError> {
+    fn decode_column(&self, index: usize, _: &[Arc<PartRead>]) -> Result<Column, LoadError> {
         self.0.fetch_add(1, Ordering::Relaxed);
         Ok(create_column(index))
     }

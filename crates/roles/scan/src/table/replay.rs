@@ -48,36 +48,43 @@ pub struct StripeLog {
 pub struct ImageRows {
     rows: Arc<SealedRows>,
     segment: BaseSegment,
-    /// Each row that has a pending inserter or deleter.
+    /// Each row that has a pending inserter or deleter, with the first row of its run.
     pending_rows: Vec<(u16, RowVersion)>,
 }
 
 impl ImageRows {
-    /// `versions` describes each of `rows`, of which there is at least one.
-    pub fn new(rows: Arc<SealedRows>, versions: &[RowVersion]) -> ImageRows {
-        assert_eq!(versions.len(), rows.row_count);
-        let addresses =
-            (versions.iter()).map(|&RowVersion { block, offset, .. }| Address { block, offset });
-        let is_pending = |(_, version): &(u16, RowVersion)| {
-            version.pending_inserter != Xid::INVALID || version.pending_deleter != Xid::INVALID
-        };
-        let numbered_versions = (0..=u16::MAX).zip(versions.iter().copied());
+    /// Each of `runs` is the first of some rows that differ only in their consecutive offsets, and
+    /// their number. Together they are `rows`, of which there is at least one.
+    pub fn new(rows: Arc<SealedRows>, runs: &[(RowVersion, u16)]) -> ImageRows {
+        let (mut address_runs, mut pending_rows) = (Vec::with_capacity(runs.len()), Vec::new());
+        let mut row_count = 0;
+        for &(version @ RowVersion { block, offset, .. }, count) in runs {
+            address_runs.push((Address { block, offset }, count));
+            let run_rows = row_count..row_count + usize::from(count);
+            row_count = run_rows.end;
+            if version.pending_inserter != Xid::INVALID || version.pending_deleter != Xid::INVALID {
+                pending_rows.extend(run_rows.map(|row| (row as u16, version)));
+            }
+        }
+        assert_eq!(row_count, rows.row_count);
         ImageRows {
             rows,
-            segment: create_base_segment(SegmentId::allocate(), addresses),
-            pending_rows: numbered_versions.filter(is_pending).collect(),
+            segment: create_base_segment(SegmentId::allocate(), &address_runs),
+            pending_rows,
         }
     }
 }
 
-fn create_base_segment(
-    id: SegmentId,
-    addresses: impl DoubleEndedIterator<Item = Address> + Clone,
-) -> BaseSegment {
+/// See [`AddressMap::new`].
+fn create_base_segment(id: SegmentId, runs: &[(Address, u16)]) -> BaseSegment {
+    let &(Address { block, offset }, count) = runs.last().expect("a segment has a row");
     BaseSegment {
         id,
-        last_address: addresses.clone().next_back().expect("a segment has a row"),
-        addresses: AddressMap::new(addresses),
+        last_address: Address {
+            block,
+            offset: offset + (count - 1),
+        },
+        addresses: AddressMap::new(runs),
     }
 }
 
@@ -312,7 +319,7 @@ impl<'a> StripeReplay<'a> {
                 {
                     continue;
                 }
-                addresses.push(first.address);
+                addresses.push((first.address, 1));
                 visible_rows.push(has_committed(&changes[0]));
                 (loaded.open_changes)
                     .extend(changes.iter().filter(|change| !has_committed(change)));
@@ -325,7 +332,7 @@ impl<'a> StripeReplay<'a> {
             let Some(mut rows) = rows else {
                 return;
             };
-            let segment = create_base_segment(id, addresses.into_iter());
+            let segment = create_base_segment(id, &addresses);
             loaded.add_segment(Origin::Tail, segment, rows.seal(store), visible_rows);
         }
     }

@@ -30,6 +30,7 @@ pub static TARGETS: &[Target] = list_targets! {
     "shard_batch": messages::parse_shard_batch, messages::build_shard_batch_seeds;
     "scan_request": plans::parse_request, plans::build_request_seeds;
     "column": plans::parse_column, plans::build_column_seeds;
+    "packed_column": plans::parse_packed_column, plans::build_packed_column_seeds;
     "array": plans::parse_array, plans::build_array_seeds;
     "wal_record": wal::parse_record, wal::build_record_seeds;
     "redo": wal::parse_change, wal::build_change_seeds;

@@ -50,10 +50,27 @@ pub fn build_request_seeds() -> Seeds {
 }
 
 pub fn parse_column(input: &[u8]) -> Result<()> {
-    let column: Column = decode_message(input)?;
+    copy_column(&decode_message(input)?)
+}
+
+pub fn parse_packed_column(input: &[u8]) -> Result<()> {
+    let column = Column::from_packed_bytes(input);
+    copy_column(&column.ok_or_else(|| anyhow::anyhow!("the column is malformed"))?)
+}
+
+pub fn build_packed_column_seeds() -> Seeds {
+    let runs = Vec::from_iter((0..600).map(|row| row / 100 * 77_777 % 1000));
+    let mut seeds = vec![Column::from_integers(&runs, None, None).to_packed_bytes()];
+    for seed in build_column_seeds()? {
+        seeds.push(decode_message::<Column>(&seed)?.to_packed_bytes());
+    }
+    Ok(seeds)
+}
+
+fn copy_column(column: &Column) -> Result<()> {
     let row_count = column.get_row_count().min(MAX_COPIED_ROW_COUNT);
     let mut copy = ColumnBuilder::new(column.get_class());
-    copy.append_rows(&column, 0..row_count);
+    copy.append_rows(column, 0..row_count);
     assert_eq!(copy.finish().get_row_count(), row_count);
     Ok(())
 }

@@ -210,7 +210,12 @@ impl Model {
         replay.resolve_writes(&mut sweep.into_commit_lsns());
         let segments =
             (load.get_included_image().into_iter()).flat_map(|image| self.read_image(image));
-        let image = segments.map(|(rows, versions)| ImageRows::new(rows, &versions));
+        let image = segments.map(|(rows, versions)| {
+            ImageRows::new(
+                rows,
+                &Vec::from_iter(versions.into_iter().map(|row| (row, 1))),
+            )
+        });
         (replay.build_base(&self.store, image.collect(), applied_lsn)).unwrap()
     }
 

@@ -1,0 +1,46 @@
+# Packed columns on the local disk
+
+## Problem
+
+At 2 TB most scanned columns are on a scan node's disk, where they were kept as Parquet. [That choice](image-tiers.md) assumed 1 to 2 ns of
+decoding for a value, from the best of 100 runs over one image without dead rows. With a tenth of the columns in memory, the analyst mix
+took 6.6 times its CPU time in memory, or about 10 ns for each missing value.
+
+The profile was flat. Parquet pages have under 1,000 values, so that a heap page is cheap to rebuild, and each has its own zstd tables. An updated
+table also needs its row index decoded and its dead rows removed, for each scan.
+
+## Roofline
+
+The mix's mean query reads 3 bytes a row from the disk, and takes 4 ns a row in memory. At 3 GB/s for 16 cores (assumed), the disk needs 16 core-ns a row,
+so everything else must take under 12 ns a row for the disk to be the limit. Parquet took 22.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Faster Parquet decoding | Not built. No function had over 8% of the samples |
+| Larger Parquet pages | Not built. Every page read of a storage node would pay for them |
+| The engine's byte-aligned codes | Not built. The mix's columns take 494 MiB that way |
+| `O_DIRECT` | Not built. It saves the kernel's copy, but by default half of a node's memory is page cache, which then holds packed columns |
+| Reading only the blocks with matching rows | Not built. One dealer has about 12 rows in a segment, whose columns have 2 to 40 blocks of 4 KiB |
+| **The engine's codes, bit-packed in blocks of 256** | Chosen |
+
+Plain bit-packing would be far larger than Parquet for two kinds of column. For nearly sorted ones, a block stores differences from a sloped line, and a column has a common
+factor. For those that are mostly null, a bitmap marks the starts of runs.
+
+A column is packed when a scan reads it from the disk while the memory is full. So a cold scan, a node whose data fits in memory and a single pass over history
+pay nothing. Evicted tails use the same encoding, and are now read ahead instead of on the engine's threads.
+
+## Measurements
+
+12 million loans, a 16th of them updated once, and 12.75 million payments, all in images. Each of 37 templates ran twice by itself on 4 threads, with
+`table_memory_mib = 50` and the node's files removed from the page cache before each query. **The machine's load average was over 100 on 32 cores**, so only CPU time and bytes are
+given, and the builds did not alternate.
+
+| Mean core-ms (MB from the disk) | In memory | Parquet | Packed |
+|---|---|---|---|
+| Selective | 7 | 124 (16) | 62 (18) |
+| Aggregate | 48 | 371 (44) | 147 (42) |
+| Join | 101 | 501 (46) | 257 (57) |
+| Window | 82 | 339 (24) | 169 (30) |
+| The mix | 47 | 313 (34) | 141 (36) |
