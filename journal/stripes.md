@@ -96,5 +96,4 @@ scans took 190 ms, and none of the second run's 334 read from the object store.
 
 - A cold scan of all rows replays every logged change, at under 2 core-microseconds each. For 300 million evenly updated loans, that
   extrapolates to about 50 core-seconds and 4 GB. Columnar tails from storage nodes would remove it.
-- The writer announces only its oldest snapshot. Another of its snapshots that outlives the floor's 45 s pays for such a cold scan once.
 - A rebased stripe loses its value indexes until four more lookups have built them again.

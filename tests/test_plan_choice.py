@@ -64,6 +64,19 @@ def test_a_switch_returns_each_row_of_the_snapshot_once(cluster, role):
         assert SWITCH_LABEL in plan and "Pushed Limit" in str(plan)
 
 
+def test_a_statement_that_keeps_switching_skips_the_trial_in_all_sessions(cluster):
+    def has_switched(sleep_seconds):
+        # The planner would evaluate a call with constant arguments.
+        sql = LATE_ROWS_SQL.replace("WHERE", f"WHERE (SELECT sleep_for({sleep_seconds})) AND")
+        with cluster.connect() as connection:
+            connection.execute(f"{EAGER_SWITCH_SQL}; SET lakeshared.plan_switch_delay = '900ms'")
+            return SWITCH_LABEL in explain_query(connection, sql)
+
+    cluster.query("""CREATE FUNCTION sleep_for(seconds int) RETURNS bool LANGUAGE plpgsql STABLE
+                     AS 'BEGIN PERFORM pg_sleep(seconds); RETURN true; END'""")
+    assert [has_switched(seconds) for seconds in (1, 1, 0, 0)] == [True] * 4
+
+
 def test_each_kind_of_destination_gets_the_rows_of_the_second_plan(connection):
     connection.execute(f"""
         CREATE TEMPORARY TABLE stored AS {LATE_ROWS_SQL};

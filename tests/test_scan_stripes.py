@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import wait_until
+from harness.differential.compare import list_columnar_scans
 from harness.ledger import compare_scan_paths
 
 ROW_COUNT = 50_000
@@ -59,6 +60,21 @@ def test_running_node_moves_its_tail_to_new_images(cluster):
                 return get_row_counts(cluster) == [ROW_COUNT, 0, 0]
 
             wait_until(has_only_image_rows, "every stripe is rebased")
+
+
+def test_rebase_keeps_the_columns_of_unscanned_rows_in_free_memory(cluster):
+    create_entries(cluster, table_memory_mib=256)
+
+    def has_only_image_rows():
+        cluster.flush(image_all_stripes=True)
+        return get_row_counts(cluster) == [ROW_COUNT, 0, 0]
+
+    wait_until(has_only_image_rows, "every stripe is rebased and open")
+    with cluster.connect(columnar="require") as connection:
+        # Tuple addresses break the ties.
+        sql = "SELECT id, label FROM entries ORDER BY version LIMIT 5"
+        [scan] = list_columnar_scans(connection, sql)
+        assert (scan["Disk Bytes"], scan["Object Store Bytes"]) == (0, 0)
 
 
 def test_each_old_snapshot_keeps_one_version_of_a_row(cluster):

@@ -20,10 +20,17 @@ from bench.analyst_mix.queries import CLASS_WEIGHTS, load_templates
 from bench.commits.runs import Transaction, group_by_interval
 from bench.load import Load
 from bench.main_job.events import EVENT_NAMES, Event, run_events
-from bench.main_job.report import Interval, compute_p99, print_intervals, save_intervals
-from bench.main_job.resources import measure_resources
+from bench.main_job.long_snapshot import LongSnapshot
+from bench.main_job.report import (
+    Interval,
+    compute_p99,
+    format_value,
+    print_intervals,
+    save_intervals,
+)
+from bench.main_job.resources import CpuMeter, measure_resources
 from bench.main_job.writes import Writes, run_writes
-from bench.measurement import StealMeter
+from bench.measurement import StealMeter, format_latencies
 from bench.options import add_ledger_options, create_parser
 from bench.query_suite import start_cluster
 from harness.cluster import Cluster
@@ -37,6 +44,8 @@ class Run:
         self.cluster, self.arguments = cluster, arguments
         self.start_time = time.time()
         self.steal_meter = StealMeter()
+        self.cpu_meter = CpuMeter(cluster, "scan")
+        self.long_snapshot = LongSnapshot()
         self.intervals: list[Interval] = []
         self.events: list[Event] = []
         self.executions: list[Execution] = []
@@ -51,6 +60,7 @@ class Run:
             end_time = self.start_time + (len(self.intervals) + 1) * length
             time.sleep(max(end_time - time.time(), 0))
             values = {"stolen %": self.steal_meter.take_fraction() * 100}
+            values["scan cores"] = self.cpu_meter.take_seconds() / length
             self.intervals.append(Interval(end_time, values | measure_resources(self.cluster)))
 
     def run_phases(self, sample: AnswerSample) -> None:
@@ -72,6 +82,8 @@ class Run:
                 run_events, cluster, arguments.events, arguments.loans, arguments.seconds
             )
             samples = [executor.submit(collect_sample)] if arguments.check != "none" else []
+            if seconds := arguments.seconds * arguments.snapshot_fraction:
+                samples.append(executor.submit(self.long_snapshot.repeat_scan, cluster, seconds))
             self.record_intervals(arguments.seconds)
             while not events.done() or not all(task.done() for task in samples):
                 self.record_intervals(arguments.interval)
@@ -100,6 +112,7 @@ class Run:
                 )
 
     def print_summary(self, writes: Writes) -> None:
+        clock_offset = time.time() - time.perf_counter()
         for label, start_time, end_time in [
             ("before scans", self.start_time, self.start_time + self.arguments.control_seconds),
             ("beside scans", self.scan_start_time, self.scan_end_time),
@@ -111,11 +124,19 @@ class Run:
             ]
             times = sorted([start_time, *(item.end_time for item in selected)])
             gap = max((later - earlier for earlier, later in itertools.pairwise(times)), default=0)
+            scan_p99 = compute_p99(
+                item.milliseconds
+                for item in self.executions
+                if start_time <= item.start_time + clock_offset < end_time
+            )
             print(
                 f"  commits, {label}, {end_time - start_time:.0f} s:"
                 f" {len(selected) / writes.sampling_rate / (end_time - start_time):,.0f}/s,"
-                f" p99 {compute_commit_p99(selected):.2f} ms, longest gap {gap:.2f} s"
+                f" p99 {compute_commit_p99(selected):.2f} ms, longest gap {gap:.2f} s;"
+                f" scans: p99 {format_value(scan_p99)} ms"
             )
+        if self.long_snapshot.milliseconds:
+            print(f"  long snapshot: {format_latencies(self.long_snapshot.milliseconds)}")
         seconds = self.scan_end_time - self.scan_start_time
         report_options = {**vars(self.arguments), "interval": None, "seconds": seconds}
         print_executions(self.executions, argparse.Namespace(**report_options))
@@ -170,6 +191,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add_option("--control-seconds", type=int, default=120, help="duration of each control")
     add_option("--warm-up-seconds", type=int, default=30, help="unreported writes at the start")
     add_option("--events", nargs="*", choices=EVENT_NAMES, default=EVENT_NAMES, help="in order")
+    add_option(
+        "--snapshot-fraction", type=float, default=1 / 3, help="of --seconds, for one snapshot"
+    )
     add_option("--clients", type=int, default=300, help="scan clients")
     add_option("--think-seconds", type=float, default=10, help="mean pause between their queries")
     add_option("--aggregate-cache", choices=["on", "off"], default="off", help="their setting")
@@ -183,7 +207,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add_option("--output-dir", type=Path, help="receives the intervals as JSON and as a plot")
     parser.set_defaults(payments=300_000_000, write_clients=192, mode="auto", timeout_seconds=90)
     if parser.parse_known_args()[0].short:
-        parser.set_defaults(loans=5_000_000, payments=20_000_000, events=[])
+        parser.set_defaults(loans=5_000_000, payments=20_000_000, events=[], snapshot_fraction=0)
         parser.set_defaults(seconds=80, interval=20, control_seconds=20, warm_up_seconds=20)
     arguments, cluster_options = parser.parse_known_args()
     if min(arguments.clients, arguments.write_clients, arguments.rate, arguments.interval) < 1:

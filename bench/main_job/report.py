@@ -17,6 +17,7 @@ PANELS = {
     "commits/s": ["commits/s"],
     "p99, ms": ["commit p99", *(f"{name} p99" for name in CLASS_WEIGHTS)],
     "memory, MiB": [f"{role} MiB" for role in MEASURED_ROLES],
+    "CPU": ["scan cores"],
     "rows": ["tail rows", "dead rows"],
     "bucket": ["objects", "bucket MiB"],
 }

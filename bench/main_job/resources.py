@@ -4,10 +4,26 @@ from contextlib import suppress
 
 import psycopg
 
-from bench.measurement import measure_directory, measure_memory
+from bench.measurement import measure_directory, measure_memory, read_cpu_seconds
 from harness.cluster import Cluster
 
 MEASURED_ROLES = ["writer", "reader", "log", "storage", "scan"]
+
+
+class CpuMeter:
+    def __init__(self, cluster: Cluster, role: str) -> None:
+        self.cluster, self.role = cluster, role
+        self.seconds_by_pid: dict[int, float] = {}
+        self.take_seconds()
+
+    def take_seconds(self) -> float:
+        """Returns the CPU time of the role's running nodes since the previous call."""
+        previous_seconds = sum(self.seconds_by_pid.values())
+        for node in self.cluster.list_nodes(self.role):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if node.pid:
+                    self.seconds_by_pid[node.pid] = read_cpu_seconds([node.pid])
+        return sum(self.seconds_by_pid.values()) - previous_seconds
 
 
 def measure_resources(cluster: Cluster) -> dict[str, float]:

@@ -7,6 +7,7 @@
 //! - Operators use [`fetch_node_status`] and [`change_members`].
 
 mod administration;
+mod applied_lsn;
 mod background;
 mod busy_poll;
 mod clock;
@@ -30,6 +31,7 @@ pub use administration::{
     MembershipError, begin_member_change, change_members, check_election, fetch_log_end_lsn,
     fetch_node_status, list_members,
 };
+pub use applied_lsn::AppliedLsn;
 pub use background::spawn_without_signals;
 pub use busy_poll::{BusyPoll, get_cpu_count};
 pub use clock::read_boot_clock;
@@ -44,7 +46,7 @@ pub use received_log::{
 pub use record::{LogNode, LogRecord};
 pub use relay::{Heartbeat, Relay, RelayClient};
 pub use requester::LsnRequester;
-pub use shard_batch::{BatchPosition, ShardBatch};
+pub use shard_batch::ShardBatch;
 pub use streamer_link::LauncherHandler;
 pub use subscription::{
     ShardSubscription, Subscription, SubscriptionError, SubscriptionOptions, WalBatch,

@@ -24,14 +24,6 @@ pub struct ShardBatch {
     placeholder_data: Vec<u8>,
 }
 
-/// The start of a record in a [`ShardBatch`].
-#[derive(Clone, Copy)]
-pub struct BatchPosition {
-    pub lsn: Lsn,
-    offset: usize,
-    run_index: usize,
-}
-
 impl ShardBatch {
     /// `bytes` is the raw WAL from `start_lsn`, without `skipped_runs`.
     pub fn new(start_lsn: Lsn, bytes: Bytes, skipped_runs: Vec<SkippedRun>) -> ShardBatch {
@@ -44,29 +36,6 @@ impl ShardBatch {
             run_index: 0,
             placeholder_data: Vec::new(),
         }
-    }
-
-    /// Returns the arguments of [`ShardBatch::new`]. No record may have been decoded yet.
-    pub fn to_parts(&self) -> (Lsn, Bytes, Vec<SkippedRun>) {
-        (
-            self.get_lsn(),
-            self.bytes.clone(),
-            self.skipped_runs.clone(),
-        )
-    }
-
-    pub fn get_position(&self) -> BatchPosition {
-        BatchPosition {
-            lsn: self.get_lsn(),
-            offset: self.offset,
-            run_index: self.run_index,
-        }
-    }
-
-    /// `position` must be from a batch with the same parts.
-    pub fn set_position(&mut self, position: BatchPosition) {
-        self.decoder = WalDecoder::new(position.lsn);
-        (self.offset, self.run_index) = (position.offset, position.run_index);
     }
 
     /// Returns the end LSN of the last record that was returned, or the start of the batch.

@@ -24,6 +24,7 @@ mod shared;
 mod shutdown;
 mod slot;
 mod snapshot;
+mod snapshot_holds;
 mod streamer;
 mod system_settings;
 mod throttle;
@@ -46,6 +47,7 @@ pub use crate::lease::{is_log_stalled, read_leased_visible_lsn, wait_for_lease};
 pub use crate::limits::{is_shard_unreachable, is_write_limit_reached};
 use crate::shared::Shared;
 pub use crate::snapshot::get_active_snapshot_lsn;
+pub use crate::snapshot_holds::renew_holds;
 
 /// About 10 µs, which is less than a sleep and a wake-up cost. See journal/commit-throughput.md.
 const LOCK_SPIN_COUNT: i32 = 500;

@@ -1,12 +1,19 @@
 //! Snapshot LSNs.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
+use lakeshared_log_client::spawn_without_signals;
+use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
 use pgrx::prelude::*;
 
 use crate::ffi::with_proc_array_lock;
 use crate::shared::{Shared, get_process_number, get_shared};
+use crate::snapshot_holds::renew_holds;
+
+/// No node has this name. A new writer's holds replace those of the previous one.
+const HOLDER_NAME: &str = "the writer";
 
 /// Runs under `ProcArrayLock`, so the visible LSN matches the set of running transactions.
 pub(crate) extern "C" fn get_snapshot_lsn() -> XLogRecPtr {
@@ -30,13 +37,30 @@ pub(crate) extern "C" fn import_snapshot(lsn: XLogRecPtr) {
 
 /// Returns an LSN at or below that of every snapshot that exists or is taken later.
 pub(crate) fn find_oldest_snapshot_lsn(shared: &Shared) -> u64 {
-    with_proc_array_lock(|| {
-        let snapshot_lsns = shared.snapshot_lsns.iter().enumerate();
-        snapshot_lsns
-            .filter(|&(process_number, _)| can_scan_at_snapshot(process_number))
-            .map(|(_, lsn)| lsn.load(Relaxed))
-            .fold(shared.get_visible_lsn(), u64::min)
+    with_proc_array_lock(|| list_snapshot_lsns(shared).fold(shared.get_visible_lsn(), u64::min))
+}
+
+/// Announces each snapshot that two consecutive rounds have seen. The log carries the oldest
+/// snapshot, which covers the short ones.
+pub(crate) fn start_announcing_snapshots(shared: &'static Shared) -> std::io::Result<()> {
+    let mut previous_lsns = BTreeSet::new();
+    let list_lsns = move || {
+        let lsns = BTreeSet::from_iter(list_snapshot_lsns(shared).map(Lsn));
+        let lasting_lsns = lsns.intersection(&previous_lsns).copied().collect();
+        previous_lsns = lsns;
+        lasting_lsns
+    };
+    spawn_without_signals("holds", || {
+        renew_holds(shared.config, HOLDER_NAME, list_lsns)
     })
+    .map(drop)
+}
+
+/// Returns the oldest snapshot of each process. Without `ProcArrayLock`, it can miss a new one.
+fn list_snapshot_lsns(shared: &Shared) -> impl Iterator<Item = u64> {
+    (shared.snapshot_lsns.iter().enumerate())
+        .filter(|&(process_number, _)| can_scan_at_snapshot(process_number))
+        .map(|(_, lsn)| lsn.load(Relaxed))
 }
 
 fn can_scan_at_snapshot(process_number: usize) -> bool {

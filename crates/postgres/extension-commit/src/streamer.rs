@@ -18,7 +18,7 @@ use crate::lease::MajorityWait;
 use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
 use crate::shared::{Shared, get_shared};
-use crate::snapshot::find_oldest_snapshot_lsn;
+use crate::snapshot::{find_oldest_snapshot_lsn, start_announcing_snapshots};
 use crate::{
     config_reload, huge_pages, launcher_link, prewarm, shutdown, wal_reader, wal_writeback,
 };
@@ -91,6 +91,7 @@ impl Streamer {
         huge_pages::start_collapsing()?;
         wal_writeback::start_writeback(shared)?;
         prewarm::start_prewarming(shared)?;
+        start_announcing_snapshots(shared)?;
         lakeshared_extension_pages::start_filling(
             shared.config,
             shared.handover.get_log_end(),

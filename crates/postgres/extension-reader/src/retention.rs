@@ -1,20 +1,15 @@
 //! Keeps the data of the reader's oldest view in the object store and on scan nodes.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant, SystemTime};
 
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{NodeConfig, Role};
 use lakeshared_lake::{LakeError, PIN_LIFETIME, PinHolder, compute_renewal_interval};
-use lakeshared_net::{Connection, NetError};
-use lakeshared_plan::{SCAN_SERVICE, ScanRequest};
 use lakeshared_types::Lsn;
 
 use crate::shared::Shared;
 
-const HOLD_INTERVAL: Duration = Duration::from_millis(200);
-const SCAN_NODE_TIMEOUT: Duration = Duration::from_secs(2);
+const PIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Scan nodes keep the replay LSN for this long after it has last advanced.
 const HOLD_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -100,7 +95,7 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
             Err(LakeError::OutsideRetention { oldest_lsn, .. }) => oldest_lsn,
             Err(error) => {
                 tracing::warn!(%error, %lsn, "cannot renew the pin");
-                std::thread::sleep(HOLD_INTERVAL);
+                std::thread::sleep(PIN_RETRY_DELAY);
                 continue;
             }
         };
@@ -110,49 +105,13 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
     }
 }
 
-/// Runs a thread for each scan node of the placement, so that a slow node delays no other's hold.
 /// Returns only after a failure.
 pub(crate) fn renew_holds(shared: &'static Shared) -> anyhow::Error {
-    let mut threads: Vec<(NodeConfig, JoinHandle<()>)> = Vec::new();
-    loop {
-        threads.retain(|(_, thread)| !thread.is_finished());
-        for node in shared.node.config.get_placement().list_all_nodes() {
-            if node.role == Role::Scan && threads.iter().all(|(known, _)| known != node) {
-                let scan_node = node.clone();
-                let builder = std::thread::Builder::new().name("hold".to_owned());
-                match builder.spawn(move || renew_hold(shared, &scan_node)) {
-                    Ok(thread) => threads.push((node.clone(), thread)),
-                    Err(error) => return error.into(),
-                }
-            }
-        }
-        std::thread::sleep(HOLD_INTERVAL);
-    }
-}
-
-/// A hold only saves time: without it, a scan node loads the older version from files.
-fn renew_hold(shared: &Shared, scan_node: &NodeConfig) {
-    if let Err(error) = send_holds(shared, scan_node) {
-        tracing::debug!(scan_node.name, %error, "cannot hold snapshots");
-    }
-}
-
-/// Returns when `scan_node` has left the placement.
-fn send_holds(shared: &Shared, scan_node: &NodeConfig) -> Result<(), NetError> {
-    let (address, credentials) = (&scan_node.address, &shared.node.config.get_credentials());
-    let mut connection =
-        Connection::connect(address, SCAN_SERVICE, credentials, SCAN_NODE_TIMEOUT)?;
-    connection.sender.set_write_timeout(SCAN_NODE_TIMEOUT)?;
-    let config = &shared.node.config;
-    let mut detector = StallDetector::new(HOLD_STALL_TIMEOUT);
-    while config.get_placement().list_all_nodes().contains(&scan_node) {
+    let (node, mut detector) = (&shared.node, StallDetector::new(HOLD_STALL_TIMEOUT));
+    let list_lsns = || {
         let mut lsns = BTreeSet::from([detector.find_retained_lsn(shared)]);
         lsns.extend(shared.list_holds());
-        connection.sender.send(&ScanRequest::HoldSnapshots {
-            holder: shared.node.name.clone(),
-            lsns: Vec::from_iter(lsns),
-        })?;
-        std::thread::sleep(HOLD_INTERVAL);
-    }
-    Ok(())
+        Vec::from_iter(lsns)
+    };
+    lakeshared_extension_commit::renew_holds(&node.config, &node.name, list_lsns).into()
 }

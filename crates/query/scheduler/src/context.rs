@@ -17,6 +17,8 @@ use crate::{NodeLimits, NodeResources, Reservation, Result, WorkerPool};
 #[derive(Clone, Debug)]
 pub struct ExecutionContext {
     pool: Arc<WorkerPool>,
+    /// That of `pool` at the query's start. Operators rely on it staying the same.
+    thread_count: usize,
     memory: Arc<Account>,
     /// What the query plans to stay within. It fails only beyond the limit of `memory`.
     target_memory_bytes: usize,
@@ -32,6 +34,7 @@ impl ExecutionContext {
         memory_limit_bytes: usize,
     ) -> ExecutionContext {
         ExecutionContext {
+            thread_count: pool.get_thread_count(),
             pool,
             memory: Arc::new(Account {
                 resource: Resource::Retained,
@@ -122,7 +125,7 @@ impl ExecutionContext {
     }
 
     pub fn get_thread_count(&self) -> usize {
-        self.pool.get_thread_count()
+        self.thread_count
     }
 
     pub fn uses_aggregate_cache(&self) -> bool {

@@ -1,9 +1,13 @@
 //! Tells the kernel's scheduler which threads need low latency.
 
+use std::sync::OnceLock;
+
 use nix::libc;
 
 /// It must be below the kernel's default slice, which is at least 0.7 ms.
 const LATENCY_SENSITIVE_SLICE_NANOS: u64 = 300_000;
+/// A compute thread gets a ninth of the others' weight, so ingest keeps up on saturated cores.
+const COMPUTE_NICE_INCREMENT: i32 = 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ThreadClass {
@@ -13,18 +17,20 @@ pub enum ThreadClass {
 }
 
 /// Applies to this thread and to those that it starts later. From Linux 6.12 on, a waking thread
-/// preempts one with a longer slice. Weights do not change, so no other process loses CPU time. An
-/// older kernel ignores the slice, and a failure only leaves the default.
+/// preempts one with a longer slice. An older kernel ignores the slice, and a failure only leaves the
+/// default. A compute thread cannot regain its weight.
 pub fn set_thread_class(class: ThreadClass) {
+    static BASE_NICE: OnceLock<i32> = OnceLock::new();
     // SAFETY: All fields are integers. Both calls address the calling thread, and access at most
     // the given size of `attributes`.
     unsafe {
         let mut attributes: libc::sched_attr = std::mem::zeroed();
         let size = size_of::<libc::sched_attr>();
         if libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) == 0 {
-            attributes.sched_runtime = match class {
-                ThreadClass::LatencySensitive => LATENCY_SENSITIVE_SLICE_NANOS,
-                ThreadClass::Compute => 0,
+            let nice = *BASE_NICE.get_or_init(|| attributes.sched_nice);
+            (attributes.sched_runtime, attributes.sched_nice) = match class {
+                ThreadClass::LatencySensitive => (LATENCY_SENSITIVE_SLICE_NANOS, nice),
+                ThreadClass::Compute => (0, nice + COMPUTE_NICE_INCREMENT),
             };
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }

@@ -5,7 +5,7 @@
 //! thread takes the slot. So threads are started on demand, and there can be many more than slots.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use lakeshared_plan::DEFAULT_ROLE_SHARE;
@@ -28,6 +28,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(100);
 /// The cores count as saturated for this long after a thread has waited for a slot.
 const SATURATION_TIME: Duration = Duration::from_millis(200);
 const MONITOR_INTERVAL: Duration = Duration::from_millis(2);
+const CORE_COUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A thread that exits also returns the memory that the allocator keeps for it.
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -109,7 +110,9 @@ struct PoolState {
 }
 
 pub struct Dispatcher {
-    slot_count: usize,
+    slot_count: AtomicUsize,
+    /// Whether `slot_count` follows the process's CPU affinity and quota, which can change.
+    follows_core_count: bool,
     writer_share: u32,
     state: Mutex<PoolState>,
     /// Signals that the queue has entries, or that the pool is closed.
@@ -135,7 +138,8 @@ impl WorkerPool {
             _ => thread_count,
         };
         let dispatcher = Arc::new(Dispatcher {
-            slot_count,
+            slot_count: slot_count.into(),
+            follows_core_count: thread_count == 0,
             writer_share,
             state: Mutex::new(PoolState {
                 queue: RunQueue::new(slot_count, writer_share),
@@ -157,7 +161,7 @@ impl WorkerPool {
     pub fn get_load(&self) -> PoolLoad {
         let mut state = self.0.state.lock();
         PoolLoad {
-            utilization: state.used_slots.len() as f32 / self.0.slot_count as f32,
+            utilization: state.used_slots.len() as f32 / self.0.get_slot_count() as f32,
             waiting_query_count: state.queue.count_queries(),
             slowdown: state.slowdown.compute_slowdown(),
         }
@@ -179,7 +183,7 @@ impl WorkerPool {
     }
 
     pub fn get_thread_count(&self) -> usize {
-        self.0.slot_count
+        self.0.get_slot_count()
     }
 }
 
@@ -197,10 +201,14 @@ impl std::fmt::Debug for WorkerPool {
 }
 
 impl Dispatcher {
+    fn get_slot_count(&self) -> usize {
+        self.slot_count.load(Ordering::Relaxed)
+    }
+
     pub fn submit_task(self: &Arc<Self>, usage: &Arc<QueryUsage>, task: Task) {
         self.update_state(|state| {
             state.queue.push_entry(usage, Runnable::Task(task));
-            state.preempt_for(usage, self.slot_count);
+            state.preempt_for(usage, self.get_slot_count());
         });
     }
 
@@ -210,7 +218,7 @@ impl Dispatcher {
             let is_new_entry = continuation.is_some() && !report.had_slot;
             state.end_slice(&report, continuation);
             if is_new_entry {
-                state.preempt_for(report.usage, self.slot_count);
+                state.preempt_for(report.usage, self.get_slot_count());
             }
         });
     }
@@ -221,7 +229,7 @@ impl Dispatcher {
         let mut assignments = Vec::new();
         let mut state = self.state.lock();
         update(&mut state);
-        while state.used_slots.len() < self.slot_count
+        while state.used_slots.len() < self.get_slot_count()
             && let Some((usage, runnable)) = state.queue.pop_entry()
         {
             if let Runnable::Task(_) = runnable {
@@ -315,17 +323,24 @@ impl Dispatcher {
     }
 
     fn monitor_slots(self: &Arc<Self>) {
+        let mut poll_time = Instant::now();
         loop {
             let mut state = self.state.lock();
-            (self.monitor_wakeup).wait_while(&mut state, |state| {
-                state.queue.is_empty() && !state.is_closed
-            });
+            let is_idle = |state: &mut PoolState| state.queue.is_empty() && !state.is_closed;
+            (self.monitor_wakeup).wait_while_for(&mut state, is_idle, CORE_COUNT_POLL_INTERVAL);
             if state.is_closed {
                 return;
             }
             drop(state);
+            if self.follows_core_count && poll_time.elapsed() >= CORE_COUNT_POLL_INTERVAL {
+                poll_time = Instant::now();
+                if let Ok(core_count) = std::thread::available_parallelism() {
+                    self.slot_count.store(core_count.get(), Ordering::Relaxed);
+                    self.state.lock().queue.set_core_count(core_count.get());
+                }
+            }
             std::thread::sleep(MONITOR_INTERVAL);
-            self.update_state(|state| state.reclaim_slots(self.slot_count));
+            self.update_state(|state| state.reclaim_slots(self.get_slot_count()));
         }
     }
 }

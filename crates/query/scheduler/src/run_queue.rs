@@ -206,12 +206,19 @@ fn convert_share(share: u32) -> f64 {
 
 impl<T> RunQueue<T> {
     pub fn new(core_count: usize, writer_share: u32) -> RunQueue<T> {
-        RunQueue {
+        let mut queue = RunQueue {
             servers: FairSet::default(),
             writer_weight: convert_share(writer_share),
-            burst_seconds: BURST_TIME.as_secs_f64() * core_count as f64,
-            loan_seconds: LOAN_TIME.as_secs_f64() * core_count as f64,
-        }
+            burst_seconds: 0.0,
+            loan_seconds: 0.0,
+        };
+        queue.set_core_count(core_count);
+        queue
+    }
+
+    pub fn set_core_count(&mut self, core_count: usize) {
+        self.burst_seconds = BURST_TIME.as_secs_f64() * core_count as f64;
+        self.loan_seconds = LOAN_TIME.as_secs_f64() * core_count as f64;
     }
 
     pub fn count_queries(&self) -> usize {

@@ -76,6 +76,7 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
         &node.data_directory.join("images"),
         (settings.file_cache_mib - log_cache_mib) << 20,
     )?);
+    let shard_count = node.config.get_shard_layout().list_shards().count();
     let resources = ShardResources {
         config: node.config.clone(),
         archives: ArchiveReader::new(bucket.clone()),
@@ -89,7 +90,10 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
         bucket: bucket.clone(),
         holds: SnapshotHolds::default(),
         load_slots: LoadSlots::default(),
-        ingest_threads: IngestThreads::start(settings.log_subscriptions.get(), thread_count)?,
+        ingest_threads: IngestThreads::start(
+            settings.log_subscriptions.get(),
+            thread_count.min(shard_count),
+        )?,
         store,
     };
     let shards = ShardSet::start(node, resources)?;

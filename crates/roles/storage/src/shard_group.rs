@@ -1,16 +1,14 @@
 //! Shards that follow the log together, so that each record is decoded and applied once.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread::{self, Thread};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use lakeshared_log_client::{LsnRequester, ShardBatch};
+use lakeshared_log_client::{AppliedLsn, LsnRequester, ShardBatch};
 use lakeshared_pgformat::wal::Record;
 use lakeshared_pgstate::{Effect, SystemState};
 use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, PageId, ShardId, ShardLayout, Xid};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use smallvec::SmallVec;
 
 use crate::context::Context;
@@ -34,17 +32,14 @@ pub(crate) struct LogPosition {
     /// What page reads need of `state`, so that they do not wait while ingest holds its lock.
     read_sizes: RwLock<ForkSizes>,
     /// Follows the LSN of `state`.
-    applied_lsn: AtomicU64,
-    /// Each thread is woken only when `applied_lsn` reaches its LSN.
-    waiters: Mutex<Vec<(Lsn, Thread)>>,
+    applied_lsn: AppliedLsn,
     requester: LsnRequester,
 }
 
 impl LogPosition {
     pub(crate) fn new(state: SystemState, requester: LsnRequester) -> Arc<LogPosition> {
         Arc::new(LogPosition {
-            applied_lsn: AtomicU64::new(state.get_lsn().0),
-            waiters: Mutex::default(),
+            applied_lsn: AppliedLsn::new(state.get_lsn()),
             read_sizes: RwLock::default(),
             state: RwLock::new(state),
             requester,
@@ -52,14 +47,7 @@ impl LogPosition {
     }
 
     pub(crate) fn get_lsn(&self) -> Lsn {
-        Lsn(self.applied_lsn.load(Ordering::Acquire))
-    }
-
-    fn advance_lsn(&self, lsn: Lsn) {
-        self.applied_lsn.fetch_max(lsn.0, Ordering::Release);
-        let is_reached = |waiter: &mut (Lsn, Thread)| waiter.0 <= lsn;
-        let waiters: Vec<_> = self.waiters.lock().extract_if(.., is_reached).collect();
-        waiters.iter().for_each(|(_, thread)| thread.unpark());
+        self.applied_lsn.get_lsn()
     }
 
     /// Returns an LSN of at least [`Self::get_lsn`] and the size at it, if `fork` is tracked.
@@ -92,15 +80,10 @@ impl LogPosition {
 
     /// Returns once the position has reached `lsn`, after `timeout`, or spuriously.
     pub(crate) fn wait_for_lsn(&self, lsn: Lsn, timeout: Duration) {
-        let thread = thread::current();
-        self.waiters.lock().push((lsn, thread.clone()));
         if self.get_lsn() < lsn {
             self.requester.request_lsn(lsn);
-            thread::park_timeout(timeout);
+            self.applied_lsn.wait_for_lsn(lsn, timeout);
         }
-        self.waiters
-            .lock()
-            .retain(|(_, other)| other.id() != thread.id());
     }
 }
 
@@ -187,7 +170,7 @@ impl ShardGroup {
             }
             position.update_sizes(&state, self.resized_forks.drain(..));
             drop(state);
-            position.advance_lsn(batch.get_lsn());
+            position.applied_lsn.advance_lsn(batch.get_lsn());
             self.activate_shards(|lsn| lsn <= batch.get_lsn());
             for shard in full_shards {
                 shard.freeze_open_layer();
@@ -221,7 +204,7 @@ impl ShardGroup {
             }
             // Within a slice, readers wait for the state's lock and then find it beyond `lsn`.
             self.position.read_sizes.write().block_counts.clear();
-            self.position.advance_lsn(lsn);
+            self.position.applied_lsn.advance_lsn(lsn);
             shard.set_position(self.position.clone());
             self.active_shards.insert(shard.id, shard);
         }

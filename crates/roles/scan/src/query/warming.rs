@@ -203,10 +203,11 @@ impl QueryServer {
             let stripe_count = bases.iter().map(|(index, _)| *index as usize + 1).max();
             for &column @ (_, attribute_index) in table_columns {
                 let was_scanned = |rows: &Arc<SealedRows>| {
-                    attribute_index < rows.descriptor.columns.len()
-                        && rows.columns.is_resident(attribute_index)
-                        && (rows.columns.get_last_use(attribute_index))
-                            .is_some_and(|time| time.elapsed() < USE_LIFETIME)
+                    rows.find_attribute(attribute_index).is_some_and(|index| {
+                        rows.columns.is_resident(index)
+                            && (rows.columns.get_last_use(index))
+                                .is_some_and(|time| time.elapsed() < USE_LIFETIME)
+                    })
                 };
                 let mut indexes = Bitmap::new(stripe_count.unwrap_or(0), false);
                 for (index, segments) in &bases {
@@ -296,10 +297,10 @@ impl QueryServer {
         let mut columns = Vec::new();
         for (stripe_index, segments) in shard.list_open_stripes(relation) {
             for &index in stripes.get(&stripe_index).into_iter().flatten() {
-                let segments = segments.iter().filter(|rows| {
-                    index < rows.descriptor.columns.len() && !rows.columns.is_resident(index)
-                });
-                columns.extend(segments.map(|rows| (rows.columns.clone(), index, None)));
+                columns.extend(segments.iter().filter_map(|rows| {
+                    let index = rows.find_attribute(index)?;
+                    (!rows.columns.is_resident(index)).then(|| (rows.columns.clone(), index, None))
+                }));
             }
         }
         let batch_size = match self.scan_history.is_warm.load(Ordering::Relaxed) {

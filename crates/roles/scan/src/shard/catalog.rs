@@ -5,19 +5,13 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use lakeshared_lake::Manifest;
-use lakeshared_pgformat::custom::INFO_INITIAL_DESCRIPTOR;
-use lakeshared_pgformat::wal::{Record, ResourceManager};
-use lakeshared_pgformat::{BlockChange, ByteReader, Event, FormatError, TransactionEnd};
-use lakeshared_types::{Fork, Lsn, RelationId, ShardId, ShardMap, TableDescriptor, Xid};
+use lakeshared_pgformat::{BlockChange, Event, TransactionEnd};
+use lakeshared_types::{Fork, Lsn, RelationId, ShardMap, TableDescriptor, Xid};
 use smallvec::SmallVec;
 
 use super::ShardResources;
 use crate::store::ColumnStore;
 use crate::table::Table;
-
-/// `XLOG_RUNNING_XACTS`, and the offset of `oldestRunningXid` in `xl_running_xacts`.
-const RUNNING_TRANSACTIONS_INFO: u8 = 0x10;
-const OLDEST_RUNNING_XID_OFFSET: usize = 16;
 
 enum Relation {
     /// It has no descriptor yet, and has had no page in this shard since its creation.
@@ -44,7 +38,6 @@ impl From<RelationId> for TableKey {
 pub struct Catalog {
     store: Arc<ColumnStore>,
     shard_map: ShardMap,
-    shard: ShardId,
     relations: HashMap<RelationId, Relation>,
     /// The views, each by the only LSN at which it is read.
     pub views: BTreeMap<(RelationId, Lsn), Table>,
@@ -53,11 +46,10 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub fn new(resources: &ShardResources, shard: ShardId) -> Catalog {
+    pub fn new(resources: &ShardResources) -> Catalog {
         Catalog {
             store: resources.store.clone(),
             shard_map: resources.config.shard_map,
-            shard,
             relations: HashMap::default(),
             views: BTreeMap::new(),
             written_tables: HashMap::default(),
@@ -66,7 +58,7 @@ impl Catalog {
 
     /// Returns the tables at the manifest's covered LSN. All of their stripes are closed.
     pub fn from_manifest(resources: &ShardResources, manifest: &Manifest) -> Catalog {
-        let mut catalog = Catalog::new(resources, manifest.shard);
+        let mut catalog = Catalog::new(resources);
         for (&id, entry) in &manifest.tables {
             let table = catalog.create_table(entry.descriptor.clone(), manifest.covered_lsn);
             catalog.relations.insert(id, Relation::Table(table.into()));
@@ -126,38 +118,7 @@ impl Catalog {
         Table::new(store, Arc::new(descriptor), blocks_per_stripe, start_lsn)
     }
 
-    pub fn apply_record(&mut self, record: &Record<'_>) -> Result<(), FormatError> {
-        if let Some(event) = record.decode_event()? {
-            // A manifest lists a table only from its descriptor on. A catalog that started from one
-            // just before that has missed the creation of the fork.
-            if let (Event::Descriptor(descriptor), INFO_INITIAL_DESCRIPTOR) = (&event, record.info)
-            {
-                self.record_creation(descriptor.relation, record.end_lsn);
-            }
-            self.apply_event(event, record.end_lsn);
-        } else if (record.resource_manager, record.info)
-            == (ResourceManager::Standby, RUNNING_TRANSACTIONS_INFO)
-        {
-            let mut reader = ByteReader::new(record.main_data);
-            reader.read_bytes(OLDEST_RUNNING_XID_OFFSET)?;
-            self.abort_older_transactions(reader.read_xid()?);
-        }
-        // The most frequent records that cannot concern a table are not worth splitting.
-        if record.resource_manager == ResourceManager::Btree {
-            return Ok(());
-        }
-        for change in record.list_block_changes() {
-            let change = change?;
-            if change.page.fork.fork == Fork::Main
-                && self.shard_map.contains_page(self.shard, change.page)
-            {
-                self.apply_change(&change);
-            }
-        }
-        Ok(())
-    }
-
-    fn apply_change(&mut self, change: &BlockChange<'_>) {
+    pub fn apply_change(&mut self, change: &BlockChange<'_>) {
         let id = change.page.fork.relation;
         let Some(relation) = self.relations.get_mut(&id) else {
             return;
@@ -179,19 +140,24 @@ impl Catalog {
         }
     }
 
-    fn apply_event(&mut self, event: Event, lsn: Lsn) {
+    pub fn apply_event(&mut self, event: &Event, lsn: Lsn) {
         match event {
+            // Each shard gets every commit, and most have changed none of its tables.
+            Event::Commit(end)
+                if end.subtransactions.is_empty()
+                    && end.dropped_relations.is_empty()
+                    && !self.written_tables.contains_key(&end.xid) => {}
             Event::Commit(end) => {
                 for relation in self.take_written_tables(end.list_xids()) {
                     if let Some(table) = self.get_table(relation) {
                         table.commit(end.list_xids(), lsn);
                     }
                 }
-                self.drop_relations(&end);
+                self.drop_relations(end);
             }
             Event::Abort(end) => {
                 self.abort_transactions(&SmallVec::<[Xid; 4]>::from_iter(end.list_xids()));
-                self.drop_relations(&end);
+                self.drop_relations(end);
             }
             Event::CreateFork(fork) if fork.fork == Fork::Main => {
                 self.record_creation(fork.relation, lsn);
@@ -209,7 +175,7 @@ impl Catalog {
                 tablespaces,
             } => {
                 self.relations.retain(|id, _| {
-                    id.database != database || !tablespaces.contains(&id.tablespace)
+                    id.database != *database || !tablespaces.contains(&id.tablespace)
                 });
                 self.drop_orphaned_views();
             }
@@ -228,12 +194,12 @@ impl Catalog {
         entry.or_insert(Relation::Empty { creation_lsn });
     }
 
-    fn apply_descriptor(&mut self, descriptor: TableDescriptor, lsn: Lsn) {
+    fn apply_descriptor(&mut self, descriptor: &TableDescriptor, lsn: Lsn) {
         let id = descriptor.relation;
         if let Some(table) = self.get_table(id) {
-            return table.set_descriptor(&descriptor);
+            return table.set_descriptor(descriptor);
         }
-        let mut table = self.create_table(descriptor, lsn);
+        let mut table = self.create_table(descriptor.clone(), lsn);
         match self.find_empty_relation(id) {
             Some(creation_lsn) => table = table.with_creation_lsn(creation_lsn),
             None => table.require_images(lsn),
@@ -277,7 +243,7 @@ impl Catalog {
 
     /// A crashed writer logs no aborts, and its XIDs must be gone before wraparound reuses them.
     /// `oldest_running_xid` accounts for prepared transactions.
-    fn abort_older_transactions(&mut self, oldest_running_xid: Xid) {
+    pub fn abort_older_transactions(&mut self, oldest_running_xid: Xid) {
         let xids = self
             .written_tables
             .keys()

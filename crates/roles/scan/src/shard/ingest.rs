@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use lakeshared_log_client::ShardSubscription;
 use lakeshared_types::Lsn;
-use parking_lot::MutexGuard;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::Shard;
-use super::batch_index::BatchIndex;
 use super::catalog::Catalog;
-use super::wal::{apply_batch_records, subscribe_to_shards};
+use super::decoded_batch::DecodedBatch;
+use super::wal::subscribe_to_shards;
 use crate::table::RecentOutcomes;
 
 /// The shards apply a batch of this size concurrently.
@@ -25,7 +24,7 @@ const CATCH_UP_ROUND_COUNT: usize = 3;
 const RECEIVE_TIMEOUT: Duration = Duration::from_millis(100);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Scans can take the lock after each step of this much WAL.
-const BYTES_PER_STEP: u64 = 512 << 10;
+const BYTES_PER_STEP: u64 = 256 << 10;
 
 /// Passes shards to the threads that apply the log to them.
 pub struct IngestThreads {
@@ -120,6 +119,7 @@ fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
         state.raise_floors_to_files();
     }
     drop(catalog);
+    shard.applied_lsn.advance_lsn(manifest.covered_lsn);
     shard.state_changed.notify_all();
     tracing::info!(shard = %shard.id, lsn = %manifest.covered_lsn, "following the log");
     Ok(())
@@ -181,46 +181,35 @@ fn apply_next_batch(
         return Ok(());
     };
     let (resources, ids) = (&shards[0].resources, shards.iter().map(|shard| shard.id));
-    let index = BatchIndex::build(batch, resources.config.shard_map, ids);
+    let batch = DecodedBatch::decode(batch, resources.config.shard_map, ids);
     let (threads, apply) = (&resources.ingest_threads, |shard: &Arc<Shard>| {
-        apply_batch(shard, &index)
+        apply_batch(shard, &batch)
     });
-    match index.get_byte_count() >= MIN_PARALLEL_BATCH_BYTES && shards.len() > 1 {
+    match batch.get_payload_bytes() >= MIN_PARALLEL_BATCH_BYTES && shards.len() > 1 {
         true => threads.pool.install(|| shards.par_iter().for_each(apply)),
         false => shards.iter().for_each(apply),
     }
     threads
         .newest_lsn
-        .fetch_max(index.end_lsn.0, Ordering::Relaxed);
+        .fetch_max(batch.end_lsn.0, Ordering::Relaxed);
     Ok(())
 }
 
-fn apply_batch(shard: &Shard, index: &BatchIndex) {
-    let (mut batch, mut runs) = (index.open_batch(), index.runs[&shard.id].iter().peekable());
+fn apply_batch(shard: &Shard, batch: &DecodedBatch) {
     loop {
         let mut state = shard.state.lock();
-        let applied_lsn = state.applied_lsn;
-        if applied_lsn > index.end_lsn {
+        let start_lsn = state.applied_lsn;
+        if start_lsn > batch.end_lsn {
             return;
         }
-        state.outcomes.push_batch(&index.outcomes);
-        let step_end_lsn = applied_lsn + BYTES_PER_STEP;
-        while let Some(run) = runs.peek()
-            && batch.get_lsn() < step_end_lsn
-        {
-            if batch.get_lsn() < run.start.lsn {
-                batch.set_position(run.start);
-            }
-            let target_lsn = run.end_lsn.min(step_end_lsn);
-            apply_batch_records(&mut batch, &mut state.catalog, applied_lsn, target_lsn);
-            runs.next_if(|run| run.end_lsn <= batch.get_lsn());
-        }
-        state.applied_lsn = runs.peek().map_or(index.end_lsn, |_| batch.get_lsn());
-        state.oldest_snapshot_lsn = index.oldest_snapshot_lsn.min(state.applied_lsn);
-        MutexGuard::unlock_fair(state);
-        shard.state_changed.notify_all();
+        state.outcomes.push_batch(&batch.outcomes);
+        let lsn = batch.apply_records(shard.id, &mut state.catalog, start_lsn, BYTES_PER_STEP);
+        (state.applied_lsn, state.oldest_snapshot_lsn) = (lsn, batch.oldest_snapshot_lsn.min(lsn));
+        // A fair unlock would make the next step wait until a scan's thread has got a core.
+        drop(state);
+        shard.applied_lsn.advance_lsn(lsn);
         shard.resources.store.apply_backpressure();
-        if runs.peek().is_none() {
+        if lsn == batch.end_lsn {
             return;
         }
     }

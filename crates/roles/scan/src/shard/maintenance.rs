@@ -9,7 +9,7 @@ use crate::table::{Rewrite, Table};
 /// A shard whose rewrites took this long is compacted again without a pause.
 const BACKLOG_DURATION: Duration = Duration::from_millis(20);
 /// Scans and ingest can take the lock after each step of this many blocks.
-const INDEX_BLOCKS_PER_STEP: usize = 2048;
+const INDEX_BLOCKS_PER_STEP: usize = 256;
 
 /// Runs the rewrites that are due, and tells whether the shard has a backlog.
 pub fn compact_tables(shard: &Shard) -> bool {

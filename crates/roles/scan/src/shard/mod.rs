@@ -1,9 +1,9 @@
 //! The user tables of one shard. It has threads of its own only while it starts or opens stripes.
 
 mod archives;
-mod batch_index;
 mod catalog;
 mod change_logs;
+mod decoded_batch;
 mod eviction;
 mod files;
 mod ingest;
@@ -28,7 +28,7 @@ use foldhash::HashMap;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{ArchiveReader, FileCache, Manifest};
-use lakeshared_log_client::LsnRequester;
+use lakeshared_log_client::{AppliedLsn, LsnRequester};
 use lakeshared_plan::ScanError;
 use lakeshared_types::{Lsn, RelationId, ShardId};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -96,7 +96,9 @@ pub struct Shard {
     pub id: ShardId,
     resources: Arc<ShardResources>,
     state: Mutex<ShardState>,
-    /// Signalled when `applied_lsn` advances or a load ends.
+    /// Follows that of `state`, so that scans wait for the log without its lock.
+    applied_lsn: AppliedLsn,
+    /// Signalled when a load or a rebase ends.
     state_changed: Condvar,
     /// `state` is not locked while this one is held.
     loads: Mutex<LoadQueue>,
@@ -159,7 +161,7 @@ impl<'a> WaitLimit<'a> {
 impl Shard {
     fn start(id: ShardId, resources: Arc<ShardResources>) -> std::io::Result<Arc<Shard>> {
         let state = ShardState {
-            catalog: Catalog::new(&resources, id),
+            catalog: Catalog::new(&resources),
             applied_lsn: Lsn::INVALID,
             oldest_snapshot_lsn: Lsn::INVALID,
             change_log_ends: HashMap::default(),
@@ -177,6 +179,7 @@ impl Shard {
             overhead_charge: Mutex::new(resources.store.charge_overhead(0)),
             resources,
             state: Mutex::new(state),
+            applied_lsn: AppliedLsn::default(),
             state_changed: Condvar::new(),
             loads: Mutex::default(),
             requester: Mutex::default(),
@@ -221,7 +224,7 @@ impl Shard {
 
     /// Returns `None` until the shard has read its manifest.
     pub fn get_applied_lsn(&self) -> Option<Lsn> {
-        Some(self.state.lock().applied_lsn).filter(|&lsn| lsn != Lsn::INVALID)
+        Some(self.applied_lsn.get_lsn()).filter(|&lsn| lsn != Lsn::INVALID)
     }
 
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
@@ -230,11 +233,20 @@ impl Shard {
 
     /// Makes the log deliver the WAL through `lsn` at once.
     pub fn request_lsn(&self, lsn: Lsn) {
-        self.requester.lock().request_lsn(lsn);
+        if self.applied_lsn.get_lsn() < lsn {
+            self.requester.lock().request_lsn(lsn);
+        }
     }
 
     pub fn wait_for_lsn(&self, lsn: Lsn, limit: WaitLimit<'_>) -> Result<(), ScanError> {
-        self.lock_at_lsn(lsn, limit).map(drop)
+        while self.applied_lsn.get_lsn() < lsn {
+            let timeout = self.check_wait(limit, || {
+                let applied_lsn = self.applied_lsn.get_lsn();
+                format!("the log has reached {applied_lsn}, but the snapshot is at {lsn}")
+            })?;
+            self.applied_lsn.wait_for_lsn(lsn, timeout);
+        }
+        Ok(())
     }
 
     fn lock_at_lsn(
@@ -242,16 +254,8 @@ impl Shard {
         lsn: Lsn,
         limit: WaitLimit<'_>,
     ) -> Result<MutexGuard<'_, ShardState>, ScanError> {
-        let mut state = self.state.lock();
-        while state.applied_lsn < lsn {
-            self.wait_for_change(&mut state, limit, |state| {
-                format!(
-                    "the log has reached {}, but the snapshot is at {lsn}",
-                    state.applied_lsn
-                )
-            })?;
-        }
-        Ok(state)
+        self.wait_for_lsn(lsn, limit)?;
+        Ok(self.state.lock())
     }
 
     fn wait_for_change(
@@ -260,14 +264,22 @@ impl Shard {
         limit: WaitLimit<'_>,
         describe_wait: impl FnOnce(&ShardState) -> String,
     ) -> Result<(), ScanError> {
+        let timeout = self.check_wait(limit, || describe_wait(state))?;
+        self.state_changed.wait_for(state, timeout);
+        Ok(())
+    }
+
+    /// Fails unless a wait may continue, and returns the time until the next check.
+    fn check_wait(
+        &self,
+        limit: WaitLimit<'_>,
+        describe_wait: impl FnOnce() -> String,
+    ) -> Result<Duration, ScanError> {
         if self.is_stopped() {
             let message = format!("the node no longer follows shard {}", self.id);
             return Err(ScanError::Unavailable(message));
         }
-        let remaining_time =
-            limit.check(|| format!("shard {}: {}", self.id, describe_wait(state)))?;
-        self.state_changed
-            .wait_for(state, remaining_time.min(CANCELLATION_CHECK_INTERVAL));
-        Ok(())
+        let remaining_time = limit.check(|| format!("shard {}: {}", self.id, describe_wait()))?;
+        Ok(remaining_time.min(CANCELLATION_CHECK_INTERVAL))
     }
 }

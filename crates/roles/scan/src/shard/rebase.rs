@@ -14,6 +14,9 @@ use crate::table::{LoadedStripe, Rebase};
 /// Bounds the columns that are in memory twice.
 const MAX_WARM_STRIPE_COUNT: usize = 8;
 const MAX_STRIPE_COUNT: usize = 256;
+/// While less than this part of the table memory is in use, all columns of new images are loaded, so
+/// that no first scan of recently written rows waits for the object store.
+const AMPLE_MEMORY_DIVISOR: usize = 2;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns whether it has rebased a stripe.
@@ -39,12 +42,16 @@ pub fn rebase_stripes(shard: &Shard) -> bool {
 fn plan_rebases(shard: &Shard) -> (PinnedFiles, Vec<Rebase>) {
     let mut state = shard.state.lock();
     let (files, min_use_time) = (state.pin_files(), Instant::now().checked_sub(USE_LIFETIME));
+    let store = &shard.resources.store;
+    let loads_all_columns =
+        store.get_memory_bytes() < store.get_limits().memory_bytes / AMPLE_MEMORY_DIVISOR;
     let (directory, mut rebases) = (&files.directory, Vec::new());
     for (_, table) in state.catalog.list_tables() {
         table.remove_stored_state(directory);
         rebases.extend(table.plan_rebases(
             directory,
             min_use_time,
+            loads_all_columns,
             MAX_STRIPE_COUNT - rebases.len(),
         ));
     }
@@ -71,10 +78,10 @@ fn read_warm_bases(shard: &Shard, files: &PinnedFiles, rebases: &[Rebase]) -> Ve
         let Ok(base) = result.map_err(report_error) else {
             continue;
         };
-        for (index, last_use) in rebase.column_uses.iter().flatten().enumerate() {
-            if let Some(time) = last_use.filter(|time| time.elapsed() < USE_LIFETIME) {
-                let rows = (base.list_rows()).filter(|rows| index < rows.descriptor.columns.len());
-                columns.extend(rows.map(|rows| (rows.columns.clone(), index, Some(time))));
+        for rows in base.list_rows() {
+            for &(attribute_index, last_use) in rebase.column_uses.iter().flatten() {
+                let index = rows.find_attribute(attribute_index);
+                columns.extend(index.map(|index| (rows.columns.clone(), index, last_use)));
             }
         }
         bases.push(base);
@@ -105,6 +112,7 @@ impl Shard {
         let table = state.catalog.get_table(relation)?;
         table.install_cut(&mut cut, bases, &state.outcomes, state.applied_lsn);
         state.catalog.record_pending_writes(relation);
+        self.state_changed.notify_all();
         Some(())
     }
 

@@ -64,7 +64,7 @@ pub(super) fn refuse_old_snapshot(lsn: Lsn, floor: Lsn) -> ScanError {
 
 fn refuse_unknown_relation(relation: RelationId) -> ScanError {
     ScanError::Refused(format!(
-        "relation {relation} has no table descriptor in the log"
+        "relation {relation} was dropped or rewritten after the snapshot, or has no table descriptor"
     ))
 }
 

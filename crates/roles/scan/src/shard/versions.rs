@@ -15,16 +15,17 @@ use super::{ShardResources, ShardState, USE_LIFETIME};
 use crate::table::{Table, TransactionOutcome};
 
 const HOLD_LIFETIME: Duration = Duration::from_secs(5);
-/// The writer announces only its oldest snapshot, which hides the others. Nearly all are younger than this.
+/// A snapshot holds back the floor for this long, so that ordinary queries need no view.
 const MAX_FLOOR_AGE: Duration = Duration::from_secs(45);
-/// Applies instead while memory is short, and to a table with many deleted versions.
+/// Applies instead while memory is short, to a table with many deleted versions, and to a snapshot
+/// below the floor, which can hide newer ones that are not yet announced.
 const SHORT_FLOOR_AGE: Duration = Duration::from_secs(5);
 /// A view whose LSN is not announced stays for this long after its last scan.
 const VIEW_LIFETIME: Duration = Duration::from_secs(60);
 /// While storage cannot publish, the recent outcomes take at most this part of the table memory.
 const OUTCOME_MEMORY_DIVISOR: usize = 32;
 
-/// The snapshots of each PostgreSQL server other than the writer.
+/// The snapshots that each PostgreSQL server has announced.
 #[derive(Default)]
 pub struct SnapshotHolds(Mutex<HashMap<String, (Vec<Lsn>, Instant)>>);
 
@@ -70,11 +71,17 @@ impl ShardState {
         self.lsn_samples.add_sample(self.applied_lsn);
         let mut held_lsns = resources.holds.list_lsns();
         held_lsns.insert(self.oldest_snapshot_lsn);
-        let oldest_lsn = *held_lsns.first().expect("the writer's snapshot is held");
         let min_floors = [MAX_FLOOR_AGE, SHORT_FLOOR_AGE].map(|age| self.lsn_samples.find_lsn(age));
         let mut views = Vec::new();
         for (id, table) in self.catalog.list_tables() {
-            let oldest_lsn = oldest_lsn.min(*self.change_log_ends.get(&id).unwrap_or(&Lsn::MAX));
+            let has_passed_snapshot = held_lsns.range(..table.get_floor()).next().is_some();
+            let limits = [
+                held_lsns.range(table.get_floor()..).next(),
+                has_passed_snapshot.then_some(&min_floors[1]),
+                self.change_log_ends.get(&id),
+            ];
+            let oldest_lsn =
+                *(limits.into_iter().flatten().min()).expect("the writer's snapshot is held");
             let [low_floor, high_floor] = min_floors.map(|floor| oldest_lsn.max(floor));
             let needs_high_floor =
                 low_floor < high_floor && (needs_memory || table.has_many_old_versions());

@@ -6,13 +6,12 @@ use anyhow::Context;
 use foldhash::HashMap;
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::StoredChange;
-use lakeshared_log_client::{FilterScope, ShardBatch, ShardSubscription, WalFilter};
+use lakeshared_log_client::{FilterScope, ShardSubscription, WalFilter};
 use lakeshared_pgformat::wal::Record;
 use lakeshared_pgformat::{Event, FormatError};
 use lakeshared_types::{Lsn, ShardId, StripeId};
 
 use super::Shard;
-use super::catalog::Catalog;
 use crate::table::{StripeLoad, StripeLog, TransactionOutcome};
 
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -99,32 +98,4 @@ pub fn subscribe_to_shards(
 ) -> ShardSubscription {
     let filter = WalFilter::new(config.shard_map, shards, FilterScope::Tables);
     ShardSubscription::new(config, start_lsn, filter, MIN_BATCH_INTERVAL)
-}
-
-pub fn decode_record(batch: &mut ShardBatch) -> Option<Record<'_>> {
-    let lsn = batch.get_lsn();
-    (batch.decode_next()).unwrap_or_else(|error| panic!("invalid WAL after {lsn}: {error}"))
-}
-
-/// Applies the records above `after_lsn`, until they run out or `batch` reaches `target_lsn`.
-///
-/// # Panics
-///
-/// On WAL that cannot be decoded. Skipping a record could give wrong answers.
-pub fn apply_batch_records(
-    batch: &mut ShardBatch,
-    catalog: &mut Catalog,
-    after_lsn: Lsn,
-    target_lsn: Lsn,
-) {
-    while batch.get_lsn() < target_lsn {
-        let lsn = batch.get_lsn();
-        let Some(record) = decode_record(batch) else {
-            break;
-        };
-        if record.end_lsn > after_lsn {
-            let result = catalog.apply_record(&record);
-            result.unwrap_or_else(|error| panic!("invalid WAL record after {lsn}: {error}"));
-        }
-    }
 }

@@ -35,6 +35,13 @@ impl ColumnGroup {
 }
 
 impl SealedRows {
+    /// Like `get_stored_index`, but returns `None` for an attribute that is newer than the rows.
+    pub fn find_attribute(&self, attribute_index: usize) -> Option<usize> {
+        (attribute_index == ScanColumn::ADDRESS_INDEX
+            || attribute_index < self.descriptor.columns.len())
+        .then(|| self.columns.get_stored_index(attribute_index))
+    }
+
     /// Tells whether the stored column at `column.attribute_index` is `column` as it is.
     pub fn stores_column(&self, column: &ScanColumn) -> bool {
         let (index, expected) = (column.attribute_index, &column.descriptor);

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use lakeshared_columnar::Bitmap;
+use lakeshared_plan::ScanColumn;
 use lakeshared_types::Lsn;
 
 use super::address_map::Address;
@@ -25,10 +26,12 @@ use crate::store::LoadError;
 pub struct Rebase {
     pub load: StripeLoad,
     pub previous_start_lsn: Lsn,
-    /// When scans last used each attribute in the rows that the new base replaces. It is `None` if
-    /// the stripe can stay closed.
-    pub column_uses: Option<Vec<Option<Instant>>>,
+    /// The columns to load. It is `None` if the stripe can stay closed.
+    pub column_uses: Option<Vec<ColumnUse>>,
 }
+
+/// A `ScanColumn::attribute_index`, and its last use in the rows that a new base replaces.
+type ColumnUse = (usize, Option<Instant>);
 
 /// The new `tail_start_lsn` of some stripes, by index, and the rows that leave the tail.
 pub struct TailCut {
@@ -58,12 +61,13 @@ impl TailCut {
 }
 
 impl Table {
-    /// Returns up to `max_count` rebases. A stripe that no scan has needed since `min_use_time` is
-    /// left closed.
+    /// Returns up to `max_count` rebases. Each loads the columns that scans have used since
+    /// `min_use_time`. With `loads_all_columns`, a stripe that is open or has a tail gets all.
     pub fn plan_rebases(
         &self,
         directory: &StripeDirectory,
         min_use_time: Option<Instant>,
+        loads_all_columns: bool,
         max_count: usize,
     ) -> Vec<Rebase> {
         if self.stripes.is_empty() {
@@ -86,25 +90,35 @@ impl Table {
                 Base::Unindexed(_) if has_deletions && is_used => true,
                 _ => stripe.image_id != Some(ImageId::new(image)),
             };
+            let select_columns = || {
+                let is_open = stripe.has_image_rows() || (loads_all_columns && stripe.has_tail());
+                let mut uses = is_open.then(|| self.list_column_uses(index))?;
+                // A base that only gains its addresses keeps the columns of its image.
+                let is_new_image = stripe.image_id != Some(ImageId::new(image));
+                uses.retain(|&(_, time)| {
+                    time > min_use_time || (loads_all_columns && is_new_image)
+                });
+                (is_used || !uses.is_empty()).then_some(uses)
+            };
             is_due.then(|| Rebase {
                 load: self.plan_load(index, files, image.lsn.max(stripe.tail_start_lsn), true),
                 previous_start_lsn: stripe.tail_start_lsn,
-                column_uses: (stripe
-                    .has_image_rows()
-                    .then(|| self.list_column_uses(index)))
-                .filter(|uses| is_used || uses.iter().any(|&time| time > min_use_time)),
+                column_uses: select_columns(),
             })
         };
         let rebases = self.stripes.iter().filter_map(plan_rebase);
         rebases.take(max_count).collect()
     }
 
-    fn list_column_uses(&self, index: u32) -> Vec<Option<Instant>> {
+    fn list_column_uses(&self, index: u32) -> Vec<ColumnUse> {
         let tail = self.list_tail_segments(|indexes| indexes.contains(&index));
-        let mut uses = vec![None; self.descriptor.columns.len()];
+        let indexes = (0..self.descriptor.columns.len()).chain([ScanColumn::ADDRESS_INDEX]);
+        let mut uses = Vec::from_iter(indexes.map(|index| (index, None)));
         for rows in tail.map(|(_, rows)| rows).chain(self.list_base_rows(index)) {
-            for (position, last_use) in (0..rows.descriptor.columns.len()).zip(&mut uses) {
-                *last_use = rows.columns.get_last_use(position).max(*last_use);
+            for (attribute_index, last_use) in &mut uses {
+                if let Some(index) = rows.find_attribute(*attribute_index) {
+                    *last_use = rows.columns.get_last_use(index).max(*last_use);
+                }
             }
         }
         uses

@@ -4,11 +4,12 @@
 //! page scans and inner loops pass [`checkpoints`]. Once it has used more time than the second plan's
 //! estimate, a checkpoint jumps out of the executor, and the same `QueryDesc` starts over with that
 //! plan, the same snapshot and the same parameters. A statement then takes about twice the time of the
-//! better plan at most.
+//! better plan at most. One whose [`history`] has only abandoned trials switches at its first review.
 //!
 //! Everything here follows the rules of [`crate::unguarded`].
 
 mod checkpoints;
+mod history;
 mod invalidation;
 mod row_buffer;
 
@@ -23,6 +24,7 @@ use pgrx::pg_sys::{
     self, EState, MemoryContext, PlannedStmt, QueryDesc, RangeTblEntry, ScanDirection,
 };
 
+use self::history::TrialRecord;
 pub use self::invalidation::{
     get_invalidation_count, hash_parser_settings, record_planning_invalidations,
 };
@@ -63,6 +65,8 @@ struct Trial {
     /// What columnar scans have added to `time_limit`.
     extension: Duration,
     second_plan: Option<Pointer<PlannedStmt>>,
+    /// Set from the first review on.
+    record: Option<TrialRecord>,
 }
 
 thread_local! {
@@ -73,6 +77,7 @@ thread_local! {
 
 pub fn install_executor_hooks() {
     invalidation::register_invalidation_callbacks();
+    history::allocate_counters();
     // SAFETY: The postmaster has one thread.
     PREVIOUS_HOOKS.get_or_init(|| unsafe {
         (
@@ -157,6 +162,7 @@ unsafe extern "C-unwind" fn run_executor(
                 time_limit: Duration::from_millis(PLAN_SWITCH_DELAY_MILLIS.get() as u64),
                 extension: Duration::ZERO,
                 second_plan: None,
+                record: None,
             }));
             run(execution, direction, row_count, is_single_run);
             0
@@ -240,7 +246,11 @@ unsafe fn pass_checkpoint(executor: *mut EState) {
 #[cold]
 unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
     trial.remaining_step_count = CLOCK_STEP_COUNT;
-    if trial.start_time.elapsed().saturating_sub(trial.extension) < trial.time_limit
+    // SAFETY: The closure only reads the descriptor of the running executor.
+    let start_record = || unsafe { run_guarded(|| TrialRecord::start(trial.execution)) };
+    let record = *trial.record.get_or_insert_with(start_record);
+    let used_time = trial.start_time.elapsed().saturating_sub(trial.extension);
+    if (record.needs_full_trial() && used_time < trial.time_limit)
         || trial.handlers != get_error_handlers()
     {
         return Some(trial);
@@ -250,6 +260,7 @@ unsafe fn review_trial(mut trial: Trial) -> Option<Trial> {
         if trial.second_plan.is_some() {
             // The start of an executor reads catalogs too, such as the constraints of a domain.
             run_guarded(|| invalidation::is_plan_current(trial.execution)).then_some(())?;
+            record.record_abandonment();
             TRIAL.set(Some(trial));
             siglongjmp(trial.jump_target, 1);
         }

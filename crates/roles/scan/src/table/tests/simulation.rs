@@ -393,7 +393,8 @@ impl Simulation {
 
     fn plan_rebases(&mut self) {
         let (mut start_lsns, mut bases, model) = (BTreeMap::new(), Vec::new(), &self.model);
-        for rebase in self.tables[&None].plan_rebases(&model.directory, None, usize::MAX) {
+        let (table, loads_all_columns) = (&self.tables[&None], self.random.random());
+        for rebase in table.plan_rebases(&model.directory, None, loads_all_columns, usize::MAX) {
             start_lsns.insert(rebase.load.stripe.index, rebase.load.end_lsn);
             if rebase.column_uses.is_some() {
                 bases.push(model.read_stripe(
