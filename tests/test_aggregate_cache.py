@@ -1,5 +1,6 @@
 """The aggregate cache gives the results of the page path while tables and settings change."""
 
+import itertools
 import random
 
 import pytest
@@ -88,6 +89,17 @@ def wait_for_reuse(connection, sql):
     wait_until(lambda: "reused" in compare_with_pages(connection, sql), f"{sql} reuses a state")
 
 
+def count_cached_rows(cluster):
+    reports = cluster.wait_for_node_reports("scan1", "scan2")
+    return sum(reports[name]["scan"]["cached_row_count"] for name in ("scan1", "scan2"))
+
+
+def run_queries(connection, mode):
+    """Returns the sorted rows as text, which includes their display scales."""
+    connection.execute(f"SET lakeshared.columnar = {mode}")
+    return [sorted(map(repr, connection.execute(sql))) for sql in QUERIES]
+
+
 def test_cached_results_follow_each_change(cluster, connection):
     rng, reusing_queries = random.Random(1), set()
     for change in CHANGES * 2:
@@ -112,22 +124,32 @@ def test_explain_counts_the_applied_changes(cluster, connection):
     assert [scan[label] for label in labels[::2] + labels[3:]] == [ROW_COUNT, 0, 0]
     # Another node can have coordinated an earlier run.
     assert scan[labels[1]] > 0 and scan[labels[1]] % 14 == 0
-    reports = cluster.wait_for_node_reports("scan1", "scan2")
-    assert (
-        sum(reports[name]["scan"]["cached_row_count"] for name in ("scan1", "scan2")) >= ROW_COUNT
-    )
+    assert count_cached_rows(cluster) >= ROW_COUNT
+
+
+def test_setting_turns_the_cache_off(cluster, connection):
+    wait_for_reuse(connection, TOTALS_QUERY)
     connection.execute("SET lakeshared.aggregate_cache = off")
-    assert compare_with_pages(connection, TOTALS_QUERY) == ""
+    cached_row_count = count_cached_rows(cluster)
+    for sql in QUERIES * 3:
+        assert compare_with_pages(connection, sql) == ""
+    assert count_cached_rows(cluster) == cached_row_count
 
 
 def test_old_snapshot_is_unaffected_by_newer_cached_results(cluster, connection):
-    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
-    with cluster.connect(columnar="prefer") as newer_connection:
+    for sql in QUERIES:
+        wait_for_reuse(connection, sql)
+    expected = run_queries(connection, "off")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    assert run_queries(connection, "require") == expected
+    cached_row_count = count_cached_rows(cluster)
+    with cluster.connect() as newer_connection:
         for change in CHANGES[:4]:
             newer_connection.execute(change.format(number=3))
-            for sql in QUERIES:
-                compare_with_pages(newer_connection, sql)
-                compare_with_pages(connection, sql)
+            newer_results = run_queries(newer_connection, "require")
+            assert newer_results == run_queries(newer_connection, "off") != expected
+            assert run_queries(connection, "require") == expected
+    assert count_cached_rows(cluster) > cached_row_count
 
 
 def test_results_follow_schema_changes_and_settings(connection):
@@ -149,16 +171,23 @@ def test_results_follow_schema_changes_and_settings(connection):
     wait_for_reuse(connection, sql)
 
 
-def test_roles_see_only_the_rows_of_their_current_policies(connection):
+def test_roles_see_only_the_rows_of_their_current_policies(cluster, connection):
     connection.execute("""
         DROP ROLE IF EXISTS teller; CREATE ROLE teller; GRANT SELECT ON entries TO teller;
         ALTER TABLE entries ENABLE ROW LEVEL SECURITY;
         CREATE POLICY own ON entries USING (false)""")
-    wait_for_reuse(connection, TOTALS_QUERY)
+
+    def reuses_state_as_teller():
+        connection.execute(f"RESET ROLE; {CHANGES[0].format(number=1)}; SET ROLE teller")
+        cached_row_count = count_cached_rows(cluster)
+        # EXPLAIN must not count the rows that the policy hides.
+        assert compare_with_pages(connection, TOTALS_QUERY) == ""
+        return count_cached_rows(cluster) > cached_row_count
+
     for condition in ["branch < 5", "branch > 12", "rate = 2", "rate = 3", "rate = 4", "rate = 5"]:
         connection.execute(f"RESET ROLE; ALTER POLICY own ON entries USING ({condition})")
-        connection.execute(f"{CHANGES[0].format(number=1)}; SET ROLE teller")
-        assert compare_with_pages(connection, TOTALS_QUERY) == ""
+        wait_for_reuse(connection, TOTALS_QUERY)
+        wait_until(reuses_state_as_teller, f"a query under the policy {condition} reuses a state")
 
 
 def test_new_parameters_and_a_sliding_range_reuse_a_state(connection):
@@ -183,13 +212,21 @@ def test_a_removed_toast_value_is_not_read(connection):
         compare_with_pages(connection, sql)
 
 
-def test_cached_results_above_the_memory_limit_spill(connection):
+def test_cached_results_above_the_memory_limit_spill(cluster, connection):
     connection.execute("""CREATE TABLE documents AS
-        SELECT repeat(md5(id::text), 30) AS body FROM generate_series(1, 30000) id""")
+        SELECT id, repeat(md5(id::text), 30) AS body FROM generate_series(1, 80000) id""")
     sql = "SELECT sum(count) FROM (SELECT count(*) FROM documents GROUP BY body) counts"
-    wait_for_reuse(connection, sql)
+    connection.execute("SET lakeshared.columnar = require")
+
+    def has_cached_all_rows():
+        cluster.query("UPDATE documents SET body = repeat(md5(body), 30) WHERE id = 1")
+        cached_row_count = count_cached_rows(cluster)
+        assert connection.execute(sql).fetchall() == [(80000,)]
+        return count_cached_rows(cluster) >= cached_row_count + 80000
+
+    wait_until(has_cached_all_rows, "the aggregate cache covers documents")
     connection.execute("SET lakeshared.scan_memory_limit = '24MB'")
-    assert connection.execute(sql).fetchall() == [(30000,)]
+    assert connection.execute(sql).fetchall() == [(80000,)]
 
 
 def test_results_stay_exact_after_the_loss_of_each_scan_node(cluster, connection):
@@ -200,3 +237,29 @@ def test_results_stay_exact_after_the_loss_of_each_scan_node(cluster, connection
         wait_for_reuse(connection, TOTALS_QUERY)
         cluster.start_node(node.name)
         cluster.wait_for_node_reports(node.name)
+
+
+def test_a_table_beyond_memory_gets_a_background_state_that_follows_its_updates(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1",
+        "--config=scan.table_memory_mib=8",
+        "--config=shard_map.blocks_per_stripe=256",
+    )
+    cluster.query(
+        """CREATE TABLE readings AS
+           SELECT id, id % 50 AS sensor, hashint8extended(id, 1) AS value
+           FROM generate_series(1, 1500000) id; ANALYZE readings"""
+    )
+    cluster.flush(image_all_stripes=True)
+    cluster.kill_nodes("scan1", empty_disks=True)
+    cluster.start()
+    numbers = itertools.count(1)
+    with cluster.connect(columnar="prefer") as connection:
+
+        def reuses_state_after_updates():
+            number = next(numbers)
+            cluster.query(f"UPDATE readings SET value = {number} WHERE id % 30011 = {number}")
+            sql = f"SELECT count(*), sum(value), sum(id) FROM readings WHERE sensor <> {number}"
+            return "reused the finer groups" in compare_with_pages(connection, sql)
+
+        wait_until(reuses_state_after_updates, "a new parameter reuses a state")

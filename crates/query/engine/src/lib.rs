@@ -33,7 +33,7 @@ mod window;
 mod worker;
 
 pub use chunk::Chunk;
-pub use coordinator::cache::{AggregateCache, CachePolicy, QueryCache};
+pub use coordinator::cache::{AggregateCache, CachePolicy, CachePurpose, QueryCache, StateRequest};
 pub use coordinator::dispatch::{
     CallError, CallEvent, CallResult, Cluster, Strategy, Topology, Work, coordinate_query,
 };

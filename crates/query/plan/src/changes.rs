@@ -68,6 +68,11 @@ pub enum CacheOutcome {
     Scanned {
         reason: String,
     },
+    /// The query returned its result of `base_lsn`, because the changes cancel or fail its filters.
+    Unchanged {
+        base_lsn: Lsn,
+        change_count: u64,
+    },
 }
 
 impl CacheOutcome {
@@ -79,6 +84,7 @@ impl CacheOutcome {
                 change_count,
                 ..
             } => [input_row_count, change_count],
+            CacheOutcome::Unchanged { change_count, .. } => [0, change_count],
             _ => [0; 2],
         }
     }
@@ -100,6 +106,9 @@ impl fmt::Display for CacheOutcome {
                     ""
                 };
                 write!(formatter, "reused the {groups} of LSN {base_lsn}{range}")
+            }
+            CacheOutcome::Unchanged { base_lsn, .. } => {
+                write!(formatter, "reused the unchanged result of LSN {base_lsn}")
             }
             CacheOutcome::Stored { reason: None } => write!(formatter, "stored"),
             CacheOutcome::Stored {

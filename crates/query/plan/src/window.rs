@@ -1,5 +1,6 @@
 //! Window functions, and the first rows of each group. A `usize` named `column` is an input column.
 
+use std::hash::{Hash, Hasher};
 use std::num::NonZeroU32;
 
 use lakeshared_types::{ColumnLayout, Datum, Oid};
@@ -86,7 +87,7 @@ pub enum WindowFunction {
     UnionSize { column: usize },
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Window {
     pub partition_columns: Vec<usize>,
     /// The input columns, from the last to the first, order peers.
@@ -97,6 +98,34 @@ pub struct Window {
     /// The estimates select the distribution of the work, and do not affect the result.
     pub estimated_row_count: usize,
     pub estimated_partition_count: usize,
+}
+
+impl Window {
+    /// Omits the estimates. They change as a table grows, which would hide a repetition from the
+    /// aggregate cache.
+    fn get_definition(&self) -> impl Eq + Hash {
+        let Window {
+            partition_columns,
+            sort_keys,
+            functions,
+            limit,
+            estimated_row_count: _,
+            estimated_partition_count: _,
+        } = self;
+        (partition_columns, sort_keys, functions, limit)
+    }
+}
+
+impl PartialEq for Window {
+    fn eq(&self, other: &Window) -> bool {
+        self.get_definition() == other.get_definition()
+    }
+}
+
+impl Hash for Window {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.get_definition().hash(hasher);
+    }
 }
 
 /// Functions that never decrease when their first argument increases. They return `Int4`.

@@ -9,7 +9,7 @@ use lakeshared_plan::ComparisonOperator::{
 use lakeshared_plan::DataType::{self, Float8, Int4, Int8, Numeric, TimestampTz};
 use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{
-    Aggregate, ArithmeticOperator, CacheOutcome, JoinKind, Plan, TableEstimates,
+    Aggregate, ArithmeticOperator, CacheOutcome, JoinKind, Plan, TableEstimates, Window,
 };
 use lakeshared_types::Datum;
 use rand::rngs::SmallRng;
@@ -34,6 +34,8 @@ const ENTRY_COUNT: i64 = 400;
 fn create_policy() -> CachePolicy {
     CachePolicy {
         lifting_time_per_row: Duration::ZERO,
+        lifting_time_per_group: Duration::ZERO,
+        max_foreground_time: Duration::MAX,
         min_time_limit: Duration::from_secs(3600),
         ..CachePolicy::default()
     }
@@ -47,14 +49,18 @@ fn list_seeds(seed_count: u64) -> std::ops::Range<u64> {
 fn compare_under_changes(
     seed: u64,
     rows: &[Vec<Row>],
-    policy: CachePolicy,
+    mut policy: CachePolicy,
     round_count: usize,
     mut draw_plan: impl FnMut(&mut SmallRng) -> Plan,
 ) -> Vec<CacheOutcome> {
     let random = &mut SmallRng::seed_from_u64(seed);
+    if seed % 4 == 3 {
+        policy.max_foreground_time = Duration::ZERO;
+    }
     let mut tables = VersionedTables::new(rows, CAPACITY_BYTES, policy);
     let run_round = |round| {
         tables.change_randomly(random, rows);
+        tables.compute_requested_states();
         let lsn = tables
             .lsn
             .saturating_sub(*[0, 0, 0, 0, 3, 15].choose(random).unwrap());
@@ -453,6 +459,78 @@ fn states_that_are_never_reused_are_computed_ever_more_rarely() {
         )
     };
     assert_eq!((0..100).filter(is_stored).count(), 6);
+}
+
+/// Returns tables whose cache computes no state in the foreground that costs more than a scan.
+fn create_tables_with_slow_scans() -> VersionedTables {
+    let policy = CachePolicy {
+        max_foreground_time: Duration::ZERO,
+        ..create_policy()
+    };
+    let rows = [generate_entries(&mut SmallRng::seed_from_u64(1))];
+    VersionedTables::new(&rows, CAPACITY_BYTES, policy)
+}
+
+#[test]
+fn no_query_waits_for_a_state_with_lifted_parameters() {
+    let mut tables = create_tables_with_slow_scans();
+    let count_below_grade = |grade| {
+        (scan_entries(0, &[0, 1, 2]).add_filter(vec![compare_column(2, Less, grade)]))
+            .add_aggregation(vec![Column(1)], vec![create_call(Count, None)])
+    };
+    for grade in 0..6 {
+        let run = run_latest(&tables, &count_below_grade(grade));
+        assert!(
+            matches!(run.outcomes[..], [CacheOutcome::Scanned { .. }]),
+            "{run:?}"
+        );
+    }
+    update_column(&mut tables, 0, 0..50, 2, &Datum::Word(3));
+    assert_eq!(tables.compute_requested_states(), 1);
+    let run = run_latest(&tables, &count_below_grade(7));
+    assert_eq!((run.has_reused_state(), run.scanned_row_count), (true, 0));
+}
+
+#[test]
+fn a_result_is_reused_until_its_input_changes() {
+    // The IDs are too many for a state, and the grades are not.
+    for (column_index, has_state) in [(0, false), (2, true)] {
+        let mut tables = create_tables_with_slow_scans();
+        let count = Aggregate {
+            is_distinct: true,
+            ..create_call(Count, Some(Column(column_index)))
+        };
+        let plan = (scan_entries(0, &[0, 1, 2]).add_filter(vec![compare_column(0, Less, 100)]))
+            .add_aggregation(vec![Column(1)], vec![count]);
+        store_state(&tables, &plan);
+        update_column(&mut tables, 0, 100..200, 1, &Datum::Word(7));
+        update_column(&mut tables, 0, 0..100, 3, &Datum::Null);
+        let run = run_latest(&tables, &plan);
+        assert!(
+            matches!(run.outcomes[..], [CacheOutcome::Unchanged { .. }]),
+            "{run:?}"
+        );
+        assert_eq!(run.scanned_row_count, 0);
+        update_column(&mut tables, 0, 5..6, 1, &Datum::Word(8));
+        assert_eq!(
+            run_latest(&tables, &plan).scanned_row_count,
+            ENTRY_COUNT as usize
+        );
+        assert_eq!(tables.compute_requested_states(), usize::from(has_state));
+        update_column(&mut tables, 0, 6..7, 1, &Datum::Word(9));
+        assert_eq!(run_latest(&tables, &plan).has_reused_state(), has_state);
+    }
+}
+
+#[test]
+fn the_estimates_of_a_window_do_not_identify_its_plan() {
+    let plans = [400, 401].map(|estimated_row_count| {
+        scan_entries(0, &[0]).add_window(Window {
+            estimated_row_count,
+            ..Window::default()
+        })
+    });
+    assert_eq!(std::collections::HashSet::from(plans).len(), 1);
 }
 
 #[test]

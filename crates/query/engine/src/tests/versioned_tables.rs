@@ -8,6 +8,7 @@ use std::sync::Arc;
 use lakeshared_plan::{CacheOutcome, ChangeSide, DataType, Expression, Plan, ScanError, TableScan};
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_types::{Datum, Lsn};
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -16,8 +17,8 @@ use super::exchange_cluster::OutputSink;
 use super::harness::*;
 use super::reference::canonicalize;
 use crate::{
-    AggregateCache, CachePolicy, Fragment, FragmentRunner, Morsel, QueryCache, Result, StageLimits,
-    TableSource, Task, execute_fragment, execute_query,
+    AggregateCache, CachePolicy, CachePurpose, Fragment, FragmentRunner, Morsel, QueryCache,
+    Result, StageLimits, StateRequest, TableSource, Task, execute_fragment, execute_query,
 };
 
 pub struct VersionedTables {
@@ -27,6 +28,8 @@ pub struct VersionedTables {
     /// Changes at or below this LSN are no longer retained.
     pub min_base_lsn: u64,
     pub cache: Arc<AggregateCache>,
+    /// Each has the LSN of its query.
+    state_requests: Arc<Mutex<Vec<(StateRequest, u64)>>>,
 }
 
 #[derive(Debug)]
@@ -50,6 +53,7 @@ impl VersionedTables {
             versions: tables.iter().map(add_versions).collect(),
             lsn: 1,
             min_base_lsn: 0,
+            state_requests: Arc::default(),
             cache: Arc::new(AggregateCache::new(capacity_bytes, policy)),
         }
     }
@@ -100,10 +104,30 @@ impl VersionedTables {
         }
     }
 
+    /// Computes the states that queries have left to the background, and returns their number.
+    pub fn compute_requested_states(&self) -> usize {
+        let requests = std::mem::take(&mut *self.state_requests.lock());
+        let request_count = requests.len();
+        for (request, lsn) in requests {
+            let (plan, purpose) = (
+                request.plan.clone(),
+                CachePurpose::Computation(Arc::new(request)),
+            );
+            let cache = QueryCache::new(self.cache.clone(), Lsn(lsn), purpose);
+            let _ = self.run_plan(&plan, lsn, Some(Rc::new(cache)));
+        }
+        request_count
+    }
+
     /// Runs `plan` at `lsn` with and without the cache, and checks that the outcomes are identical.
     pub fn compare_runs(&self, plan: &Plan, lsn: u64, label: &str) -> CachedRun {
         let (expected, _) = self.run_plan(plan, lsn, None);
-        let cache = Rc::new(QueryCache::new(self.cache.clone(), Lsn(lsn)));
+        let requests = self.state_requests.clone();
+        let purpose = CachePurpose::Query(Box::new(move |request| {
+            requests.lock().push((request, lsn));
+            true
+        }));
+        let cache = Rc::new(QueryCache::new(self.cache.clone(), Lsn(lsn), purpose));
         let (actual, scanned_row_count) = self.run_plan(plan, lsn, Some(cache.clone()));
         let outcomes = Rc::into_inner(cache).unwrap().into_outcomes();
         match (actual, expected) {

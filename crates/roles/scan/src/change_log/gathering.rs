@@ -10,79 +10,85 @@ use lakeshared_plan::{ScanColumn, ScanError};
 use super::ChangeBlock;
 use crate::table::SegmentChanges;
 
-/// Reading or converting a column for a few rows costs as much as scanning it. If changes keep
-/// reaching more such segments, a log would cost more than the scans that it saves.
-const MAX_SEGMENT_READ_COUNT: usize = 16;
+/// A capture reads at most this many columns from local files, because queries wait for it.
+const MAX_COLUMN_READ_COUNT: usize = 64;
 
-/// Returns `column` of each segment that has it in memory, or `None` if the others cannot be read
-/// quickly. Queries wait for a log, so it never waits for the object store.
-fn find_sources(
-    segments: &[SegmentChanges],
-    column: &ScanColumn,
-) -> Option<Vec<Option<Arc<Column>>>> {
-    let (now, mut remote_columns) = (Instant::now(), Vec::new());
-    // A state's table is no longer scanned, so only this use keeps its columns in memory.
-    let find_source = |SegmentChanges { rows, .. }: &SegmentChanges| {
-        let index = rows.find_stored_index(column)?;
-        let values = rows.columns.use_column(index, now);
-        if values.is_none() && rows.columns.has_source() {
-            remote_columns.push((Arc::downgrade(&rows.columns), index));
+/// The changes of one capture.
+pub struct GatheredChanges {
+    /// The copies of the inserted and of the deleted rows.
+    pub blocks: [Option<ChangeBlock>; 2],
+    /// The other changes, whose values are not in memory.
+    pub references: Vec<SegmentChanges>,
+}
+
+/// Copies `columns` of those changed rows that are quick to read. It never waits for the object store.
+pub fn gather_changes(
+    segments: Vec<SegmentChanges>,
+    columns: &Arc<[ScanColumn]>,
+) -> Result<GatheredChanges, ScanError> {
+    let (now, mut read_count) = (Instant::now(), 0);
+    let (mut sources, mut references, mut absent_columns) = (Vec::new(), Vec::new(), Vec::new());
+    for segment in segments {
+        let (rows, group) = (&segment.rows, &segment.rows.columns);
+        // A state's table is no longer scanned, so only this use keeps its columns in memory.
+        let find_values = |column| group.use_column(rows.find_stored_index(column)?, now);
+        let values = Vec::from_iter(columns.iter().map(find_values));
+        let missing_columns = (columns.iter().zip(&values))
+            .filter_map(|(column, values)| values.is_none().then_some(column));
+        let missing_count = missing_columns.clone().count();
+        if missing_count > 0
+            && (group.has_source() || read_count + missing_count > MAX_COLUMN_READ_COUNT)
+        {
+            let indexes = missing_columns.filter_map(|column| rows.find_stored_index(column));
+            absent_columns.extend(indexes.map(|index| (Arc::downgrade(group), index)));
+            references.push(segment);
+            continue;
         }
-        values
-    };
-    let sources: Vec<_> = segments.iter().map(find_source).collect();
-    if !remote_columns.is_empty() {
-        segments[0]
+        read_count += missing_count;
+        let values = (columns.iter().zip(values))
+            .map(|(column, values)| values.map_or_else(|| read_column(&segment, column), Ok))
+            .collect::<Result<_, _>>()?;
+        sources.push((segment, values));
+    }
+    if let Some(segment) = references.first() {
+        segment
             .rows
             .columns
             .get_store()
-            .warm_columns(remote_columns);
-        return None;
+            .warm_columns(absent_columns);
     }
-    (sources.iter().filter(|values| values.is_none()).count() <= MAX_SEGMENT_READ_COUNT)
-        .then_some(sources)
+    let blocks = [0, 1].map(|side| copy_rows(&sources, side, columns));
+    Ok(GatheredChanges { blocks, references })
 }
 
-/// Returns the blocks of the inserted and of the deleted rows of `segments`. They lack those of
-/// `columns` that cannot be read quickly.
-pub fn gather_changes(
-    segments: &[SegmentChanges],
+/// Each of `sources` has the values of `columns`.
+fn copy_rows(
+    sources: &[(SegmentChanges, Vec<Arc<Column>>)],
+    side: usize,
     columns: &Arc<[ScanColumn]>,
-) -> Result<[Option<ChangeBlock>; 2], ScanError> {
-    let (mut sides, mut gathered_columns) = ([Vec::new(), Vec::new()], Vec::new());
-    for column in columns.iter() {
-        let Some(sources) = find_sources(segments, column) else {
-            continue;
-        };
-        gathered_columns.push(column);
-        let mut builders =
-            [(); 2].map(|()| ColumnBuilder::new(StorageClass::from_descriptor(&column.descriptor)));
-        for (segment, values) in segments.iter().zip(sources) {
-            let values = values.map_or_else(|| read_column(segment, column), Ok)?;
-            for (builder, rows) in builders.iter_mut().zip(&segment.changed_rows) {
-                builder.append_rows(&values, rows.iter().map(|&(row, _)| row as usize));
+) -> Option<ChangeBlock> {
+    let rows = sources
+        .iter()
+        .flat_map(|(segment, _)| &segment.changed_rows[side]);
+    let lsns = Vec::from_iter(rows.map(|(_, lsn)| lsn.0 as i64));
+    let copy_column = |(index, column): (usize, &ScanColumn)| {
+        let class = StorageClass::from_descriptor(&column.descriptor);
+        let mut builder = ColumnBuilder::with_capacity(class, lsns.len());
+        for (segment, values) in sources {
+            let rows = &segment.changed_rows[side];
+            if !rows.is_empty() {
+                builder.append_rows(&values[index], rows.iter().map(|&(row, _)| row as usize));
             }
         }
-        for (side, builder) in sides.iter_mut().zip(builders) {
-            side.push(Arc::new(builder.finish()));
-        }
-    }
-    let columns = &match gathered_columns.len() == columns.len() {
-        true => columns.clone(),
-        false => gathered_columns.into_iter().cloned().collect(),
+        builder.finish()
     };
-    Ok([0, 1].map(|side| {
-        let rows = segments
-            .iter()
-            .flat_map(|segment| &segment.changed_rows[side]);
-        let lsns = Vec::from_iter(rows.map(|(_, lsn)| lsn.0 as i64));
-        sides[side].push(Arc::new(Column::from_integers(&lsns, None, None)));
-        let rows = Chunk {
-            row_count: lsns.len(),
-            columns: std::mem::take(&mut sides[side]),
-        };
-        ChangeBlock::new(columns, rows)
-    }))
+    let values = (columns.iter().enumerate().map(copy_column))
+        .chain([Column::from_integers(&lsns, None, None)]);
+    let rows = Chunk {
+        row_count: lsns.len(),
+        columns: values.map(Arc::new).collect(),
+    };
+    ChangeBlock::new(columns, rows)
 }
 
 fn read_column(segment: &SegmentChanges, column: &ScanColumn) -> Result<Arc<Column>, ScanError> {

@@ -1,7 +1,8 @@
 //! The recent row changes of one table in one shard, for the aggregate cache.
 //!
 //! A log holds copies of the values, so it outlives the segments and stripes that they came from,
-//! and all states of a table share the cache misses of finding its deleted rows.
+//! and all states of a table share the cache misses of finding its deleted rows. For a row that is not
+//! in memory it holds a reference instead, so only a query that needs the row reads its segment.
 
 mod gathering;
 #[cfg(test)]
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
+use foldhash::HashMap;
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder};
 use lakeshared_engine::{Chunk, Morsel, concatenate_chunks};
 use lakeshared_expression::kernels::build_mask;
@@ -18,7 +20,9 @@ use lakeshared_expression::vector::Rows;
 use lakeshared_plan::ScanColumn;
 use lakeshared_types::Lsn;
 
+use self::gathering::GatheredChanges;
 pub use self::gathering::gather_changes;
+use crate::table::{SealedRows, SegmentChanges};
 
 /// Smaller blocks are concatenated.
 const FULL_BLOCK_ROW_COUNT: usize = 8192;
@@ -59,12 +63,30 @@ impl ChangeBlock {
     }
 }
 
+/// The changes of one capture whose values were not copied.
+struct ReferenceBlock {
+    segments: Vec<SegmentChanges>,
+    /// No change of the block has a higher LSN.
+    end_lsn: Lsn,
+    byte_count: usize,
+    creation_time: Instant,
+}
+
+/// The inserted or the deleted rows of an LSN range.
+#[derive(Default)]
+pub struct ChangedRows {
+    pub copies: Vec<Morsel>,
+    /// The other rows, as selections from distinct segments.
+    pub references: Vec<(Arc<SealedRows>, Bitmap)>,
+}
+
 /// It has every change that committed above `start_lsn`, up to and including `end_lsn`.
 pub struct ChangeLog {
     start_lsn: Lsn,
     end_lsn: Lsn,
     /// The blocks of the inserted and of the deleted rows, each in the order of their LSNs.
     sides: [VecDeque<ChangeBlock>; 2],
+    references: VecDeque<ReferenceBlock>,
 }
 
 impl ChangeLog {
@@ -73,6 +95,7 @@ impl ChangeLog {
             start_lsn: lsn,
             end_lsn: lsn,
             sides: Default::default(),
+            references: VecDeque::new(),
         }
     }
 
@@ -81,15 +104,29 @@ impl ChangeLog {
     }
 
     pub fn count_bytes(&self) -> usize {
-        self.sides
+        let copies = self
+            .sides
             .iter()
             .flatten()
-            .map(|block| block.rows.get_byte_size())
+            .map(|block| block.rows.get_byte_size());
+        copies
+            .chain(self.references.iter().map(|block| block.byte_count))
             .sum()
     }
 
     /// Appends the inserted and the deleted rows from the log's end through `end_lsn`.
-    pub fn append_blocks(&mut self, end_lsn: Lsn, blocks: [Option<ChangeBlock>; 2]) {
+    pub fn append_changes(&mut self, end_lsn: Lsn, changes: GatheredChanges) {
+        let GatheredChanges { blocks, references } = changes;
+        if !references.is_empty() {
+            let lists = references.iter().flat_map(|segment| &segment.changed_rows);
+            let row_bytes = lists.map(Vec::capacity).sum::<usize>() * size_of::<(u32, Lsn)>();
+            self.references.push_back(ReferenceBlock {
+                byte_count: size_of_val(&references[..]) + row_bytes,
+                segments: references,
+                end_lsn,
+                creation_time: Instant::now(),
+            });
+        }
         self.end_lsn = end_lsn;
         for (side, block) in self.sides.iter_mut().zip(blocks) {
             let Some(mut block) = block else { continue };
@@ -107,6 +144,14 @@ impl ChangeLog {
     /// Removes the changes above `lsn`, so that they can be appended again with other columns.
     pub fn truncate_to(&mut self, lsn: Lsn) {
         (self.start_lsn, self.end_lsn) = (self.start_lsn.min(lsn), self.end_lsn.min(lsn));
+        for block in (self.references.iter_mut().rev()).take_while(|block| block.end_lsn > lsn) {
+            block.end_lsn = lsn;
+            (block
+                .segments
+                .iter_mut()
+                .flat_map(|segment| &mut segment.changed_rows))
+            .for_each(|rows| rows.retain(|&(_, commit_lsn)| commit_lsn <= lsn));
+        }
         for side in &mut self.sides {
             while let Some(block) = side.pop_back_if(|block| block.get_lsn_range()[1] > lsn) {
                 let selection = block.select_rows(Lsn::INVALID, lsn);
@@ -128,11 +173,18 @@ impl ChangeLog {
         self.sides
             .iter()
             .filter_map(|side| Some(side.front()?.creation_time))
+            .chain(self.references.front().map(|block| block.creation_time))
             .min()
     }
 
     /// Removes the blocks that were created at or before `time`.
     pub fn trim_through(&mut self, time: Instant) {
+        while let Some(block) = self
+            .references
+            .pop_front_if(|block| block.creation_time <= time)
+        {
+            self.start_lsn = self.start_lsn.max(block.end_lsn);
+        }
         for side in &mut self.sides {
             while let Some(block) = side.pop_front_if(|block| block.creation_time <= time) {
                 self.start_lsn = self.start_lsn.max(block.get_lsn_range()[1]);
@@ -140,14 +192,15 @@ impl ChangeLog {
         }
     }
 
-    /// Returns `columns` of the rows that were inserted, and of those that were deleted, above
-    /// `after_lsn` and up to and including `max_lsn`. Returns `None` if the log lacks any of that.
+    /// Returns `columns` of the rows that were inserted (`side` 0) or deleted (1) above `after_lsn`,
+    /// up to and including `max_lsn`. Returns `None` if the log lacks any of that.
     pub fn read_changes(
         &self,
         after_lsn: Lsn,
         max_lsn: Lsn,
+        side: usize,
         columns: &[ScanColumn],
-    ) -> Option<[Vec<Morsel>; 2]> {
+    ) -> Option<ChangedRows> {
         if after_lsn < self.start_lsn || self.end_lsn < max_lsn {
             return None;
         }
@@ -173,6 +226,38 @@ impl ChangeLog {
                 .map(create_morsel)
                 .collect::<Option<_>>()
         };
-        Some([read_side(&self.sides[0])?, read_side(&self.sides[1])?])
+        Some(ChangedRows {
+            copies: read_side(&self.sides[side])?,
+            references: self.list_references(after_lsn, max_lsn, side),
+        })
+    }
+
+    /// A row is inserted once and deleted once, so one bitmap holds all changes of a segment.
+    fn list_references(
+        &self,
+        after_lsn: Lsn,
+        max_lsn: Lsn,
+        side: usize,
+    ) -> Vec<(Arc<SealedRows>, Bitmap)> {
+        let (mut references, mut indexes) = (Vec::new(), HashMap::default());
+        let first_index = self
+            .references
+            .partition_point(|block| block.end_lsn <= after_lsn);
+        for segment in (self.references.range(first_index..)).flat_map(|block| &block.segments) {
+            let rows = segment.changed_rows[side].iter();
+            for &(row, _) in rows.filter(|&&(_, lsn)| after_lsn < lsn && lsn <= max_lsn) {
+                let index = *indexes
+                    .entry(Arc::as_ptr(&segment.rows))
+                    .or_insert_with(|| {
+                        references.push((
+                            segment.rows.clone(),
+                            Bitmap::new(segment.rows.row_count, false),
+                        ));
+                        references.len() - 1
+                    });
+                references[index].1.set(row as usize, true);
+            }
+        }
+        references
     }
 }

@@ -50,14 +50,18 @@ fn a_log_returns_exactly_the_changes_of_a_range_or_nothing() {
                     };
                     ChangeBlock::new(columns, rows)
                 };
-                log.append_blocks(new_lsn, [0, 1].map(create_block));
+                let (blocks, references) = ([0, 1].map(create_block), Vec::new());
+                log.append_changes(new_lsn, GatheredChanges { blocks, references });
             }
         }
         let after_lsn = Lsn(end_lsn.0 - random.random_range(0..100));
         let max_lsn = after_lsn + random.random_range(0..60);
-        if let Some(sides) = log.read_changes(after_lsn, max_lsn, &column_sets[0]) {
-            let expected = [0, 1].map(|side| list_changes(side, after_lsn, max_lsn));
-            assert_eq!(sides.map(|morsels| list_values(&morsels)), expected);
+        let side = random.random_range(0..2);
+        if let Some(rows) = log.read_changes(after_lsn, max_lsn, side, &column_sets[0]) {
+            assert_eq!(
+                list_values(&rows.copies),
+                list_changes(side, after_lsn, max_lsn)
+            );
             answer_count += 1;
         }
     }

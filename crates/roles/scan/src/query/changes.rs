@@ -2,12 +2,19 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Instant;
 
-use lakeshared_engine::{Morsel, TableSource};
-use lakeshared_plan::{ChangeSelection, ChangeSide, Expression, ScanError, TableScan};
+use lakeshared_columnar::{Bitmap, Column};
+use lakeshared_engine::{DeferredColumns, Morsel, TableSource};
+use lakeshared_plan::{ChangeSelection, ChangeSide, Expression, ScanColumn, ScanError, TableScan};
 use lakeshared_types::Lsn;
 
+use super::pruning::SegmentFilter;
+use super::stream::{ColumnStream, StreamSegment};
 use crate::shard::{Shard, WaitLimit};
+use crate::table::{RowFilter, SealedRows};
+
+const TOAST_VALUE: &str = "a changed row may have a TOAST value";
 
 /// Answers the scans of changes, and passes all others to `snapshot`.
 pub struct ChangeSource<'a> {
@@ -25,7 +32,7 @@ impl TableSource for ChangeSource<'_> {
         predicates: &[Expression],
     ) -> Result<Vec<Morsel>, ScanError> {
         match scan.changes {
-            Some(selection) => self.read_changes(scan, selection),
+            Some(selection) => self.read_changes(scan, selection, predicates),
             None => self.snapshot.get_morsels(scan, predicates),
         }
     }
@@ -61,34 +68,38 @@ impl<'a> ChangeSource<'a> {
         &self,
         scan: &TableScan,
         selection: ChangeSelection,
+        predicates: &[Expression],
     ) -> Result<Vec<Morsel>, ScanError> {
         let lsn = self.lsn;
         let refuse = |reason: &str| ScanError::Refused(reason.to_owned());
         let (after_lsn, max_lsn) = (selection.base_lsn.min(lsn), selection.base_lsn.max(lsn));
-        let (mut added, mut removed) = (Vec::new(), Vec::new());
+        let is_removal = selection.side == ChangeSide::Removed;
+        let side = usize::from(is_removal != (lsn < selection.base_lsn));
         // Every shard gets the request, so that all of them have the changes next time.
         let read_shard = |shard: &Arc<Shard>| {
             shard.wait_for_lsn(max_lsn, self.wait_limit).ok()?;
-            shard.read_changes(scan, after_lsn, max_lsn)
+            shard.read_changes(scan, after_lsn, max_lsn, side)
         };
-        for sides in Vec::from_iter(self.shards.iter().map(read_shard)) {
-            let [inserted, deleted] =
-                sides.ok_or_else(|| refuse("the changes since the state are not retained"))?;
-            added.extend(inserted);
-            removed.extend(deleted);
+        let (mut morsels, mut references) = (Vec::new(), Vec::new());
+        for rows in Vec::from_iter(self.shards.iter().map(read_shard)) {
+            let rows =
+                rows.ok_or_else(|| refuse("the changes since the state are not retained"))?;
+            morsels.extend(rows.copies);
+            references.extend(rows.references);
         }
-        if lsn < selection.base_lsn {
-            std::mem::swap(&mut added, &mut removed);
+        if !references.is_empty() {
+            let filter = SegmentFilter::new(&scan.columns, predicates);
+            let stream = ColumnStream::new(self.wait_limit.timeout);
+            references.retain(|(rows, _)| filter.may_match_segment(rows));
+            for (rows, selection) in references {
+                let morsel = read_segment(&rows, selection, &scan.columns, &stream);
+                morsels.push(morsel.map_err(convert_read_error)?);
+            }
         }
         // Vacuum can have removed the values before `lsn`.
-        if removed.iter().any(Morsel::may_have_external_datums) {
-            return Err(refuse("a removed row has a TOAST value"));
+        if is_removal && morsels.iter().any(Morsel::may_have_external_datums) {
+            return Err(refuse(TOAST_VALUE));
         }
-        let mut morsels = if selection.side == ChangeSide::Added {
-            added
-        } else {
-            removed
-        };
         let count_rows = |morsel: &Morsel| {
             morsel
                 .visibility
@@ -102,5 +113,62 @@ impl<'a> ChangeSource<'a> {
         crate::toast::locate_toast_pointers(&mut morsels, scan.toast, lsn);
         self.change_count.update(|count| count + row_count);
         Ok(morsels)
+    }
+}
+
+fn read_segment(
+    rows: &SealedRows,
+    selection: Bitmap,
+    scan_columns: &[ScanColumn],
+    stream: &Arc<ColumnStream>,
+) -> Result<Morsel, ScanError> {
+    let (now, mut columns, mut missing_indexes) = (Instant::now(), Vec::new(), Vec::new());
+    for column in scan_columns {
+        let Some(index) = rows.find_stored_index(column) else {
+            columns.push(Some(Arc::new(rows.convert_column(column, &selection)?)));
+            continue;
+        };
+        let values = rows.columns.use_column(index, now);
+        missing_indexes.extend(values.is_none().then_some(index));
+        columns.push(values);
+    }
+    let deferred = (!missing_indexes.is_empty()).then(|| {
+        let segment = stream.add_segment(StreamSegment {
+            group: rows.columns.clone(),
+            columns: std::mem::take(&mut columns),
+            missing_indexes,
+        });
+        Arc::new(ChangedSegment(segment)) as Arc<dyn DeferredColumns>
+    });
+    Ok(Morsel {
+        row_count: rows.row_count,
+        columns: columns.into_iter().flatten().collect(),
+        visibility: Some(Arc::new(selection)),
+        deferred,
+    })
+}
+
+/// No pin protects the image of a changed row, so a failed read is only a miss.
+fn convert_read_error(error: ScanError) -> ScanError {
+    match error {
+        ScanError::Cancelled | ScanError::Overloaded(_) => error,
+        _ => ScanError::Refused("the changed rows cannot be read".to_owned()),
+    }
+}
+
+#[derive(Debug)]
+struct ChangedSegment(Arc<dyn DeferredColumns>);
+
+impl DeferredColumns for ChangedSegment {
+    fn load_columns(&self) -> Result<Vec<Arc<Column>>, ScanError> {
+        let columns = self.0.load_columns().map_err(convert_read_error)?;
+        match columns.iter().any(|column| column.has_external_datums()) {
+            true => Err(ScanError::Refused(TOAST_VALUE.to_owned())),
+            false => Ok(columns),
+        }
+    }
+
+    fn may_have_external_datums(&self) -> bool {
+        false
     }
 }

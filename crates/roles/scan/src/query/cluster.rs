@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use lakeshared_config::{NodeConfig, Role, ScanPlacement};
 use lakeshared_engine::{
-    CallEvent, CallResult, Cluster, OutputStore, PoolLoad, QueryCache, Strategy, Topology, Work,
+    CachePurpose, CallEvent, CallResult, Cluster, OutputStore, PoolLoad, QueryCache, StateRequest,
+    Strategy, Topology, Work,
 };
 use lakeshared_plan::Query;
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
@@ -25,6 +26,8 @@ pub struct QueryCluster<'a> {
     peers: Vec<Option<Arc<Peer>>>,
     calls: CallSet,
     local_outputs: Vec<OutputStore>,
+    /// Set if the query runs in the background, only to compute this state.
+    pub state_request: Option<Arc<StateRequest>>,
 }
 
 impl<'a> QueryCluster<'a> {
@@ -36,6 +39,7 @@ impl<'a> QueryCluster<'a> {
             peers: Vec::new(),
             calls: CallSet::new(server.peers.get_runtime()),
             local_outputs: Vec::new(),
+            state_request: None,
         }
     }
 
@@ -54,7 +58,9 @@ impl Cluster for QueryCluster<'_> {
             tracing::warn!(
                 "restarting a query, because a scan node lost its intermediate rows or lacked memory"
             );
+            let state_request = self.state_request.take();
             *self = QueryCluster::new(self.server, self.query, self.control);
+            self.state_request = state_request;
         }
         let (name, config) = (&self.server.node.name, &self.server.node.config);
         let placement = config.get_placement();
@@ -114,9 +120,28 @@ impl Cluster for QueryCluster<'_> {
     }
 
     fn open_cache(&self) -> Option<QueryCache> {
+        let choose_purpose = || match self.state_request.clone() {
+            Some(request) => CachePurpose::Computation(request),
+            None => {
+                let (server, origin, lsn) = (
+                    self.server.clone(),
+                    self.query.origin.clone(),
+                    self.query.lsn,
+                );
+                CachePurpose::Query(Box::new(move |request| {
+                    server.start_state_computation(&origin, lsn, request)
+                }))
+            }
+        };
         (self.control.context.uses_aggregate_cache()
             && self.server.node.config.scan.aggregate_cache_mib > 0)
-            .then(|| QueryCache::new(self.server.aggregate_cache.clone(), self.query.lsn))
+            .then(|| {
+                QueryCache::new(
+                    self.server.aggregate_cache.clone(),
+                    self.query.lsn,
+                    choose_purpose(),
+                )
+            })
     }
 
     fn run_locally(&mut self, work: Work, sink: &mut OutputSink<'_>) -> CallResult {

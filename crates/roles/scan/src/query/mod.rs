@@ -1,6 +1,7 @@
 //! Serves queries: the client connection, the distribution over nodes, and local execution.
 
 mod admission;
+mod background_states;
 mod calls;
 mod changes;
 mod cluster;
@@ -31,6 +32,7 @@ use lakeshared_engine::{
 };
 use lakeshared_plan::{QueryTicket, SCAN_SERVICE, ScanNodeStatus};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
+use tokio::sync::Semaphore;
 
 use self::admission::{Admission, AdmissionLimits};
 use self::peer::PeerPool;
@@ -55,6 +57,7 @@ pub struct QueryServer {
     exchange: Arc<ChunkExchange>,
     pool: Arc<WorkerPool>,
     aggregate_cache: Arc<AggregateCache>,
+    computation_permits: Arc<Semaphore>,
     query_resources: Arc<NodeResources>,
     admission: Admission,
 }
@@ -91,6 +94,7 @@ impl QueryServer {
                 settings.aggregate_cache_mib << 20,
                 CachePolicy::default(),
             )),
+            computation_permits: Arc::new(Semaphore::new(background_states::MAX_COMPUTATION_COUNT)),
             peers: PeerPool::start(node)?,
             session_runtime: session::start_runtime()?,
             health: NodeHealth::default(),

@@ -5,14 +5,13 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use lakeshared_engine::Morsel;
 use lakeshared_lake::ImageEntry;
 use lakeshared_plan::{ScanColumn, TableScan};
 use lakeshared_types::{Lsn, RelationId, TableDescriptor, abort_on_panic};
 use parking_lot::Mutex;
 
 use super::{Shard, SnapshotRequest, WaitLimit};
-use crate::change_log::{ChangeLog, gather_changes};
+use crate::change_log::{ChangeLog, ChangedRows, gather_changes};
 use crate::store::MemoryCharge;
 use crate::table::{MissingChanges, RowFilter, SealedRows};
 
@@ -61,7 +60,8 @@ impl Shard {
         scan: &TableScan,
         after_lsn: Lsn,
         max_lsn: Lsn,
-    ) -> Option<[Vec<Morsel>; 2]> {
+        side: usize,
+    ) -> Option<ChangedRows> {
         let create_table = || {
             Arc::new(Mutex::new(LoggedTable {
                 relation: scan.relation,
@@ -83,8 +83,10 @@ impl Shard {
         if has_new_columns || after_lsn == max_lsn || table.log.get_end_lsn() < max_lsn {
             table.capture_changes(self, has_new_columns.then_some(max_lsn));
         }
-        (table.log.read_changes(after_lsn, max_lsn, &scan.columns))
-            .or_else(|| (after_lsn == max_lsn).then(Default::default))
+        (table
+            .log
+            .read_changes(after_lsn, max_lsn, side, &scan.columns))
+        .or_else(|| (after_lsn == max_lsn).then(Default::default))
     }
 }
 
@@ -159,8 +161,8 @@ impl LoggedTable {
             );
             (result, lsn)
         };
-        match result.map(|segments| gather_changes(&segments, &self.columns)) {
-            Ok(Ok(blocks)) => self.log.append_blocks(lsn, blocks),
+        match result.map(|segments| gather_changes(segments, &self.columns)) {
+            Ok(Ok(changes)) => self.log.append_changes(lsn, changes),
             Ok(Err(_)) | Err(MissingChanges::Lost) => self.log = ChangeLog::new(lsn),
             Err(MissingChanges::InClosedStripe) => {
                 let (relation, filter, is_cancelled) =

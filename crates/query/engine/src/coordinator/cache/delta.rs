@@ -175,6 +175,11 @@ impl DeltaBuilder<'_, '_> {
         })
     }
 
+    /// Tells whether `plan` has other rows than at the base LSN.
+    pub fn has_net_changes(&mut self, plan: &Plan) -> Result<bool> {
+        Ok(!self.derive_net_delta(plan)?.delta.is_empty())
+    }
+
     pub fn scan_changes(&self, scan: &TableScan) -> Delta {
         let [added, removed] = [ChangeSide::Added, ChangeSide::Removed].map(|side| {
             let mut scan = scan.clone();

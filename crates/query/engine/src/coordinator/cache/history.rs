@@ -1,5 +1,6 @@
 //! The admission policy: what a node remembers of the earlier runs of a definition.
 
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -7,14 +8,17 @@ use parking_lot::Mutex;
 /// Bounds the exponential backoff after states that did not pay for themselves.
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 
-/// The query that computes a state for all parameter values takes at most this many times as long.
-const MAX_LIFTING_SLOWDOWN: u32 = 8;
+/// A state for all parameter values costs at most this many misses. More selective queries are
+/// faster without it.
+const MAX_LIFTING_COST_FACTOR: u32 = 64;
 
 #[derive(Default)]
 pub struct History {
     pub record: Mutex<Record>,
     /// Held while a query computes the state, so that concurrent misses share that scan.
     pub computation_lock: Mutex<()>,
+    /// Set while a `StateRequest` for the definition exists.
+    pub has_request: AtomicBool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -29,6 +33,10 @@ pub struct Record {
     pub has_cacheable_input: bool,
     /// Whether a state has lost the extreme of a group.
     pub needs_spare_extremes: bool,
+    /// Whether a change has invalidated a stored result.
+    pub has_changing_input: bool,
+    /// Whether a computed state has exceeded the size limit.
+    pub has_oversized_state: bool,
     /// How many states in a row have saved no time.
     failure_count: u32,
     has_saved_time: bool,
@@ -45,7 +53,7 @@ impl Record {
     pub fn admits_lifted_state(&self, computation_time: Duration) -> bool {
         self.miss_count >> self.failure_count > 1
             && self.miss_cpu_time >= computation_time.saturating_mul(1 << self.failure_count)
-            && self.miss_cpu_time / self.miss_count >= computation_time / MAX_LIFTING_SLOWDOWN
+            && self.miss_cpu_time / self.miss_count >= computation_time / MAX_LIFTING_COST_FACTOR
     }
 
     /// A state counts as a failure until `record_saving`, so a cancelled computation does too.

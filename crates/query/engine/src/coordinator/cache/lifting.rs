@@ -76,8 +76,8 @@ fn multiply_value_counts(keys: &[(Expression, u64)]) -> u64 {
 
 impl Definition {
     /// Returns a definition with fewer predicates and filters that answers this one, and that is
-    /// expected to have at most `max_group_count` groups.
-    pub fn lift_parameters(&self, max_group_count: u64) -> Option<Definition> {
+    /// expected to have at most `max_group_count` groups, with their expected number.
+    pub fn lift_parameters(&self, max_group_count: u64) -> Option<(Definition, u64)> {
         let filters = (self.aggregates.iter()).filter_map(|aggregate| aggregate.filter.as_ref());
         let mut candidates: Vec<_> = (self.predicates.iter().chain(filters))
             .filter_map(|predicate| list_required_keys(&self.source, predicate))
@@ -110,6 +110,6 @@ impl Definition {
         for aggregate in &mut lifted.aggregates {
             aggregate.filter.take_if(|filter| is_lifted(filter));
         }
-        (lifted != *self).then_some(lifted)
+        (lifted != *self).then_some((lifted, group_count))
     }
 }

@@ -5,6 +5,7 @@
 //! ordinary plans. A state refers to no segment or node, so it survives compaction, eviction and
 //! changes of placement. Whenever a step fails, the query scans as it would without the cache.
 
+mod admission;
 mod definition;
 mod delta;
 mod extremes;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use lakeshared_plan::{CacheOutcome, ScanError};
 use lakeshared_types::Lsn;
 
+pub use self::admission::StateRequest;
 pub use self::store::{AggregateCache, CachePolicy};
 
 /// One query's access to its coordinator's cache.
@@ -32,17 +34,26 @@ pub struct QueryCache {
     lsn: Lsn,
     outcomes: RefCell<Vec<CacheOutcome>>,
     has_run_plans: Cell<bool>,
+    purpose: CachePurpose,
+}
+
+pub enum CachePurpose {
+    /// Answers a client. The function starts a run for the request in the background, or returns false.
+    Query(Box<dyn Fn(StateRequest) -> bool>),
+    /// Computes the state. The run's plan is that of the request.
+    Computation(Arc<StateRequest>),
 }
 
 impl QueryCache {
     /// The query must see exactly the transactions that committed at or below `lsn`.
-    pub fn new(cache: Arc<AggregateCache>, lsn: Lsn) -> QueryCache {
+    pub fn new(cache: Arc<AggregateCache>, lsn: Lsn, purpose: CachePurpose) -> QueryCache {
         let outcomes = RefCell::default();
         QueryCache {
             cache,
             lsn,
             outcomes,
             has_run_plans: Cell::new(false),
+            purpose,
         }
     }
 

@@ -27,6 +27,7 @@ use crate::exchange::Part;
 use crate::row_difference::concatenate_chunks;
 
 pub const LOST_EXTREME: &str = "the minimum or maximum of a group was removed";
+const CHANGED_INPUT: &str = "the input of the stored result has changed";
 
 /// Beyond this, the chunks of a component's changes are concatenated.
 const MAX_CHANGE_CHUNK_COUNT: usize = 8;
@@ -54,7 +55,8 @@ impl ComponentRows {
 #[derive(Clone)]
 pub struct State {
     pub definition: Arc<Definition>,
-    layout: Arc<Layout>,
+    /// Without one, the only component is the query's result, which any change of its input invalidates.
+    layout: Option<Arc<Layout>>,
     pub lsn: Lsn,
     components: Vec<ComponentRows>,
 }
@@ -102,7 +104,7 @@ impl State {
 
     pub fn new(
         definition: Definition,
-        layout: Arc<Layout>,
+        layout: Option<Arc<Layout>>,
         lsn: Lsn,
         components: Vec<Vec<Chunk>>,
     ) -> State {
@@ -129,22 +131,27 @@ impl State {
         self.list_chunks().map(Chunk::get_byte_size).sum()
     }
 
-    /// Returns the number of rows that the groups aggregate.
-    pub fn count_input_rows(&self) -> u64 {
-        let count_index = self.layout.components[0].keys.len();
-        let sum_counts = |chunk: &Chunk| {
-            decode_integers(&chunk.columns[count_index])
-                .iter()
-                .sum::<i64>()
-        };
-        self.components[0]
-            .list_chunks()
-            .map(sum_counts)
-            .sum::<i64>() as u64
+    /// Returns the number of rows that the groups aggregate, or `None` for a stored result.
+    pub fn count_input_rows(&self) -> Option<u64> {
+        let count_index = self.layout.as_ref()?.components[0].keys.len();
+        let chunks = self.components[0].list_chunks();
+        let counts = chunks.flat_map(|chunk| decode_integers(&chunk.columns[count_index]));
+        Some(counts.sum::<i64>() as u64)
+    }
+
+    pub fn is_stored_result(&self) -> bool {
+        self.layout.is_none()
     }
 
     pub fn has_extremes(&self) -> bool {
-        (self.layout.components.iter()).any(|component| component.order.is_some())
+        (self.layout.iter().flat_map(|layout| &layout.components))
+            .any(|component| component.order.is_some())
+    }
+
+    /// Returns how the state answers `query`, if it can.
+    pub fn find_view(&self, query: &Definition) -> Option<View> {
+        (self.layout.is_some() || *self.definition == *query)
+            .then(|| self.definition.find_view(query))?
     }
 
     /// A TOAST pointer is readable only for as long as the snapshot that it came from.
@@ -167,6 +174,14 @@ impl State {
             },
             Delta::default(),
         );
+        let Some(layout) = &self.layout else {
+            return match lsn != self.lsn
+                && builder.has_net_changes(&self.definition.build_input())?
+            {
+                true => Err(create_refusal(CHANGED_INPUT)),
+                false => Ok(state),
+            };
+        };
         if lsn != self.lsn {
             delta = builder.derive_delta(&self.definition.build_input())?;
         }
@@ -183,7 +198,7 @@ impl State {
             definition.predicates[index] = new_bound.to_predicate();
         }
         for index in 0..state.components.len() {
-            state.apply_delta(builder.coordinator, index, &delta)?;
+            state.apply_delta(builder.coordinator, layout, index, &delta)?;
         }
         Ok(state)
     }
@@ -191,10 +206,11 @@ impl State {
     fn apply_delta(
         &mut self,
         coordinator: &mut Coordinator<'_>,
+        layout: &Layout,
         index: usize,
         delta: &Delta,
     ) -> Result<()> {
-        let component = &self.layout.components[index];
+        let component = &layout.components[index];
         let (extremes, mut has_removals) = (Extremes::from_component(component), false);
         let rows = &mut self.components[index];
         for (plans, is_removal) in [(&delta.added, false), (&delta.removed, true)] {
@@ -229,8 +245,8 @@ impl State {
             rows.changes = vec![concatenate_chunks(&rows.changes)];
         }
         if let Some(extremes) = extremes.filter(|_| has_removals) {
-            let plans = self.read_components(coordinator);
-            let totals = (&self.layout.components[0], plans[0].clone());
+            let plans = self.read_components(coordinator, layout);
+            let totals = (&layout.components[0], plans[0].clone());
             if !extremes.covers_all_groups(coordinator, plans[index].clone(), totals)? {
                 return Err(create_refusal(LOST_EXTREME));
             }
@@ -238,8 +254,8 @@ impl State {
         Ok(())
     }
 
-    fn read_components(&self, coordinator: &mut Coordinator<'_>) -> Vec<Plan> {
-        (self.layout.components.iter().zip(&self.components))
+    fn read_components(&self, coordinator: &mut Coordinator<'_>, layout: &Layout) -> Vec<Plan> {
+        (layout.components.iter().zip(&self.components))
             .map(|(component, rows)| coordinator.read_chunks(&component.types, rows.list_chunks()))
             .collect()
     }
@@ -252,9 +268,12 @@ impl State {
         aggregates: &[Aggregate],
         result_types: &[DataType],
     ) -> Plan {
+        let Some(layout) = &self.layout else {
+            return coordinator.read_chunks(result_types, self.list_chunks());
+        };
         build_result_plan(
-            &self.layout,
-            &self.read_components(coordinator),
+            layout,
+            &self.read_components(coordinator, layout),
             view,
             aggregates,
             result_types,

@@ -17,7 +17,7 @@ const MAX_HISTORY_COUNT: usize = 1 << 16;
 /// Lookups and evictions visit every entry.
 const MAX_ENTRY_COUNT: usize = 4096;
 /// One state takes at most this fraction of the capacity.
-const STATE_CAPACITY_DIVISOR: usize = 8;
+const STATE_CAPACITY_DIVISOR: usize = 2;
 /// Scan nodes retain changes for less than this, so an entry that was unused for longer is useless.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(20 * 60);
 /// Longer than most queries take from their snapshot to their lookup.
@@ -33,6 +33,10 @@ pub struct CachePolicy {
     pub small_row_count: u64,
     /// The assumed CPU time for each input row of a state with lifted parameters.
     pub lifting_time_per_row: Duration,
+    /// The same for each of its groups, which every thread holds and merges.
+    pub lifting_time_per_group: Duration,
+    /// A query computes a state that takes longer than its own scan only within this CPU time.
+    pub max_foreground_time: Duration,
     /// A use of a state can take this long even if the scan is faster.
     pub min_time_limit: Duration,
 }
@@ -43,6 +47,8 @@ impl Default for CachePolicy {
             max_state_row_count: 1 << 20,
             small_row_count: 1 << 17,
             lifting_time_per_row: Duration::from_nanos(8),
+            lifting_time_per_group: Duration::from_micros(4),
+            max_foreground_time: Duration::from_millis(10),
             min_time_limit: Duration::from_millis(5),
         }
     }
