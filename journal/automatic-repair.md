@@ -28,4 +28,22 @@ and does not wait behind an hour of cache warming.
 
 **The list of nodes is cached in memory only.** A copy on disk would gain nothing, because every role needs the object store to start: for the term, manifests or pins.
 
-**Not done.** A node that sends heartbeats but cannot work, such as one with a failed disk, is reported and not replaced. A failover still needs the object store.
+**Failed disks.** A node whose disk refuses writes now stops its heartbeats, so the existing rules replace it. Doing that for every `degraded` state was rejected by reasoning: a stalled publication or a full
+log disk usually has a cause that all nodes share, and a shard whose image cannot be written would evict one follower after another.
+
+**Measured** with `python -m faults --repair --extra-nodes 86` and `bench.proxy`, on 32 cores at a load average of 120 to 320, so all times are upper bounds.
+
+| Goal | Result |
+|---|---|
+| Repair with 100 node processes (one run, `repair.delay` of 15 s) | 17 faults and no violation. 14 nodes failed within 12 s, and then the writer. The log member's replacement began 18 s after its fault, and the move of shards 15 s after the last fault. `status --check` passed 99 s after it |
+| A host joins with one command | Tested, not timed |
+| A writer without progress is replaced within 10 s | [7.1 s](lease-owner.md) |
+| Upgrade and rollback under load | 15 restarts across two builds, and no client error |
+| 10,000 clients of the proxy | No wrong setting in two runs; p50 0.96 and 2.8 ms for a statement that takes another client's connection |
+| Switchover through the proxy | Commits paused for 1.4, 1.4 and 1.5 s, without an error |
+| Failover through the proxy within 5 s | 2.8, 3.0 and 3.1 s |
+| The proxy's added latency, beside PgBouncer 1.18 | Lost in noise again: p50 1.9 to 5.8 ms direct, 2.8 to 3.4 ms through the proxy, and 2.3 to 57 ms through PgBouncer. The [earlier run](proxy.md) was quieter |
+| CPU time of `pg_stat_statements` for a one-statement commit, in concurrent sessions with and without it | 1.0, 3.5 and 5.1 µs of 184 to 309 µs if prepared; otherwise 0, 12 and 15 µs of 329 to 509 µs. Contention at 40,000 commits a second was not measured |
+
+**Not done.** A failover still needs the object store, because its conditional PUT allocates each term. Without it, log nodes would have to store their votes, which a rolled-back disk can forget.
+For the same reason, no writer is elected by one verified and one restarted log node: [the model loses a commit](log-restarts.md) if the restarted one is trusted.
