@@ -37,3 +37,6 @@ storage nodes and of log nodes keep their own policies and blocking sockets: the
 Alone, under `fan_out`, the templates that did not change otherwise took about as long as before: 16 to 23 ms instead of 22 to 40 ms for the
 selective scans, and 0.77 s instead of 0.97 s for a large join (one run each, together with the new scheduler). The point of the layer is that
 [polling loads, warming and failure detection](scan-placement.md) became calls on a connection that already exists.
+
+**Page reads stay off this crate.** Its example `call_cost` measures the CPU time of both ends on loopback. At a load average near 200, a response of 8 kB took 98 and 204 µs as a call,
+against 22 and 25 µs on a plain connection; one of 256 kB took 361 µs, against 84 and 128 µs. A storage node answers a cached page on the thread that read the request.

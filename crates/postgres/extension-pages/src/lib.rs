@@ -34,7 +34,7 @@ pub use ffi::to_relation_id;
 use lakeshared_config::NodeContext;
 use pgrx::{error, pg_sys};
 pub use shutdown::begin_shutdown;
-pub use smgr::{add_usage, choose_chunk_size};
+pub use smgr::{build_storage_routine, register_storage_routine};
 pub use source::{PageSource, set_storage_wait_callback};
 
 /// Installs this crate's hooks. The postmaster calls it once, while it preloads libraries.
@@ -50,5 +50,5 @@ pub fn install_hooks(node: &'static NodeContext) {
     read::install_hooks();
     init_forks::install_hooks();
     descriptor_log::install_hooks();
-    smgr::register_external_storage();
+    register_storage_routine(build_storage_routine());
 }

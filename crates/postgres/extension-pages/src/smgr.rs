@@ -1,15 +1,17 @@
-//! The storage manager callbacks. Each one passes unlogged relations to `md.c`.
+//! The storage manager callbacks. On the writer, each one passes unlogged relations to `md.c`. A reader
+//! uses those that only read, with its own `PageSource`.
 //!
 //! Every `unsafe` block here relies on the arguments that `smgr.c` guarantees: a valid
 //! `SMgrRelation`, and as many page buffers as the block count says.
 
 use std::ffi::{c_char, c_int, c_void};
 
-use lakeshared_types::{BlockNumber, Fork, ForkId, Lsn, Page, PageId};
+use lakeshared_types::{BlockNumber, Fork, ForkId, Page, PageId};
 use pgrx::pg_sys::{self, Oid, RelFileLocatorBackend, RmgrIds, SMgrRelation};
 use pgrx::{PgSqlErrorCode, ereport, pg_guard};
 
 use crate::ffi::{self, ExternalStorageRoutine, ForkNumber, StorageManagerRoutine, to_fork_id};
+use crate::storage::get_page_source;
 use crate::{descriptor_log, disk_cache, forks, init_forks, read, read_ahead, wal, write_out};
 
 /// The resource managers for which storage nodes have redo code.
@@ -22,8 +24,8 @@ const NATIVE_RESOURCE_MANAGERS: [RmgrIds::Type; 6] = [
     RmgrIds::RM_GENERIC_ID,
 ];
 
-pub fn register_external_storage() {
-    let routine = ExternalStorageRoutine {
+pub fn build_storage_routine() -> ExternalStorageRoutine {
+    ExternalStorageRoutine {
         smgr: StorageManagerRoutine {
             init: None,
             shutdown: None,
@@ -52,7 +54,10 @@ pub fn register_external_storage() {
         needs_page_images: std::array::from_fn(|id| {
             !NATIVE_RESOURCE_MANAGERS.contains(&(id as RmgrIds::Type))
         }),
-    };
+    }
+}
+
+pub fn register_storage_routine(routine: ExternalStorageRoutine) {
     // SAFETY: the routine is never freed.
     unsafe { ffi::RegisterExternalStorage(Box::leak(Box::new(routine))) };
 }
@@ -65,7 +70,8 @@ fn get_fork_id(relation: SMgrRelation, fork_number: ForkNumber) -> ForkId {
 /// Returns `None` if the relation is local.
 fn get_remote_fork(relation: SMgrRelation, fork_number: ForkNumber) -> Option<ForkId> {
     let fork = get_fork_id(relation, fork_number);
-    (!forks::is_local(fork.relation)).then_some(fork)
+    let is_local = get_page_source().is_writer() && forks::is_local(fork.relation);
+    (!is_local).then_some(fork)
 }
 
 #[pg_guard]
@@ -115,7 +121,7 @@ unsafe extern "C-unwind" fn create_fork(
 #[pg_guard]
 unsafe extern "C-unwind" fn has_fork(relation: SMgrRelation, fork_number: ForkNumber) -> bool {
     match get_remote_fork(relation, fork_number) {
-        Some(fork) => forks::get_block_count(fork).is_some(),
+        Some(fork) => get_page_source().get_block_count(fork).is_some(),
         // SAFETY: see the module comment.
         None => unsafe { ffi::mdexists(relation, fork_number) },
     }
@@ -191,14 +197,17 @@ unsafe extern "C-unwind" fn prefetch_blocks(
         return unsafe { ffi::mdprefetch(relation, fork_number, block, block_count) };
     };
     let blocks = block..block.saturating_add(block_count as u32);
-    read::prefetch_pages(
-        fork,
-        disk_cache::prefetch_cached_pages(fork, blocks).into_iter(),
-    );
+    match get_page_source().is_writer() {
+        true => read::prefetch_pages(
+            fork,
+            disk_cache::prefetch_cached_pages(fork, blocks).into_iter(),
+        ),
+        false => read::prefetch_pages(fork, blocks),
+    }
     true
 }
 
-pub extern "C-unwind" fn choose_chunk_size(block_count: BlockNumber, allocated_count: u64) -> u32 {
+extern "C-unwind" fn choose_chunk_size(block_count: BlockNumber, allocated_count: u64) -> u32 {
     // SAFETY: only this thread changes the settings.
     let worker_count = unsafe {
         pg_sys::max_parallel_workers_per_gather.max(pg_sys::max_parallel_maintenance_workers)
@@ -231,6 +240,9 @@ unsafe extern "C-unwind" fn read_blocks(
         match get_remote_fork(relation, fork_number) {
             Some(fork) => {
                 let pages = std::slice::from_raw_parts(buffers.cast(), block_count as usize);
+                if !get_page_source().is_writer() {
+                    return read::read_pages(fork.with_block(block), pages);
+                }
                 read_pages(fork.with_block(block), pages);
                 // Storage checks the fork's size only at its newest LSN, and otherwise sends zeros.
                 if (pages.last()).is_some_and(|&page| pg_sys::PageIsNew(page.cast())) {
@@ -320,8 +332,15 @@ unsafe extern "C-unwind" fn get_block_count(
         // SAFETY: see the module comment.
         return unsafe { ffi::mdnblocks(relation, fork_number) };
     };
-    forks::get_block_count(fork).unwrap_or_else(|| {
-        let message = format!("relation {fork} does not exist in storage");
+    let source = get_page_source();
+    source.get_block_count(fork).unwrap_or_else(|| {
+        let message = match source.is_writer() {
+            true => format!("relation {fork} does not exist in storage"),
+            false => format!(
+                "relation {fork} does not exist at LSN {}",
+                source.get_max_lsn()
+            ),
+        };
         ereport!(ERROR, PgSqlErrorCode::ERRCODE_UNDEFINED_FILE, message);
     })
 }
@@ -367,18 +386,15 @@ unsafe extern "C-unwind" fn measure_relations(
     database: Oid,
     size: *mut i64,
 ) -> bool {
-    // SAFETY: `size` is null or points to the caller's total.
-    add_usage(tablespace, database, wal::get_insert_lsn(), unsafe {
-        size.as_mut()
-    })
-}
-
-/// Implements `measure_relations`, from the state of storage at `lsn` or later.
-pub fn add_usage(tablespace: Oid, database: Oid, lsn: Lsn, size: Option<&mut i64>) -> bool {
+    let lsn = match get_page_source() {
+        source if source.is_writer() => wal::get_insert_lsn(),
+        source => source.get_max_lsn(),
+    };
     let to_filter = |oid: Oid| (oid != Oid::INVALID).then(|| oid.into());
     let (fork_count, byte_count) =
         forks::fetch_usage(to_filter(tablespace), to_filter(database), lsn);
-    if let Some(size) = size {
+    // SAFETY: `size` is null or points to the caller's total.
+    if let Some(size) = unsafe { size.as_mut() } {
         *size += byte_count as i64;
     }
     fork_count > 0

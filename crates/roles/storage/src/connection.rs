@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use async_lock::Semaphore;
 use lakeshared_lake::ReadMode;
 use lakeshared_net::{Connection, NetError, Sender};
 use lakeshared_storage_client::{
@@ -19,7 +20,6 @@ use crate::read::PageRead;
 use crate::read_pool::{ReadResult, ReadTask};
 use crate::server::{begin_page_read, finish_page_read, get_progress, handle_request};
 use crate::shard::Shard;
-use crate::threads::Semaphore;
 
 const MAX_DEFERRED_BYTES: usize = 128 << 10;
 const MAX_POOLED_READS_PER_CONNECTION: usize = 64;
@@ -49,7 +49,7 @@ impl ReadTask for PooledRead {
 struct Client<'a> {
     node: &'a Node,
     sender: Arc<Mutex<Sender>>,
-    pool_permits: Semaphore,
+    pool_permits: Arc<Semaphore>,
 }
 
 pub(crate) fn serve_client(node: &Node, connection: Connection) -> Result<(), NetError> {
@@ -57,7 +57,7 @@ pub(crate) fn serve_client(node: &Node, connection: Connection) -> Result<(), Ne
     let client = Client {
         node,
         sender: Arc::new(Mutex::new(connection.sender)),
-        pool_permits: Semaphore::new(MAX_POOLED_READS_PER_CONNECTION),
+        pool_permits: Semaphore::new(MAX_POOLED_READS_PER_CONNECTION).into(),
     };
     let mut frame: RequestFrame = receiver.receive()?;
     let mut deferred_bytes = 0;
@@ -138,7 +138,10 @@ impl Client<'_> {
             }
         }
         let pool = &self.node.read_pools[usize::from(is_low_priority)];
-        let (permit, sender) = (self.pool_permits.acquire_permit(), self.sender.clone());
+        let (permit, sender) = (
+            self.pool_permits.acquire_arc_blocking(),
+            self.sender.clone(),
+        );
         let send_result = move |result| {
             // The connection's thread notices a broken connection.
             let _ = sender.lock().send(&ResponseFrame { id, result });

@@ -23,7 +23,7 @@ use crate::maintenance::{
 use crate::read_pool::ReadPool;
 use crate::shard::Shard;
 use crate::spill::run_spill_round;
-use crate::threads::{WorkerPool, spawn_thread};
+use crate::threads::{spawn_thread, start_worker_pool};
 
 const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_LOAD_COUNT: usize = 64;
@@ -37,7 +37,7 @@ pub(crate) struct Node {
     /// The shards that are followed and loaded.
     shards: RwLock<BTreeMap<ShardId, Arc<Shard>>>,
     pub(crate) peer_manifests: RwLock<PeerManifests>,
-    pub(crate) workers: WorkerPool,
+    pub(crate) workers: rayon::ThreadPool,
     /// The writer's and the readers'.
     pub(crate) read_pools: [Arc<ReadPool>; 2],
     hot_pages: Sender<PageId>,
@@ -61,7 +61,7 @@ pub fn run_node(node_context: &NodeContext) -> anyhow::Result<()> {
         context: Arc::new(context),
         shards: RwLock::default(),
         peer_manifests: RwLock::default(),
-        workers: WorkerPool::start("storage-worker", settings.background_threads),
+        workers: start_worker_pool(settings.background_threads)?,
         read_pools: [ReadPool::start(false)?, ReadPool::start(true)?],
         hot_pages,
     });

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use async_lock::Semaphore;
 use lakeshared_lake::ReadMode;
 use lakeshared_storage_client::{Response, StorageError};
 use lakeshared_types::catch_panic;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
-
-use crate::threads::Semaphore;
 
 pub(crate) const MAX_POOL_THREAD_COUNT: usize = 2048;
 /// The number of the writer's reads that can download at a time. Readers get a fraction of it.
@@ -53,7 +52,7 @@ impl ReadPool {
         Ok(Arc::new(ReadPool {
             decode_runtime: builder.build()?,
             download_runtime: builder.build()?,
-            decode_permits: Semaphore::new(decode_count),
+            decode_permits: Semaphore::new(decode_count.max(1)),
             download_permits: Semaphore::new(download_count),
         }))
     }
@@ -68,7 +67,7 @@ impl ReadPool {
     ) {
         let pool = self.clone();
         submit_job(&self.decode_runtime, move || {
-            let permit = pool.decode_permits.acquire_permit();
+            let permit = pool.decode_permits.acquire_blocking();
             let result = task.read_pages(ReadMode::CacheOnly);
             drop(permit);
             if may_download && matches!(result, Err(StorageError::NotCached)) {
@@ -87,9 +86,10 @@ impl ReadPool {
         task.record_miss();
         let pool = self.clone();
         submit_job(&self.download_runtime, move || {
-            let permit = pool.download_permits.acquire_permit();
+            let permit = pool.download_permits.acquire_blocking();
             let result = task.read_pages(DOWNLOAD_MODE);
-            drop((permit, pool, task));
+            drop(permit);
+            drop((pool, task));
             send_result(result);
         });
     }

@@ -1,8 +1,8 @@
 //! Thread helpers.
 
-use crossbeam_channel::{Receiver, Sender};
 use lakeshared_lake::join_thread;
 use lakeshared_types::lower_thread_priority;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
 pub(crate) type Job = Box<dyn FnOnce() + Send>;
 
@@ -24,51 +24,11 @@ pub(crate) fn run_at_low_priority<T: Send>(work: impl Fn() -> T + Sync) -> T {
     })
 }
 
-/// Low-priority threads with a shared queue. Each submitter bounds its own unfinished jobs.
-pub(crate) struct WorkerPool {
-    jobs: Sender<Job>,
-}
-
-impl WorkerPool {
-    pub(crate) fn start(name: &str, thread_count: usize) -> WorkerPool {
-        let (jobs, receiver) = crossbeam_channel::unbounded::<Job>();
-        for _ in 0..thread_count.max(1) {
-            let receiver = receiver.clone();
-            spawn_thread(name.to_owned(), move || {
-                lower_thread_priority();
-                receiver.iter().for_each(|job| job());
-            });
-        }
-        WorkerPool { jobs }
-    }
-
-    pub(crate) fn submit_job(&self, job: Job) {
-        let send_result = self.jobs.send(job);
-        send_result.expect("the workers outlive the pool");
-    }
-}
-
-/// Holds one message for each permit in use.
-pub(crate) struct Semaphore(Sender<()>, Receiver<()>);
-
-pub(crate) struct Permit(Receiver<()>);
-
-impl Semaphore {
-    pub(crate) fn new(permit_count: usize) -> Semaphore {
-        let (sender, receiver) = crossbeam_channel::bounded(permit_count.max(1));
-        Semaphore(sender, receiver)
-    }
-
-    pub(crate) fn acquire_permit(&self) -> Permit {
-        self.0.send(()).expect("the semaphore has a receiver");
-        Permit(self.1.clone())
-    }
-}
-
-impl Drop for Permit {
-    fn drop(&mut self) {
-        self.0
-            .recv()
-            .expect("the permit's message is in the channel");
-    }
+/// Starts low-priority threads with a shared queue. Each submitter bounds its own unfinished jobs.
+pub(crate) fn start_worker_pool(thread_count: usize) -> Result<ThreadPool, ThreadPoolBuildError> {
+    ThreadPoolBuilder::new()
+        .num_threads(thread_count.max(1))
+        .thread_name(|_| "storage-worker".to_owned())
+        .start_handler(|_| lower_thread_priority())
+        .build()
 }

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use async_lock::Semaphore;
 use bytes::Bytes;
 use lakeshared_bucket::Bucket;
 use lakeshared_config::StorageSettings;
@@ -25,7 +26,6 @@ use parking_lot::RwLock;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::threads::Semaphore;
 use hydrated_image::HydratedImage;
 use plan::CachePlan;
 pub(crate) use warmer::{Warmer, prefetch_catalogs, prefetch_new_files, prefetch_stripe};
@@ -153,7 +153,7 @@ impl Caches {
         } else if let Some(extent) = image.page_index {
             let is_large_download =
                 mode != ReadMode::CacheOnly && extent.byte_count > MAX_SMALL_INDEX_BYTES;
-            let _permit = is_large_download.then(|| self.large_index_permits.acquire_permit());
+            let _permit = is_large_download.then(|| self.large_index_permits.acquire_blocking());
             let result = (self.load_index(stripe, image, extent, mode))
                 .and_then(|index| self.read_indexed_pages(image, &index, first_index, pages, mode));
             match result {
@@ -236,7 +236,7 @@ impl Caches {
                 // No permit is held during a download.
                 let value_count = index.estimate_value_count(indexes);
                 permit = (value_count > MAX_SMALL_DECODE_VALUE_COUNT)
-                    .then(|| self.large_decode_permits.acquire_permit());
+                    .then(|| self.large_decode_permits.acquire_blocking());
                 anyhow::Ok(contents)
             })?,
             ImageIndex::Pages(index) => {
@@ -257,7 +257,7 @@ impl Caches {
     /// Returns all pages of `image`, and stores them uncompressed if there is space.
     fn hydrate_image(&self, image: &ImageEntry, mode: ReadMode) -> anyhow::Result<Vec<Page>> {
         let content = self.fetch_image(image, mode)?;
-        let _permit = self.hydration_permits.acquire_permit();
+        let _permit = self.hydration_permits.acquire_blocking();
         let pages = decode_content(image, content)?;
         HydratedImage::new(image).write_pages(self.files.get_local_files(), &pages);
         Ok(pages)

@@ -144,7 +144,7 @@ impl Environment for NodeEnvironment<'_> {
     }
 
     fn submit_job(&self, job: Job) {
-        self.node.workers.submit_job(job);
+        self.node.workers.spawn(job);
     }
 
     fn submit_collection(&self, job: Job) {
