@@ -40,6 +40,12 @@ LOAD_SQL = """
     CREATE FUNCTION get_payoff(loan int) RETURNS numeric STABLE LANGUAGE plpgsql AS $$BEGIN
         RETURN (SELECT balance FROM loans WHERE id = loan)
             - (SELECT sum(amount) FROM payments WHERE loan_id = loan); END$$;
+    CREATE TABLE grants AS SELECT id AS loan_id FROM loans WHERE id % 4 = 0;
+    CREATE ROLE simple_policy IN ROLE pg_read_all_data;
+    CREATE ROLE subquery_policy IN ROLE pg_read_all_data;
+    ALTER TABLE payments ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY simple ON payments TO simple_policy USING (loan_id % 4 = 0);
+    CREATE POLICY subquery ON payments TO subquery_policy USING (loan_id IN (TABLE grants));
     CREATE EXTENSION IF NOT EXISTS pg_buffercache;
     ANALYZE
 """
@@ -50,6 +56,7 @@ HAS_LARGE = "EXISTS (SELECT 1 FROM payments p WHERE p.loan_id = l.id AND amount 
 PAID = "SELECT loan_id, sum(amount) AS paid FROM payments GROUP BY 1 HAVING count(*) > 20"
 CLOSE = "UPDATE loans l SET status = 'closed'"
 TOTALS = "INSERT INTO totals SELECT loan_id % 100, sum(amount) FROM payments GROUP BY 1"
+
 LOOKUPS = """SELECT sum(a.amount), sum(b.amount) FROM loans l
     LEFT JOIN LATERAL (SELECT amount FROM payments WHERE loan_id = l.id
         ORDER BY paid_at DESC, id LIMIT 1) a ON true
@@ -64,6 +71,13 @@ class Case:
     equivalent_sql: str | None = None
     duckdb_sql: str | None = None
     setup_sql: str = ""
+
+
+def build_policy_case(role: str, sql: str) -> Case:
+    """The equivalent has the condition of the policy in a subquery."""
+    condition = "loan_id % 4 = 0" if role == "simple_policy" else "loan_id IN (TABLE grants)"
+    equivalent_sql = sql.format(f"(SELECT * FROM payments WHERE {condition}) payments")
+    return Case(sql.format("payments"), equivalent_sql, setup_sql=f"SET LOCAL ROLE {role}")
 
 
 CASES = {
@@ -103,6 +117,35 @@ CASES = {
         "SELECT fee, sum(amount) FROM payments, jsonb_array_elements_text(fees) fee GROUP BY 1",
         duckdb_sql="SELECT fee, sum(amount) FROM payments,"
         " unnest(fees->>'$[*]') f (fee) GROUP BY 1",
+    ),
+    "jsonb_each": Case(
+        "SELECT key, max(value) FROM payments,"
+        " jsonb_each_text(jsonb_build_object(fees ->> 1, fees -> 0, 'count', 2)) GROUP BY 1",
+        "SELECT fee, max(fee) FROM payments, jsonb_array_elements_text(fees) fee GROUP BY 1",
+    ),
+    "full_export": Case(
+        "COPY (SELECT * FROM payments) TO PROGRAM 'wc -l' CSV",
+        "COPY payments TO PROGRAM 'wc -l' CSV",
+    ),
+    "policy_shared_cte": build_policy_case(
+        "simple_policy",
+        "WITH paid AS (SELECT loan_id, sum(amount) AS total FROM {} GROUP BY 1)"
+        " SELECT count(*) FROM paid WHERE total > (SELECT avg(total) FROM paid)",
+    ),
+    "policy_row_number": build_policy_case(
+        "subquery_policy",
+        "SELECT sum(amount) FROM (SELECT amount, row_number()"
+        " OVER (PARTITION BY loan_id ORDER BY paid_at) AS number FROM {}) p WHERE number = 1",
+    ),
+    "policy_distinct_on": build_policy_case(
+        "subquery_policy",
+        "SELECT sum(amount) FROM"
+        " (SELECT DISTINCT ON (loan_id) amount FROM {} ORDER BY loan_id, paid_at) p",
+    ),
+    "policy_series_join": build_policy_case(
+        "subquery_policy",
+        "SELECT n, sum(amount) FROM generate_series(1, 12) n"
+        " LEFT JOIN {} ON extract(month FROM paid_at) = n GROUP BY 1",
     ),
     "age": Case(
         "SELECT extract(month FROM age(timestamptz '2026-01-01', paid_at)), sum(amount)"

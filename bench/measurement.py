@@ -4,6 +4,7 @@ import contextlib
 import math
 import operator
 import os
+import time
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
@@ -32,6 +33,18 @@ def read_cpu_seconds(pids: Iterable[int]) -> float:
         fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
         tick_count += int(fields[11]) + int(fields[12])
     return tick_count / os.sysconf("SC_CLK_TCK")
+
+
+def read_tree_cpu_seconds(root_pids: Iterable[int]) -> float:
+    """Returns the CPU time of the processes and their descendants, including those that exited."""
+    seconds = 0.0
+    for pid in (pid for root_pid in root_pids for pid in list_process_tree(root_pid)):
+        with contextlib.suppress(OSError):
+            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+            # The clock ID that `clock_getcpuclockid` returns, which Python does not expose.
+            seconds += time.clock_gettime(~pid << 3 | 2)
+            seconds += (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+    return seconds
 
 
 def read_core_ticks(cpus: Iterable[int]) -> list[int]:
