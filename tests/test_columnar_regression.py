@@ -16,6 +16,10 @@ EXCEPTIONS = tomllib.loads((EXCEPTIONS_DIRECTORY / "columnar.toml").read_text())
 # A result in psql's aligned format: the header, a separator, the rows and their count.
 TABLE_PATTERN = re.compile(r"^(.*)\n-[-+]*\n((?:(?!-[-+]*$).*\n)*?)(\(\d+ rows?\))$", flags=re.M)
 NOTICES_PATTERN = re.compile(r"^(NOTICE: .*\n)+", flags=re.M)
+# Consecutive notices of row triggers with one timing.
+TRIGGERS_PATTERN = re.compile(
+    r"^NOTICE:  (\w+) \w+ ROW .*\n(NOTICE:  \1 \w+ ROW .*\n)+", flags=re.M
+)
 MIN_COLUMNAR_PLAN_COUNT = 200
 CLUSTER_OPTIONS = {
     # With one node, one stripe for each table and no compaction, the order of rows is reproducible.
@@ -69,20 +73,30 @@ def read_output(path, layout):
         return "".join(sorted(notices_match[0].splitlines(keepends=True)))
 
     text = path.read_text(errors="replace")
+    if path.stem == "merge":
+        # MERGE changes rows in the order of the target's pages, not in that of a hash join.
+        text = TRIGGERS_PATTERN.sub(sort_notices, text)
     return text if layout == "one_node" else NOTICES_PATTERN.sub(sort_notices, text)
+
+
+def is_exempt(entry, name, statement, changes):
+    return (
+        name in entry["tests"]
+        and re.search(entry["tests"][name], statement)
+        and all(re.match(entry.get("lines", ""), line) for line in changes)
+    )
 
 
 def list_unexpected_differences(directory, name, layout):
     """Compares with the closest of the test's alternative expected outputs."""
     actual = read_output(directory / "results" / f"{name}.out", layout)
     entries = [entry for entry in EXCEPTIONS if entry.get("layout", layout) == layout]
-    patterns = [entry["tests"][name] for entry in entries if name in entry["tests"]]
     paths = [*directory.glob(f"expected/{name}.out"), *directory.glob(f"expected/{name}_[0-9].out")]
     alternatives = (list_differences(read_output(path, layout), actual) for path in paths)
     return [
         f"{name}: {statement}\n" + "\n".join(changes[:12])
         for statement, changes in min(alternatives, key=lambda found: len(str(found)))
-        if not any(re.search(pattern, statement) for pattern in patterns)
+        if not any(is_exempt(entry, name, statement, changes) for entry in entries)
     ]
 
 

@@ -187,6 +187,21 @@ def test_a_long_update_outlives_the_scan_nodes(cluster):
         cluster.start_node(name)
 
 
+def normalize_isolation_output(text):
+    """Returns the steps without plans. Only the rows of one result without ORDER BY are sorted."""
+
+    def normalize_result(result_match):
+        header, rows, footer = result_match.groups()
+        if header.strip() in ["QUERY PLAN", "explain_filter"]:
+            return "(plan)"
+        is_ordered = "order by" in result_match.string.lower()
+        return result_match[0] if is_ordered else str([header, sorted(rows.splitlines()), footer])
+
+    result_pattern = re.compile(r"^(.*)\n-[-+]*\n((?:.*\n)*?)(\(\d+ rows?\))$", re.M)
+    steps = re.split("^step ", text, flags=re.M)
+    return [result_pattern.sub(normalize_result, step) for step in steps]
+
+
 def test_isolation_specifications_with_columnar_scans(start_cluster):
     cluster = start_cluster(
         "--set=lakeshared.columnar=prefer", "--set=lakeshared.columnar_startup_cost=0"
@@ -194,14 +209,9 @@ def test_isolation_specifications_with_columnar_scans(start_cluster):
     patterns = ["eval-plan-qual*", "merge-*", "partition-key-update-*"]
     with copy_suite(ISOLATION_DRIVER.parent) as directory:
         names = [path.stem for text in patterns for path in directory.glob(f"specs/{text}.spec")]
-        differences = run_suite(cluster, ISOLATION_DRIVER, directory, names, names)
-    plan_pattern = re.compile(
-        r"^([-+])(QUERY PLAN|explain_filter).*\n(\1.*\n)+?\1\(\d+ rows\)", re.M
-    )
-    for name, lines in differences.items():
-        # Some queries read several tables without ORDER BY, so their rows may only move.
-        row_lines = plan_pattern.sub("", "\n".join(lines)).splitlines()
-        added_rows, removed_rows = (
-            sorted(line[1:] for line in row_lines if line.startswith(sign)) for sign in "+-"
-        )
-        assert added_rows == removed_rows, name
+        for name in run_suite(cluster, ISOLATION_DRIVER, directory, names, names):
+            expected, actual = (
+                normalize_isolation_output((directory / kind / f"{name}.out").read_text())
+                for kind in ["expected", "results"]
+            )
+            assert actual == expected, name
