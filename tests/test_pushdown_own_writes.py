@@ -99,10 +99,49 @@ def test_writes_are_recorded_without_statistics_and_in_every_mode(connection):
 
 
 @pytest.mark.parametrize("sql", ["TRUNCATE loans", "ALTER TABLE loans ALTER grade TYPE int8"])
-def test_a_changed_definition_needs_the_row_path(connection, sql):
+def test_a_rewritten_table_alone_needs_the_row_path(connection, sql):
     connection.execute(f"BEGIN; {sql}")
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="may have altered"):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="created or rewritten each"):
         connection.execute(QUERIES[1])
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "LOCK loans, payments; DELETE FROM loans WHERE id < 9; CREATE INDEX ON payments (loan_id)",
+        "ALTER TABLE loans DROP grade, ADD grade int DEFAULT 7; UPDATE loans SET grade = 1"
+        " WHERE id < 9",
+        "ALTER TABLE loans ALTER note TYPE varchar, ALTER dealer_id SET NOT NULL",
+        "DELETE FROM loans WHERE id < 9; ALTER TABLE loans ALTER dealer_id TYPE int8 USING id % 3",
+        "DELETE FROM payments WHERE loan_id < 9; CREATE INDEX by_amount ON small_payments (amount);"
+        " CLUSTER small_payments USING by_amount",
+        "TRUNCATE small_payments; INSERT INTO payments VALUES (3, 10), (4, 90)",
+        "TRUNCATE loans; COPY loans (id) FROM PROGRAM 'seq 99' (FREEZE)",
+        "DELETE FROM loans WHERE id < 9; SAVEPOINT point; TRUNCATE loans;"
+        " INSERT INTO loans VALUES (1); ROLLBACK TO point",
+        "CREATE TABLE model AS SELECT * FROM loans WHERE id % 3 = 0;"
+        " ALTER TABLE model ADD PRIMARY KEY (id); DELETE FROM model WHERE id < 99;"
+        " ALTER TABLE loans RENAME TO backup; ALTER TABLE model RENAME TO loans",
+    ],
+)
+def test_joins_stay_on_scan_nodes_after_ddl(connection, sql):
+    connection.execute(f"BEGIN; SET lakeshared.columnar = prefer; {sql}")
+    for query in [
+        *QUERIES[3:5],
+        "SELECT grade, sum(length(note)) FROM loans JOIN payments ON loan_id = id GROUP BY 1",
+    ]:
+        assert fetch_rows(connection, "off", query) == fetch_rows(connection, "require", query)
+        (scan,) = list_columnar_scans(connection, query)
+        assert "JOIN" in scan["Relations"] and "Row Path Reason" not in scan
+
+
+def test_an_own_constraint_does_not_hold_for_an_older_snapshot(cluster, connection):
+    cluster.query("CREATE TABLE codes AS SELECT n, n / 2 AS code FROM generate_series(0, 9) n")
+    connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    cluster.query("DELETE FROM codes WHERE n % 2 = 1")
+    connection.execute("CREATE UNIQUE INDEX ON codes (code)")
+    sql = "SELECT count(DISTINCT code), count(*) FROM codes"
+    assert fetch_rows(connection, "prefer", sql) == ["(5, 10)"]
 
 
 def test_too_many_writes_select_the_row_path(connection):

@@ -1,7 +1,8 @@
 //! The current transaction's changes, which scan nodes do not have at a snapshot's LSN.
 //!
 //! The backend records each block that it changes. A scan reads those pages under its own snapshot, so
-//! PostgreSQL applies savepoints and command IDs, and sends the difference with its plan.
+//! PostgreSQL applies savepoints and command IDs, and sends the difference with its plan. For a table
+//! that the transaction has created or rewritten, the difference is all of its rows.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use lakeshared_plan::{DataType, Expression, JoinKind, Plan, ScanColumn, TableScan};
 use lakeshared_types::Datum;
 use pgrx::PgMemoryContexts;
+use pgrx::PgRelation;
 use pgrx::pg_sys::{self, BlockNumber, HeapTupleData, Oid, SnapshotData};
 
 use crate::executor::{MAX_LOCAL_BYTE_COUNT, count_row_bytes};
@@ -91,6 +93,37 @@ pub fn count_changed_rows(relation_oid: Oid) -> usize {
     inspect_changes(relation_oid, |changes| changes.row_count).unwrap_or(0)
 }
 
+/// Returns whether the transaction has created, truncated or rewritten `relation`.
+pub fn has_new_storage(relation: &PgRelation) -> bool {
+    relation.rd_createSubid != 0 || relation.rd_firstRelfilelocatorSubid != 0
+}
+
+fn count_blocks(relation: &PgRelation) -> BlockNumber {
+    // SAFETY: The relation is open, and has storage.
+    unsafe {
+        pg_sys::RelationGetNumberOfBlocksInFork(relation.as_ptr(), pg_sys::ForkNumber::MAIN_FORKNUM)
+    }
+}
+
+/// Returns how many rows and addresses a scan of `relation` would send with its plan.
+pub fn estimate_sent_rows(relation: &PgRelation) -> f64 {
+    if !has_new_storage(relation) {
+        return count_changed_rows(relation.oid()) as f64;
+    }
+    let mut row_count = 0.0;
+    // SAFETY: The relation is open, and the widths are optional.
+    unsafe {
+        pg_sys::estimate_rel_size(
+            relation.as_ptr(),
+            std::ptr::null_mut(),
+            &mut 0,
+            &mut row_count,
+            &mut 0.0,
+        )
+    };
+    row_count
+}
+
 /// Applies the transaction's changes to the scans of one plan.
 #[derive(Default)]
 pub struct OwnWrites {
@@ -127,6 +160,12 @@ impl OwnWrites {
             deleted_rows,
         } = self.read_changed_rows(relation_oid, &scan.columns)?;
         let types: Vec<_> = scan.columns.iter().map(|column| column.data_type).collect();
+        if has_new_storage(&open_locked_relation(relation_oid)) {
+            return Ok(add_filter(Plan::Values {
+                types,
+                rows: inserted_rows,
+            }));
+        }
         let committed_rows = if deleted_rows.is_empty() {
             add_filter(Plan::Scan(scan))
         } else {
@@ -167,29 +206,25 @@ impl OwnWrites {
         };
         let build_size_error = || Unsupported::new("more than 128 MiB of the transaction's writes");
         let mut rows = ChangedRows::default();
-        let Some((blocks, snapshot)) =
-            inspect_changes(relation_oid, list_blocks).zip(self.snapshot)
-        else {
+        let relation = open_locked_relation(relation_oid);
+        let blocks = match has_new_storage(&relation) {
+            true => Some(Some(Vec::from_iter(0..count_blocks(&relation)))),
+            false => inspect_changes(relation_oid, list_blocks),
+        };
+        let Some((blocks, snapshot)) = blocks.zip(self.snapshot) else {
             return Ok(rows);
         };
-        let relation = open_locked_relation(relation_oid);
         let mut page_memory = PgMemoryContexts::new("changed page");
         for block in blocks.ok_or_else(build_size_error)? {
             pgrx::check_for_interrupts!();
             // SAFETY: The transaction's lock prevents a truncation, unless a rollback has released it. The
             // pin keeps each tuple in its position.
             unsafe {
-                if block
-                    >= pg_sys::RelationGetNumberOfBlocksInFork(
-                        relation.as_ptr(),
-                        pg_sys::ForkNumber::MAIN_FORKNUM,
-                    )
-                {
+                if block >= count_blocks(&relation) {
                     break;
                 }
                 let buffer = pg_sys::ReadBuffer(relation.as_ptr(), block);
-                for (mut tuple, is_inserted) in list_changed_tuples(relation_oid, buffer, snapshot)
-                {
+                for (mut tuple, is_inserted) in list_changed_tuples(&relation, buffer, snapshot) {
                     let address =
                         Datum::Word(ScanColumn::encode_address(block, tuple.t_self.ip_posid));
                     let (list, row) = match is_inserted {
@@ -220,9 +255,9 @@ impl OwnWrites {
 /// each that it does not see because the transaction has deleted it.
 ///
 /// # Safety
-/// `buffer` must be a pinned page of the table `relation_oid`.
+/// `buffer` must be a pinned page of `relation`.
 unsafe fn list_changed_tuples(
-    relation_oid: Oid,
+    relation: &PgRelation,
     buffer: pg_sys::Buffer,
     snapshot: Pointer<SnapshotData>,
 ) -> Vec<(HeapTupleData, bool)> {
@@ -241,7 +276,7 @@ unsafe fn list_changed_tuples(
             }
             let mut tuple = HeapTupleData {
                 t_len: (*item).lp_len(),
-                t_tableOid: relation_oid,
+                t_tableOid: relation.oid(),
                 t_data: pg_sys::PageGetItem(page, item).cast(),
                 ..HeapTupleData::default()
             };
@@ -250,8 +285,9 @@ unsafe fn list_changed_tuples(
                 (*tuple.t_data).t_choice.t_heap,
                 u32::from((*tuple.t_data).t_infomask),
             );
-            let is_inserted = flags & pg_sys::HEAP_XMIN_COMMITTED == 0
-                && pg_sys::TransactionIdIsCurrentTransactionId(fields.t_xmin);
+            let is_inserted = has_new_storage(relation)
+                || (flags & pg_sys::HEAP_XMIN_COMMITTED == 0
+                    && pg_sys::TransactionIdIsCurrentTransactionId(fields.t_xmin));
             // Excluding a tuple that is invisible for another reason changes no result.
             let may_be_deleted = flags & pg_sys::HEAP_XMAX_INVALID == 0
                 && (flags & pg_sys::HEAP_XMAX_IS_MULTI != 0

@@ -63,7 +63,13 @@ pub fn check_catalog_facts(
             "had a column dropped or changed",
         )?;
         check_partitions(table, Some(snapshot))?;
+        // No other transaction has written to a table that this one has created.
+        let is_created = |&oid: &Oid| open_locked_relation(oid).rd_createSubid != 0;
+        let needs_check = uses_constraints && !table.leaf_oids.iter().all(is_created);
         for index in table.unique_indexes.iter().filter(|_| uses_constraints) {
+            if needs_check {
+                check_committed_index(table.relation_oid, index)?;
+            }
             check_unique_index(table.relation_oid, index, Some(snapshot))?;
         }
     }
@@ -106,6 +112,25 @@ fn check_unique_index(
     };
     let are_not_null = index.not_null_attribute_numbers.iter().all(is_not_null);
     check_fact(are_not_null, relation_oid, "got a NOT NULL constraint")
+}
+
+/// A snapshot sees its own transaction's constraints, but those were validated against newer rows.
+fn check_committed_index(relation_oid: Oid, index: &UniqueIndex) -> Result<(), String> {
+    // SAFETY: The function only reads the state of the transaction.
+    if unsafe { pg_sys::GetTopTransactionIdIfAny() } == pg_sys::InvalidTransactionId {
+        return Ok(());
+    }
+    let is_changed = (INDEXES.read_rows(index.oid, None).iter())
+        .any(|&(_, xmin)| is_own_change(xmin))
+        || (COLUMNS.read_rows(relation_oid, None).iter()).any(|&(row, xmin)| {
+            index.not_null_attribute_numbers.contains(&row.attnum) && is_own_change(xmin)
+        });
+    check_fact(!is_changed, relation_oid, "got a constraint")
+}
+
+fn is_own_change(xmin: TransactionId) -> bool {
+    // SAFETY: The function accepts any transaction ID.
+    unsafe { pg_sys::TransactionIdIsCurrentTransactionId(xmin) }
 }
 
 fn check_partitions(table: &TableSource, snapshot: Snapshot) -> Result<(), String> {
@@ -153,7 +178,9 @@ fn add_unchanged_members(parent_oid: Oid, snapshot: Snapshot, member_oids: &mut 
     for (&child_oid, xmin) in &new_links {
         // The other partitions are the bounds of the default one.
         if old_links.get(&child_oid) == Some(xmin)
-            && (child_oid != default_oid || old_links == new_links)
+            && !is_own_change(*xmin)
+            && (child_oid != default_oid
+                || (old_links == new_links && !new_links.values().copied().any(is_own_change)))
         {
             add_unchanged_members(child_oid, snapshot, member_oids);
         }

@@ -3,8 +3,8 @@
 use lakeshared_types::Lsn;
 use pgrx::pg_sys::{self, SnapshotData};
 
-use crate::nodes::{Pointer, get_relation_name};
-use crate::own_writes::count_changed_rows;
+use crate::nodes::Pointer;
+use crate::own_writes::{estimate_sent_rows, has_new_storage};
 use crate::settings::{ColumnarMode, MAX_LOCAL_INPUT_ROW_COUNT, MODE};
 
 use crate::translate::open_locked_relation;
@@ -31,13 +31,22 @@ pub fn get_scan_lsn(
     {
         return Err("the snapshot has no log position".to_owned());
     }
-    let mut changed_row_count = 0.0;
+    // A function in a parallel worker can run a query, but does not know the leader's changed blocks.
+    // SAFETY: Both read only the state of the process.
+    if unsafe {
+        pg_sys::ParallelWorkerNumber >= 0
+            && pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
+    } {
+        return Err("a parallel worker does not know this transaction's writes".to_owned());
+    }
+    let (mut changed_row_count, mut has_committed_table) = (0.0, false);
     for leaf_oid in relation_oids {
-        if may_have_altered(&open_locked_relation(leaf_oid)) {
-            let name = get_relation_name(leaf_oid);
-            return Err(format!("this transaction may have altered \"{name}\""));
-        }
-        changed_row_count += count_changed_rows(leaf_oid) as f64;
+        let relation = open_locked_relation(leaf_oid);
+        has_committed_table |= !has_new_storage(&relation);
+        changed_row_count += estimate_sent_rows(&relation);
+    }
+    if !has_committed_table {
+        return Err("this transaction has created or rewritten each scanned table".to_owned());
     }
     // SAFETY: Only this thread sets the variable.
     let change_cost =
@@ -48,22 +57,4 @@ pub fn get_scan_lsn(
         return Err("sending this transaction's writes costs more than the row path".to_owned());
     }
     Ok(Lsn(snapshot.read().lsn))
-}
-
-/// A change of a table's storage, columns or constraints needs a transaction ID and at least
-/// `ShareLock`, which is held until the transaction ends or the change is rolled back.
-fn may_have_altered(relation: &pgrx::PgRelation) -> bool {
-    let lock_mode = pg_sys::ShareLock as pg_sys::LOCKMODE;
-    // C code can release its lock early.
-    let has_new_storage = relation.rd_createSubid != 0 || relation.rd_firstRelfilelocatorSubid != 0;
-    // SAFETY: The functions read the backend's own state, and the relation is open.
-    unsafe {
-        // A function in a parallel worker can run a query, but knows neither the leader's locks nor
-        // its changed blocks.
-        let is_parallel_worker = pg_sys::ParallelWorkerNumber >= 0;
-        pg_sys::GetTopTransactionIdIfAny() != pg_sys::InvalidTransactionId
-            && (is_parallel_worker
-                || has_new_storage
-                || pg_sys::CheckRelationLockedByMe(relation.as_ptr(), lock_mode, true))
-    }
 }
