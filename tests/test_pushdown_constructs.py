@@ -6,8 +6,10 @@ from harness.differential.compare import get_outcome, list_columnar_scans
 
 SETUP_SQL = """
     SELECT setseed(0.25);
+    CREATE TYPE grade AS ENUM ('low', 'a "b"', 'high');
     CREATE TABLE items AS SELECT id, nullif(id % 7, 6) - 1 AS term,
-        md5((id % 900)::text)::uuid AS key,
+        md5((id % 900)::text)::uuid AS key, (enum_range(NULL::grade))[id % 4] AS grade,
+        (ARRAY['{1,NULL,3}', '[-1:1]={4,5,6}', '{{1},{2}}', '{}'])[id % 5]::int[] AS codes,
         round(nullif(id % 40, 3) * 2.5, id % 4) * CASE id % 9 WHEN 0 THEN 1e30 ELSE 1 END AS amount,
         (ARRAY[0, '-0', 'NaN', 1.5, NULL]::float8[])[1 + id % 5] AS ratio,
         (ARRAY['a', 'a b', '', 'b,a', 'ab ', NULL])[1 + id % 6] AS label,
@@ -22,6 +24,7 @@ SETUP_SQL = """
             to_jsonb(n::text) END)
             FROM generate_series(1, id % 80) n) AS squares
     FROM generate_series(1, 5000) id;
+    ALTER TABLE items ADD PRIMARY KEY (id);
     UPDATE items SET paid_at = 'infinity', opened_at = '-infinity' WHERE id = 5000;
     ANALYZE
 """
@@ -37,6 +40,9 @@ SET_FUNCTIONS = [
     "jsonb_array_elements(fees)",
     "jsonb_array_elements_text(fees)",
     "jsonb_object_keys(squares)",
+    "jsonb_each(squares)",
+    "jsonb_each(jsonb_build_object(id, fees, 'label', label, '', term > 0, 'ab', amount))",
+    "jsonb_each_text(jsonb_build_object(id, fees, 'label', label, '', term > 0, 'ab', amount))",
     "jsonb_path_query(fees, '$[*].b')",
     "json_array_elements_text(fees::json)",
     "string_to_table(label, ',', 'a')",
@@ -48,6 +54,59 @@ QUERIES = [
         f"SELECT count(*), count(e) FROM items LEFT JOIN {call} s (e) ON true"
         for call in SET_FUNCTIONS
     ),
+    "SELECT unnest(codes) + term, count(*), sum(id) FROM items GROUP BY 1 HAVING count(*) > 1",
+    "SELECT DISTINCT jsonb_object_keys(squares), grade FROM items",
+    "SELECT count(*) FROM (SELECT id, generate_series(1, term) FROM items) s",
+    "SELECT a, sum(b) FROM (SELECT unnest(codes) AS a, id * unnest(codes) AS b FROM items) s"
+    " WHERE b > 9 GROUP BY 1",
+    "SELECT count(*), sum(n) FROM (SELECT unnest('{1,2}'::int[]) AS n FROM items) s",
+    "SELECT v.name, sum(v.value), count(v.test) FROM items a JOIN items b ON b.id = a.term, LATERAL"
+    " (VALUES ('a', a.amount, a.id = b.id), ('b', b.id, NULL), (a.label, 0, true))"
+    " v (name, value, test) WHERE value IS DISTINCT FROM 2 GROUP BY 1",
+    "SELECT n, count(*) FROM items LEFT JOIN LATERAL (VALUES (term), (7)) v (n) ON true GROUP BY 1",
+    *(
+        f"SELECT count(*), count(b.id) FROM items a {kind} JOIN items b ON b.id < 90"
+        f" AND a.{key} IS NOT DISTINCT FROM b.{key} AND a.term IS NOT DISTINCT FROM b.term"
+        for kind in ["INNER", "LEFT"]
+        for key in ["label", "grade", "amount", "ratio", "key"]
+    ),
+    "SELECT DISTINCT id, codes[term], (string_to_array(label, ' '))[term] FROM items",
+    "SELECT first, count(*) FROM (SELECT (array_agg(grade ORDER BY id))[1] AS first FROM items"
+    " GROUP BY key) s GROUP BY 1",
+    "SELECT term, array_agg(DISTINCT grade) FROM items GROUP BY 1",
+    "SELECT DISTINCT jsonb_build_object(id, grade, 'test', grade > 'low')::text,"
+    " format('%L', grade), to_json(grade)::text, fees::text, (fees -> term)::text FROM items",
+    "SELECT lower(grade::text)::grade, count(*) FROM items GROUP BY 1",
+    "SELECT DISTINCT concat(label, NULL, id > 9, 1, label::char(4), grade, paid_at, codes),"
+    " concat_ws('é', NULL, label, term, key, amount), concat_ws(NULL, id),"
+    " concat_ws(label, id, grade), md5(label || id || '-' || key) FROM items",
+    *(
+        f"SELECT {left} < {right}, {left} = {right}, count(*) FROM items GROUP BY 1, 2"
+        for left in [
+            "paid_at::date + term",
+            "paid_at::timestamp",
+            "paid_at::date + abs(term) * 400000000",
+        ]
+        for right in ["paid_at", "date_trunc('day', paid_at)", "paid_at::date::timestamp"]
+    ),
+    "SELECT count(*) FROM items WHERE EXISTS (SELECT FROM unnest(codes) code WHERE code > term)",
+    "SELECT count(*) FROM items WHERE CASE WHEN jsonb_typeof(fees -> 0) = 'array'"
+    " THEN NOT EXISTS (SELECT FROM jsonb_array_elements(fees -> 0) e WHERE e::int = term) END",
+    "SELECT term > ALL (SELECT code FROM unnest(codes) code), count(*) FROM items GROUP BY 1",
+    "SELECT (SELECT count(*) + coalesce(sum(value::int), -1) FROM jsonb_each_text(a.squares)"
+    " WHERE key LIKE '%1'), count(*) FROM items a JOIN items b ON a.id = b.id / 2 GROUP BY 1",
+    "SELECT sum((SELECT count(*) FROM items b WHERE b.term = a.term"
+    " AND b.term IN (SELECT term FROM items WHERE id < 3))) FROM items a WHERE id < 30",
+    *(
+        f"SELECT DISTINCT substring(text, '{pattern}'), regexp_replace(text, '{pattern}', 'é$0'),"
+        f" regexp_replace(text, '{pattern}', '', 'g'), regexp_replace(text, '{pattern}', '\\&.')"
+        " FROM (SELECT label || 'é' || key AS text FROM items) s"
+        for pattern in [r"-(\d+)", "[^0-9]", "^.", "(a)(b?)", "a|ab", "a?(ab)?", "b*", ".+?-", ".$"]
+    ),
+    "SELECT low, count(*) FROM items a JOIN (VALUES (0), (2)) bands (low) ON term >= low"
+    " WHERE id < 9 OR EXISTS (SELECT FROM items b WHERE b.id = a.term) GROUP BY 1",
+    "SELECT count(*) FROM items a JOIN items b USING (id) JOIN items c USING (id)"
+    " GROUP BY CUBE (a.term, a.grade, b.label, b.id % 2, c.id % 3)",
     "SELECT count(DISTINCT (term, paid_at::date)), count(DISTINCT (ratio, term)) FROM items",
     "SELECT term, count(DISTINCT (amount, span)), sum(id) FROM items GROUP BY ROLLUP (1)",
     "SELECT count(DISTINCT (round(amount, id % 30), true)) FROM items",
@@ -78,6 +137,7 @@ def connections(start_module_cluster):
     with cluster.connect(columnar="require") as columnar, cluster.connect(columnar="off") as pages:
         for connection in [columnar, pages]:
             connection.execute("SET lakeshared.columnar_startup_cost = 0")
+            connection.execute("SET enable_indexscan = off; SET enable_bitmapscan = off")
             connection.execute("SET TimeZone = 'America/New_York'")
         yield columnar, pages
 
@@ -99,6 +159,20 @@ def test_one_scan_returns_the_rows_of_the_row_path(connections, sql):
         "SELECT count(*) FROM items, generate_series(paid_at, paid_at, '0')",
         "SELECT count(*) FROM items, generate_series(paid_at, paid_at, 'infinity')",
         "SELECT count(*) FROM items, jsonb_array_elements(squares)",
+        "SELECT count(*) FROM items, jsonb_each(fees)",
+        "SELECT count(*) FROM items WHERE EXISTS (SELECT FROM jsonb_each(fees))",
+        "SELECT sum((SELECT count(*) FROM unnest(coalesce(b.codes, '{1}'))))"
+        " FROM items a LEFT JOIN items b ON b.id = a.term",
+        "SELECT count(*) FROM items, jsonb_each_text(fees)",
+        "SELECT count(*) FROM items, jsonb_object_keys(fees)",
+        "SELECT count(*) FROM items, jsonb_object_keys(squares -> '1')",
+        "SELECT count(label::grade) FROM items WHERE label = 'a b'",
+        "SELECT unnest(codes), generate_series(1, term), count(*) FROM items GROUP BY 1, 2",
+        "SELECT unnest(codes), generate_series(1, 2), count(*) FROM items GROUP BY 1",
+        "SELECT generate_series(1, 2), count(*) FROM items GROUP BY 1",
+        "SELECT count(*) FROM (SELECT generate_series(1, unnest(codes)) FROM items) s",
+        "SELECT count(*) FROM (SELECT generate_series(1, max(term)) FROM items) s",
+        "SELECT count(*) FROM (SELECT id FROM items ORDER BY unnest(codes)) s",
         "SELECT count(*) FROM items, jsonb_array_elements_text(fees -> 0)",
         "SELECT count(*) FROM items, generate_series(1, id * 4500000::int8) WHERE id < 2",
     ],
@@ -106,3 +180,15 @@ def test_one_scan_returns_the_rows_of_the_row_path(connections, sql):
 def test_invalid_and_large_sets_have_the_outcome_of_the_row_path(connections, sql):
     columnar, pages = connections
     assert get_outcome(columnar, sql, set()) == get_outcome(pages, sql, set())
+
+
+@pytest.mark.parametrize(
+    ("start", "row_count"), [("1", 4_200_000), ("repeat('7', 999)::numeric", 70_000)]
+)
+def test_a_large_set_in_the_last_row_selects_the_row_path(connections, start, row_count):
+    """The sets exceed the row limit of a series, and the size limit of a function's result."""
+    (scan, *_) = list_columnar_scans(
+        connections[0],
+        f"SELECT id, n FROM items, generate_series({start}, {start} + id / 5000 * {row_count}) n",
+    )
+    assert scan["Actual Rows"] == 5000 + row_count and "Row Path Reason" in scan

@@ -141,10 +141,12 @@ impl Fragment {
         }
     }
 
-    /// Returns how many tables and subqueries the plan contains. Grouping sets repeat their input.
+    /// Returns how many tables and subqueries the plan contains. Grouping sets repeat their input,
+    /// which adds to the size of the plan but not to its depth, so several copies count as one.
     pub fn count_relations(&self) -> usize {
+        const SETS_PER_COUNTED_COPY: usize = 4;
         let set_count = (self.grouping.as_ref()).map_or(0, |grouping| grouping.sets.len());
-        self.source.count_relations() * set_count.max(1)
+        self.source.count_relations() * set_count.max(1).div_ceil(SETS_PER_COUNTED_COPY)
     }
 
     /// Returns a `custom_private` list, which PostgreSQL can copy and serialize.

@@ -2,6 +2,7 @@
 
 use std::ffi::CString;
 
+use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, BoolExprType, List, NodeTag, Oid};
 
 use crate::nodes::{Expr, Pointer, build_list};
@@ -78,24 +79,67 @@ pub fn build_null_test(operand: Expr) -> Expr {
 
 /// Returns `CASE WHEN marker IS NULL THEN NULL ELSE value END`.
 pub fn build_null_propagation(marker: Expr, value: Expr) -> Expr {
-    // SAFETY: NULL is a value of each type.
+    // SAFETY: The constant is NULL.
     let null = unsafe { build_constant(value, None) };
-    let mut branch = pg_sys::CaseWhen {
-        expr: build_null_test(marker).as_ptr(),
-        result: null.as_ptr(),
-        ..pg_sys::CaseWhen::default()
+    build_case(&[(build_null_test(marker), null)], value)
+}
+
+/// Each of `branches` is a condition and a result with the type of `otherwise`.
+pub fn build_case(branches: &[(Expr, Expr)], otherwise: Expr) -> Expr {
+    let build_branch = |(condition, result): &(Expr, Expr)| {
+        let mut branch = pg_sys::CaseWhen {
+            expr: condition.as_ptr(),
+            result: result.as_ptr(),
+            ..pg_sys::CaseWhen::default()
+        };
+        branch.xpr.type_ = NodeTag::T_CaseWhen;
+        allocate_expression(branch)
     };
-    branch.xpr.type_ = NodeTag::T_CaseWhen;
     let mut case = pg_sys::CaseExpr {
-        // SAFETY: `value` is an expression.
-        casetype: unsafe { pg_sys::exprType(value.as_ptr()) },
-        casecollid: value.get_collation(),
-        args: build_expression_list(&[allocate_expression(branch)]),
-        defresult: value.as_ptr(),
+        // SAFETY: `otherwise` is an expression.
+        casetype: unsafe { pg_sys::exprType(otherwise.as_ptr()) },
+        casecollid: otherwise.get_collation(),
+        args: build_expression_list(&Vec::from_iter(branches.iter().map(build_branch))),
+        defresult: otherwise.as_ptr(),
         ..pg_sys::CaseExpr::default()
     };
     case.xpr.type_ = NodeTag::T_CaseExpr;
     allocate_expression(case)
+}
+
+pub fn build_literal<T: IntoDatum>(value: T) -> Expr {
+    // SAFETY: The datum has the type of the model.
+    unsafe {
+        let model = pg_sys::makeNullConst(T::type_oid(), -1, Oid::INVALID);
+        build_constant(Expr::new(model), value.into_datum())
+    }
+}
+
+/// Returns a call of a function that ignores the collation of its arguments.
+pub fn build_function_call(function_oid: u32, result_type: Oid, arguments: &[Expr]) -> Expr {
+    // SAFETY: The list holds expressions.
+    unsafe {
+        Expr::new(pg_sys::makeFuncExpr(
+            function_oid.into(),
+            result_type,
+            build_expression_list(arguments),
+            pg_sys::get_typcollation(result_type),
+            Oid::INVALID,
+            pg_sys::CoercionForm::COERCE_EXPLICIT_CALL,
+        ))
+    }
+}
+
+/// Returns the `text` that the output function of its type gives for `operand`.
+pub fn build_output_cast(operand: Expr) -> Expr {
+    let mut cast = pg_sys::CoerceViaIO {
+        arg: operand.as_ptr(),
+        resulttype: pg_sys::TEXTOID,
+        resultcollid: pg_sys::DEFAULT_COLLATION_OID,
+        ..pg_sys::CoerceViaIO::default()
+    };
+    cast.xpr.type_ = NodeTag::T_CoerceViaIO;
+    allocate_expression(cast)
 }
 
 /// Returns a node with the value of `key` that equals only the label of the same `key_index`. It is a
@@ -152,9 +196,14 @@ pub fn find_set_call(node: Expr) -> Option<Expr> {
 pub fn build_count_or_zero(count: Expr) -> Expr {
     // SAFETY: `int8` is passed by value.
     let zero = unsafe { build_constant(count, Some(pg_sys::Datum::from(0))) };
+    build_coalesce(count, zero)
+}
+
+pub fn build_coalesce(value: Expr, default: Expr) -> Expr {
     let mut coalesce = pg_sys::CoalesceExpr {
-        coalescetype: pg_sys::INT8OID,
-        args: build_expression_list(&[count, zero]),
+        coalescetype: value.get_base_type(),
+        coalescecollid: value.get_collation(),
+        args: build_expression_list(&[value, default]),
         ..pg_sys::CoalesceExpr::default()
     };
     coalesce.xpr.type_ = NodeTag::T_CoalesceExpr;
@@ -229,4 +278,20 @@ pub fn copy_string(text: &str) -> *mut std::ffi::c_char {
 pub fn build_name_list<'a>(names: impl IntoIterator<Item = &'a str>) -> *mut List {
     // SAFETY: The node takes ownership of the copy.
     build_list((names.into_iter()).map(|name| unsafe { pg_sys::makeString(copy_string(name)) }))
+}
+
+/// Returns the executor parameter with the ID `index`.
+pub fn build_parameter(index: usize, type_oid: Oid) -> Expr {
+    let parameter = Pointer::allocate(pg_sys::Param {
+        xpr: pg_sys::Expr {
+            type_: NodeTag::T_Param,
+        },
+        paramkind: pg_sys::ParamKind::PARAM_EXEC,
+        paramid: index as i32,
+        paramtype: type_oid,
+        paramtypmod: -1,
+        ..Default::default()
+    });
+    // SAFETY: A parameter is an expression.
+    unsafe { Expr::new(parameter.as_ptr()) }
 }

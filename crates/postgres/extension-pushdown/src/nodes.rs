@@ -146,6 +146,7 @@ implement_tagged_node! {
     RelabelType = T_RelabelType,
     ScalarArrayOpExpr = T_ScalarArrayOpExpr,
     SubPlan = T_SubPlan,
+    SubscriptingRef = T_SubscriptingRef,
     Var = T_Var,
     WindowFunc = T_WindowFunc,
 }

@@ -136,7 +136,8 @@ impl LocalSource {
     }
 }
 
-/// The result of `unnest`. It is one side of a join whose only condition is the array.
+/// The result of `unnest`. It is one side of a join whose conditions are the array and then the
+/// columns that precede the element and its number.
 #[derive(Serialize, Deserialize)]
 pub struct ElementSource {
     pub names: RelationNames,

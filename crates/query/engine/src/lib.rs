@@ -43,11 +43,11 @@ pub use exchange::{
 };
 pub use fragment::{Fragment, FragmentOutput};
 pub use granted_run::run_with_grant;
+pub use lakeshared_expression::function::visit_array_elements;
 pub use lakeshared_scheduler::{ExecutionContext, NodeLimits, NodeResources, PoolLoad, WorkerPool};
 pub use row_difference::{concatenate_chunks, remove_common_rows};
 pub use row_identity::break_ties_by_identity;
 pub use source::{DeferredColumns, Morsel, TableSource};
-pub use unnest::visit_array_elements;
 pub use worker::execute_fragment;
 
 pub type Result<T> = std::result::Result<T, lakeshared_plan::ScanError>;

@@ -43,6 +43,13 @@ pub enum ScalarFunction {
         index: usize,
         data_type: DataType,
     },
+    /// The `Int4` enum value of a `Text`, from the OIDs and labels of the type.
+    EnumValue {
+        labels: Vec<(u32, CString)>,
+        type_name: String,
+    },
+    /// The element of an array at one `Int4` subscript.
+    Subscript(DataType, lakeshared_types::ColumnLayout),
 }
 
 impl ScalarFunction {
@@ -58,6 +65,7 @@ impl ScalarFunction {
                 | ScalarFunction::Least
                 | ScalarFunction::EncodeRow(_)
                 | ScalarFunction::BuildArray(_)
+                | ScalarFunction::Text(TextFunction::Join)
                 | ScalarFunction::Row(RowFunction::EncodeKey | RowFunction::BuildRecord(_))
         )
     }
@@ -132,6 +140,7 @@ pub enum NumberFunction {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TextFunction {
     Length,
+    /// Of two or more texts.
     Concatenate,
     Substring,
     Left,
@@ -150,6 +159,17 @@ pub enum TextFunction {
     ConvertIcuCase(LetterCase, Locale),
     /// Whether a part of the text matches this pattern, in the syntax of the `regex` crate.
     MatchRegex(String),
+    /// `concat_ws` of texts, with a separator that is not NULL.
+    Join,
+    Md5,
+    /// The first group of the first match, or without groups that match.
+    ExtractRegex(String),
+    /// `regexp_replace` with a literal replacement.
+    ReplaceRegex {
+        pattern: String,
+        replacement: Vec<u8>,
+        is_global: bool,
+    },
 }
 
 /// An interval is 16 `OpaqueBytes`.
@@ -195,6 +215,13 @@ pub enum JsonbFunction {
     HasKey,
     /// `@>`.
     Contains,
+    /// The array of the rows of `jsonb_object_keys`.
+    ListKeys,
+    /// The array of the rows of `jsonb_each`, each as a `jsonb` array. The flag selects the error
+    /// message of `jsonb_each_text`.
+    ListMembers { is_text_variant: bool },
+    /// The cast to `Text`.
+    Format,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -79,7 +79,7 @@ pub fn get_subquery_root(rel: Rel) -> Option<Root> {
 }
 
 /// Returns whether `root`, or a planned subquery in its `FROM` clause at any depth, satisfies `predicate`.
-pub fn contains_level(root: Root, predicate: fn(Root) -> bool) -> bool {
+pub fn contains_level(root: Root, predicate: impl Fn(Root) -> bool + Copy) -> bool {
     let mut subqueries = list_base_relations(root)
         .into_iter()
         .filter_map(get_subquery_root);
@@ -101,9 +101,11 @@ fn has_min_max_path(root: Root) -> bool {
 
 /// A recursive CTE's work table belongs to one plan. Finishing a plan deletes the alternative subplans
 /// that it does not choose, and renumbers row marks and the levels that [`copy_level`] cannot reach.
-pub fn can_plan_twice(root: Root) -> bool {
+pub fn can_plan_twice(origin: &LocalOrigin) -> bool {
+    let root = origin.root;
     let is_changed_in_place = |level: Root| {
-        level.read().hasAlternativeSubPlans
+        // An input that reads no parameter has no subplan, so its plan makes no such choice.
+        (level.read().hasAlternativeSubPlans && origin.may_read_parameters)
             || (has_row_marks(level) && !is_modification(level))
             || has_min_max_path(level)
     };

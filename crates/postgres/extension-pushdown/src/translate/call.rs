@@ -1,17 +1,14 @@
 //! The functions that scan nodes evaluate row by row.
 
-use std::ffi::CStr;
-
 use lakeshared_plan::{
-    DataType, Expression, JsonbFunction, NumberFunction, RowFunction, ScalarFunction, TextFunction,
-    TimeFunction,
+    DataType, Expression, JsonbFunction, NumberFunction, ScalarFunction, TextFunction, TimeFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
 use super::allowlist::{check_deterministic_collation, check_utf8_encoding};
 use super::comparison::Operand;
-use super::expression::{build_type_error, get_expression_type};
-use super::ordering::{ValueOrder, read_enum_ranks};
+use super::expression::get_expression_type;
+use super::ordering::ValueOrder;
 use super::time_zone::get_session_time_zone;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, read_expressions};
@@ -56,6 +53,7 @@ pub fn get_scalar_function(function_oid: Oid, result_type: DataType) -> Option<S
         | F_SUBSTR_TEXT_INT4_INT4
         | F_SUBSTRING_TEXT_INT4
         | F_SUBSTRING_TEXT_INT4_INT4 => Text(TextFunction::Substring),
+        F_MD5_TEXT => Text(TextFunction::Md5),
         F_LEFT => Text(TextFunction::Left),
         F_RIGHT => Text(TextFunction::Right),
         F_STRPOS | F_POSITION_TEXT_TEXT => Text(TextFunction::Position),
@@ -86,6 +84,10 @@ pub fn get_scalar_function(function_oid: Oid, result_type: DataType) -> Option<S
         | F_GENERATE_SERIES_TIMESTAMPTZ_TIMESTAMPTZ_INTERVAL => ScalarFunction::Series(None),
         F_JSONB_ARRAY_ELEMENTS => Jsonb(JsonbFunction::ListElements),
         F_JSONB_ARRAY_ELEMENTS_TEXT => Jsonb(JsonbFunction::ListTexts),
+        F_JSONB_OBJECT_KEYS => Jsonb(JsonbFunction::ListKeys),
+        oid @ (F_JSONB_EACH | F_JSONB_EACH_TEXT) => Jsonb(JsonbFunction::ListMembers {
+            is_text_variant: oid == F_JSONB_EACH_TEXT,
+        }),
         F_JSONB_EXISTS => Jsonb(JsonbFunction::HasKey),
         F_JSONB_CONTAINS => Jsonb(JsonbFunction::Contains),
         _ => return None,
@@ -108,7 +110,12 @@ impl Translator {
             ScalarFunction::Number(_)
                 | ScalarFunction::Time(..)
                 | ScalarFunction::Series(_)
-                | ScalarFunction::Jsonb(JsonbFunction::ListElements | JsonbFunction::ListTexts)
+                | ScalarFunction::Jsonb(
+                    JsonbFunction::ListElements
+                        | JsonbFunction::ListTexts
+                        | JsonbFunction::ListKeys
+                        | JsonbFunction::ListMembers { .. }
+                )
                 | ScalarFunction::Text(SplitPart | Substring)
         );
         match &mut function {
@@ -116,6 +123,11 @@ impl Translator {
                 check_utf8_encoding()?;
                 if matches!(function, Position | Replace | SplitPart | StartsWith) {
                     check_deterministic_collation(collation)?;
+                } else if *function == TextFunction::Concatenate {
+                    arguments = arguments
+                        .into_iter()
+                        .flat_map(list_concatenated_parts)
+                        .collect();
                 }
             }
             ScalarFunction::Time(TimeFunction::Subtract | TimeFunction::Epoch, _) => {}
@@ -156,50 +168,14 @@ impl Translator {
         let keys = arguments.into_iter().map(|value| order.encode_key(value));
         Ok(order.decode_key(build_call(function, keys.collect())))
     }
+}
 
-    /// Translates a cast that prints its operand and parses the text.
-    pub(super) fn translate_text_cast(
-        &mut self,
-        cast: pg_sys::CoerceViaIO,
-        node: Expr,
-    ) -> Result<Expression, Unsupported> {
-        use pg_sys::{INT2OID, INT4OID, INT8OID, NUMERICOID, TEXTOID, VARCHAROID};
-
-        // SAFETY: The argument is an expression.
-        let operand = unsafe { Expr::new(cast.arg) };
-        match (operand.get_base_type(), cast.resulttype) {
-            (pg_sys::UUIDOID, TEXTOID | VARCHAROID) => Ok(build_call(
-                ScalarFunction::Row(RowFunction::FormatUuid),
-                vec![self.translate_expression(operand)?],
-            )),
-            (INT2OID | INT4OID | INT8OID | NUMERICOID, TEXTOID | VARCHAROID) => {
-                let function = NumberFunction::Convert(get_expression_type(node));
-                self.translate_call(ScalarFunction::Number(function), &[operand], Oid::INVALID)
-            }
-            // SAFETY: The function reads the system cache.
-            (type_oid, TEXTOID | VARCHAROID) if unsafe { pg_sys::type_is_enum(type_oid) } => {
-                let read_label = |(oid, _): (u32, u32)| {
-                    // SAFETY: `enum_out` takes the OID of a label and returns a C string.
-                    let label = unsafe {
-                        CStr::from_ptr(pg_sys::OidOutputFunctionCall(
-                            pg_sys::F_ENUM_OUT.into(),
-                            oid.into(),
-                        ))
-                    };
-                    (oid, label.to_owned())
-                };
-                let labels = read_enum_ranks(type_oid)
-                    .into_iter()
-                    .map(read_label)
-                    .collect();
-                Ok(build_call(
-                    ScalarFunction::EnumLabel(labels),
-                    vec![self.translate_expression(operand)?],
-                ))
-            }
-            (TEXTOID | VARCHAROID, other) | (other, _) => {
-                Err(build_type_error("a cast with", other))
-            }
-        }
+fn list_concatenated_parts(text: Expression) -> Vec<Expression> {
+    match text {
+        Expression::Call {
+            function: ScalarFunction::Text(TextFunction::Concatenate),
+            arguments,
+        } => arguments,
+        _ => vec![text],
     }
 }

@@ -3,7 +3,8 @@
 use std::ptr;
 
 use lakeshared_plan::{
-    ComparisonOperator, DataType, Expression, OrderFunction, ScalarFunction, TimeFunction,
+    ComparisonOperator, DataType, ErrorFunction, Expression, OrderFunction, ScalarFunction,
+    TimeFunction,
 };
 use lakeshared_types::Datum;
 use pgrx::pg_sys::{self, Oid};
@@ -18,6 +19,7 @@ use super::expression::{
 use super::ordering::ValueOrder;
 use super::padded_text::{get_padded_length, pad_operands, pad_value, trim_padding};
 use super::table::copy_constant;
+use super::time_zone::get_session_time_zone;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, Pointer, read_c_string, read_expressions};
 
@@ -66,10 +68,10 @@ pub(super) fn unify_operand_types(
             return unify_date_and_timestamp(right, left).map(|(right, left)| (left, right));
         }
         (Date | Timestamp, TimestampTz) => {
-            return Ok((convert_constant(left, TimestampTz)?, right.expression));
+            return Ok((convert_time(left, TimestampTz)?, right.expression));
         }
         (TimestampTz, Date | Timestamp) => {
-            return Ok((left.expression, convert_constant(right, TimestampTz)?));
+            return Ok((left.expression, convert_time(right, TimestampTz)?));
         }
         _ => return Err(Unsupported::new("a comparison with type name")),
     };
@@ -111,7 +113,7 @@ fn unify_date_and_timestamp(
 /// beyond the range of timestamps lies between the finite ones and infinity.
 fn widen_date(operand: Operand) -> Result<Expression, Unsupported> {
     if !matches!(operand.expression, Expression::Column(_)) {
-        return convert_constant(operand, DataType::Timestamp);
+        return convert_time(operand, DataType::Timestamp);
     }
     let compare = |operator, date: i32| Expression::Compare {
         operator,
@@ -131,19 +133,53 @@ fn widen_date(operand: Operand) -> Result<Expression, Unsupported> {
     })
 }
 
+/// Like [`convert_time`]. A value beyond the range of `target_type` lies between the finite ones and
+/// an infinity.
+fn convert_variable(operand: Operand, target_type: DataType) -> Result<Expression, Unsupported> {
+    /// The plan repeats the operand, so nested conversions would make its size exponential.
+    const MAX_OPERAND_BYTES: usize = 1 << 15;
+    if postcard::to_stdvec(&operand.expression).is_ok_and(|bytes| bytes.len() > MAX_OPERAND_BYTES) {
+        return Err(Unsupported::new(
+            "this comparison of different date and time types",
+        ));
+    }
+    let limits = [
+        (ComparisonOperator::Less, i64::MIN + 1),
+        (ComparisonOperator::Greater, i64::MAX - 1),
+    ];
+    let branches = limits.map(|(operator, limit)| {
+        let test = operand
+            .expression
+            .clone()
+            .compare_with(operator, build_word(operand.data_type, 0));
+        (test, build_word(target_type, limit))
+    });
+    let limit = Expression::Case {
+        branches: branches.into(),
+        otherwise: Box::new(build_null(target_type)),
+    };
+    let mut time = operand.cast_to(DataType::Timestamp);
+    if target_type == DataType::TimestampTz {
+        time = Expression::ConvertTimeZone {
+            operand: Box::new(time),
+            time_zone: get_session_time_zone()?,
+        };
+    }
+    Ok(Expression::Coalesce(vec![
+        ErrorFunction::Try.build_call(vec![time]),
+        limit,
+    ]))
+}
+
 /// Converts a date or a timestamp in the session's time zone, as the cross-type operators do.
-fn convert_constant(operand: Operand, target_type: DataType) -> Result<Expression, Unsupported> {
+fn convert_time(operand: Operand, target_type: DataType) -> Result<Expression, Unsupported> {
     let word = match operand.expression {
         Expression::Constant {
             value: Datum::Word(word),
             ..
         } => word,
         Expression::Constant { .. } => return Ok(build_null(target_type)),
-        _ => {
-            return Err(Unsupported::new(
-                "this comparison of different date and time types",
-            ));
-        }
+        _ => return convert_variable(operand, target_type),
     };
     let (date, mut overflow) = (word as i32, 0);
     // SAFETY: The pointer refers to a local variable.

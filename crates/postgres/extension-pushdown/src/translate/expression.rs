@@ -102,6 +102,10 @@ impl Translator {
         } else if let Some(call) = node.downcast::<pg_sys::FuncExpr>() {
             if call.funcretset {
                 return Err(Unsupported::new("set-returning functions"));
+            } else if !call.funcvariadic
+                && matches!(call.funcid.to_u32(), pg_sys::F_CONCAT | pg_sys::F_CONCAT_WS)
+            {
+                return self.translate_concatenation(call);
             }
             // SAFETY: The arguments of a function are expressions.
             let arguments = unsafe { read_expressions(call.args) };
@@ -123,7 +127,9 @@ impl Translator {
         } else if let Some(extremum) = node.downcast() {
             self.translate_extremum(extremum, node)
         } else if let Some(cast) = node.downcast() {
-            self.translate_text_cast(cast, node)
+            self.translate_text_cast(cast)
+        } else if let Some(reference) = node.downcast() {
+            self.translate_subscript(reference, node)
         } else {
             match (node.get_tag(), &self.case_operand) {
                 (NodeTag::T_CaseTestExpr, Some(operand)) => Ok(operand.clone()),

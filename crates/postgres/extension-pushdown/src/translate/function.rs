@@ -66,6 +66,13 @@ impl Translator {
         let result_type = get_expression_type(call);
         if let Some(function) = get_scalar_function(function_oid, result_type) {
             return self.translate_call(function, arguments, collation);
+        } else if matches!(
+            function_oid.to_u32(),
+            pg_sys::F_SUBSTRING_TEXT_TEXT
+                | pg_sys::F_REGEXP_REPLACE_TEXT_TEXT_TEXT
+                | pg_sys::F_REGEXP_REPLACE_TEXT_TEXT_TEXT_TEXT
+        ) {
+            return self.translate_regex_function(arguments, collation);
         }
         let Some(function) = get_function(function_oid) else {
             return Err(match call.downcast::<pg_sys::OpExpr>() {

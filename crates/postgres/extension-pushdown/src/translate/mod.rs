@@ -27,6 +27,7 @@ mod shared_cte;
 mod source;
 mod system_columns;
 mod table;
+mod text_output;
 mod time_zone;
 mod top_n;
 mod unnest;
@@ -42,6 +43,7 @@ pub use self::aggregate::check_grouping_operator;
 pub use self::allowlist::get_comparison_operator;
 use self::constants::MissingValues;
 pub use self::constants::{ConstantValue, LocalRows, Translation, translate_fragment};
+pub use self::ordering::read_enum_ranks;
 use self::partial_aggregation::PartialAggregation;
 pub use self::partial_aggregation::is_combinable;
 pub use self::postgres_function::{

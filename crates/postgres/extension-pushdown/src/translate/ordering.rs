@@ -60,7 +60,7 @@ impl ValueOrder {
 }
 
 /// Returns each label's OID and rank, ascending by OID.
-pub(super) fn read_enum_ranks(type_oid: Oid) -> Vec<(u32, u32)> {
+pub fn read_enum_ranks(type_oid: Oid) -> Vec<(u32, u32)> {
     let mut labels = Vec::new();
     let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
     let mut key = pg_sys::ScanKeyData::default();

@@ -61,6 +61,43 @@ impl Translator {
         })
     }
 
+    /// Translates `substring(text, pattern)` and `regexp_replace(text, pattern, replacement, flags)`.
+    pub(super) fn translate_regex_function(
+        &mut self,
+        arguments: &[Expr],
+        collation: Oid,
+    ) -> Result<Expression, Unsupported> {
+        let options = RegexOptions {
+            ignores_case: false,
+            has_ascii_digits: !matches!(get_character_rules(collation)?, CharacterRules::Icu(_)),
+        };
+        let operand = self.translate_expression(arguments[0])?;
+        let constants = (arguments[1..].iter())
+            .map(|&node| self.get_constant_text(node))
+            .collect::<Result<Vec<_>, _>>()?;
+        let Some(constants) = constants.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(build_null(DataType::Text));
+        };
+        let build_error = || Unsupported::new("this regular expression");
+        let pattern = (str::from_utf8(&constants[0]).ok())
+            .and_then(|pattern| translate_regex(pattern, options))
+            .filter(|regex| regex.has_same_matches)
+            .ok_or_else(build_error)?
+            .pattern;
+        let function = match (constants.get(1), constants.get(2).map(Vec::as_slice)) {
+            (None, _) => TextFunction::ExtractRegex(pattern),
+            (Some(replacement), flags @ (None | Some(b"g"))) if !replacement.contains(&b'\\') => {
+                TextFunction::ReplaceRegex {
+                    pattern,
+                    replacement: replacement.clone(),
+                    is_global: flags.is_some(),
+                }
+            }
+            _ => return Err(build_error()),
+        };
+        Ok(build_call(ScalarFunction::Text(function), vec![operand]))
+    }
+
     pub(super) fn translate_regex_match(
         &mut self,
         operands: &[Expr],
@@ -85,7 +122,7 @@ impl Translator {
             .and_then(|pattern| translate_regex(pattern, options))
             .ok_or_else(|| Unsupported::new("this regular expression"))?;
         Ok(build_call(
-            ScalarFunction::Text(TextFunction::MatchRegex(pattern)),
+            ScalarFunction::Text(TextFunction::MatchRegex(pattern.pattern)),
             vec![operand],
         ))
     }

@@ -13,10 +13,11 @@ use super::call::build_call;
 use super::expression::build_type_error;
 use super::function::build_function_error;
 use super::postgres_function::{
-    build_parameter, describe_function, encode_expression, is_built_in, is_portable_type,
-    is_varlena_type,
+    describe_function, encode_expression, is_built_in, is_portable_type, is_varlena_type,
 };
+use super::text_output::is_enum;
 use super::{Translator, Unsupported};
+use crate::node_builders::build_parameter;
 use crate::nodes::{Expr, Pointer, build_list, read_c_string, read_list};
 
 /// An aggregate of `argument`, and the functions from its result to that of the SQL aggregate.
@@ -88,8 +89,10 @@ impl Translator {
         call: pg_sys::Aggref,
     ) -> Result<AggregateParts, Unsupported> {
         let error = build_function_error(call.aggfnoid);
+        // SAFETY: The function accepts any OID.
+        let collects_enums = is_enum(unsafe { pg_sys::get_element_type(call.aggtype) });
         if !is_built_in(call.aggfnoid)
-            || !is_portable_type(call.aggtype)
+            || !(collects_enums || is_portable_type(call.aggtype))
             || !call.aggdirectargs.is_null()
         {
             return Err(error);

@@ -14,9 +14,10 @@ use pgrx::pg_sys::{self, NodeTag, Oid};
 use super::allowlist::get_data_type;
 use super::call::build_call;
 use super::locale::get_database_locale;
+use super::text_output::replace_printed_enums;
 use super::{Translator, Unsupported};
-use crate::node_builders::find_set_call;
-use crate::nodes::{Expr, Pointer, read_c_string, read_cells};
+use crate::node_builders::{build_parameter, find_set_call};
+use crate::nodes::{Expr, read_c_string, read_cells};
 
 /// The settings on which the results of built-in functions depend, even of immutable ones.
 pub const SETTING_NAMES: [&CStr; 13] = [
@@ -353,22 +354,6 @@ fn find_fast_path(function_oid: Oid) -> Option<FastPath> {
     })
 }
 
-/// Returns the node that stands for the argument at `index`.
-pub(super) fn build_parameter(index: usize, type_oid: Oid) -> Expr {
-    let parameter = Pointer::allocate(pg_sys::Param {
-        xpr: pg_sys::Expr {
-            type_: NodeTag::T_Param,
-        },
-        paramkind: pg_sys::ParamKind::PARAM_EXEC,
-        paramid: index as i32,
-        paramtype: type_oid,
-        paramtypmod: -1,
-        ..Default::default()
-    });
-    // SAFETY: A parameter is an expression.
-    unsafe { Expr::new(parameter.as_ptr()) }
-}
-
 pub(super) fn encode_expression(node: Expr) -> ProgramBody {
     // SAFETY: `nodeToString` returns a C string.
     ProgramBody::Expression(unsafe { CStr::from_ptr(pg_sys::nodeToString(node.as_ptr())) }.into())
@@ -428,6 +413,7 @@ impl Translator {
                 result => return result,
             },
         };
+        let node = replace_printed_enums(node).unwrap_or(node);
         let mut nodes = Vec::new();
         // SAFETY: The node is an expression.
         let is_portable =
@@ -450,7 +436,11 @@ impl Translator {
             (
                 NodeTag::T_CoerceViaIO,
                 [pg_sys::TEXTOID | pg_sys::VARCHAROID],
-                pg_sys::INT2OID | pg_sys::INT4OID | pg_sys::INT8OID | pg_sys::NUMERICOID,
+                pg_sys::INT2OID
+                | pg_sys::INT4OID
+                | pg_sys::INT8OID
+                | pg_sys::NUMERICOID
+                | pg_sys::FLOAT8OID,
             ) if tree.list_children()[0].get_tag() == NodeTag::T_Param => {
                 Some(FastPath::ParseNumber)
             }

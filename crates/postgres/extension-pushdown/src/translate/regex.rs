@@ -23,10 +23,20 @@ struct RegexTranslator<'a> {
     rest: &'a str,
     output: String,
     bound_sum: u32,
+    /// The greedy quantifiers of single characters. Any other choice counts as two.
+    choice_count: usize,
+    has_required_character: bool,
+}
+
+pub struct TranslatedRegex {
+    pub pattern: String,
+    /// Whether both engines find the same matches and groups, and no match is empty. PostgreSQL
+    /// prefers the longest match, which is the greedy one if the pattern has only one choice.
+    pub has_same_matches: bool,
 }
 
 /// Returns `None` for a pattern that is invalid or outside the subset.
-pub fn translate_regex(pattern: &str, options: RegexOptions) -> Option<String> {
+pub fn translate_regex(pattern: &str, options: RegexOptions) -> Option<TranslatedRegex> {
     if pattern.len() > MAX_PATTERN_BYTES {
         return None;
     }
@@ -35,9 +45,14 @@ pub fn translate_regex(pattern: &str, options: RegexOptions) -> Option<String> {
         rest: pattern,
         output: "(?s)".into(),
         bound_sum: 0,
+        choice_count: 0,
+        has_required_character: false,
     };
     translator.translate_branches(0)?;
-    translator.rest.is_empty().then_some(translator.output)
+    translator.rest.is_empty().then_some(TranslatedRegex {
+        pattern: translator.output,
+        has_same_matches: translator.choice_count <= 1 && translator.has_required_character,
+    })
 }
 
 impl RegexTranslator<'_> {
@@ -66,21 +81,24 @@ impl RegexTranslator<'_> {
     fn translate_branches(&mut self, depth: usize) -> Option<()> {
         while !self.rest.is_empty() && !self.rest.starts_with(')') {
             if self.copy_prefix("|") {
+                self.choice_count += 2;
                 continue;
             }
             // In a repeated group, an anchor can make PostgreSQL's automaton too complex.
             if depth == 0 && (self.copy_prefix("^") || self.copy_prefix("$")) {
                 continue;
             }
-            let is_group = self.skip_prefix("(?:") || self.skip_prefix("(");
+            let is_group = self.copy_prefix("(?:") || self.copy_prefix("(");
             if is_group {
-                self.output += "(?:";
                 self.translate_branches(
                     Some(depth + 1).filter(|&depth| depth <= MAX_GROUP_DEPTH)?,
                 )?;
                 self.copy_prefix(")").then_some(())?;
             } else {
                 self.translate_character_set()?;
+                self.has_required_character |= !["*", "?", "{0"]
+                    .iter()
+                    .any(|text| self.rest.starts_with(text));
             }
             let has_bounds = !is_group && self.skip_prefix("{");
             if has_bounds {
@@ -91,7 +109,7 @@ impl RegexTranslator<'_> {
                     .iter()
                     .any(|&quantifier| self.copy_prefix(quantifier))
             {
-                self.skip_prefix("?");
+                self.choice_count += 1 + usize::from(self.skip_prefix("?") || is_group);
             }
         }
         Some(())

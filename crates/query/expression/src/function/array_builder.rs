@@ -69,3 +69,39 @@ pub fn push_list(length: i16, elements: &[Value<'_>], output: &mut ColumnBuilder
     };
     push_array(&shape, elements, output)
 }
+
+/// Builds what [`push_list`] does for varlenas that are not NULL, without a copy of each.
+pub struct VarlenaList(Vec<u8>);
+
+impl VarlenaList {
+    pub fn new(element_count: usize) -> VarlenaList {
+        let mut array = Vec::with_capacity(256);
+        array.extend_from_slice(
+            [0, 1, 0, 0, element_count as i32, 1]
+                .map(i32::to_le_bytes)
+                .as_flattened(),
+        );
+        VarlenaList(array)
+    }
+
+    /// The payload of the element is the concatenation of `parts`.
+    pub fn push_element(&mut self, parts: &[&[u8]]) {
+        let start = self.0.len();
+        self.0.extend_from_slice(&[0; VARLENA_HEADER_BYTES]);
+        parts.iter().for_each(|part| self.0.extend_from_slice(part));
+        self.write_header(start);
+        self.0
+            .resize(self.0.len().next_multiple_of(VARLENA_HEADER_BYTES), 0);
+    }
+
+    pub fn finish_array(mut self, output: &mut ColumnBuilder) {
+        self.write_header(0);
+        output.push_datum_bytes(&self.0);
+    }
+
+    /// Makes the bytes from `start` on one varlena.
+    fn write_header(&mut self, start: usize) {
+        let header = ((self.0.len() - start) as u32) << 2;
+        self.0[start..][..VARLENA_HEADER_BYTES].copy_from_slice(&header.to_le_bytes());
+    }
+}

@@ -13,7 +13,7 @@ use lakeshared_plan::DataType::{self, Bool, Int4, OpaqueBytes, Text};
 use lakeshared_plan::JsonbFunction::{self, *};
 use lakeshared_plan::ScanError;
 
-use super::array_builder::push_list;
+use super::array_builder::{VarlenaList, push_list};
 use crate::Result;
 use crate::error::{check_depth, create_invalid_data_error, create_sql_error};
 use crate::numeric::Numeric;
@@ -58,7 +58,10 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
                 Text
             })
         }
-        (ListElements | ListTexts, [OpaqueBytes]) => Some(OpaqueBytes),
+        (ListElements | ListTexts | ListKeys | ListMembers { .. }, [OpaqueBytes]) => {
+            Some(OpaqueBytes)
+        }
+        (Format, [OpaqueBytes]) => Some(Text),
         (HasKey, [OpaqueBytes, Text]) | (Contains, [OpaqueBytes, OpaqueBytes]) => Some(Bool),
         _ => None,
     }
@@ -66,7 +69,10 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
 
 /// The recursive functions refuse a value that is nested too deeply.
 pub fn can_refuse(function: JsonbFunction) -> bool {
-    matches!(function, GetText | GetPathText | ListTexts | Contains)
+    matches!(
+        function,
+        GetText | GetPathText | ListTexts | Contains | Format
+    )
 }
 
 pub fn apply(
@@ -77,6 +83,21 @@ pub fn apply(
     let payload = get_payload(values[0])?;
     let root = Container::parse(&payload)?;
     let child = match (function, values.get(1)) {
+        (ListKeys, _) => return root.push_keys(output),
+        (ListMembers { is_text_variant }, _) => return root.push_members(is_text_variant, output),
+        (Format, _) => {
+            let mut text = Vec::with_capacity(payload.len());
+            match root.header & HEADER_SCALAR {
+                0 => Child {
+                    kind: KIND_CONTAINER,
+                    data: &payload,
+                },
+                _ => root.get_child(0)?,
+            }
+            .append_text(&mut text, 0)?;
+            super::push_varlena(&text, output);
+            return Ok(());
+        }
         (_, None) => return root.push_elements(function == ListTexts, output),
         (GetPath | GetPathText, _) => root.follow_path(&values[1..])?,
         (_, Some(&Value::Word(index))) => root.get_element(index)?,
@@ -240,6 +261,59 @@ impl<'a> Container<'a> {
             .iter()
             .map(|datum| datum.as_deref().map_or(Value::Null, Value::Bytes));
         push_list(-1, &Vec::from_iter(elements), output)
+    }
+
+    fn push_keys(&self, output: &mut ColumnBuilder) -> Result<()> {
+        if !self.is_object() {
+            let kind = if self.header & HEADER_SCALAR != 0 {
+                "a scalar"
+            } else {
+                "an array"
+            };
+            return Err(create_sql_error(
+                "22023",
+                format!("cannot call jsonb_object_keys on {kind}"),
+            ));
+        }
+        let mut list = VarlenaList::new(self.count_keys());
+        for key in self.list_children(0).take(self.count_keys()) {
+            list.push_element(&[key?.data]);
+        }
+        list.finish_array(output);
+        Ok(())
+    }
+
+    fn push_members(&self, is_text_variant: bool, output: &mut ColumnBuilder) -> Result<()> {
+        if !self.is_object() {
+            let suffix = if is_text_variant { "_text" } else { "" };
+            return Err(create_sql_error(
+                "22023",
+                format!("cannot call jsonb_each{suffix} on a non-object"),
+            ));
+        }
+        let mut list = VarlenaList::new(self.count_keys());
+        for (key, value) in self
+            .list_children(0)
+            .zip(self.list_children(self.count_keys()))
+        {
+            let (key, value) = (key?.data, value?);
+            let padding = match value.kind {
+                KIND_NUMERIC | KIND_CONTAINER => {
+                    &[0; 3][..key.len().next_multiple_of(4) - key.len()]
+                }
+                _ => &[],
+            };
+            list.push_element(&[
+                &(HEADER_ARRAY | 2).to_le_bytes(),
+                &(ENTRY_HAS_END_OFFSET | KIND_STRING | key.len() as u32).to_le_bytes(),
+                &(value.kind | (padding.len() + value.data.len()) as u32).to_le_bytes(),
+                key,
+                padding,
+                value.data,
+            ]);
+        }
+        list.finish_array(output);
+        Ok(())
     }
 
     fn follow_path(&self, path: &[Value<'_>]) -> Result<Option<Child<'a>>> {

@@ -1,5 +1,6 @@
 //! Scalar functions that are evaluated in a vector pass, once for each distinct input, or row by row.
 
+mod array;
 mod array_builder;
 mod collection;
 mod interval_total;
@@ -28,6 +29,7 @@ use lakeshared_plan::{
     ScalarFunction, SortOrder, TextFunction, TimeFunction,
 };
 
+pub use self::array::{visit_array_elements, visit_element_values};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::number::convert_numeric_to_float;
 pub use self::order::compare_order_keys;
@@ -119,6 +121,13 @@ impl Call {
             }
             ScalarFunction::EnumLabel(_) => (types == [DataType::Int4]).then_some(DataType::Text),
             ScalarFunction::MissingValue { data_type, .. } => Some(*data_type),
+            ScalarFunction::EnumValue { .. } => {
+                (types == [DataType::Text]).then_some(DataType::Int4)
+            }
+            ScalarFunction::Subscript(data_type, layout) => (types
+                == [DataType::OpaqueBytes, DataType::Int4]
+                && layout.is_by_value == data_type.is_by_value())
+            .then_some(*data_type),
         };
         let create_error = || create_invalid_plan_error(format!("a function of {types:?}"));
         Ok(Call {
@@ -166,6 +175,9 @@ impl Call {
         match self.function {
             ScalarFunction::Postgres(ref function) => function.has_unbounded_result,
             ScalarFunction::Jsonb(function) => jsonb::can_refuse(function),
+            ScalarFunction::Text(TextFunction::ReplaceRegex {
+                ref replacement, ..
+            }) => replacement.len() > 1,
             ScalarFunction::Text(TextFunction::Replace)
             | ScalarFunction::Series(_)
             | ScalarFunction::IntervalTotal(IntervalTotalFunction::Finish) => true,
@@ -280,6 +292,11 @@ impl Call {
             && let Some(results) = text::slice_rows(function, arguments, rows)?
         {
             return Ok(results);
+        } else if let ScalarFunction::Text(
+            function @ (TextFunction::Concatenate | TextFunction::Join | TextFunction::Md5),
+        ) = &self.function
+        {
+            return text::build_rows(function, arguments, rows);
         }
         let mut values = vec![Value::Null; arguments.len()];
         Vector::try_from_rows(self.result_type, rows, |row, builder| {
@@ -322,6 +339,18 @@ impl Call {
             | ScalarFunction::EncodeRow(_)
             | ScalarFunction::EncodePoint => {
                 Err(create_invalid_plan_error("the function takes only vectors"))
+            }
+            ScalarFunction::Subscript(_, layout) => array::push_element(*layout, values, output),
+            ScalarFunction::EnumValue { labels, type_name } => {
+                let text = crate::value::get_payload(values[0])?;
+                let Some(&(oid, _)) = labels.iter().find(|(_, label)| label.as_bytes() == &*text)
+                else {
+                    let text = String::from_utf8_lossy(&text);
+                    let message = format!("invalid input value for enum {type_name}: \"{text}\"");
+                    return Err(crate::error::create_sql_error("22P02", message));
+                };
+                output.push_word((oid as i32).into());
+                Ok(())
             }
             ScalarFunction::EnumLabel(labels) => {
                 order::find_enum_entry(labels, get_word(values[0])?)

@@ -231,6 +231,15 @@ pub fn parse_plain_number(
             None => output.push_null(),
         }
         return Ok(());
+    } else if target == DataType::Float8 {
+        // PostgreSQL decides on underflows, overflows and special values.
+        let float = text.parse().ok().filter(|float: &f64| {
+            float.is_normal() || text.bytes().all(|byte| matches!(byte, b'0' | b'.'))
+        });
+        output.push_value(float.map_or(Value::Null, |float| {
+            Value::Word(encode_float(target, float))
+        }));
+        return Ok(());
     }
     let bounds = get_type_bounds(target);
     let integer = (text.parse().ok()).filter(|integer| (bounds.min..=bounds.max).contains(integer));

@@ -9,6 +9,7 @@ use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Bool, Int4, Text};
 use lakeshared_plan::ScanError;
 use lakeshared_plan::TextFunction::{self, *};
+use md5::Digest;
 use regex::bytes::Regex;
 
 use super::{MAX_BATCH_RESULT_BYTES, check_result_size, create_datum_vector, push_varlena};
@@ -32,9 +33,11 @@ pub enum TextState {
 impl TextState {
     pub fn new(function: &TextFunction) -> Result<TextState> {
         match function {
-            MatchRegex(pattern) => Regex::new(pattern).map(TextState::Regex).map_err(|error| {
-                ScanError::Refused(format!("a regular expression does not compile: {error}"))
-            }),
+            MatchRegex(pattern) | ExtractRegex(pattern) | ReplaceRegex { pattern, .. } => {
+                Regex::new(pattern).map(TextState::Regex).map_err(|error| {
+                    ScanError::Refused(format!("a regular expression does not compile: {error}"))
+                })
+            }
             MapCharacters(pairs) => {
                 let conversions: [fn(&mut [u8]); 2] =
                     [<[u8]>::make_ascii_lowercase, <[u8]>::make_ascii_uppercase];
@@ -57,8 +60,17 @@ pub fn get_result_type(function: &TextFunction, types: &[DataType]) -> Option<Da
     match (function, types) {
         (Length, [Text]) | (Position, [Text, Text]) => Some(Int4),
         (StartsWith, [Text, Text]) | (MatchRegex(_), [Text]) => Some(Bool),
-        (MapCharacters(_) | ConvertIcuCase(..) | Trim { .. }, [Text])
-        | (Concatenate | Trim { .. }, [Text, Text])
+        (Concatenate | Join, [_, ..]) => types.iter().all(|&part| part == Text).then_some(Text),
+        (
+            MapCharacters(_)
+            | ConvertIcuCase(..)
+            | Md5
+            | ExtractRegex(_)
+            | ReplaceRegex { .. }
+            | Trim { .. },
+            [Text],
+        )
+        | (Trim { .. }, [Text, Text])
         | (Substring | Left | Right, [Text, Int4])
         | (Substring, [Text, Int4, Int4])
         | (SplitPart, [Text, Text, Int4])
@@ -160,7 +172,11 @@ pub fn apply(
     let count_characters = |text: &str| text.chars().count() as i64;
     let mut push_text = |text: &str| push_varlena(text.as_bytes(), output);
     match function {
-        Concatenate => push_text(&[&*text, &*other].concat()),
+        Concatenate | Join | Md5 => {
+            let mut result = Vec::new();
+            build_text(function, values.iter().copied(), &mut result)?;
+            push_varlena(&result, output);
+        }
         Substring | Left | Right => push_text(find_substring(function, &text, integer, length)?),
         Replace if other.is_empty() => push_text(&text),
         Replace => push_text(&replace_text(&text, &other, &get_text(values[2])?)?),
@@ -181,6 +197,11 @@ pub fn apply(
                     .ok_or_else(|| ScanError::Refused("ICU case conversion failed".into()))?,
             );
         }
+        ExtractRegex(_) | ReplaceRegex { .. } => {
+            return Err(crate::error::create_invalid_plan_error(
+                "the function takes only vectors",
+            ));
+        }
         MatchRegex(_) => {
             let is_match =
                 matches!(state, TextState::Regex(regex) if regex.is_match(text.as_bytes()));
@@ -192,6 +213,55 @@ pub fn apply(
             output.push_word(offset.map_or(0, |offset| count_characters(&text[..offset]) + 1));
         }
         StartsWith => output.push_word(text.starts_with(&*other).into()),
+    }
+    Ok(())
+}
+
+/// Evaluates `Concatenate`, `Join` or `Md5` for the non-empty `rows`.
+pub fn build_rows(
+    function: &TextFunction,
+    arguments: &[Rc<Vector>],
+    rows: &Bitmap,
+) -> Result<Vector> {
+    let (mut datums, mut text) = (DatumList::default(), Vec::new());
+    for row in rows.iter_ones() {
+        text.clear();
+        build_text(
+            function,
+            arguments.iter().map(|argument| argument.get_value(row)),
+            &mut text,
+        )?;
+        datums.push_with(|bytes| append_packed(bytes, &text));
+        check_result_size(datums.get_byte_size(), MAX_BATCH_RESULT_BYTES)?;
+    }
+    Ok(create_datum_vector(datums, rows))
+}
+
+#[inline]
+fn build_text<'v>(
+    function: &TextFunction,
+    mut values: impl Iterator<Item = Value<'v>>,
+    text: &mut Vec<u8>,
+) -> Result<()> {
+    let first = get_payload(values.next().expect("the function has an argument"))?;
+    let mut separator: &[u8] = &[];
+    match function {
+        Md5 => {
+            text.resize(32, 0);
+            hex::encode_to_slice(md5::Md5::digest(&first), text).expect("a digest has 16 bytes");
+        }
+        Join => separator = &first,
+        _ => text.extend_from_slice(&first),
+    }
+    for (index, value) in values
+        .filter(|value| !matches!(value, Value::Null))
+        .enumerate()
+    {
+        if index > 0 {
+            text.extend_from_slice(separator);
+        }
+        text.extend_from_slice(&get_payload(value)?);
+        check_result_size(text.len(), MAX_BATCH_RESULT_BYTES)?;
     }
     Ok(())
 }
@@ -217,6 +287,47 @@ pub fn apply_to_rows(
             map_rows(pairs, state, argument, rows)?,
             rows,
         )),
+        (ExtractRegex(_), TextState::Regex(regex)) => {
+            let (regex, mut groups) = (regex.clone(), regex.capture_locations());
+            Some(Vector::try_from_rows(Text, rows, |row, output| {
+                let text = get_payload(argument.get_value(row))?;
+                match regex
+                    .captures_read(&mut groups, &text)
+                    .and(groups.get(1).or(groups.get(0)))
+                {
+                    Some((start, end)) => push_varlena(&text[start..end], output),
+                    None => output.push_null(),
+                }
+                check_result_size(output.get_byte_size(), MAX_BATCH_RESULT_BYTES)
+            })?)
+        }
+        (
+            ReplaceRegex {
+                replacement,
+                is_global,
+                ..
+            },
+            TextState::Regex(regex),
+        ) => {
+            let (regex, mut datums) = (regex.clone(), DatumList::default());
+            for row in rows.iter_ones() {
+                let text = get_payload(argument.get_value(row))?;
+                let (mut result, mut end) = (Vec::with_capacity(text.len()), 0);
+                for found in regex
+                    .find_iter(&text)
+                    .take(if *is_global { usize::MAX } else { 1 })
+                {
+                    result.extend_from_slice(&text[end..found.start()]);
+                    result.extend_from_slice(replacement);
+                    check_result_size(result.len(), MAX_BATCH_RESULT_BYTES)?;
+                    end = found.end();
+                }
+                result.extend_from_slice(&text[end..]);
+                datums.push_with(|bytes| append_packed(bytes, &result));
+                check_result_size(datums.get_byte_size(), MAX_BATCH_RESULT_BYTES)?;
+            }
+            Some(create_datum_vector(datums, rows))
+        }
         (_, TextState::Regex(regex)) => {
             // A clone has its own scratch space, for which threads would otherwise contend.
             let regex = regex.clone();

@@ -32,6 +32,22 @@ pub fn remove_correlated_conditions(source: &mut Source, parameter_ids: &[i32]) 
         if join.kind == JoinKind::Inner {
             conditions.extend(remove_correlated_conditions(&mut join.build, parameter_ids));
             conditions.extend(join.conditions.extract_if(.., is_correlated));
+        } else if matches!(join.kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Left)
+            && !conditions.is_empty()
+        {
+            let mut build = join.build.clone();
+            let keys: Option<Vec<_>> = (remove_correlated_conditions(&mut build, parameter_ids)
+                .iter())
+            .map(|inner| {
+                conditions
+                    .iter()
+                    .find_map(|outer| derive_join_key([outer, inner]))
+            })
+            .collect();
+            if let Some(keys) = keys {
+                join.build = build;
+                join.conditions.extend(keys);
+            }
         }
     }
     let predicate_count = source.predicates.len();
@@ -45,6 +61,27 @@ pub fn remove_correlated_conditions(source: &mut Source, parameter_ids: &[i32]) 
         source.row_count = (table.tuple_count * selectivities.product::<f64>()).max(1.0);
     }
     conditions
+}
+
+/// From `a.x = $1` and `b.x = $1`, returns the join condition `a.x = b.x`, which PostgreSQL has dropped.
+fn derive_join_key(conditions: [&Condition; 2]) -> Option<Condition> {
+    let split_equality = |condition: &Condition| {
+        let operation = condition.clause.downcast::<pg_sys::OpExpr>()?;
+        let mut operands = condition.clause.get_operands()?;
+        operands.sort_by_key(|operand| operand.list_vars().is_empty());
+        let [column, value] = operands;
+        (column.get_base_type() == value.get_base_type())
+            .then_some((column, (operation.opno, operation.inputcollid, value)))
+    };
+    let [(left, comparison), (right, other)] = [
+        split_equality(conditions[0])?,
+        split_equality(conditions[1])?,
+    ];
+    let clause = build_comparison(comparison.0, [left, right], comparison.1);
+    let count_distinct = |operand| 1.0 / conditions[usize::from(operand == right)].selectivity;
+    (comparison == other)
+        .then(|| build_condition(clause, 1.0, count_distinct).ok())?
+        .filter(|condition| condition.key_operands.is_some() && !condition.can_raise_error)
 }
 
 /// A subplan of `root`, without its correlated conditions.
@@ -257,7 +294,7 @@ impl Subquery {
 }
 
 /// Pairs each parameter of `node` that is in `parameter_ids` with the value at the same index.
-fn bind_parameters(node: Expr, parameter_ids: &[i32], values: &[Expr]) -> Vec<(Expr, Expr)> {
+pub fn bind_parameters(node: Expr, parameter_ids: &[i32], values: &[Expr]) -> Vec<(Expr, Expr)> {
     let find_value = |node: Expr| {
         let id = node.get_executor_parameter_id()?;
         Some((

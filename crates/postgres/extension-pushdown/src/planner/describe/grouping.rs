@@ -3,6 +3,7 @@
 use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause};
 
 use super::query::{find_top_relation, get_sort_expression};
+use super::unnest::lower_set_call;
 use super::window::estimate_key_count;
 use crate::fragment::{Grouping, GroupingCall};
 use crate::node_builders::{build_expression_list, build_key_label};
@@ -163,8 +164,8 @@ fn has_many_distinct_values(root: Root, grouping: &Grouping) -> bool {
         && estimate_key_count(root, &grouping.keys) <= MAX_GROUP_COUNT
 }
 
-/// Replaces the subqueries and placeholders in the keys and aggregates of `grouping`, with joins above
-/// `source`. Returns each changed expression with its replacement.
+/// Replaces the subqueries, placeholders and set-returning calls in the keys and aggregates of
+/// `grouping`, with joins above `source`. Returns each changed expression with its replacement.
 pub fn lower_grouping(
     root: Root,
     source: &mut Source,
@@ -176,8 +177,13 @@ pub fn lower_grouping(
     } else {
         grouping.keys.len()
     };
+    let set_call = match grouping.sets.is_empty() {
+        true => lower_set_call(root, source, &grouping.keys)?,
+        false => None,
+    };
     for (index, output) in (grouping.keys.iter_mut().chain(&mut grouping.aggregates)).enumerate() {
-        let mut lowered = super::lower_expression(root, source.clone(), *output)?;
+        let expression = set_call.map_or(*output, |pair| output.substitute(&[pair]));
+        let mut lowered = super::lower_expression(root, source.clone(), expression)?;
         // Above grouping sets, a placeholder keeps a key apart from an equal expression.
         if index < nullable_key_count && output.contains(super::is_placeholder) {
             lowered.expression = build_key_label(lowered.expression, index);

@@ -1,6 +1,7 @@
 //! Joins, from the pairs of inputs that PostgreSQL's join search has tried.
 
 use lakeshared_plan::JoinKind;
+use pgrx::IntoDatum;
 use pgrx::pg_sys::{self, JoinType, List, RestrictInfo};
 
 use super::condition::{get_clause, get_selectivity, is_policy, list_sorted_conditions};
@@ -8,15 +9,16 @@ use super::extremes::{estimate_collision_rate, reduce_to_extremes};
 use super::lateral::{describe_lateral_join, is_lateral_subquery};
 use super::local::{describe_join_input, list_local_origins};
 use super::subplan::SubplanScope;
-use super::unnest::{describe_unnest, find_unnested_array};
+use super::unnest::{describe_unnest, find_expansion};
 use super::{Description, build_condition, describe_input, estimate_distinct_count};
+use crate::node_builders::{build_coalesce, build_comparison, build_constant};
 use crate::nodes::{Pointer, read_expressions, read_list};
 use crate::planner::local_plan::estimate_local_cost;
 use crate::planner::state::{add_join_note, read_state};
 use crate::planner::volatility::reject_volatile_functions;
 use crate::planner::{LocalOrigin, Rel, Root};
 use crate::source::{Condition, Input, Source, is_subset};
-use crate::translate::{Unsupported, check_join_key};
+use crate::translate::{Unsupported, check_join_key, read_enum_ranks};
 
 /// With more, a join needs every equality that PostgreSQL would hash.
 const MAX_TESTED_PAIRS_PER_ROW: f64 = 10.0;
@@ -88,8 +90,8 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
             return Err(Unsupported::new("the whole row of a lateral subquery"));
         }
         return describe_lateral_join(root, rel, inputs, probe);
-    } else if let Some(array) = find_unnested_array(root, inputs.inner_rel) {
-        return describe_unnest(root, rel, inputs, probe, array);
+    } else if let Some(expansion) = find_expansion(root, inputs.inner_rel) {
+        return describe_unnest(root, rel, inputs, probe, expansion);
     }
     let mut build = describe_join_input(root, inputs.inner_rel)?;
     if let (Input::Local(_), Input::Local(_)) = (&probe.input, &build.input) {
@@ -160,6 +162,12 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
     if conditions.iter().any(is_never_true) {
         return Err(Unsupported::new("a join condition that is never true"));
     }
+    for index in 0..conditions.len() {
+        if let Some(key) = derive_null_safe_key(root, &conditions[index]).filter(is_key) {
+            conditions[index].selectivity = 1.0;
+            conditions.push(key);
+        }
+    }
     let has_key = conditions.iter().any(is_key);
     let key_selectivity: f64 = (conditions.iter().filter(|condition| is_key(condition)))
         .map(|condition| condition.selectivity)
@@ -199,6 +207,43 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
             .try_for_each(|&restriction| check_join_key(get_clause(restriction)).map(drop))?;
     }
     Ok(description)
+}
+
+/// For `a IS NOT DISTINCT FROM b`, returns `COALESCE(a, c) = COALESCE(b, c)` with a constant `c`.
+/// That follows from `condition`, and a hash join can use it.
+fn derive_null_safe_key(root: Root, condition: &Condition) -> Option<Condition> {
+    let negation = (condition.clause.downcast::<pg_sys::BoolExpr>())
+        .filter(|operation| operation.boolop == pg_sys::BoolExprType::NOT_EXPR)?;
+    // SAFETY: The lists hold expressions, and a `DistinctExpr` has the layout of an `OpExpr`.
+    let (test, operands) = unsafe {
+        let test = Some(read_expressions(negation.args)[0])
+            .filter(|node| node.get_tag() == pg_sys::NodeTag::T_DistinctExpr)?;
+        let test = test.as_ptr::<pg_sys::OpExpr>().read();
+        (test, read_expressions(test.args))
+    };
+    let type_oid = operands[0].get_base_type();
+    let default = match type_oid {
+        _ if type_oid != operands[1].get_base_type() => None,
+        pg_sys::TEXTOID => "".into_datum(),
+        pg_sys::NUMERICOID => pgrx::AnyNumeric::from(0).into_datum(),
+        pg_sys::UUIDOID => pgrx::Uuid::from_bytes([0; 16]).into_datum(),
+        // SAFETY: The type exists.
+        _ => unsafe { pg_sys::get_typbyval(type_oid) }.then(|| 0.into()),
+    }?;
+    // SAFETY: Each datum has the type of the operands. Zero is no value of an enum.
+    let default = unsafe {
+        match pg_sys::type_is_enum(type_oid) {
+            true => build_constant(
+                operands[0],
+                Some(read_enum_ranks(type_oid).first()?.0.into()),
+            ),
+            false => build_constant(operands[0], Some(default)),
+        }
+    };
+    let keys = [0, 1].map(|side| build_coalesce(operands[side], default));
+    let count_distinct = |key| estimate_distinct_count(root, operands[usize::from(key == keys[1])]);
+    let clause = build_comparison(test.opno, keys, test.inputcollid);
+    build_condition(clause, condition.selectivity, count_distinct).ok()
 }
 
 pub fn describe_condition(

@@ -222,7 +222,7 @@ fn build_local_source(
     let is_possible = !is_target
         && path.read().param_info.is_null()
         && row_count <= f64::from(MAX_LOCAL_INPUT_ROW_COUNT.get())
-        && can_plan_twice(origin.root)
+        && can_plan_twice(&origin)
         && get_custom_path_depth(path) <= MAX_NESTED_SCAN_DEPTH;
     is_possible.then(|| Source {
         input: Input::Local(Rc::new(LocalSource {

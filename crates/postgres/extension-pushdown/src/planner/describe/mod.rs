@@ -10,6 +10,7 @@ mod grouping;
 mod join;
 mod lateral;
 mod local;
+mod outer_rows;
 mod outer_values;
 mod placeholder;
 mod query;

@@ -79,13 +79,8 @@ pub fn join_outer_values(subquery: &mut Subquery, outer: &Source) -> Option<()> 
         .iter()
         .find(|condition| condition.key_operands.is_some())?;
     let build_equality = |&(parameter, column): &(Expr, Expr)| {
-        // SAFETY: The function returns an entry with the requested field.
-        let operator_oid = unsafe {
-            (*pg_sys::lookup_type_cache(column.get_base_type(), pg_sys::TYPECACHE_EQ_OPR as i32))
-                .eq_opr
-        };
         build_condition(
-            build_comparison(operator_oid, [column, parameter], column.get_collation()),
+            build_default_equality([column, parameter]),
             1.0,
             count_distinct,
         )
@@ -96,6 +91,16 @@ pub fn join_outer_values(subquery: &mut Subquery, outer: &Source) -> Option<()> 
     subquery.fragment.source =
         Source::join(JoinKind::Inner, inner, distinct_values, join_conditions);
     Some(())
+}
+
+/// The operands have one type.
+pub fn build_default_equality(operands: [Expr; 2]) -> Expr {
+    // SAFETY: The function returns an entry with the requested field.
+    let operator_oid = unsafe {
+        (*pg_sys::lookup_type_cache(operands[0].get_base_type(), pg_sys::TYPECACHE_EQ_OPR as i32))
+            .eq_opr
+    };
+    build_comparison(operator_oid, operands, operands[0].get_collation())
 }
 
 /// Returns the subquery `SELECT DISTINCT values FROM outer`.

@@ -7,6 +7,7 @@ use pgrx::pg_sys::{self, List, NodeTag, SortGroupClause, SubPlan, TargetEntry};
 use super::condition::{add_predicate, list_having_conditions};
 use super::set_operation::describe_set_operations;
 use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
+use super::unnest::lower_set_call;
 use super::window::{add_distinct_window, add_limit_window, add_window_functions};
 use super::{describe_grouping, describe_input};
 use crate::fragment::{Fragment, SortClause, TopN};
@@ -87,8 +88,37 @@ pub fn list_init_plan_parameters(root: Root) -> Vec<i32> {
     }
 }
 
-/// Describes the `FROM` and `WHERE` clauses of a planned query level.
+/// Like [`describe_from_clause`], for a level whose select list does not change the number of rows.
 pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
+    // SAFETY: `parse` is the query.
+    match unsafe { (*root.read().parse).hasTargetSRFs } {
+        true => Err(Unsupported::new("set-returning functions")),
+        false => describe_from_clause(root),
+    }
+}
+
+/// Describes a planned query level in `FROM`, in `WITH` or in a set operation.
+pub fn describe_query(root: Root) -> Result<Fragment, Unsupported> {
+    // SAFETY: `parse` is the query.
+    let query = unsafe { &*root.read().parse };
+    let has_limit = !(query.limitCount.is_null() && query.limitOffset.is_null());
+    if query.hasTargetSRFs
+        && (query.hasWindowFuncs || query.hasDistinctOn || has_limit || !query.sortClause.is_null())
+    {
+        return Err(Unsupported::new("set-returning functions"));
+    }
+    let mut fragment = describe_query_clauses(root, describe_from_clause(root)?)?;
+    // The check of the fragment rejects any other set-returning call.
+    if fragment.grouping.is_none()
+        && let Some(pair) = lower_set_call(root, &mut fragment.source, &fragment.outputs)?
+    {
+        (fragment.outputs.iter_mut()).for_each(|output| *output = output.substitute(&[pair]));
+    }
+    finish_query(root, fragment, &[])
+}
+
+/// Describes the `FROM` and `WHERE` clauses of a planned query level.
+fn describe_from_clause(root: Root) -> Result<Source, Unsupported> {
     // SAFETY: `parse` is the query, and `processed_tlist` is its target list.
     let (query, outputs) = unsafe {
         (
@@ -96,15 +126,8 @@ pub fn describe_query_source(root: Root) -> Result<Source, Unsupported> {
             list_target_expressions(root.read().processed_tlist, true),
         )
     };
-    let rejections = [
-        (
-            query.commandType != pg_sys::CmdType::CMD_SELECT,
-            "a data-modifying CTE",
-        ),
-        (query.hasTargetSRFs, "set-returning functions"),
-    ];
-    if let Some(&(_, construct)) = rejections.iter().find(|(is_present, _)| *is_present) {
-        return Err(Unsupported::new(construct));
+    if query.commandType != pg_sys::CmdType::CMD_SELECT {
+        return Err(Unsupported::new("a data-modifying CTE"));
     }
     reject_volatile_functions(root, outputs)?;
     if !query.setOperations.is_null() {

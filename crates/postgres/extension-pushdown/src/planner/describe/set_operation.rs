@@ -5,7 +5,7 @@
 
 use pgrx::pg_sys::{self, NodeTag, Oid, SetOperation, SetOperationStmt};
 
-use super::subquery::describe_query;
+use super::query::describe_query;
 use super::window::{INT8_LESS_OPERATOR, build_row_number};
 use super::window_frame::coerce_expression;
 use super::{allocate_range_index, build_subquery_source};

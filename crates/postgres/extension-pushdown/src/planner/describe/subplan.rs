@@ -11,6 +11,7 @@ use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 
 use super::correlation::{Subquery, remove_correlated_conditions};
 use super::local::{describe_local_query, list_local_origins};
+use super::outer_rows::describe_outer_rows;
 use super::query::{describe_query_clauses, describe_query_source, find_top_relation};
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
@@ -212,12 +213,18 @@ fn skips_operands(node: Expr) -> bool {
     }
 }
 
-fn lower_subplan(root: Root, plan: SubPlan, source: Source) -> Result<Lowered, Unsupported> {
+fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowered, Unsupported> {
     let subroot = get_subplan_root(root, plan.plan_id);
     // SAFETY: The list holds parameter IDs.
     let parameter_ids = unsafe { read_integers(plan.parParam) };
-    let description = describe_query_source(subroot).and_then(|mut inner_source| {
-        let conditions = remove_correlated_conditions(&mut inner_source, &parameter_ids);
+    let inner_rows = match describe_query_source(subroot) {
+        Ok(mut inner_source) => {
+            let conditions = remove_correlated_conditions(&mut inner_source, &parameter_ids);
+            Ok((inner_source, conditions))
+        }
+        Err(reason) => describe_outer_rows(subroot, &mut plan, &source).ok_or(reason),
+    };
+    let description = inner_rows.and_then(|(inner_source, conditions)| {
         Ok((describe_query_clauses(subroot, inner_source)?, conditions))
     });
     let (fragment, conditions) = description.or_else(|reason| {

@@ -7,7 +7,7 @@ use pgrx::pg_sys::{self, CommonTableExpr, RTEKind};
 
 use super::condition::apply_restrictions;
 use super::local::{list_column_names, list_local_origins};
-use super::query::{describe_query_clauses, describe_query_source, finish_query};
+use super::query::describe_query;
 use super::subplan::{SubplanScope, get_subplan_root};
 use super::table::{get_alias, list_children};
 use super::{Description, describe_input, get_range_entry};
@@ -56,11 +56,6 @@ pub fn describe_subquery(root: Root, rel: Rel) -> Result<Description, Unsupporte
         RTEKind::RTE_CTE => apply_restrictions(root, rel, source, SubplanScope::InitPlans),
         _ => apply_restrictions(root, rel, source, SubplanScope::Subplans),
     })
-}
-
-pub fn describe_query(root: Root) -> Result<Fragment, Unsupported> {
-    let fragment = describe_query_clauses(root, describe_query_source(root)?)?;
-    finish_query(root, fragment, &[])
 }
 
 /// Returns how many times the query level `root` names the CTE of `entry`.

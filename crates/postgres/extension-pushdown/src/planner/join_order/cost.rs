@@ -5,7 +5,7 @@ use lakeshared_plan::JoinKind;
 use crate::fragment::{Fragment, SharedCte};
 
 /// Materializing a row, sending it to every node and indexing it.
-const BUILD_ROW_COST: f64 = 20.0;
+pub const BUILD_ROW_COST: f64 = 20.0;
 /// Materializing and sending one value of a row.
 const BUILD_COLUMN_COST: f64 = 6.0;
 /// Materializing a key and setting its bit, for a join that only tests for the presence of keys.

@@ -121,11 +121,11 @@ impl Optimizer {
         };
         let row_count = estimate(&left, &right).0.row_count;
         if !matches!(kind, JoinKind::Full | JoinKind::NullAwareMark)
-            && let Some(reduced) = reduce_subquery(&right, &left, &conditions)
+            && let Some(reduced) = reduce_subquery(&right, &left, &conditions, kind)
         {
             right = reduced;
         } else if matches!(kind, JoinKind::Inner | JoinKind::Semi)
-            && let Some(reduced) = reduce_subquery(&left, &right, &conditions)
+            && let Some(reduced) = reduce_subquery(&left, &right, &conditions, kind)
         {
             left = reduced;
         }

@@ -1,4 +1,5 @@
-//! Semi-join reduction: an aggregated subquery skips the groups that no row will be joined to.
+//! Semi-join reduction: an aggregated subquery skips the groups that no row will be joined to. The
+//! build side of a mark join, which cannot become the probe side, likewise skips rows.
 //!
 //! Part of the join's other input is evaluated once more, and its keys filter the subquery's rows
 //! below the aggregation.
@@ -31,6 +32,7 @@ fn list_keys<'a>(
     subquery: &SubquerySource,
     conditions: &'a [Condition],
     other: &Source,
+    is_mark_input: bool,
 ) -> Vec<Key<'a>> {
     let [branch] = &subquery.branches[..] else {
         return Vec::new();
@@ -43,7 +45,7 @@ fn list_keys<'a>(
                 .windows
                 .iter()
                 .all(|window| window.partition_keys.contains(key))
-            && (branch.grouping.is_some() || !branch.windows.is_empty())
+            && (is_mark_input || branch.grouping.is_some() || !branch.windows.is_empty())
             && branch.top_n.is_none()
             // The other references to a CTE need all of its rows.
             && branch.shared_cte.is_none()
@@ -74,17 +76,28 @@ fn list_keys<'a>(
 
 /// Returns `input` without groups that match no row of `other`, if it is an aggregated subquery
 /// and that is cheaper. The join must discard the rows of `input` that have no match.
-pub fn reduce_subquery(input: &Source, other: &Source, conditions: &[Condition]) -> Option<Source> {
+pub fn reduce_subquery(
+    input: &Source,
+    other: &Source,
+    conditions: &[Condition],
+    kind: JoinKind,
+) -> Option<Source> {
     let Input::Subquery(subquery) = &input.input else {
         return None;
     };
-    let keys = list_keys(subquery, conditions, other);
+    let keys = list_keys(subquery, conditions, other, kind == JoinKind::Mark);
+    let row_cost = if kind == JoinKind::Mark {
+        super::cost::BUILD_ROW_COST
+    } else {
+        0.0
+    };
+    let get_cost = |source: &Source| source.cost + source.row_count * row_cost;
     (list_reducers(other).into_iter())
         // Without its join, such a subquery lacks the keys that its default outputs supply.
         .filter(|reducer| !reducer.has_default_outputs())
         .filter_map(|reducer| apply_reducer(input, subquery, reducer, &keys))
-        .filter(|reduced| reduced.cost < input.cost)
-        .min_by(|left, right| left.cost.total_cmp(&right.cost))
+        .filter(|reduced| get_cost(reduced) < get_cost(input))
+        .min_by(|left, right| get_cost(left).total_cmp(&get_cost(right)))
 }
 
 /// Returns `source` and the inputs of its joins, except those with rows that a policy hides: their
