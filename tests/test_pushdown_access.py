@@ -237,7 +237,13 @@ def test_hidden_rows_change_no_outcome_or_row_path(cluster, clerk, kind, name):
 
 def test_a_policy_with_a_subquery_precedes_a_selective_join(clerk):
     [scan] = list_columnar_scans(clerk, "SELECT count(*) FROM policy_in JOIN guesses USING (id)")
-    assert "(policy_in NULL AWARE MARK JOIN" in scan["Relations"]
+    assert "(policy_in MARK JOIN" in scan["Relations"]
+
+
+def test_only_plain_comparisons_precede_a_policy_with_a_subquery(clerk):
+    sql = "SELECT count(*) FROM policy_in WHERE id < 9 AND note::int > 0 AND 1 / (id - 7) < 5"
+    [scan] = list_columnar_scans(clerk, sql)
+    assert (scan["Pushed Filter"], scan.get("Row Path Reason")) == ("(policy_in.id < 9)", None)
 
 
 def test_the_row_path_of_a_barrier_does_not_show_which_hidden_row_matches(clerk):

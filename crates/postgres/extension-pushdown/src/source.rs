@@ -31,6 +31,8 @@ pub struct Condition {
     pub can_raise_error: bool,
     /// Whether it is a row security policy, or an equality that PostgreSQL derived from one.
     pub is_policy: bool,
+    /// Whether it is an optional copy, below the joins of a policy, of a condition that follows them.
+    pub is_prefilter: bool,
     pub selectivity: f64,
     /// It is set if `clause` is an equality operator that a hash join can use.
     pub key_operands: Option<[KeyOperand; 2]>,

@@ -55,7 +55,7 @@ pub use self::system_columns::{
     ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE, TUPLE_ID_ATTRIBUTE,
 };
 use self::system_columns::{WHOLE_ROW_ATTRIBUTE, find_presence_column};
-pub use self::table::{copy_constant, open_locked_relation};
+pub use self::table::{copy_constant, has_toast_blocks, open_locked_relation};
 pub use self::top_n::{MAX_TOP_ROW_COUNT, check_sort_operator};
 pub use self::window::get_rank_kind;
 use crate::fragment::Fragment;

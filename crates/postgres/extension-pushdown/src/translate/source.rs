@@ -9,10 +9,14 @@ use super::comparison::{Operand, unify_operand_types};
 use super::expression::{build_word, get_expression_type};
 use super::padded_text::{build_length_error, get_padded_length};
 use super::partial_aggregation::PARTIAL_RANGE_INDEX;
+use super::postgres_function::is_varlena_type;
 use super::semi_join::join_first_matches;
 use super::system_columns::{ADDRESS_ATTRIBUTE, LEAF_INDEX_ATTRIBUTE, TABLE_OID_ATTRIBUTE};
 use super::table::describe_table_scan;
-use super::{ColumnId, Translator, Unsupported, check_equality_operator, list_columns};
+use super::{
+    ColumnId, ConstantValue, Translator, Unsupported, check_equality_operator, has_toast_blocks,
+    list_columns,
+};
 use crate::fragment::Fragment;
 use crate::nodes::{Expr, insert_unique};
 use crate::source::{
@@ -75,7 +79,11 @@ impl Translator {
         let required_columns = add_columns(required_columns, &predicates);
         let plan = match &source.input {
             Input::Table(table) => {
-                return self.translate_table(table, &source.predicates, required_columns);
+                let mut conditions = source.predicates.clone();
+                conditions.retain(|condition| {
+                    !condition.is_prefilter || self.is_safe_prefilter(table, condition.clause)
+                });
+                return self.translate_table(table, &conditions, required_columns);
             }
             Input::Subquery(subquery) => self.translate_subquery(subquery, required_columns)?,
             Input::Local(input) => self.translate_local_input(input, &required_columns),
@@ -90,6 +98,22 @@ impl Translator {
             plan,
             self.translate_predicates(&source.predicates, |_| true)?,
         ))
+    }
+
+    /// A hidden row must not reach a constant that has failed, or a TOAST value that can be refused.
+    fn is_safe_prefilter(&self, table: &TableSource, clause: Expr) -> bool {
+        let Some(values) = &self.runtime_values else {
+            return true;
+        };
+        let has_unknown_constant =
+            (self.runtime_constants.iter().zip(values)).any(|(&constant, value)| {
+                !matches!(value, ConstantValue::Known(_))
+                    && clause.contains(|node| node == constant)
+            });
+        let may_read_toast = (clause.list_vars().iter())
+            .any(|var| is_varlena_type(var.get_base_type()))
+            && table.leaf_oids.iter().copied().any(has_toast_blocks);
+        !(has_unknown_constant || may_read_toast)
     }
 
     /// No other condition may test a row for which a policy fails, since that row can be hidden.

@@ -140,3 +140,17 @@ fn find_toast_relations(relation: &PgRelation) -> Option<ToastRelations> {
         Some(ToastRelations { table, index })
     }
 }
+
+pub fn has_toast_blocks(leaf_oid: Oid) -> bool {
+    let relation = open_locked_relation(leaf_oid);
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    // SAFETY: An open relation has a `pg_class` row, and its lock keeps the TOAST table in existence.
+    unsafe {
+        let toast_oid = (*relation.rd_rel).reltoastrelid;
+        toast_oid != pg_sys::InvalidOid && {
+            let toast_table = pgrx::PgRelation::with_lock(toast_oid, lock_mode);
+            let fork = pg_sys::ForkNumber::MAIN_FORKNUM;
+            pg_sys::RelationGetNumberOfBlocksInFork(toast_table.as_ptr(), fork) > 0
+        }
+    }
+}

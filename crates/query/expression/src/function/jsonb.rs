@@ -26,6 +26,8 @@ const HEADER_OBJECT: u32 = 0x2000_0000;
 const HEADER_ARRAY: u32 = 0x4000_0000;
 const ENTRY_HAS_END_OFFSET: u32 = 0x8000_0000;
 const ENTRY_KIND_MASK: u32 = 0x7000_0000;
+/// Every 32nd entry has an end offset instead of a length.
+const OFFSET_STRIDE: usize = 32;
 const KIND_STRING: u32 = 0;
 const KIND_NUMERIC: u32 = 0x1000_0000;
 const KIND_FALSE: u32 = 0x2000_0000;
@@ -151,7 +153,7 @@ impl<'a> Container<'a> {
         }
     }
 
-    /// Returns the children from `first_index` on. Every 32nd entry has an end offset.
+    /// Returns the children from `first_index` on.
     fn list_children(
         &self,
         first_index: usize,
@@ -204,13 +206,22 @@ impl<'a> Container<'a> {
 
     fn get_field(&self, key: &[u8]) -> Result<Option<Child<'a>>> {
         let mut indexes = 0..self.count_keys();
-        while !indexes.is_empty() {
-            let index = indexes.start.midpoint(indexes.end);
+        while indexes.len() > OFFSET_STRIDE {
+            // The key after an entry with an end offset needs no sum of lengths.
+            let index = (indexes.start.midpoint(indexes.end) + OFFSET_STRIDE / 2 - 1)
+                / OFFSET_STRIDE
+                * OFFSET_STRIDE
+                + 1;
             let other = self.get_child(index)?.data;
             match (other.len(), other).cmp(&(key.len(), key)) {
                 Ordering::Equal => return self.get_child(self.count_keys() + index).map(Some),
                 Ordering::Less => indexes.start = index + 1,
                 Ordering::Greater => indexes.end = index,
+            }
+        }
+        for (index, other) in indexes.clone().zip(self.list_children(indexes.start)) {
+            if other?.data == key {
+                return self.get_child(self.count_keys() + index).map(Some);
             }
         }
         Ok(None)

@@ -4,6 +4,7 @@ use std::ptr::null_mut;
 
 use pgrx::pg_sys::{self, JoinType, List, NodeTag, RestrictInfo};
 
+use super::prefilter::add_prefilters;
 use super::subplan::{SubplanScope, is_synthetic_range_index, lower_subplans};
 use super::{Description, ResidualCondition};
 use crate::nodes::{Expr, Pointer, has_security_barrier, read_expressions, read_list};
@@ -172,6 +173,7 @@ pub fn build_condition(
         range_indexes,
         can_raise_error,
         is_policy: false,
+        is_prefilter: false,
         selectivity,
         key_operands,
     })
@@ -292,6 +294,14 @@ pub fn apply_restrictions(
             source,
             residual_conditions: conditions.iter().map(build_residual).collect(),
         };
+    }
+    if !description
+        .residual_conditions
+        .iter()
+        .any(|residual| residual.is_policy)
+        && !is_below_security_barrier(root)
+    {
+        other_selectivity /= add_prefilters(&mut description.source);
     }
     // PostgreSQL's estimate accounts for ranges and partitions, but includes the conditions that
     // are residual or above a join.

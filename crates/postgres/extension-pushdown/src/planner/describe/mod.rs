@@ -13,6 +13,7 @@ mod local;
 mod outer_rows;
 mod outer_values;
 mod placeholder;
+mod prefilter;
 mod query;
 mod representation;
 mod set_operation;

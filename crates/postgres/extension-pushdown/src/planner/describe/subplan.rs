@@ -331,7 +331,10 @@ fn lower_quantifier(subquery: Subquery, source: Source) -> Result<Lowered, Unsup
         let tests = pg_sys::make_ands_implicit(true_test.cast());
         (test, read_expressions(tests))
     };
-    if is_any && subquery.conditions.is_empty() && true_tests.len() == 1 {
+    // Where NULL and false have the same effect, the plain mark also allows a semi-join reduction.
+    if is_any && subquery.plan.unknownEqFalse {
+        return add_mark(&subquery, source, &true_tests);
+    } else if is_any && subquery.conditions.is_empty() && true_tests.len() == 1 {
         let join = subquery.build_join(JoinKind::NullAwareMark, &true_tests)?;
         if join.has_only_keys(&source) {
             let mark = join.get_mark();
