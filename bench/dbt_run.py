@@ -6,7 +6,7 @@ As in dbt, no model is analyzed before the next one reads it.
 from contextlib import ExitStack
 from pathlib import Path
 
-from bench.lending_suite import SQL_DIRECTORY, load_database, time_runs
+from bench.lending_suite import CLUSTER_OPTIONS, SQL_DIRECTORY, load_database, time_runs
 from bench.measurement import read_tree_cpu_seconds
 from bench.options import create_parser
 from bench.query_suite import SESSION_SETTINGS, Timing, start_cluster
@@ -48,7 +48,7 @@ def main() -> None:
     if arguments.loans < 1000:
         parser.error("--loans must be at least 1000")
     with ExitStack() as stack:
-        cluster = start_cluster(stack, arguments.data_dir, ["--retention=30s", *cluster_options])
+        cluster = start_cluster(stack, arguments.data_dir, [*CLUSTER_OPTIONS, *cluster_options])
         connection = stack.enter_context(cluster.connect(load_database(cluster, arguments.loans)))
         connection.execute(SESSION_SETTINGS + SETUP_SQL)
         stack.callback(connection.execute, "DROP SCHEMA models CASCADE")

@@ -32,7 +32,13 @@ SMALL_TABLES = ["dealers", "dealer_access", "fx_rates"]
 LARGE_TABLES = ["borrowers", "applications", "loans", "payments", "loan_events", "collection_calls"]
 DIALECT_PATTERN = re.compile(r"/\*pg\*/.*?/\*duckdb:(.*?)\*/", re.DOTALL)
 ROLE_PATTERN = re.compile(r"^-- role: (\w+)$", re.MULTILINE)
-DUCKDB_THREAD_COUNT = 4
+# For DuckDB, and for the only scan node.
+THREAD_COUNT = 4
+CLUSTER_OPTIONS = [
+    "--retention=30s",
+    "--scan-nodes=1",
+    f"--config=scan.worker_threads={THREAD_COUNT}",
+]
 # A query is columnar if PostgreSQL reads at most this many rows more than twice those it returns.
 MAX_BACKEND_ROW_COUNT = 20_000
 GROWTH_FACTOR = 10
@@ -64,7 +70,7 @@ def build_view_sql() -> str:
 
 @functools.cache
 def load_duckdb(loan_count: int) -> duckdb.DuckDBPyConnection:
-    settings = {"threads": DUCKDB_THREAD_COUNT, "autoinstall_known_extensions": False}
+    settings = {"threads": THREAD_COUNT, "autoinstall_known_extensions": False}
     peer = duckdb.connect(config=dict(settings))
     peer.execute("SET TimeZone = 'UTC'; SET VARIABLE loan_count = ?::bigint", [loan_count])
     for name in ["duckdb_macros", "schema", "data"]:
@@ -278,7 +284,7 @@ def main() -> int:
             parser.error(f"--queries: not in the selected sets: {', '.join(sorted(unknown_names))}")
         queries = [query for query in queries if query.name in arguments.queries]
     with ExitStack() as stack:
-        cluster = start_cluster(stack, arguments.data_dir, ["--retention=30s", *cluster_options])
+        cluster = start_cluster(stack, arguments.data_dir, [*CLUSTER_OPTIONS, *cluster_options])
         runner = Runner(cluster, arguments, load_database(cluster, arguments.loans))
         if arguments.measure == "peers":
             references: MutableMapping[str, Any] = {}

@@ -265,7 +265,7 @@ def test_expressions_that_read_catalogs_stay_in_the_backend(connections):
     for expression in [
         "md5(id)",
         "city::regclass",
-        "city::grade",
+        "enum_last(city::grade)",
         "to_regclass(city)",
         "ARRAY[small]",
         'initcap(city COLLATE "tr-x-icu")',

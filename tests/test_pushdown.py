@@ -238,8 +238,8 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
         scan = assert_same_rows(columnar, pages, f"SELECT sum(price), max(id) FROM {source}")
         assert scan["Relations"] == expected_relations
     assert_same_rows(columnar, pages, "SELECT * FROM parts WHERE name COLLATE unicode ~ '(?=1)'")
-    with expect_require_error("altered"), columnar.transaction():
-        columnar.execute("ALTER TABLE parts ADD weight int")
+    with expect_require_error("rewritten"), columnar.transaction():
+        columnar.execute("ALTER TABLE parts ADD weight serial")
         columnar.execute("SELECT count(*) FROM parts")
 
 
@@ -252,9 +252,9 @@ def test_partitions_are_pruned_and_inheritance_children_are_included(columnar, p
         ("CREATE TEMP TABLE local_items (id int); SELECT * FROM local_items", "temporary"),
         ("CREATE UNLOGGED TABLE scratch (id int); SELECT * FROM scratch", "unlogged"),
         (
-            "ALTER TABLE items ADD weight int; SELECT count(*) FROM items;"
+            "ALTER TABLE items ADD weight serial; SELECT count(*) FROM items;"
             " ALTER TABLE items DROP weight",
-            "altered",
+            "rewritten",
         ),
         ("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT 1 FROM items", "SERIALIZABLE"),
     ],
