@@ -69,3 +69,15 @@ CPU ns a row on 2 million rows, on a loaded machine. Only the earlier build had 
 | Numeric key with one scale (noisy) | 9.9 | 13.6 |
 | `min` and `max` | 5.2 | 6.7 |
 | `any_value` of text | 5.1 | 10.0 |
+
+## Keys, full joins, rescans and sparse joins
+
+**A failed group key** could have been any value, so the totals of other groups are unknown too. Leaving them alone looks safe, since the failed row reaches the result whenever
+they do. But a semi join lets a certain match win, and a `LIMIT` can stop earlier. So a window passes the error to the groups with the same other keys.
+**A full join** becomes a left join and an anti join. That repeats its inputs, so only three nested ones are masked.
+
+**Rescans.** Once scans were deterministic, the replay buffer was deleted as unnecessary. A test with 52 rescans then sent 52 requests, and its assertion had been eased.
+The executor now replays a stream if the new plan equals the old one, which needs no analysis of parameters.
+
+**A row limit does not bound a stage's work.** With `b.id / a.id > 2`, a segment tests billions of pairs before it has output. A limit on time would also count cold reads
+and preemption, so the limit counts the batches of one segment. Ordinary joins never reach it.

@@ -15,7 +15,9 @@ use lakeshared_scheduler::ExecutionContext;
 
 use super::blocks::{Block, RANKED_BLOCK_SHIFT};
 use super::index::{KeyIndex, Layout};
-use super::parallel::{SLICE_LEN, create_default_values, fill_slices, map_runs, split_length};
+use super::parallel::{
+    SLICE_LEN, compute_offsets, create_default_values, fill_slices, map_runs, split_length,
+};
 use super::sort::{MAX_RANKED_SPAN, measure_columns};
 use crate::Result;
 
@@ -80,6 +82,11 @@ impl<'a> ClusteredKeys<'a> {
 
     pub fn get_index(&self) -> &Arc<KeyIndex> {
         &self.index
+    }
+
+    /// Returns the number of rows before each chunk.
+    pub fn list_first_rows(&self) -> Vec<u32> {
+        compute_offsets(self.chunks.iter().map(|chunk| chunk.get_row_count()))
     }
 
     /// Returns a value for each slot, and then `padding_len` default values. `read_values` gets the

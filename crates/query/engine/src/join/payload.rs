@@ -157,6 +157,13 @@ impl RowOrder<'_> {
     ) -> Result<Vec<T>> {
         let (context, padding_len) = (self.context, self.has_null_row.into());
         match self.rows {
+            // One chunk can be the concatenation of several chunks of the keys.
+            IndexedRows::Clustered(keys) if chunks.len() == 1 => {
+                let first_rows = keys.list_first_rows();
+                keys.scatter_values(padding_len, context, |index, first_row, values| {
+                    read_values(0, first_rows[index] as usize + first_row, values)
+                })
+            }
             IndexedRows::Clustered(keys) => keys.scatter_values(padding_len, context, read_values),
             IndexedRows::Sorted(sorted) => {
                 let row_counts = chunks.iter().map(|chunk| chunk.get_row_count());

@@ -185,3 +185,25 @@ fn unsorted_dates_find_their_periods() {
         assert_matches_reference(&plan, &types, &tables);
     }
 }
+
+#[test]
+fn clustered_keys_have_numerics_with_different_scales() {
+    let types = [DataType::Int8, DataType::Numeric];
+    let create_row = |key: i64| {
+        let (mantissa, scale) = (key * 3, (key / 100) as u16);
+        vec![
+            Datum::Word(key),
+            lakeshared_columnar::Value::Scaled { mantissa, scale }.to_datum(),
+        ]
+    };
+    let rows = Vec::from_iter((0..300).map(create_row));
+    let tables = [Vec::from_iter(
+        rows.chunks(100).map(|rows| create_morsel(&types, rows)),
+    )];
+    let plan = add_inner_join(scan_all_columns(0, &types), scan_all_columns(0, &types));
+    let expected = format_rows(&plan, interpret_plan(&plan, &[rows]).unwrap());
+    assert_eq!(
+        format_rows(&plan, run_plan(&plan, &tables, 1).unwrap()),
+        expected
+    );
+}
