@@ -32,3 +32,5 @@ needed. A row lock now counts only if the bulk transaction holds it.
 
 The update is 3.4 times as fast as before. But one process hardly overloads this log, so the run does not show that the controller protects commits better than no limit.
 Only its simulation does. An update of 100 million rows was not run.
+
+One later run updated 5 million rows beside 40,000 commits/s in 22.8 s, which is 3.8 times the fixed limit's rate above. The commit p99 went from 3.6 to 9.0 ms.

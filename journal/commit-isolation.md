@@ -115,3 +115,43 @@ A later run had the [optimized server](optimized-server.md), 10 million loans, o
 
 The rise did not occur, but these scans repeat, so the aggregate cache can have left their cores mostly idle. Empty loops lengthen the run-queue wait as much as memory traffic does, and
 neither makes a commit take more CPU time. That points to the kernel's placement of woken processes, not to caches or memory bandwidth. It does not prove that this caused the earlier rise.
+
+## Where slow commits wait
+
+[Timers](../experiments/commit-variants) attributed each commit of over 3.5 ms to its longest stage, under the main job's load on an otherwise idle 32-vCPU machine. Variants were switched every 0.8 s, four times
+each, in six runs. In the phases without stolen time, **75 to 97% of the slow commits waited for the log**, and the log nodes' syncs of over 1.5 ms rose and fell with them.
+The streamer spent under 1% of its time in long waits for WAL insertions, `ProcArrayLock` or wake-ups.
+
+| Variant | Median p99 of the windows, ms: alone, three runs | Beside scans, three runs |
+|---|---|---|
+| None | 6.2; 3.8; 10.4 | 6.4; 11.6; 4.5 |
+| The sessions of storage nodes and the store at nice 19 | 3.8; 4.6; 4.0 | 4.5; 5.6; 5.3 |
+| Own cores for the streamer and the log threads | 6.9; 3.9; 4.7 | 4.9; 4.7; 5.7 |
+| `SCHED_BATCH` for backends | 5.8; 3.7; 4.7 | 6.0; 9.3; 7.2 |
+| No polling, and slices of 100 µs for those threads | 4.1; 4.0; 4.4 | 6.4; 6.0; 6.2 |
+| Polling without a yield (a wrong guess) | 7.3; 5.3; 6.3 | 6.3; 5.7; 6.5 |
+| And those threads at nice -15 | 7.1; 6.2; 9.6 | 7.8; 6.8; 11.0 |
+
+With only the log on the disk, scans on other vCPUs doubled the time in run queues: from 96 to 211 ms a second for the streamer, from 241 to 477 for the log threads, and from 71 to 124 µs a commit for
+backends. A backend's CPU time rose by 6%. In the worst twelfth of the intervals beside scans, storage used 2.7 to 4.5 cores instead of 1.6.
+
+Storage's nice 10 had no effect on other nodes, because each session is its own scheduling group. Lowering the whole group would starve page reads. In a microbenchmark, a thread woke up on the CPU of a busy one in another session:
+
+| The busy thread | p99 of the wake-up, µs |
+|---|---|
+| At nice 10 | 3,600 |
+| With a slice of 100 µs, or under `SCHED_IDLE` | 3,680; 3,740, because only the 4 ms tick ends a slice |
+| Yields every 250 µs | 890 |
+| Yields, with a slice of 200 µs (chosen; it kept its CPU time) | 450 |
+
+The local store also writes an object in pieces now. Both changes and batch scheduling were then measured together, not separately, with `bench.main_job` shortened to 30 s of scans and all nodes on one disk:
+
+| Commit p99 of three alternating runs, ms | 10 to 25 s after the load | Beside scans | Afterwards |
+|---|---|---|---|
+| 81ef437 | 364; 5.9; 7.3 | 50.8; 59.2; 7.8 | 93; 14.6; 7.3 |
+| 9ec16bb | 145; 499; 344 | 9.8; 12.1; 8.2 | 5.6; 6.2; 6.0 |
+
+The host withheld more CPU time in the first two old runs (8 and 6 s, against 2 s), so the gain is uncertain. **Scans still raise the p99 by 36 to 93%.**
+
+**The stall after a load remains, and may have become more frequent.** In the one timed run that had it, syncs were slow while no CPU time was stolen and the disk wrote 294 MB/s. Its time matches the writeback of the
+load's local WAL, which starts at an age of 25 s and runs at the load's rate. That is unproven. An immediate checkpoint when the WAL rate falls would delete those files first, and was not tried.

@@ -30,3 +30,5 @@ bounds the WAL.
 One run on a loaded machine had a 32nd of the default memory and layers of 4 MiB. Every request to the store failed for 105 s, and commits held their offered 8,000/s, with about one page read each.
 Of 428 MB of WAL, each of the two followers spilled 109 MiB. Storage's CPU time for a commit went from 215 to 258 µs. The files were published within 8 s of the
 outage's end. A 30-minute outage was not run.
+
+A later run of 30 minutes at 1,250 commits/s set the test store's `failure_rate` to 1 by mistake. That only disturbs uploads, and most are still stored, so the log did not grow and it was no outage. `bench.commits outage` now fails every request.

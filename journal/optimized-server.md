@@ -28,3 +28,9 @@ The peer is the same source without the extension, in huge pages and without a q
 So the optimized server reaches 1.07 times the plain peer, 0.95 times the optimized one, and 2.6 times the peer with a quorum. Only with the two settings that are off by default does it reach
 1.2 times the plain peer (1.22 and 1.17), which did not have them. 480 clients kept 97% of the rate of 256 in one run, so no bound on active backends was built.
 The profile and `-flto` were not measured separately.
+
+## With default settings
+
+The build and both settings are now the default. The settings apply only from 250 commits a second for each CPU, because batch scheduling had cost latency only at a low rate on saturated CPUs.
+By the same method at 9ec16bb, Lakeshared reached 92,700, 83,800 and 79,600 commits/s, and the plain peer 79,700, 79,400 and 78,700. **The ratios of 1.16, 1.06 and 1.01 miss the target.** The rate fell as storage's
+time for a commit rose from 16 to 29 µs. pgbench took 72 to 78 µs for a commit against 42 µs with the peer, which is unexplained. An offered 80,000/s held for 60 s (79,955/s), with a p99 of 291 ms.

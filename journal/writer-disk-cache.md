@@ -49,3 +49,28 @@ The first two rows alternated three times. The host was busy during the middle o
 
 **At 2 TB the third row applies, and its 0.64 and 0.69 miss the target of 0.8.** A read from the device sleeps, which costs about 20 µs more than a copy. That row also omits the kernel's reclaim,
 which ran on other cores. Direct I/O, and reading the heap and index pages of one statement together, were not tried.
+
+## Direct I/O
+
+On the same kind of virtual disk, on a loaded machine, a random 8 KiB transfer took this much of the caller's CPU time in three runs:
+
+| µs | Through the kernel's cache | Direct |
+|---|---|---|
+| Read from the device | 40 to 44, and 2 to 5 to evict it | 31 to 45 |
+| Write | 6 to 8, and 8 to 10 for its writeback | 35 to 41 |
+
+80% of the all-cached rate leaves 37 µs for a commit's two or more reads and its writes. So neither way reaches it on this disk, and direct I/O was not built.
+
+## A standby's cache
+
+A cold writer has the last row's rate until it has fetched its cache again, which is over an hour for 2 TB at an assumed 500 MB/s.
+
+| Option | Verdict |
+|---|---|
+| Fetch the regions again and again, and drop changed pages | Not built. About 100,000 pages change in a second, which is more than that bandwidth fetches |
+| Run PostgreSQL in recovery | Not built. Stock redo loses page state, and a writer starts without recovery |
+| Apply the log to the cached pages with storage's redo | Chosen |
+| Pass the checksums to PostgreSQL in a file | Not built. They take 1 GB for 2 TB, and a file can be rolled back. Shared memory needs no copy |
+
+`bench.storage failover` ran twice on an otherwise idle 32-vCPU machine, with a ledger of 1 GB, shared buffers of a sixteenth of it, and **all files on tmpfs**. The first commit came after 2.7 and 2.8 s, and 90% of 75,000 and 80,500 commits/s
+after 5 s. There is no run without the standby's cache, and none on a disk. At this size, a cold cache would also fill within seconds.

@@ -16,6 +16,9 @@ from harness.cluster import Cluster
 # The load also runs for this long before and after the outage.
 CONTROL_SECONDS = 60
 REPORT_COUNT = 6
+REQUEST_FAULTS = {
+    name: {"rate": 1, "kind": "internal_error"} for name in ["GET", "PUT", "LIST", "DELETE"]
+}
 
 
 def measure_disk_mib(directory: Path) -> float:
@@ -47,7 +50,7 @@ def measure_outage(cluster: Cluster, load: Load) -> None:
         writes.add_done_callback(lambda _: is_done.set())
         checker = executor.submit(run_checker, cluster, is_done, checks)
         time.sleep(CONTROL_SECONDS)
-        cluster.set_store_faults(failure_rate=1)
+        cluster.set_store_faults(request_faults=REQUEST_FAULTS)
         times.append(time.time())
         for index in range(REPORT_COUNT + 1):
             seconds = index * load.seconds // REPORT_COUNT
