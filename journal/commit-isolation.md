@@ -119,7 +119,7 @@ neither makes a commit take more CPU time. That points to the kernel's placement
 ## Where slow commits wait
 
 [Timers](../experiments/commit-variants) attributed each commit of over 3.5 ms to its longest stage, under the main job's load on an otherwise idle 32-vCPU machine. Variants were switched every 0.8 s, four times
-each, in six runs. In the phases without stolen time, **75 to 97% of the slow commits waited for the log**, and the log nodes' syncs of over 1.5 ms rose and fell with them.
+each, in six runs. Without a variant or stolen time, **72 to 97% of the slow commits waited for the log**, and the log nodes' syncs of over 1.5 ms rose and fell with them.
 The streamer spent under 1% of its time in long waits for WAL insertions, `ProcArrayLock` or wake-ups.
 
 | Variant | Median p99 of the windows, ms: alone, three runs | Beside scans, three runs |
