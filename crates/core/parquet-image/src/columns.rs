@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, DatumList, StorageClass};
 use lakeshared_pgformat::{ByteReader, varlena};
-use lakeshared_types::{ColumnDescriptor, Xid};
+use lakeshared_types::{ColumnDescriptor, Datum, Xid};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Codec;
@@ -141,7 +141,7 @@ impl ImageColumn<'_> {
         let (column, mut overflow, mut first_row) =
             (self.describe_file_column(Codec::Raw)?, Vec::new(), 0);
         for page in pages {
-            let values = decode_whole_page(decoder, &column, page)?;
+            let values = decode_whole_page(decoder, &column, page, Vec::new())?;
             visit_overflow(&values, usize::MAX, |row, index, attribute| {
                 overflow
                     .extend((index == self.index).then(|| (first_row + row, attribute.to_vec())));
@@ -225,59 +225,89 @@ impl ImageColumn<'_> {
             .peekable();
         let has_layout = |stored: &&StoredColumn| stored.layout == self.descriptor.layout;
         let Some(stored) = self.stored.as_ref().filter(has_layout) else {
-            self.convert_rows(None, versions)?.append_to(&mut builder);
+            self.convert_rows(None, &Vec::from_iter(versions), &mut builder)?;
             return Ok(builder.finish());
         };
         let column = self.describe_file_column(stored.codec)?;
         let (mut overflow, mut end_row) = (overflow.into_iter().peekable(), 0);
         for page in pages {
-            let (values, first_row) = (decode_whole_page(decoder, &column, page)?, end_row);
-            end_row += values.is_null.len();
+            let first_row = end_row;
+            if page.kind != PageKind::Dictionary {
+                end_row += page.row_count;
+            }
+            let page_versions = std::iter::from_fn(|| versions.next_if(|(row, _)| *row < end_row))
+                .map(|(row, version)| (row - first_row, version));
+            let page_versions = Vec::from_iter(page_versions);
+            let omitted_rows = match self.descriptor.missing_value {
+                Datum::Bytes(_) if self.needs_conversion(rows) => {
+                    self.list_unneeded_rows(&page_versions, end_row - first_row)
+                }
+                _ => Vec::new(),
+            };
+            let values = decode_whole_page(decoder, &column, page, omitted_rows)?;
             let page_overflow =
                 std::iter::from_fn(|| overflow.next_if(|value| value.0 < end_row as u32))
                     .map(|(row, datum)| (row - first_row as u32, datum));
             let data = (stored.codec).restore_column(values, &Vec::from_iter(page_overflow));
-            let page_versions = std::iter::from_fn(|| versions.next_if(|(row, _)| *row < end_row))
-                .map(|(row, version)| (row - first_row, version));
-            let data = match live_rows {
-                _ if self.needs_conversion(rows) => self.convert_rows(Some(data), page_versions)?,
-                Some(_) => {
-                    data.select_rows(&Vec::from_iter(page_versions.map(|(row, _)| row as u32)))
-                }
-                None => data,
-            };
-            data.append_to(&mut builder);
+            if self.needs_conversion(rows) {
+                self.convert_rows(Some(data), &page_versions, &mut builder)?;
+            } else if live_rows.is_some() {
+                let indexes = Vec::from_iter(page_versions.iter().map(|(row, _)| *row as u32));
+                data.select_rows(&indexes).append_to(&mut builder);
+            } else {
+                data.append_to(&mut builder);
+            }
         }
         Ok(builder.finish())
     }
 
-    /// Returns the values of `rows` as the reader defines them. Each row has its index in
+    /// Returns the rows that are dead or lack the attribute. The file has the missing value for the latter.
+    fn list_unneeded_rows(&self, live_rows: &[(usize, RowVersion)], row_count: usize) -> Vec<u32> {
+        let mut needed_rows = (live_rows.iter())
+            .filter(|(_, version)| self.index < version.attribute_count.into())
+            .peekable();
+        (0..row_count as u32)
+            .filter(|&row| {
+                needed_rows
+                    .next_if(|needed| needed.0 == row as usize)
+                    .is_none()
+            })
+            .collect()
+    }
+
+    /// Appends the values of `rows` as the reader defines them. Each row has its index in
     /// `stored_data`, which is `None` if the file has no column of that layout.
     fn convert_rows(
         &self,
         stored_data: Option<ColumnData>,
-        rows: impl Iterator<Item = (usize, RowVersion)>,
-    ) -> Result<ColumnData> {
+        rows: &[(usize, RowVersion)],
+        builder: &mut ColumnBuilder,
+    ) -> Result<()> {
+        /// Bounds the copies of the missing value that exist before `builder` deduplicates them.
+        const BATCH_BYTES: usize = 64 << 10;
         let column = self.descriptor;
-        let row_capacity = stored_data.as_ref().map_or(0, |data| data.is_null.len());
         let attributes = stored_data.map(|data| data.into_attributes(column.layout.length));
         let missing_value = get_missing_attribute(column);
-        let mut data = ColumnData::new(column, row_capacity);
-        for (index, row) in rows {
-            data.push_attribute(match &attributes {
-                _ if self.index >= row.attribute_count.into() => missing_value.as_deref(),
-                Some(attributes) => attributes.get_attribute(index),
-                // The layouts differ only after the inserter's `ADD COLUMN` has aborted.
-                None if row.pending_inserter != Xid::INVALID => None,
-                None => {
-                    let name = &column.name;
-                    return Err(report_invalid(format!(
-                        "column {name:?} has another layout"
-                    )));
-                }
-            });
+        let value_bytes = missing_value.as_ref().map_or(0, Vec::len);
+        for batch in rows.chunks(BATCH_BYTES.div_ceil(value_bytes.max(1))) {
+            let mut data = ColumnData::new(column, batch.len());
+            for (index, row) in batch {
+                data.push_attribute(match &attributes {
+                    _ if self.index >= row.attribute_count.into() => missing_value.as_deref(),
+                    Some(attributes) => attributes.get_attribute(*index),
+                    // The layouts differ only after the inserter's `ADD COLUMN` has aborted.
+                    None if row.pending_inserter != Xid::INVALID => None,
+                    None => {
+                        let name = &column.name;
+                        return Err(report_invalid(format!(
+                            "column {name:?} has another layout"
+                        )));
+                    }
+                });
+            }
+            data.append_to(builder);
         }
-        Ok(data)
+        Ok(())
     }
 }
 
@@ -317,8 +347,10 @@ fn decode_whole_page(
     decoder: &mut PageDecoder,
     column: &FileColumn,
     page: &LocatedPage<'_>,
+    omitted_rows: Vec<u32>,
 ) -> Result<PlainColumn> {
     let mut values = PlainColumn::new(column.codec.get_physical_type());
+    values.omit_byte_arrays(omitted_rows);
     decoder.decode_page(
         column,
         page.kind,
