@@ -113,8 +113,14 @@ def get_process_start_time(pid: int) -> int | None:
 
 
 def watch_processes(pids: Iterable[int]) -> Callable[[], bool]:
-    """Returns a test of whether all processes that now have `pids` have exited."""
-    start_times = {pid: start for pid in pids if (start := get_process_start_time(pid))}
+    """Returns a test of whether all processes that now have `pids` have exited.
+
+    It ignores a process that reuses a PID while `pids` is iterated.
+    """
+    now = time.clock_gettime(time.CLOCK_BOOTTIME) * os.sysconf("SC_CLK_TCK")
+    start_times = {
+        pid: start for pid in pids if (start := get_process_start_time(pid)) and start <= now
+    }
     return lambda: all(get_process_start_time(pid) != start for pid, start in start_times.items())
 
 
@@ -228,12 +234,12 @@ class Cluster:
         nodes = [node for node in self.list_nodes() if node.name in names]
         if len(nodes) != len(names):
             raise ValueError(f"not all of {names} are nodes")
-        pids = [pid for node in nodes if node.pid for pid in list_process_tree(node.pid)]
+        pids = (pid for node in nodes if node.pid for pid in list_process_tree(node.pid))
         have_exited = watch_processes(pids)
         for node in nodes:
             if node.pid is not None:
                 os.kill(node.pid, signal.SIGKILL)
-        wait_until(have_exited, f"the processes {pids} have exited")
+        wait_until(have_exited, f"all processes of {names} have exited")
         wait_until(
             lambda: all(node.pid is None for node in self.list_nodes() if node.name in names),
             f"{names} have exited",
