@@ -52,7 +52,13 @@ def record_store_requests(
             request = StoreRequest(address, self.command, self.path, dict(self.headers), body)
             requests.append(request)
             if not is_forwarded(request):
-                self.send_error(refusal_status)
+                # A client repeats a request after an HTML page, whatever its status.
+                document = f"<Error><Code>{refusal_status.name}</Code></Error>".encode()
+                self.send_response_only(refusal_status)
+                self.send_header("Content-Length", str(len(document)))
+                self.send_header("Connection", "close")
+                self.end_headers()
+                self.wfile.write(document)
                 return
             response, response_body = request.send_to_store()
             self.send_response_only(response.status)
