@@ -4,7 +4,7 @@ CARGO_OUTPUT := $(CARGO_TARGET_DIR)/$(CARGO_PROFILE)
 PREFIX ?= /opt/lakeshared
 PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
-TEST_WORKERS ?= $(shell echo $$((($$(nproc) + 2) / 3)))
+TEST_WORKERS ?= $(shell echo $$((($$(nproc) * 2 + 6) / 5)))
 FUZZ_SECONDS ?= 60
 EXTENSION_STAMPS := $(patsubst %,build/%.stamp,pgvector pgaudit-17 pg-cron pg-partman)
 # `no` saves 17 core-minutes after each change of a PostgreSQL patch, and gives a slower server.

@@ -20,16 +20,29 @@ TEST_OPTIONS = [
 ]
 # These modules repeat aggregations in order to make scan nodes read their tables.
 UNCACHED_MODULE_PREFIXES = ("test_scan_", "test_distributed_", "test_long_scans", "test_value_")
+# These modules have few tests, and take minutes.
+LONG_MODULE_PREFIXES = (
+    "test_columnar_regression",
+    "test_concurrent_features",
+    "test_history",
+    "test_readers_features",
+    "test_regression",
+    "test_scan_loading",
+    "test_wraparound",
+)
 REPORTED_LOG_LINE_COUNT = 25
 
 running_clusters = []
 
 
 def pytest_collection_modifyitems(items):
-    """Starts the longest files first. The fault runs have few tests, and take the most time."""
+    """Starts the longest files first."""
     test_counts = Counter(item.path for item in items)
     items.sort(
-        key=lambda item: (not item.path.name.startswith("test_history"), -test_counts[item.path])
+        key=lambda item: (
+            not item.path.name.startswith(LONG_MODULE_PREFIXES),
+            -test_counts[item.path],
+        )
     )
 
 
