@@ -74,6 +74,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 ## Scans and the engine
 
+- [Which query pays for a cached state](aggregate-cache-admission.md)
 - [An aggregate cache that applies changes](aggregate-cache-changes.md)
 - [The aggregate cache](aggregate-cache.md)
 - [Making a shard cheap](cheap-shards.md)
@@ -95,7 +96,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Join tables](join-tables.md)
 - [Small inputs from PostgreSQL, and other missing shapes](local-inputs.md)
 - [Query memory: grants, revocation and the allocator](memory-grants.md)
+- [Fewer copies in joins, groupings and windows](operator-copies.md)
+- [Packed columns on the local disk](packed-columns.md)
 - [Preempting operators, and the order of queries](query-scheduling.md)
+- [Upgrades, settings and access rules while clients run](rolling-changes.md)
 - [Scaling out across machines](scale-out.md)
 - [What a scan node does under overload](scan-admission.md)
 - [Loads that outlast retention, and loads of many partitions](scan-loads.md)
@@ -284,6 +288,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [ROLLBACK PREPARED found its WAL segment removed](bug-prepared-wal-removed.md)
 - [The write probe accepted a follower that could not publish](bug-probe-stores-nothing.md)
 - [A procedure on a reader read stale data after its COMMIT](bug-procedure-freshness.md)
+- [State that reached a proxy's next client](bug-proxy-session-leaks.md)
 - [An application's SQLSTATE became `XX000` in a columnar plan](bug-pruning-sqlstate.md)
 - [A read beyond the end of an index returned zeros, and a corrupt index committed](bug-read-beyond-fork-end.md)
 - [A procedure's read-only COMMIT discarded its statement timeout](bug-read-only-commit-timeout.md)
