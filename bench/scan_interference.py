@@ -46,7 +46,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     add_option("--rate", type=int, default=2000, help="offered commits a second; 0 for none")
     add_option("--seconds", type=float, default=20, help="duration of `alone`")
     add_option("--skip-templates", nargs="+", default=[], metavar="NAME", help="to leave out")
-    parser.set_defaults(mode="require", aggregate_cache="off", timeout_seconds=30)
+    parser.set_defaults(mode="auto", aggregate_cache="off", timeout_seconds=30)
     return parser.parse_known_args()
 
 

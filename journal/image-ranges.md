@@ -90,3 +90,20 @@ A cold scan is still 2 to 3 times its roofline of 0.3 s. The profile of a scan f
 
 It hashed a whole object at its first read, under one lock that uploads also held while they synced. Large objects now get their
 ETag from the file's identity, and locks are by key. It sent 222 MiB in 0.2 core-s, a quarter of the scan node's time.
+
+## A billion rows
+
+    python -m bench.scan_tiers --rows 1000000000 --runs 2 --duckdb-threads 256
+    python -m bench.scan_tiers --rows 1000000000 --runs 2 --duckdb-threads --write-rate 2000
+
+The load average was 120 to 240, so the full scans got about one core and their times show no limit of the design. DuckDB's runs came first. All results of a command were equal.
+
+| From the object store, two runs | DuckDB 1.5.5 | No writes | 2,000 updates a second |
+|---|---|---|---|
+| One day, ms | 5,425, 6,123 | 125, 111 | 469, 372 |
+| One day, resident MiB | | 117, 121 | 171, 176 |
+| One column, s | 35.2, 51.2 | 16.5, 14.6 | 14.5, 19.6 |
+| One column, core-s | 34.7, 38.6 | 19.0, 14.0 | 20.0, 26.1 |
+
+Without writes, one day fetched 3.5 MiB, as at 100 million rows, and the column 2,225 to 2,242 MiB, ten times as much. With writes, storage nodes read from the store too,
+so the scan's bytes are unknown. Opening a stripe with updates then built its addresses row by row; it now does so by run, and that gain is unmeasured.

@@ -44,3 +44,24 @@ given, and the builds did not alternate.
 | Join | 101 | 501 (46) | 257 (57) |
 | Window | 82 | 339 (24) | 169 (30) |
 | The mix | 47 | 313 (34) | 141 (36) |
+
+The kernel's reads are now 37% of the profile. That build left `paid_at` as Parquet and decoded tuple addresses by row; the gain of changing each was not measured.
+
+## The mix still misses its target
+
+One scan node on its own 4-core machine, with 40 million loans, as many payments and 1,000 commits a second. In memory its tables took 3.5 GiB. A loop dropped its files from the
+page cache about four times a second, which took 9% of the cores. One run each, of `bench.scan_interference alone`:
+
+| | In memory | `table_memory_mib = 165` |
+|---|---|---|
+| 12 clients in a closed loop | 20 queries/s | 3.9 to 5.9 queries/s |
+| 4 queries a second, p50 and p99 | 64 and 434 ms | 1,285 ms; 3 of 218 reached the 30 s timeout |
+| Read from the disk, which gives 1,600 to 2,000 MB/s | | 450 to 580 MB/s |
+
+The cores were 27% in the engine, 20% in reads and 21% idle. I did not find why they idle, or which queries time out.
+The first suspects are `borrower_name`, which is not packed, and the read-ahead window, which shrinks to 0.9 MiB at that memory limit.
+
+## Small caches and correctness
+
+With 1 MiB for each cache, stripes of 16 blocks, an image after each flush and 2 s of retention, 4,590 differential queries had no difference. Only 6% of them
+read the disk and 3% the object store, because the tables are small. The history check had no violation in 220 faults with such caches. Both ran before packing existed.

@@ -66,3 +66,31 @@ first kept waiting for loads that had been cancelled, with an hour's timeout. It
 
 The questions: do 16 scan nodes under `adaptive` give 90% of the sum of their separate throughputs, and what do the loss or the addition of one, a
 cold scan, or too little memory do to the p99 at that size? One machine cannot answer them, because 64 scan cores and 16 disks do not fit in it.
+
+Each scan node had 4 cores. The writer with three log nodes, the reader, a storage node, and the test store with another storage node had 8 each. The network was a tunnel that used those cores, and some
+machines lost up to half of their CPU time. There were 32 shards, 40 million loans, as many payments, and 1,000 commits a second.
+`bench.scan_interference` ran the analyst mix under `lakeshared.columnar = require`, without `unreconciled_loans`, whose index plan only `auto` abandons. It checks no answers.
+
+| At 140 queries a second, 10 s each | p99 in ms | Selective p99 | Failed |
+|---|---|---|---|
+| Undisturbed | 327 to 575 | 65 to 103 | 0 |
+| A node is killed | 681 | 469 | 0 |
+| It returns with an empty disk | 455, then 544 | 133, then 117 | 0 |
+| A cold scan of 120 million rows (1.5 s) | 434 | 64 | 0 |
+| A cold scan of 5,000 partitions (1.2 s) | 650 | 78 | 0 |
+
+The returning node took 13 s to decode what the others had scanned. With those partitions, periodic work on 160,000 idle tables took 13% of each node.
+
+In a closed loop with 12 clients a node, four single nodes did 12.5, 20.3, 17.7 and 20.5 queries a second, and sixteen 251 and 243: 87% of linear.
+
+## Sixteen empty nodes on a slow store
+
+All nodes started empty under 128 to 192 clients, and the store's machine sent 70 to 100 MB/s. Requests timed out after a second of silence and started over, and each left a socket with unsent data behind.
+
+| Build | Outcome |
+|---|---|
+| Up to 1,024 downloads a node | Scans timed out and took the row path. 115 of the first 149 queries failed after 300 s |
+| A limit on the count, lowered by slow successes | 14,000 orphaned sockets, and about 15 MB/s reached the caches. Small requests raised the limit, and failures did not lower it |
+| A limit on the bytes, lowered by failures too | 18,000 orphaned sockets. This run had log files to replay, and their reads have no such limit |
+
+The limit probably belongs in the object store client, where it would cover every read.

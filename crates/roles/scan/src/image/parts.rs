@@ -347,16 +347,12 @@ impl ReaderState {
         requests: Vec<Request>,
     ) {
         let parts = Vec::from_iter(requests.iter().map(|request| request.part));
-        let download = async {
-            match requests
+        let is_needed = || {
+            requests
                 .iter()
                 .any(|request| request.read.strong_count() > 0)
-            {
-                true => self.download_parts(&image, range, &parts).await,
-                false => Err(LoadError::Unavailable("the read was cancelled".to_owned())),
-            }
         };
-        match self.downloads.run_download(download).await {
+        match self.queue_download(&image, range, &parts, is_needed).await {
             Ok(contents) => requests
                 .iter()
                 .zip(contents)
@@ -403,11 +399,28 @@ impl ReaderState {
         if let Ok(Some(content)) = receiver.await {
             return Ok(content);
         }
-        let parts = [part];
-        let download = self.download_parts(image, part.get_range(), &parts);
-        let content = self.downloads.run_download(download).await?.remove(0);
+        let content = self
+            .queue_download(image, part.get_range(), &[part], || true)
+            .await?
+            .remove(0);
         self.cache_part(key, content.clone(), None);
         Ok(content)
+    }
+
+    async fn queue_download(
+        &self,
+        image: &ImageFile,
+        range: Range<u64>,
+        parts: &[ImagePart],
+        is_needed: impl FnOnce() -> bool,
+    ) -> Result<Vec<Bytes>, LoadError> {
+        let byte_count = (range.end - range.start) as usize;
+        let download = self.download_parts(image, range, parts);
+        let result = self
+            .downloads
+            .run_download(byte_count, is_needed, download)
+            .await;
+        result.unwrap_or_else(|| Err(LoadError::Unavailable("the read was cancelled".to_owned())))
     }
 
     async fn download_parts(

@@ -198,7 +198,7 @@ fn wait_for_read(
             return Ok(result);
         }
         check_current_query()?;
-        if start_time.max(store.get_progress_time(read.tier)).elapsed() >= timeout {
+        if Instant::now() >= start_time.max(store.get_progress_time(read.tier)) + timeout {
             let message = format!("a read of an image has taken over {timeout:?}");
             return Ok(Err(LoadError::Unavailable(message)));
         }
@@ -309,6 +309,37 @@ mod tests {
             stream.get_tier_bytes().bucket as usize / READ_BYTES,
             max_bytes / READ_BYTES,
         )
+    }
+
+    #[test]
+    fn read_times_out_only_after_its_tier_has_made_no_progress() {
+        let (directory, timeout) = (tempfile::tempdir().unwrap(), Duration::from_millis(100));
+        let limits = StoreLimits {
+            memory_bytes: 0,
+            disk_bytes: 0,
+            thread_count: 1,
+        };
+        let store = ColumnStore::open(directory.path(), limits).unwrap();
+        let read = store.create_read(Tier::Bucket, Encoding::Parquet, READ_BYTES);
+        let mut progress_times = vec![Instant::now()];
+        let (result, end_time) = std::thread::scope(|scope| {
+            let waiter = scope.spawn(|| (wait_for_read(&store, &read, timeout), Instant::now()));
+            for _ in 0..40 {
+                std::thread::sleep(timeout / 10);
+                store.record_progress(Tier::Bucket);
+                progress_times.push(store.get_progress_time(Tier::Bucket));
+            }
+            waiter.join().unwrap()
+        });
+        assert!(matches!(result, Ok(Err(LoadError::Unavailable(_)))));
+        // A stall of this thread can also cause the gap.
+        progress_times.retain(|&time| time < end_time);
+        progress_times.push(end_time);
+        assert!(
+            progress_times
+                .windows(2)
+                .any(|times| times[1] - times[0] >= timeout)
+        );
     }
 
     #[test]
