@@ -24,7 +24,7 @@ User CPU milliseconds of the scan nodes, in three rounds that alternate with 5d0
 | `balance_percentiles` | 130, 78, 98 | 50, 52, 70 |
 | `year_over_year` | 75, 55, 68 | 38, 50, 85 |
 | `held_out_collections_by_region` | 72, 62, 65 | 55, 55, 68 |
-| `held_out_non_paying_accounts` | 40, 30, 40 | **75, 38, 95** |
+| `held_out_non_paying_accounts` | 40, 30, 40 | 75, 38, 95; with 20 runs a round, 40 and 32 against 40 and 42 |
 | 4.9 million integer groups of 20 million rows | 748, 695, 708 | 402, 200, 302 |
 | 5 million unique text keys | 1705, 1490, 2152 | 318, 230, 320 |
 | 3 million distinct uuids | 335, 478, 568 | 128, 100, 152 |

@@ -3,6 +3,7 @@
 import psycopg
 import pytest
 
+from harness.cluster import wait_until
 from harness.differential.compare import get_outcome, list_columnar_scans
 
 SETUP_SQL = """
@@ -324,9 +325,16 @@ def test_a_rescanned_subquery_returns_the_rows_of_its_first_request(
         sql = template.format(f"SELECT loan_id FROM loans {selection}")
         assert columnar.execute(sql).fetchall() == [(expected_count,)]
 
-    def count_requests():
+    def fetch_idle_reports():
         names = [node.name for node in cluster.list_nodes("scan")]
         reports = [cluster.wait_for_report_field(name, "scan") for name in names]
+        return None if any(report["queries"] for report in reports) else reports
+
+    def count_requests():
+        # A node counts a query when it ends, which for a cancelled one can follow the statement.
+        wait_until(fetch_idle_reports, "the end of all queries")
+        # A report can read its counters before its queries.
+        reports = wait_until(fetch_idle_reports, "the end of all queries")
         return sum(report["counters"]["query_count"] for report in reports)
 
     previous_count = count_requests()
