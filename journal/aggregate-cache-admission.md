@@ -8,16 +8,17 @@ All figures are CPU time on two scan nodes, with 8 million loans and 8 million p
 agent mix (3,000 without the cache), of which the second half counts. Each query comes with 10.7 commits, the same share of the rows as 400 are of
 300 million. The load average was 100 to 250 on 32 cores, so CPU times vary by about a third, and each figure is from one run.
 
-| Mean ms of a query | Cache off | Before | After |
-|---|---|---|---|
-| All | 46.3 | 45.6 | 22.5 |
-| Repeated aggregate | 37.0 | 15.3 | 10.4 |
-| Repeated join | 46.0 | 62.6 | 8.9 |
-| Repeated window | 134.8 | 196.5 | 79.6 |
-| Aggregate with new parameters | 48.4 | 37.1 | 27.7 |
-| Variation | 97.2 | 91.3 | 64.6 |
+| Mean ms of a query | Before, off | Before, on | After, off | After, on |
+|---|---|---|---|---|
+| All | 46.3 | 45.6 | 34.3 | 22.5 |
+| Repeated aggregate | 37.0 | 15.3 | 30.0 | 10.4 |
+| Repeated join | 46.0 | 62.6 | 35.0 | 8.9 |
+| Repeated window | 134.8 | 196.5 | 77.3 | 79.6 |
+| Aggregate with new parameters | 48.4 | 37.1 | 38.8 | 27.7 |
+| Variation | 97.2 | 91.3 | 73.4 | 64.6 |
 
-The last column omits background runs. Variations got no more reuse, so their row shows the noise.
+The later build also has faster joins and windows, so compare each "on" with its own "off". The last column omits background runs. In it, repeats take
+30% of the CPU time, new parameters 40% and variations 30%.
 
 ## Causes and changes
 
@@ -42,9 +43,27 @@ One update of such a row used to remove a column from the change log, and with i
 
 This helps if updates are skewed. Uniform updates reach every segment within seconds, and then only old values in the WAL would help.
 
+## Other measurements
+
+These also omit background runs, and precede the change to windows.
+
+| Case | Cache on | Off |
+|---|---|---|
+| 200 aggregates that never repeat, alternately; mean ms | 22.0 | 21.3 |
+| 600 selective ones | 0.75 | 0.77 |
+| 1,000 queries of the analyst mix, alternately; mean, p50 and p99 ms | 34, 12, 238 | 39, 26, 235 |
+| The first query after an update of all of a million rows; ms in three runs | 81, 97, 6 | 10, 12, 11 |
+
+The last row misses the goal of costing no more than a scan. The likely cause is that the query captures the last second's changes before it counts them.
+
+After 10,667 commits, the median of the 15 aggregate templates gained 10 times, and four gained over 20. For 7 of the 14 other templates the gain was
+at most 1.2. Several worst runs were scans. Capturing changes took 76 ms in 10 s on both nodes together, for all states.
+
+With one of the two nodes killed, no query failed, and each of eight repeated queries was cached again by its fourth run.
+
 ## Not built
 
 - **Variations** now take 30% of the CPU time. A state with the union of several queries' keys and measures would answer an estimated 40% of them.
   The others filter on a column with many values, or have an extreme.
 - **Parameters inside an aggregate's argument** (`vintage_yield`, `expected_loss`) take 15%, and a top-N without an aggregation (`rank_within_dealer`) 6%.
-- **A key index for joins.** No template of the mix needed it: those whose keys change took 4 to 15 ms.
+- **A key index for joins.** It was not among the largest costs of the mix: those whose keys change took 4 to 15 ms there, which will grow with the table.
