@@ -74,9 +74,7 @@ pub fn order_target_rows(root: Root, fragment: &mut Fragment, row_count: f64) ->
         operator_oid: INT8_LESS_OPERATOR,
         has_nulls_first: false,
     };
-    // By an address alone, scan nodes read one range after another, and build a join's tables for each.
-    let is_join = matches!(fragment.source.input, Input::Join(_));
-    let leaf_key = (is_join || target.leaf_oids.len() > 1).then_some(LEAF_INDEX_ATTRIBUTE);
+    let leaf_key = (target.leaf_oids.len() > 1).then_some(LEAF_INDEX_ATTRIBUTE);
     fragment.sort_clauses = leaf_key
         .into_iter()
         .chain([ADDRESS_ATTRIBUTE])

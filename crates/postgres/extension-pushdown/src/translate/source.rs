@@ -298,12 +298,19 @@ impl Translator {
         let output_columns = required_columns;
         let required_columns = add_columns(required_columns, &list_clauses(&join.conditions));
 
-        let probe = self.translate_source(&join.probe, &required_columns)?;
+        // Above an anti join, the columns of its inner side are NULL, such as `ctid` for an `UPDATE`.
+        let condition_columns = list_columns(&list_clauses(&join.conditions));
+        let [probe_inputs, build_inputs] =
+            [JoinKind::RightAnti, JoinKind::Anti].map(|kind| match join.kind == kind {
+                true => &condition_columns,
+                false => &required_columns,
+            });
+        let probe = self.translate_source(&join.probe, probe_inputs)?;
         let probe_keys = self.translate_key_operands(&key_nodes, 0)?;
         let probe_columns = take(&mut self.input_columns);
 
-        let build = self.translate_source(&join.build, &required_columns)?;
-        let build = self.retain_columns(build, &required_columns);
+        let build = self.translate_source(&join.build, build_inputs)?;
+        let build = self.retain_columns(build, build_inputs);
         let build_keys = self.translate_key_operands(&key_nodes, 1)?;
         let keys = (probe_keys.into_iter().zip(build_keys))
             .map(|(probe_key, build_key)| unify_operand_types(probe_key, build_key))
