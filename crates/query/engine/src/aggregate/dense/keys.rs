@@ -222,7 +222,11 @@ impl Dimension {
             Some((KeyKind::Word, _)) => None,
             Some((KeyKind::Scaled(scale), _)) => Some(scale),
             Some((KeyKind::Interned, _)) if positions.len() > 2 * self.get_size() => {
-                let all_positions = Vec::from_iter(0..=null_position);
+                // The positions in the margin of an extended dimension have no value.
+                let mut all_positions = vec![positions[0]; self.get_size()];
+                for &position in positions {
+                    all_positions[position as usize] = position;
+                }
                 return self
                     .build_column(&all_positions, translator)
                     .select_rows(positions);
@@ -297,5 +301,25 @@ impl KeySpace {
             dimension.build_column(&positions, translator)
         };
         (self.dimensions.iter().zip(translators).map(build_column)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interned_key_omits_the_margin_of_its_dimension() {
+        let mut translator = KeyTranslator::new(DataType::Uuid);
+        for byte in 0..2 {
+            translator.interner.intern(&[byte; 16]);
+        }
+        let dimension = Dimension {
+            values: Some((KeyKind::Interned, Bounds::new(-1, 2))),
+            has_null: true,
+        };
+        let column = dimension.build_column(&[2, 4, 1].repeat(9), &translator);
+        let expected_values = [Value::Bytes(&[1; 16]), Value::Null, Value::Bytes(&[0; 16])];
+        assert_eq!([0, 1, 2].map(|row| column.get_value(row)), expected_values);
     }
 }
