@@ -82,6 +82,8 @@ machines lost up to half of their CPU time. There were 32 shards, 40 million loa
 The returning node took 13 s to decode what the others had scanned. With those partitions, periodic work on 160,000 idle tables took 13% of each node.
 
 In a closed loop with 12 clients a node, four single nodes did 12.5, 20.3, 17.7 and 20.5 queries a second, and sixteen 251 and 243: 87% of linear.
+A trial build that spread a stage over only as many nodes as had no waiting query did about 350. That run had no writes and newer operators, so it does not
+show the gain of the change, which was left out.
 
 ## Sixteen empty nodes on a slow store
 
@@ -92,5 +94,6 @@ All nodes started empty under 128 to 192 clients, and the store's machine sent 7
 | Up to 1,024 downloads a node | Scans timed out and took the row path. 115 of the first 149 queries failed after 300 s |
 | A limit on the count, lowered by slow successes | 14,000 orphaned sockets, and about 15 MB/s reached the caches. Small requests raised the limit, and failures did not lower it |
 | A limit on the bytes, lowered by failures too | 18,000 orphaned sockets. This run had log files to replay, and their reads have no such limit |
+| The same build, with all stripes imaged and no writes | No failed query and 24 orphaned sockets. 510 queries started in the first 18 s, and 5,070 in the next |
 
 The limit probably belongs in the object store client, where it would cover every read.
