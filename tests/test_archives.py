@@ -4,7 +4,9 @@ import json
 import re
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 
 import psycopg
 import pytest
@@ -131,6 +133,14 @@ def test_scan_nodes_read_an_archived_position(cluster):
     with cluster.connect_to_reader(columnar="require") as reader:
         reader.execute(f"SET lakeshared.as_of = '{lsn}'")
         assert reader.execute(sql).fetchall() == expected
+
+
+def test_concurrent_sessions_read_archived_positions(cluster):
+    lsn, _ = read_position(cluster)
+    wait_until_archived(cluster, lsn)
+    with ThreadPoolExecutor(8) as executor:
+        results = executor.map(partial(read_as_of, cluster, lsn), ["SELECT 1"] * 100)
+        assert list(results) == [[(1,)]] * 100
 
 
 def test_history_view_lists_readable_positions(cluster):

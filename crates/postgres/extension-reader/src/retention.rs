@@ -77,9 +77,12 @@ pub(crate) fn renew_pin(shared: &Shared) -> anyhow::Error {
         } else {
             replay_samples[0].1
         };
-        protected_lsn.set_lsn((protected_lsn.get_lsn()).max(oldest_lsn.min(recent_lsn)));
+        // A backend whose request has been answered may not have read `protected_lsn` yet.
+        let find_archive_lsn = || shared.find_oldest_archive_hold().unwrap_or(Lsn::MAX);
+        let held_lsn = oldest_lsn.min(find_archive_lsn());
+        protected_lsn.set_lsn((protected_lsn.get_lsn()).max(held_lsn.min(recent_lsn)));
         let lsn = oldest_lsn.min(detector.find_retained_lsn(shared));
-        let archive_lsn = lsn.min(shared.find_oldest_archive_hold().unwrap_or(Lsn::MAX));
+        let archive_lsn = lsn.min(held_lsn).min(find_archive_lsn());
         let result = loop {
             match holder.renew_with_archives(lsn.max(horizon), archive_lsn, SystemTime::now()) {
                 Err(LakeError::OutsideRetention { oldest_lsn, .. })
