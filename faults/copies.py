@@ -52,6 +52,9 @@ class Operator:
         [self.reader] = injector.cluster.endpoints["reader"]
         self.directory = history_directory.parent
         self.random = random.Random(f"{seed} operator")
+        self.seed = seed
+        self.kill_generators: dict[str, random.Random] = {}
+        self.doubling_delay = self.random.uniform(0, MAX_DOUBLING_DELAY)
         self.progress = progress
         self.client = ReadClient(ClientOptions("operator", [], 0, 0), seed, progress, ())
         self.recorder = Recorder(history_directory, "operator")
@@ -92,8 +95,11 @@ class Operator:
     def run_command(self, *arguments: object) -> str | None:
         """Returns None after a failure. During the faults, the command is sometimes killed."""
         timeout: float = OPERATION_TIMEOUT if self.has_faults else RECOVERY_TIMEOUT
-        if self.has_faults and self.random.random() < KILL_PROBABILITY:
-            timeout = self.random.uniform(0, 4)
+        # Only one thread at a time runs a given subcommand, so the seed fixes its kills.
+        name = f"{self.seed} {arguments[0]} {arguments[1] == 'delete'}"
+        generator = self.kill_generators.setdefault(name, random.Random(name))
+        if self.has_faults and generator.random() < KILL_PROBABILITY:
+            timeout = generator.uniform(0, 4)
         try:
             output = run_program(
                 "lakeshared", *arguments, f"--config={self.config_path}", timeout=timeout
@@ -115,7 +121,7 @@ class Operator:
         return self.run_command(*arguments) is not None
 
     def repeat_doubling(self, stop_event: threading.Event) -> None:
-        stop_event.wait(self.random.uniform(0, MAX_DOUBLING_DELAY))
+        stop_event.wait(self.doubling_delay)
         while not stop_event.wait(1) and not self.double_shards():
             pass
 

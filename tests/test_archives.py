@@ -311,7 +311,7 @@ def test_backup_and_branch_under_load(start_cluster, tmp_path):
         check_databases(branch)
         source.run_admin_command("branch", "delete", "live", "--force")
         assert source.run_admin_command("branch", "list") == ""
-        branch.kill_nodes(*(node.name for node in branch.list_nodes()))
+        wait_until(lambda: not any(node.pid for node in branch.list_nodes()), "its nodes exit")
         expected_count = read_transfer_count(connection, "off")
         source.run_admin_command("backup", f"--to={backup_path}")
         with pytest.raises(RuntimeError, match="holds backups"):

@@ -97,7 +97,10 @@ def test_doubling_under_load_copies_nothing_and_keeps_the_history(start_cluster)
     cluster.wait_for_deletion(
         lambda: not count_files("held") + count_files("published"), "the held files are deleted"
     )
-    assert not list_paths(cluster.bucket_directory, "shards/10001/metadata/*")
+    cluster.wait_for_deletion(
+        lambda: not list_paths(cluster.bucket_directory, "shards/10001/metadata/*"),
+        "the archives of a retired shard are deleted",
+    )
     with cluster.connect() as writer:
         check_totals(writer, "unchanged")
         assert read_transfer_count(writer, "require") == load.transfer_count
