@@ -57,3 +57,20 @@ leaves no LSN that both cover.
 
 With a million rows and 30 to 100 ms for each request, on a busy machine (`python -m bench.history --rows 1000000`, two runs): a snapshot
 took 1.8 and 1.9 s, a local branch returned its first row after 6.1 and 6.6 s, and an incremental backup took 3.1 and 3.3 s.
+
+## Figures against the goals
+
+`python -m bench.history MEASUREMENT` ran with 30 to 100 ms for each request, at a load average of 130 to 230 on 32 cores. Wall times are therefore high.
+
+| Goal | Measurement | Result |
+|---|---|---|
+| Nodes do not grow with history | `aging --rows 200000 --rate 1000`, two runs; none against 10,080 archives for each shard | Restart 5.1 and 4.9 s against 4.7 and 4.4. Log disk 64 MiB in both. Storage node 90 and 150 MiB against 115 and 120. Other roles differ by at most 12%, in both directions |
+| That history and ten stopped branches cost at most 5% | The same | **Missed.** CPU of the nodes for each commit: 1,452 and 1,440 µs against 1,541 and 1,525, so 6% more, all on storage nodes. GETs 2.2 times; PUTs equal |
+| Storage cost | `cost --rows 1000000 --rate 2500 --seconds 240` | 366 bytes for a commit with 502 of WAL: 195 in log files, 88 in Parquet, 55 in pages and 28 in state |
+| A cold old point read within 2 s | `positions`, with 0.1, 1 and 8 million rows | 1.3, 1.8 to 1.9, and 2.0 s |
+| A branch within 10 s | The same | 7.2, 8.1 and 7.9 s |
+| Old reads do not slow current ones | The same, a million rows, three pairs of phases | p99 28, 63 and 15 ms alone, and 26, 31 and 18 ms beside four sessions. Those mostly waited for the store |
+| A backup lags by under a minute | `cost`, with `--interval 30s` | At most 35.2 s in eight rounds |
+
+The added archives all name the same files, so the bucket has far fewer objects than after 35 real days. No sweep had been recorded for them.
+The first sweep after each restart therefore probably reads all of them, which would explain the extra GETs and CPU time. That was not verified.
