@@ -64,8 +64,8 @@ took 1.8 and 1.9 s, a local branch returned its first row after 6.1 and 6.6 s, a
 
 | Goal | Measurement | Result |
 |---|---|---|
-| Nodes do not grow with history | `aging --rows 200000 --rate 1000`, two runs; none against 10,080 archives for each shard | Restart 5.1 and 4.9 s against 4.7 and 4.4. Log disk 64 MiB in both. Storage node 90 and 150 MiB against 115 and 120. Other roles differ by at most 12%, in both directions |
-| That history and ten stopped branches cost at most 5% | The same | **Missed.** CPU of the nodes for each commit: 1,452 and 1,440 µs against 1,541 and 1,525, so 6% more, all on storage nodes. GETs 2.2 times; PUTs equal |
+| Nodes do not grow with history | `aging --rows 200000 --rate 1000`, three runs; none against 10,080 archives for each shard | Restart 3.3 to 5.1 s against 3.5 to 4.7. Log disk 64 MiB in both. Storage node 90 to 150 MiB against 115 to 136. Other roles differ by at most 12%, in both directions |
+| That history and ten stopped branches cost at most 5% | The same | **Missed.** CPU of the nodes for each commit: 1,452, 1,440 and 1,407 µs against 1,541, 1,525 and 1,664, so 6 to 18% more, mostly on storage nodes. GETs 2.2 times; PUTs equal |
 | Storage cost | `cost --rows 1000000 --rate 2500 --seconds 240` | 366 bytes for a commit with 502 of WAL: 195 in log files, 88 in Parquet, 55 in pages and 28 in state |
 | A cold old point read within 2 s | `positions`, with 0.1, 1 and 8 million rows | 1.3, 1.8 to 1.9, and 2.0 s |
 | A branch within 10 s | The same | 7.2, 8.1 and 7.9 s |
