@@ -12,13 +12,61 @@
 **On data that fits in memory, the scan p99 rose 1.74 times.** The medians rose by less than 8%, except that of windows, by 16%. The tail stays
 at 0.9 to 1.4 million rows instead of 29 million, and a scan node takes 1.6 GB instead of 2.1.
 
-There are two effects, and neither cause is confirmed by a profile:
+## Causes and changes
 
-- The first 40 s are cold. A stripe that is rebased before any scan stays closed, where the old nodes kept every row that came from the WAL.
-  A rebase also drops value indexes. Loading a stripe's first image while memory is free is the next thing to try:
-  `experiments/first-image-warming` has a draft that was never compiled.
-- Joins and windows stay at 215 to 245 ms when warm. That appeared after 648ad07, so the suspects are the sorts and tie-breaks of deterministic
-  scans, and the deferred columns.
+Unless a row says otherwise, its figures are from single runs of `--short` on a machine with a load average of 60 to 160 on 32 cores. The
+changes were not timed separately, except the allocator's.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| A node had 448 MiB before the first scan, and 1,479 MiB 20 s later | A stripe that was rebased before any scan stayed closed | While under half of the table memory is in use, a rebase loads all columns. A node then had 1,410 MiB before the first scan |
+| The code | Deterministic order reads tuple addresses, and neither rebases nor warming loaded that column. So each rebase made the next tie-break read and decode it | Both treat it like an attribute |
+| Scans waited 3.9 s for the log at the median and 8.1 s at most, while each node got 0.65 cores | Ingest had the weight of one worker among dozens. It verified and decoded each commit five times, and each batch woke all waiting scans, which then took the shard's lock in turn. This may also be the 3.9 s stall in [stripes](stripes.md) | One decoding, a waiter list by LSN, and workers at nice 10. The weight counts only within the node's scheduling group |
+| The code | The benchmark moves running nodes to 10 cores, where each kept 32 slots. The kernel, and not the scheduler, then chose among queries | Slots follow the affinity |
+| `unreconciled_loans` spent 38 and 40 ms in a row plan that it always abandons | It is 1.7% of the queries and the slowest, so the p99 is near its median | After two abandoned trials in a row, a statement switches at its first review. One execution in 32 gets a full trial |
+| The kernel took a quarter of the scan nodes' CPU time | The allocator returned a join's memory after 2 s, and the next one faulted it in | 20 s on scan nodes |
+| The code | One long snapshot kept the floor 45 s behind, although it had its own view. At 40,000 updates a second that is 1.8 million dead rows | It trails by 5 s |
+
+300 queries of the mix, on two scan nodes:
+
+| Free pages stay | Arenas | User s | System s | Page faults | Resident MiB of a node |
+|---|---|---|---|---|---|
+| 2 s | 16 | 14.4 | 5.1 | 338,000 | 1,217 |
+| 30 s | 16 | 14.9 | 2.2 | 32,000 | 1,487 |
+| 10 s | 4 | 15.0 | 2.7 | 63,000 | 1,251 |
+| 2 s | 4 | 15.4 | 2.5 | 176,000 | 1,194 |
+
+Four arenas were rejected without a measurement, because 64 workers would contend for them.
+
+Wrong guesses:
+
+- That a rebase must keep value indexes. Four lookups rebuild them, so at one lookup a second and one rebase in 150 s, 3% of the stripes lack
+  one. It was not built.
+- That the scans which fell back with "no table descriptor in the log" had met a fault. A reader's locks do not stop `TRUNCATE` or `VACUUM FULL`
+  on the writer, and a scan node drops the old relation at that commit. The message now says so.
+
+## After the changes
+
+One run each on a 32-vCPU machine, without LTO and without the allocator's change. Cells are p50 / p99 in ms.
+
+| Run | All scans, p99 | Selective | Aggregates | Joins | Windows | Freshness wait |
+|---|---|---|---|---|---|---|
+| `--short`, with 11% of the CPU time stolen | 156 | 14 / 57 | 25 / 92 | 54 / 297 | 64 / 230 | 1.7 / 9.6 |
+| 20 million loans, 300 million payments, 8.4 queries a second for 120 s | 1,357 | 18 / 1,551 | 64 / 626 | 271 / 1,424 | 207 / 2,304 | 1.2 / 12 |
+
+In the short run, the selective p99 of the first 20 s was 71 ms. The heaviest templates had medians of 80 to 116 ms, which is operator time.
+
+The large run used `--clients 80 --retention=30s` and disk caches of 9 GB for storage nodes and 3 GB for scan nodes. Loading took 495 s. It kept
+39,935 commits a second, with a p99 of 136 ms before the scans, 265 ms beside them and 9 ms afterwards. The two scan nodes used 0.8 to 1.1
+cores without queries, and 4.5 to 6.0 with them. The tails had 2.3 to 3.2 million rows.
+
+**It started cold.** A node had 3.3 GB before the first scan, 8.8 GB after 30 s and 9.9 GB at the end, and the selective p99 of each 30 s was 3,770,
+661, 364 and 452 ms. The scan nodes had logged eight warnings, whose text was not kept. That is one for each shard of each node, so the likeliest
+cause is a restart from the manifest, after the bulk load had outrun them by the retention of 30 s. A load of 1.5 million rows did not
+reproduce it. A restart now keeps the columns of open images, and the run was not repeated.
+
+A second run on that data, after a restart of the cluster, had the update of every loan as its first event. It was ended after 400 s without a
+report, so the events are unmeasured at this size. The update is now the last event.
 
 ## Cold scans of whole tables
 

@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import wait_until
 from harness.differential.compare import list_columnar_scans
 from harness.ledger import compare_scan_paths
+from harness.writer import pause_processes
 
 ROW_COUNT = 50_000
 QUERIES = {
@@ -62,19 +63,63 @@ def test_running_node_moves_its_tail_to_new_images(cluster):
             wait_until(has_only_image_rows, "every stripe is rebased")
 
 
-def test_rebase_keeps_the_columns_of_unscanned_rows_in_free_memory(cluster):
-    create_entries(cluster, table_memory_mib=256)
-
+def wait_for_rebases(cluster):
     def has_only_image_rows():
         cluster.flush(image_all_stripes=True)
         return get_row_counts(cluster) == [ROW_COUNT, 0, 0]
 
     wait_until(has_only_image_rows, "every stripe is rebased and open")
+
+
+def assert_scan_reads_only_memory(cluster):
     with cluster.connect(columnar="require") as connection:
         # Tuple addresses break the ties.
         sql = "SELECT id, label FROM entries ORDER BY version LIMIT 5"
         [scan] = list_columnar_scans(connection, sql)
         assert (scan["Disk Bytes"], scan["Object Store Bytes"]) == (0, 0)
+
+
+def test_rebase_keeps_the_columns_of_unscanned_rows_in_free_memory(cluster):
+    create_entries(cluster, table_memory_mib=256)
+    wait_for_rebases(cluster)
+    assert_scan_reads_only_memory(cluster)
+
+
+def test_node_that_falls_behind_the_retained_log_keeps_its_columns(start_cluster):
+    options = ["--retention=2s", "--config=log.segment_bytes=1048576", "--set=autovacuum=off"]
+    cluster = start_cluster("--scan-nodes=1", "--readers=0", *options)
+    create_entries(cluster, table_memory_mib=256)
+    wait_for_rebases(cluster)
+    with pause_processes([cluster.get_node("scan1").pid]):
+        # Each batch is more WAL than the socket buffers hold.
+        sql = "SELECT repeat('x', 1000) FROM generate_series(1, 15000)"
+        cluster.query(f"CREATE TABLE filler AS {sql}")
+        flushed_lsn = cluster.flush()
+        cluster.query(f"INSERT INTO filler {sql}")
+        cluster.flush()
+
+        def is_log_trimmed():
+            nodes = cluster.list_nodes("log")
+            reports = [cluster.wait_for_report_field(node.name, "log") for node in nodes]
+            return all(report["start_lsn"] >= flushed_lsn for report in reports)
+
+        wait_until(is_log_trimmed, "each log node has trimmed the first batch")
+    assert_scan_reads_only_memory(cluster)
+
+
+def test_reader_snapshot_of_a_truncated_table_uses_pages_and_says_why(cluster):
+    create_entries(cluster, table_memory_mib=256)
+    sql = "SELECT count(version) FROM entries"
+    with cluster.connect_to_reader(columnar="prefer") as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+        assert connection.execute(sql).fetchone() == (ROW_COUNT,)
+        cluster.query("TRUNCATE entries")
+        with cluster.connect(columnar="require") as writer:
+            assert writer.execute(sql).fetchone() == (0,)
+        connection.execute("SET lakeshared.aggregate_cache = off")
+        scan = list_columnar_scans(connection, sql)[0]
+        assert "dropped or rewritten after the snapshot" in scan["Row Path Reason"]
+        assert connection.execute(sql).fetchone() == (ROW_COUNT,)
 
 
 def test_each_old_snapshot_keeps_one_version_of_a_row(cluster):

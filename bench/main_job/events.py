@@ -9,7 +9,8 @@ from bench.measurement import pin_process
 from harness.cluster import Cluster
 from harness.writer import get_active_writer, query_when_available
 
-EVENT_NAMES = ["bulk-update", "lose-scan", "lose-storage", "lose-log", "lose-writer"]
+# The update is last, because it can take many minutes.
+EVENT_NAMES = ["lose-scan", "lose-storage", "lose-log", "lose-writer", "bulk-update"]
 # One transaction would hold the row lock of every payment's loan until it commits.
 LOANS_PER_TRANSACTION = 10_000
 
@@ -57,4 +58,5 @@ def run_events(
         else:
             replace_node(cluster, name.removeprefix("lose-"), min(spacing_seconds / 4, 30))
         events.append(Event(name, start_time, time.time()))
+        print(f"{name} took {time.time() - start_time:.0f} s", flush=True)
     return events

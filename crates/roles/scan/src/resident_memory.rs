@@ -1,6 +1,6 @@
 //! Keeps the allocator's free pages from raising the resident memory above the node's limits.
 //!
-//! The allocator keeps them for two seconds, in which spilling queries free several times their
+//! The allocator keeps them for 20 seconds, in which spilling queries free several times their
 //! limit. See `journal/memory-grants.md`.
 
 use std::time::Duration;

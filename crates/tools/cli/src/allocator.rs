@@ -20,6 +20,29 @@ const OPTIONS: &std::ffi::CStr = c"background_thread:true,max_background_threads
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static OPTIONS_POINTER: &u8 = &OPTIONS.to_bytes_with_nul()[0];
 
+/// Keeps free pages for 20 s, in which the next large query usually needs them. That saves a scan
+/// node an eighth of its CPU time; see `journal/main-job.md`.
+pub fn delay_purging() {
+    for index in 0..ARENA_COUNT {
+        let mut milliseconds: isize = 20_000;
+        // The first name applies to the arenas that do not exist yet.
+        for name in ["arenas", &format!("arena.{index}")] {
+            let name = format!("{name}.dirty_decay_ms\0");
+            let (value, size) = ((&raw mut milliseconds).cast(), size_of::<isize>());
+            // SAFETY: `name` ends with a NUL byte, and the command reads one `ssize_t`.
+            unsafe {
+                tikv_jemalloc_sys::mallctl(
+                    name.as_ptr().cast(),
+                    null_mut(),
+                    null_mut(),
+                    value,
+                    size,
+                )
+            };
+        }
+    }
+}
+
 /// Returns the free pages of one arena after another to the kernel, while `is_needed` is true.
 pub fn purge_free_memory(is_needed: &dyn Fn() -> bool) {
     static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);

@@ -96,7 +96,10 @@ pub fn run_configured_node(
         Role::Proxy => lakeshared_proxy::run_node(&node),
         Role::Log => lakeshared_log::run_node(&node),
         Role::Storage => lakeshared_storage::run_node(&node),
-        Role::Scan => lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory),
+        Role::Scan => {
+            crate::allocator::delay_purging();
+            lakeshared_scan::run_node(&node, crate::allocator::purge_free_memory)
+        }
         Role::Writer | Role::Reader => {
             lakeshared_compute::run_node(&node, load_access_rules(&node.config)?.as_ref())
         }

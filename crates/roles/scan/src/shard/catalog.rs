@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::ShardResources;
 use crate::store::ColumnStore;
-use crate::table::Table;
+use crate::table::{StripeDirectory, Table};
 
 enum Relation {
     /// It has no descriptor yet, and has had no page in this shard since its creation.
@@ -39,6 +39,10 @@ pub struct Catalog {
     store: Arc<ColumnStore>,
     shard_map: ShardMap,
     relations: HashMap<RelationId, Relation>,
+    /// The tables without any stripe in memory, which periodic tasks skip. They are not in `relations`.
+    idle_tables: HashMap<RelationId, Box<Table>>,
+    /// The floor that an idle table gets at its next use.
+    idle_floor: Lsn,
     /// The views, each by the only LSN at which it is read.
     pub views: BTreeMap<(RelationId, Lsn), Table>,
     /// The tables in which each XID has pending changes.
@@ -51,6 +55,8 @@ impl Catalog {
             store: resources.store.clone(),
             shard_map: resources.config.shard_map,
             relations: HashMap::default(),
+            idle_tables: HashMap::default(),
+            idle_floor: Lsn::INVALID,
             views: BTreeMap::new(),
             written_tables: HashMap::default(),
         }
@@ -71,6 +77,7 @@ impl Catalog {
         if let Some(lsn) = key.view_lsn {
             return self.views.get_mut(&(key.relation, lsn));
         }
+        self.activate_table(key.relation);
         match self.relations.get_mut(&key.relation)? {
             Relation::Empty { .. } => None,
             Relation::Table(table) => Some(table),
@@ -85,6 +92,7 @@ impl Catalog {
         }
     }
 
+    /// Leaves out the idle tables.
     pub fn list_tables(&mut self) -> impl Iterator<Item = (RelationId, &mut Table)> {
         (self.relations.iter_mut()).filter_map(|(&id, relation)| match relation {
             Relation::Empty { .. } => None,
@@ -92,16 +100,47 @@ impl Catalog {
         })
     }
 
+    /// Gives up the LSNs at which a closed stripe cannot be opened from `directory`.
+    pub fn raise_floors_to_files(&mut self, directory: &StripeDirectory) {
+        let raise_floor = |table: &mut Table| table.raise_floor(table.find_min_floor(directory));
+        self.list_tables().for_each(|(_, table)| raise_floor(table));
+        (self.idle_tables.values_mut()).for_each(|table| raise_floor(table));
+    }
+
+    /// Makes each table idle that has nothing in memory, unless `is_needed`. All idle tables then
+    /// have at least `floor`.
+    pub fn deactivate_tables(
+        &mut self,
+        floor: Lsn,
+        is_needed: impl Fn(RelationId, &Table) -> bool,
+    ) {
+        self.idle_floor = floor;
+        let is_idle = |&id: &RelationId, relation: &mut Relation| matches!(relation, Relation::Table(table) if table.is_unloaded() && !is_needed(id, table));
+        for (id, relation) in self.relations.extract_if(is_idle) {
+            if let Relation::Table(table) = relation {
+                self.idle_tables.insert(id, table);
+            }
+        }
+    }
+
+    fn activate_table(&mut self, id: RelationId) {
+        if let Some(mut table) = self.idle_tables.remove(&id) {
+            table.raise_floor(self.idle_floor);
+            self.relations.insert(id, Relation::Table(table));
+        }
+    }
+
     /// Returns each table with its views.
     pub fn list_views(
         &self,
     ) -> impl Iterator<Item = (RelationId, &Table, impl Iterator<Item = &Table>)> {
-        (self.relations.iter()).filter_map(|(&id, relation)| match relation {
+        let tables = (self.relations.iter()).filter_map(|(id, relation)| match relation {
             Relation::Empty { .. } => None,
-            Relation::Table(table) => {
-                let views = self.views.range((id, Lsn::INVALID)..=(id, Lsn::MAX));
-                Some((id, &**table, views.map(|(_, view)| view)))
-            }
+            Relation::Table(table) => Some((id, table)),
+        });
+        tables.chain(&self.idle_tables).map(|(&id, table)| {
+            let views = self.views.range((id, Lsn::INVALID)..=(id, Lsn::MAX));
+            (id, &**table, views.map(|(_, view)| view))
         })
     }
 
@@ -120,6 +159,7 @@ impl Catalog {
 
     pub fn apply_change(&mut self, change: &BlockChange<'_>) {
         let id = change.page.fork.relation;
+        self.activate_table(id);
         let Some(relation) = self.relations.get_mut(&id) else {
             return;
         };
@@ -174,9 +214,11 @@ impl Catalog {
                 database,
                 tablespaces,
             } => {
-                self.relations.retain(|id, _| {
+                let is_kept = |id: &RelationId| {
                     id.database != *database || !tablespaces.contains(&id.tablespace)
-                });
+                };
+                self.relations.retain(|id, _| is_kept(id));
+                self.idle_tables.retain(|id, _| is_kept(id));
                 self.drop_orphaned_views();
             }
             Event::Descriptor(descriptor) => self.apply_descriptor(descriptor, lsn),
@@ -190,6 +232,7 @@ impl Catalog {
     }
 
     fn record_creation(&mut self, relation: RelationId, creation_lsn: Lsn) {
+        self.activate_table(relation);
         let entry = self.relations.entry(relation);
         entry.or_insert(Relation::Empty { creation_lsn });
     }
@@ -210,6 +253,7 @@ impl Catalog {
     fn drop_relations(&mut self, end: &TransactionEnd) {
         for relation in &end.dropped_relations {
             self.relations.remove(relation);
+            self.idle_tables.remove(relation);
         }
         if !end.dropped_relations.is_empty() {
             self.drop_orphaned_views();
@@ -218,7 +262,9 @@ impl Catalog {
 
     fn drop_orphaned_views(&mut self) {
         (self.views).retain(|(relation, _), view| {
-            self.relations.contains_key(relation) || view.get_archive().is_some()
+            self.relations.contains_key(relation)
+                || self.idle_tables.contains_key(relation)
+                || view.get_archive().is_some()
         });
     }
 

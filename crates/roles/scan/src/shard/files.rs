@@ -146,14 +146,7 @@ impl ShardState {
             && !Arc::ptr_eq(directory, &self.directory)
         {
             self.directory = directory.clone();
-            self.raise_floors_to_files();
-        }
-    }
-
-    /// Gives up the LSNs at which a closed stripe cannot be opened.
-    pub(super) fn raise_floors_to_files(&mut self) {
-        for (_, table) in self.catalog.list_tables() {
-            table.raise_floor(table.find_min_floor(&self.directory));
+            self.catalog.raise_floors_to_files(directory);
         }
     }
 }

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lakeshared_log_client::ShardSubscription;
 use lakeshared_types::Lsn;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::Shard;
 use super::catalog::Catalog;
 use super::decoded_batch::DecodedBatch;
 use super::wal::subscribe_to_shards;
-use crate::table::RecentOutcomes;
+use super::{Shard, USE_LIFETIME};
+use crate::table::{RecentOutcomes, Table};
 
 /// The shards apply a batch of this size concurrently.
 const MIN_PARALLEL_BATCH_BYTES: usize = 128 << 10;
@@ -116,8 +116,13 @@ fn load_manifest(shard: &Arc<Shard>) -> anyhow::Result<()> {
         state.outcomes = RecentOutcomes::default();
         state.ingest_error = None;
         state.directory = directory.clone();
-        state.raise_floors_to_files();
+        state.catalog.raise_floors_to_files(&directory);
     }
+    let tables = catalog.list_tables();
+    let rows = tables.flat_map(|(_, table)| Table::list_rows(table).cloned());
+    let image_rows = rows.filter(|rows| rows.columns.has_source());
+    let expiration_time = Instant::now() + USE_LIFETIME;
+    (shard.retained_images.lock()).push((expiration_time, image_rows.collect()));
     drop(catalog);
     shard.applied_lsn.advance_lsn(manifest.covered_lsn);
     shard.state_changed.notify_all();

@@ -15,6 +15,7 @@ const INDEX_BLOCKS_PER_STEP: usize = 256;
 pub fn compact_tables(shard: &Shard) -> bool {
     let views = (shard.state.lock()).raise_floors(&shard.resources, false);
     drop(views);
+    (shard.retained_images.lock()).retain(|(time, _)| Instant::now() < *time);
     let guard = shard.rewrite_lock.lock();
     let rewrites = plan_rewrites(shard);
     let (start_time, mut has_progressed) = (Instant::now(), !rewrites.is_empty());

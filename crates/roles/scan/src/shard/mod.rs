@@ -110,6 +110,9 @@ pub struct Shard {
     /// The memory of the tables that eviction cannot free.
     overhead_charge: Mutex<[MemoryCharge; 2]>,
     change_logs: change_logs::ChangeLogs,
+    /// The segments of the images that were open at a restart from the manifest, until the given
+    /// time. Stripes that open meanwhile share their columns, which stay evictable.
+    retained_images: Mutex<Vec<(Instant, Vec<Arc<SealedRows>>)>>,
     is_stopped: Mutex<bool>,
     stopped: Condvar,
 }
@@ -186,6 +189,7 @@ impl Shard {
             file_watcher: Mutex::default(),
             rewrite_lock: Mutex::default(),
             change_logs: Default::default(),
+            retained_images: Mutex::default(),
             is_stopped: Mutex::new(false),
             stopped: Condvar::new(),
         });

@@ -97,6 +97,10 @@ impl ShardState {
             table.raise_floor(floor);
         }
         self.catalog.views.extend(views);
+        let oldest_lsn = *held_lsns.first().expect("the writer's snapshot is held");
+        (self.catalog).deactivate_tables(oldest_lsn.max(min_floors[0]), |id, table| {
+            self.change_log_ends.contains_key(&id) || table.is_awaiting_image(&self.directory)
+        });
         let covered_lsn =
             (self.load_pins.get_min_lsn()).unwrap_or(self.directory.manifest.covered_lsn);
         let max_outcome_bytes = resources.store.get_limits().memory_bytes / OUTCOME_MEMORY_DIVISOR;

@@ -123,6 +123,14 @@ impl Table {
         })
     }
 
+    /// Tells whether the table has no stripe, row or change in memory.
+    pub fn is_unloaded(&self) -> bool {
+        self.stripes.is_empty()
+            && self.segments.is_empty()
+            && self.pending.is_empty()
+            && self.truncations.is_empty()
+    }
+
     pub fn is_loading(&self) -> bool {
         self.stripes.values().any(Stripe::is_busy)
     }
