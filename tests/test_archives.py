@@ -363,3 +363,27 @@ def test_new_auditor_reads_the_past_with_current_privileges(cluster, reader):
     ]:
         execute(sql)
         assert count_rows() == expected, sql
+
+
+def test_current_and_earlier_privileges_do_not_combine(cluster, reader):
+    cluster.query(
+        """CREATE SCHEMA opened; CREATE SCHEMA closed;
+        CREATE TABLE opened.revoked AS SELECT 1; GRANT SELECT ON opened.revoked TO PUBLIC;
+        CREATE FUNCTION opened.revoked() RETURNS int SECURITY DEFINER RETURN 1;
+        CREATE FUNCTION opened.kept() RETURNS int SECURITY DEFINER RETURN 1;
+        CREATE VIEW opened.report AS SELECT opened.kept() FROM opened.revoked;
+        CREATE TABLE moved AS SELECT 1"""
+    )
+    lsn, _ = read_position(cluster)
+    cluster.query(
+        """CREATE ROLE examiner; GRANT USAGE ON SCHEMA opened TO examiner;
+        GRANT SET ON PARAMETER lakeshared.as_of, lakeshared.current_privileges TO examiner;
+        REVOKE ALL ON opened.revoked FROM PUBLIC; REVOKE ALL ON FUNCTION opened.revoked FROM PUBLIC;
+        GRANT SELECT ON moved, opened.report TO examiner; ALTER TABLE moved SET SCHEMA closed"""
+    )
+    reader.execute("SET ROLE examiner")
+    reader.execute(f"SET lakeshared.as_of = '{lsn}'; SET lakeshared.current_privileges = on")
+    for sql in ["SELECT opened.revoked()", "TABLE opened.revoked", "TABLE moved"]:
+        with pytest.raises(errors.InsufficientPrivilege):
+            reader.execute(sql)
+        assert reader.execute("TABLE opened.report").fetchall() == [(1,)]

@@ -19,7 +19,8 @@ struct ReadAccess {
     lsn: Lsn,
     /// This includes the objects that have been dropped.
     can_read_all: bool,
-    /// The catalogs and OIDs of its schemas, and of the relations that it reads without restriction.
+    /// The catalogs and OIDs of its schemas, and in these, of the functions that it may call and of
+    /// the relations that it reads without restriction.
     objects: HashSet<(Oid, Oid)>,
 }
 
@@ -48,6 +49,65 @@ extern "C" fn has_read_access(catalog: Oid, object: Oid, role: Oid) -> bool {
                 access.can_read_all || access.objects.contains(&(catalog, object))
             })
         })
+}
+
+/// Raises an error for a relation or function that only the earlier catalogs allow, in a schema that
+/// only the newest catalogs allow. `role` could use it at neither time.
+pub(crate) fn check_object_access(catalog: Oid, object: Oid, role: Oid) {
+    if !are_granted() {
+        return;
+    }
+    let schema = get_schema(catalog, object);
+    let is_listed = |access: &ReadAccess| access.objects.contains(&(catalog, object));
+    let is_allowed_now = match catalog {
+        pg_sys::RelationRelationId => has_read_access(catalog, object, role),
+        _ => ACCESS.with_borrow(|access| access.as_ref().is_some_and(is_listed)),
+    };
+    if is_allowed_now || !has_read_access(pg_sys::NamespaceRelationId, schema, role) {
+        return;
+    }
+    let granted_lsn = GRANTED_LSN.take();
+    let had_usage = PgTryBuilder::new(|| has_privilege(pg_sys::NamespaceRelationId, schema, role))
+        .finally(|| GRANTED_LSN.set(granted_lsn))
+        .execute();
+    if !had_usage {
+        // SAFETY: the caller is in a transaction, and the schema exists in the view.
+        unsafe {
+            pg_sys::aclcheck_error(
+                AclResult::ACLCHECK_NO_PRIV,
+                pg_sys::ObjectType::OBJECT_SCHEMA,
+                pg_sys::get_namespace_name(schema),
+            );
+        }
+    }
+}
+
+fn get_schema(catalog: Oid, object: Oid) -> Oid {
+    // SAFETY: the caller is in a transaction.
+    unsafe {
+        match catalog {
+            pg_sys::RelationRelationId => pg_sys::get_rel_namespace(object),
+            _ => pg_sys::get_func_namespace(object),
+        }
+    }
+}
+
+/// Tells whether `user` may use a schema, call a function, or read every row of a relation.
+fn has_privilege(catalog: Oid, object: Oid, user: Oid) -> bool {
+    // SAFETY: the caller is in a transaction.
+    unsafe {
+        let mode = match catalog {
+            pg_sys::NamespaceRelationId => pg_sys::ACL_USAGE,
+            pg_sys::ProcedureRelationId => pg_sys::ACL_EXECUTE,
+            _ => {
+                return pg_sys::pg_class_aclcheck(object, user, pg_sys::ACL_SELECT.into())
+                    == AclResult::ACLCHECK_OK
+                    && pg_sys::check_enable_rls(object, user, true)
+                        != pg_sys::CheckEnableRlsResult::RLS_ENABLED as i32;
+            }
+        };
+        pg_sys::object_aclcheck(catalog, object, user, mode.into()) == AclResult::ACLCHECK_OK
+    }
 }
 
 /// Follows the setting for the view `lsn`, or raises an error. It can move the view.
@@ -90,24 +150,23 @@ fn set_granted_lsn(lsn: Option<Lsn>) {
 fn read_access(user: Oid) -> ReadAccess {
     let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
     let mut objects = HashSet::default();
-    // SAFETY: the caller is in a transaction, and the rows of both catalogs start with their OID.
+    // SAFETY: the caller is in a transaction, and the rows of these catalogs start with their OID.
     unsafe {
-        for catalog in [pg_sys::NamespaceRelationId, pg_sys::RelationRelationId] {
+        for catalog in [
+            pg_sys::NamespaceRelationId,
+            pg_sys::RelationRelationId,
+            pg_sys::ProcedureRelationId,
+        ] {
             let table = pg_sys::table_open(catalog, lock_mode);
             let scan =
                 pg_sys::systable_beginscan(table, Oid::INVALID, false, null_mut(), 0, null_mut());
             while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
                 let oid = *pg_sys::heap_tuple_get_struct::<Oid>(row);
-                let is_readable = if catalog == pg_sys::NamespaceRelationId {
-                    pg_sys::object_aclcheck(catalog, oid, user, pg_sys::ACL_USAGE.into())
-                        == AclResult::ACLCHECK_OK
-                } else {
-                    pg_sys::pg_class_aclcheck(oid, user, pg_sys::ACL_SELECT.into())
-                        == AclResult::ACLCHECK_OK
-                        && pg_sys::check_enable_rls(oid, user, true)
-                            != pg_sys::CheckEnableRlsResult::RLS_ENABLED as i32
-                };
-                objects.extend(is_readable.then_some((catalog, oid)));
+                let has_usage = catalog == pg_sys::NamespaceRelationId
+                    || objects.contains(&(pg_sys::NamespaceRelationId, get_schema(catalog, oid)));
+                if has_usage && has_privilege(catalog, oid, user) {
+                    objects.insert((catalog, oid));
+                }
             }
             pg_sys::systable_endscan(scan);
             pg_sys::table_close(table, lock_mode);

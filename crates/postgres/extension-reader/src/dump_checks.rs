@@ -12,7 +12,7 @@ use pgrx::pg_sys::Oid;
 use pgrx::prelude::*;
 
 use crate::unguarded::run_guarded;
-use crate::{cursors, versions, view};
+use crate::{current_privileges, cursors, versions, view};
 
 static PREVIOUS_PERMISSION_HOOK: OnceLock<pg_sys::ExecutorCheckPerms_hook_type> = OnceLock::new();
 static PREVIOUS_ACCESS_HOOK: OnceLock<pg_sys::object_access_hook_type> = OnceLock::new();
@@ -50,10 +50,21 @@ unsafe extern "C-unwind" fn check_permitted_relations(
     // SAFETY: the list holds `RTEPermissionInfo` nodes. The arguments are passed on unchanged.
     unsafe {
         run_guarded(|| {
+            let entries = PgList::<pg_sys::RTEPermissionInfo>::from_pg(permissions);
+            for entry in entries.iter_ptr() {
+                let role = match (*entry).checkAsUser {
+                    Oid::INVALID => pg_sys::GetUserId(),
+                    role => role,
+                };
+                current_privileges::check_object_access(
+                    pg_sys::RelationRelationId,
+                    (*entry).relid,
+                    role,
+                );
+            }
             let Some(lsns) = cursors::check_snapshot_lsn(versions::get_read_lsn()) else {
                 return;
             };
-            let entries = PgList::<pg_sys::RTEPermissionInfo>::from_pg(permissions);
             for oid in entries.iter_ptr().map(|entry| (*entry).relid) {
                 if pg_sys::IsCatalogRelationOid(oid) {
                     refuse_mixed_definitions();
@@ -81,8 +92,11 @@ unsafe extern "C-unwind" fn check_function_call(
     // SAFETY: a pinned function exists. The arguments are passed on unchanged.
     unsafe {
         run_guarded(|| {
-            if access == pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE
-                && object.to_u32() < pg_sys::FirstUnpinnedObjectId
+            if access != pg_sys::ObjectAccessType::OAT_FUNCTION_EXECUTE {
+                return;
+            }
+            current_privileges::check_object_access(catalog, object, pg_sys::GetUserId());
+            if object.to_u32() < pg_sys::FirstUnpinnedObjectId
                 && versions::get_read_lsn() != view::get_view_lsn()
             {
                 let name = read_c_string(pg_sys::get_func_name(object));
