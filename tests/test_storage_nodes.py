@@ -269,7 +269,9 @@ def test_idle_cluster_deletes_a_replaced_file(start_cluster):
 
 
 def test_history_expires_while_both_followers_of_a_shard_are_down(start_cluster):
-    cluster = start_cluster("--storage-nodes=3", *CHURN_OPTIONS, "--set=shared_buffers=32MB")
+    cluster = start_cluster(
+        "--storage-nodes=3", *CHURN_OPTIONS, "--set=shared_buffers=32MB", "--config=repair.delay=1h"
+    )
     sql = "SELECT pg_logical_emit_message(true, '', '')::text"
     wait_until(
         lambda: "every follower is present" in cluster.read_log("storage3"),
@@ -283,5 +285,4 @@ def test_history_expires_while_both_followers_of_a_shard_are_down(start_cluster)
     wait_until(
         lambda: any(shard["gc_horizon"] >= lsn for shard in get_shards(cluster, "storage3")),
         "the history floor advances",
-        15,
     )
