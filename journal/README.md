@@ -109,8 +109,10 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Calls between scan nodes, and one coordinator](scan-rpc.md)
 - [How a scan node decides which rows are visible](scan-visibility.md)
 - [The latency of selective queries](selective-latency.md)
+- [Doubling the shard count](shard-doubling.md)
 - [Stripes on scan nodes](stripes.md)
 - [What TPC-H showed about the operators](tpch-operators.md)
+- [SQL that the planner's authors had not seen](unseen-sql.md)
 - [Windows, sorts, percentiles and set operations on scan nodes](window-operators.md)
 
 ## Testing and measurements
@@ -214,6 +216,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A held cursor printed the object names of as_of](bug-held-cursor-object-names.md)
 - [A held whole row of pg_stats had the enum label of as_of](bug-held-statistics-row.md)
 - [The history checker's columnar reads took the row path](bug-history-checker-read-pages.md)
+- [Faults in snapshots, backups and old reads](bug-history-copies.md)
 - [Hung log disks ignored `writer.majority_timeout`](bug-hung-log-disks.md)
 - [Hydration took memory outside the storage node's limits](bug-hydration-memory.md)
 - [An encoding error of `iceberg publish` named no column](bug-iceberg-encoding-error.md)
