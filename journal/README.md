@@ -111,6 +111,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [The latency of selective queries](selective-latency.md)
 - [Doubling the shard count](shard-doubling.md)
 - [Stripes on scan nodes](stripes.md)
+- [Finding intermittent tests by their margins](test-margins.md)
 - [What TPC-H showed about the operators](tpch-operators.md)
 - [SQL that the planner's authors had not seen](unseen-sql.md)
 - [Windows, sorts, percentiles and set operations on scan nodes](window-operators.md)

@@ -26,6 +26,6 @@ An independent tester (a model) of storage then found that cold page reads of 4 
 nodes to 4.5 to 5 GiB. A read decoded the default for every row of its pages, 1.8 MB for each page, and the size of its steps counted only columns.
 
 Each byte of a missing value now counts as one value, so a step decodes about 1 MiB of them, or one page. This also applies to existing images.
-In one run of that case, the nodes peaked at 449 and 770 MiB. Speed was not measured.
+In one run of that case, the nodes peaked at 449 and 770 MiB. Speed was not measured. [Reads later stopped copying them.](test-margins.md)
 The test is `test_page_reads_of_a_table_with_a_large_default_take_bounded_memory` in `tests/test_scan_memory.py`.
 [Scan nodes had this problem too.](bug-scan-of-large-default.md)

@@ -1,0 +1,22 @@
+# Finding intermittent tests by their margins
+
+**Problem.** Two tests failed in CI after the whole suite had passed on the same code. One run takes 20 minutes, so repetition alone finds few such tests.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `test_killed_and_paused_owners_lose_and_duplicate_nothing` | A resumed owner logged the loss of its shard only if a poll preceded its next publication | Both paths log it |
+| `test_hydration_takes_bounded_memory`, 382 of 300 MiB | Each page read copied an 8 KB default for every row, and the allocator kept the freed copies | Reads omit values that a tuple lacks. Peaks fell to 126 and 128 MiB |
+
+The second had peaks of 156 to 348 MiB in 90 restarts, two of them over the limit. Without free pages and huge pages, 24 restarts gave 74 to 82 MiB.
+A wrong guess was the first flush after the restart: without it, the peak fell by only 20 MiB.
+
+**Method.** One run beside a load of 100 to 300 recorded the operands of each passing inequality, through pytest's `pytest_assertion_pass` hook, and the
+fraction of its timeout that each `wait_until` used. Only one of its 2,226 tests failed, but three passing ones were near their limits:
+
+| Test | Margin | Cause | Fix |
+|---|---|---|---|
+| `test_scan_of_a_large_default_takes_bounded_memory` | 393 of 400 MiB | The same copies, in the decoder of column ranges | 106 MiB |
+| `test_node_is_degraded_while_its_images_fail`, `test_owner_that_cannot_upload_routine_images_loses_its_shard` | 110 of 120 s, and 40 of 45 s | The tests' proxy denied uploads with an HTML page, which [is now repeated](store-response-classes.md) for 30 s | It sends an S3 error |
+| `test_counters_pass_the_boundary` | Failed: a killed process seemed to survive | By inference, another cluster reused a PID while the harness listed the processes. PostgreSQL had logged its shutdown, and PIDs wrapped every few seconds | The wait ignores processes that started after it |
+
+No limit was raised.
