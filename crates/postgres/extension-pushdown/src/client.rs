@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use lakeshared_config::{ClusterConfig, NodeConfig};
 use lakeshared_net::{Connection, Connector, NetError};
 use lakeshared_plan::{
-    Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse, ScanStatistics,
+    Plan, Query, ResultBatch, SCAN_SERVICE, ScanError, ScanRequest, ScanResponse, ScanStatistics,
 };
 use lakeshared_types::failover::{MAX_SILENCE, RESPONSE_TIMEOUT};
 use nix::poll::{PollFd, PollFlags, poll};
@@ -33,6 +33,8 @@ thread_local! {
 struct NodeConnection {
     node: ScanNode,
     connection: Connection,
+    /// A response that was received ahead of its use.
+    next_response: Option<ScanResponse>,
 }
 
 pub enum ScanEvent {
@@ -75,6 +77,15 @@ fn take_idle_connection(node: &ScanNode) -> Option<Connection> {
     })
 }
 
+/// Tells whether `plan` reads all of its input before it returns a row.
+fn is_blocking_plan(plan: &Plan) -> bool {
+    match plan {
+        Plan::Filter { input, .. } | Plan::Project { input, .. } => is_blocking_plan(input),
+        Plan::Aggregate { .. } | Plan::TopN { .. } => true,
+        _ => false,
+    }
+}
+
 /// Returns the first response other than a heartbeat. `timeout` bounds the node's silence.
 fn send_request(
     node: &ScanNode,
@@ -83,15 +94,19 @@ fn send_request(
 ) -> Result<(NodeConnection, ScanResponse), NetError> {
     let _registration = node.register_wait();
     let send_on = |connection, is_new| {
-        let mut connection = NodeConnection {
-            node: node.clone(),
-            connection,
-        };
+        let mut connection = NodeConnection::new(node.clone(), connection);
         connection.connection.sender.send(request)?;
         if is_new {
             connect_to_other_nodes(&connection);
         }
         let response = connection.receive_response(timeout)?;
+        // A failure after the first returned row has no retry, so a result of one batch waits for its end.
+        if let (ScanResponse::Batch(_), ScanRequest::Execute(query) | ScanRequest::Offer(query)) =
+            (&response, request)
+            && is_blocking_plan(&query.plan)
+        {
+            connection.next_response = Some(connection.receive_response(LAST_RESORT_TIMEOUT)?);
+        }
         Ok((connection, response))
     };
     match take_idle_connection(node).map(|connection| send_on(connection, false)) {
@@ -150,14 +165,25 @@ fn connect_to_other_nodes(busy: &NodeConnection) {
             && connection.set_blocking().is_ok()
             && (connection.sender.set_write_timeout(LAST_RESORT_TIMEOUT)).is_ok()
         {
-            NodeConnection { node, connection }.release_connection();
+            NodeConnection::new(node, connection).release_connection();
         }
     }
 }
 
 impl NodeConnection {
+    fn new(node: ScanNode, connection: Connection) -> NodeConnection {
+        NodeConnection {
+            node,
+            connection,
+            next_response: None,
+        }
+    }
+
     /// Consumes heartbeats and reports of silent peers. It raises an error on an interrupt.
     fn receive_response(&mut self, timeout: Duration) -> Result<ScanResponse, NetError> {
+        if let Some(response) = self.next_response.take() {
+            return Ok(response);
+        }
         let mut silent_time = Duration::ZERO;
         while silent_time < timeout {
             check_for_interrupts!();
