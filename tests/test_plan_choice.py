@@ -96,7 +96,7 @@ def test_each_kind_of_destination_gets_the_rows_of_the_second_plan(connection):
     [
         ("SET lakeshared.plan_switch_delay = -1", LATE_ROWS_SQL),
         ("BEGIN ISOLATION LEVEL SERIALIZABLE", LATE_ROWS_SQL),
-        ("BEGIN; ALTER TABLE entries ALTER day SET DEFAULT 0", LATE_ROWS_SQL),
+        ("BEGIN; ALTER TABLE entries ADD rank float8 DEFAULT random()", LATE_ROWS_SQL),
         ("", LATE_ROWS_SQL.replace("WHERE", "WHERE random() < 2 AND")),
         ("", "SELECT sum(amount) FROM entries WHERE entry_id < 9"),
     ],
