@@ -6,17 +6,18 @@ PYTHON_TOOLS := build/venv/bin
 # Each test worker runs a whole cluster.
 TEST_WORKERS ?= $(shell echo $$((($$(nproc) * 2 + 6) / 5)))
 FUZZ_SECONDS ?= 60
+CONCURRENT := --no-print-directory --jobs --old-file=packages --old-file=test-packages
 EXTENSION_STAMPS := $(patsubst %,build/%.stamp,pgvector pgaudit-17 pg-cron pg-partman)
 # `no` saves 17 core-minutes after each change of a PostgreSQL patch, and gives a slower server.
 OPTIMIZE_POSTGRES ?= yes
 SERVER := $(if $(filter no,$(OPTIMIZE_POSTGRES)),build/postgres/src/backend/postgres,build/postgres-optimized)
 
 .PHONY: build rust-programs release install demo test fuzz lint postgres python-environment packages
-.PHONY: rust-tests test-packages test-tools seeded-bugs seeded-programs
+.PHONY: rust-test-programs rust-tests python-tests test-packages test-tools seeded-bugs seeded-programs
 
 # The two builds run concurrently, because each has long serial phases.
 build: postgres dist/share/NOTICES.rust
-	@$(MAKE) --no-print-directory --jobs --old-file=packages rust-programs $(filter %-optimized,$(SERVER))
+	@$(MAKE) $(CONCURRENT) rust-programs $(filter %-optimized,$(SERVER))
 	install --compare -m 755 $(SERVER) dist/bin/postgres
 
 build/postgres-optimized: build/postgres.stamp postgres/optimize.sh $(wildcard postgres/training/*)
@@ -41,14 +42,19 @@ install: build
 demo: build python-environment
 	@$(PYTHON_TOOLS)/python -u -m bench.demo demo-data
 
-# Each Cargo profile has its own lock and long serial phases, so the three are built concurrently.
+# Each Cargo profile has its own lock and long serial phases, and the Rust tests mostly wait.
 test: test-packages
-	@$(MAKE) --no-print-directory --jobs --old-file=packages --old-file=test-packages rust-tests build test-tools seeded-bugs
-	cargo test --workspace
-	$(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
+	@$(MAKE) $(CONCURRENT) rust-test-programs build test-tools seeded-bugs
+	@$(MAKE) $(CONCURRENT) rust-tests python-tests
 
-rust-tests: lint
+rust-test-programs: lint
 	cargo test --workspace --no-run
+
+rust-tests:
+	cargo test --workspace --quiet
+
+python-tests:
+	MAKEFLAGS= $(PYTHON_TOOLS)/pytest --numprocesses $(TEST_WORKERS) --dist loadfile --no-loadscope-reorder --durations 10
 
 fuzz: packages
 	scripts/fuzz.sh $(FUZZ_SECONDS) $(FUZZ_TARGETS)
