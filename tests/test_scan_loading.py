@@ -124,16 +124,18 @@ def test_first_scan_of_many_partitions_loads_them_together(
     )
     cluster.flush(image_all_stripes=True)
     cluster.kill_nodes("scan1", empty_disks=True)
-    image_paths, has_enough_requests = set(), threading.Event()
+    image_paths, waiting_paths, has_enough_requests = set(), set(), threading.Event()
 
     def delay_images(request):
-        """No image arrives until half of them were requested."""
-        if ".parquet" not in request.path:
-            return True
-        image_paths.add(request.path)
-        if len(image_paths) >= partition_count // 2:
-            has_enough_requests.set()
-        return has_enough_requests.wait(60)
+        """The timeout lets a smaller load finish that the node began before the query."""
+        if ".parquet" in request.path:
+            image_paths.add(request.path)
+            waiting_paths.add(request.path)
+            if len(waiting_paths) >= partition_count // 4:
+                has_enough_requests.set()
+            has_enough_requests.wait(3)
+            waiting_paths.discard(request.path)
+        return True
 
     with (
         record_store_requests(cluster, delay_images) as (config_path, _),
@@ -143,7 +145,7 @@ def test_first_scan_of_many_partitions_loads_them_together(
         cluster.wait_for_node_reports("scan1")
         rows = connection.execute("SELECT sum(id) FROM events").fetchall()
     assert rows == [(sum(range(partition_count)),)]
-    assert len(image_paths) == partition_count
+    assert len(image_paths) == partition_count and has_enough_requests.is_set()
 
 
 @pytest.mark.parametrize("row_count", [0, 1000])
