@@ -68,6 +68,19 @@ reproduce it. A restart now keeps the columns of open images, and the run was no
 A second run on that data, after a restart of the cluster, had the update of every loan as its first event. It was ended after 400 s without a
 report, so the events are unmeasured at this size. The update is now the last event.
 
+## Beside the release
+
+The same command on an idle machine, alternating. Steal time was at most 0.9%. Cells are p99 in ms.
+
+| Build | All scans | Selective | Joins | Windows | Freshness wait | Commits before scans | Beside them | After them |
+|---|---|---|---|---|---|---|---|---|
+| 5f2ef75 | 168; 122; 121 | 48; 50; 43 | 227; 166; 170 | 266; 133; 121 | 20; 19; 14 | 8.9; 7.4; 357 | 56; 9.4; 10.0 | 9.2; 13.9; 8.5 |
+| 56976f1 | 80; 74; 69 | 37; 37; 37 | 106; 109; 98 | 91; 81; 75 | 6.3; 5.8; 6.1 | 906; 7.5; 5.1 | 6.2; 7.0; 5.6 | 5.6; 5.4; 5.2 |
+
+The median scan p99 is 0.61 of the release's. The run does not separate the changes above from those of the [operators](operator-copies.md) and the
+[server](optimized-server.md). The writer's anonymous memory rose from 790 to 2,220 MiB; the suspect is `private_huge_pages`. The slowest join still takes
+about 300 ms, always in the first 20 s. Both builds stalled commits once after the load.
+
 ## Cold scans of whole tables
 
 These figures, for `delinquency_by_dealer` on 100 million loans at de66456, describe the design that stripes replaced.
