@@ -20,3 +20,6 @@ fraction of its timeout that each `wait_until` used. Only one of its 2,226 tests
 | `test_counters_pass_the_boundary` | Failed: a killed process seemed to survive | By inference, another cluster reused a PID while the harness listed the processes. PostgreSQL had logged its shutdown, and PIDs wrapped every few seconds | The wait ignores processes that started after it |
 
 No limit was raised.
+
+Two later failures came from valid interleavings. The main job's checker pauses for 2 s between checks, so it noticed the killed writer more than a
+second after the failover; an error is now expected from each client that the killed writer had. A barrier of 100 image requests blocked two loads of 32 and 64 stripes.

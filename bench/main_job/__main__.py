@@ -143,12 +143,16 @@ class Run:
         print(f"  scan p99 {compute_p99(item.milliseconds for item in self.executions):.1f} ms")
 
     def list_unexpected_errors(self, writes: Writes) -> list[str]:
-        """Only the loss of the writer may interrupt its clients."""
+        """Only the loss of the writer may interrupt its clients. An idle client notices it late."""
         failovers = [event for event in self.events if event.name == "lose-writer"]
         return [
             message
-            for error_time, message in writes.errors
-            if not any(event.start_time <= error_time <= event.end_time + 1 for event in failovers)
+            for client_start_time, error_time, message in writes.errors
+            if not any(
+                event.start_time <= error_time
+                and (client_start_time < event.start_time or error_time <= event.end_time + 1)
+                for event in failovers
+            )
         ]
 
 
