@@ -67,3 +67,19 @@ With one of the two nodes killed, no query failed, and each of eight repeated qu
   The others filter on a column with many values, or have an extreme.
 - **Parameters inside an aggregate's argument** (`vintage_yield`, `expected_loss`) take 15%, and a top-N without an aggregation (`rank_within_dealer`) 6%.
 - **A key index for joins.** It was not among the largest costs of the mix: those whose keys change took 4 to 15 ms there, which will grow with the table.
+
+## The agent mix beside 40,000 commits a second
+
+`bench.main_job --short --check none --agent-rate 100 --seconds 60 --agent-warm-up-seconds 40` ran at 56976f1 with 10 scan cores, alternating the two settings.
+
+| | Cache off | Cache on |
+|---|---|---|
+| Worst steal time, % | 11.8; 1.0; 5.8 | 0.6; 4.2; 0.4 |
+| p99 of all scans, ms | 250; 165; 237 | 177; 221; 192 |
+| Of windows | 282; 190; 245 | 510; 469; 432 |
+| Slowest query | 500; 302; 595 | 903; 1,848; 823 |
+| CPU ms of a repeat | 56; 52; 55 | 22; 24; 22 |
+| With new parameters | 45; 42; 44 | 45; 47; 43 |
+| Of a variation | 67; 63; 67 | 63; 67; 63 |
+
+**The cache saves 38% of the CPU time, but gives no clear gain in the p99, and doubles that of windows.** The cause is unknown.
