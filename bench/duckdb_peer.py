@@ -15,9 +15,11 @@ from harness.cluster import Row, run_program
 from harness.ledger import connect_to_dsn
 
 TABLE_NAMES = ["dealers", "loans", "payments"]
-# A partitioned table has no pages itself, and a range of ctid applies to each partition.
-PAGE_COUNT_SQL = """SELECT coalesce(max(pg_relation_size(relid)), pg_relation_size(%(name)s)) / 8192
-                    FROM pg_partition_tree(%(name)s)"""
+# Returns the table's partitions, or the table itself, with their page counts.
+PAGE_COUNTS_SQL = """SELECT oid::regclass::text, pg_relation_size(oid) / 8192 FROM pg_class
+                     WHERE relkind = 'r' AND (oid = %(name)s::text::regclass OR oid IN
+                         (SELECT relid FROM pg_partition_tree(%(name)s::text::regclass)))
+                     ORDER BY 1"""
 # A table is copied in ranges of this many pages, of which this many are on disk at once.
 PAGES_PER_FILE = 4096
 FILES_PER_STEP = 16
@@ -67,10 +69,11 @@ class DuckdbPeer:
         for name in TABLE_NAMES:
             with connect_to_dsn(dsn, "off") as connection:
                 connection.execute(setup)
-                [(page_count,)] = connection.execute(PAGE_COUNT_SQL, {"name": name})
+                page_counts = connection.execute(PAGE_COUNTS_SQL, {"name": name}).fetchall()
             queries = [
-                f"SELECT * FROM {name} WHERE ctid >= '({page},0)'"
+                f"SELECT * FROM {relation} WHERE ctid >= '({page},0)'"
                 f" AND ctid < '({page + PAGES_PER_FILE},0)'"
+                for relation, page_count in page_counts
                 for page in range(0, page_count + 1, PAGES_PER_FILE)
             ]
             self.copy_rows(dsn, name, queries, setup)

@@ -18,6 +18,12 @@ def get_percentile(sorted_values: Sequence[float], percent: float) -> float:
     return sorted_values[max(math.ceil(len(sorted_values) * percent / 100), 1) - 1]
 
 
+def compute_p99(milliseconds: Iterable[float]) -> float:
+    """Returns NaN without samples."""
+    values = sorted(milliseconds)
+    return get_percentile(values, 99) if values else math.nan
+
+
 def format_latencies(milliseconds: Iterable[float]) -> str:
     values = sorted(milliseconds)
     if not values:

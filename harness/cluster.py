@@ -246,8 +246,9 @@ class Cluster:
         )
         if empty_disks:
             for node in nodes:
-                shutil.rmtree(node.data_directory)
-                node.data_directory.mkdir()
+                directory = node.data_directory.resolve()
+                shutil.rmtree(directory)
+                directory.mkdir()
 
     def restart_from_empty_disks(self) -> None:
         """Leaves the log nodes and the object store as the only copies of the data."""

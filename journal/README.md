@@ -129,6 +129,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Checking the guarantees from client histories](history-checker.md)
 - [Faults of similar systems, and the tests for them](known-faults.md)
 - [The main job before and after stripes](main-job.md)
+- [The main job for an hour](main-job-hour.md)
 - [Figures of release 0.1.0](release-figures.md)
 
 ## Bugs

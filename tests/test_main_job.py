@@ -17,6 +17,7 @@ def test_answers_stay_right_through_every_event(tmp_path):
     result = subprocess.run(command, cwd=REPOSITORY_ROOT, capture_output=True, text=True)
     output = result.stdout + result.stderr
     assert f"{len(load_templates())} answers checked, 0 problems" in output, output
+    assert "reconciliation, 0 problems" in output, output
     assert all(f"commits, {name}, " in output for name in EVENT_NAMES), output
     intervals = json.loads((tmp_path / "intervals.json").read_text())
     assert {"commit p99", "aggregate p99", "scan MiB", "objects"} <= set().union(*intervals)

@@ -2,6 +2,7 @@
 
 import argparse
 import itertools
+import math
 import random
 import threading
 import time
@@ -101,14 +102,17 @@ def run_agents(
     queries = AgentQueries(templates, arguments.loans, arguments.seed)
     queues = {role: SimpleQueue[Request | None]() for role in ROLE_POLICIES}
     roles = list(itertools.islice(itertools.cycle(queues), max(arguments.clients, len(queues))))
-    results: list[AgentExecution] = []
+    executions: list[Execution] = []
+    report_start_time = math.inf
     is_done = threading.Event()
 
     def run_session(role: str, connection: Connection) -> None:
         connection.execute(f"SET ROLE {role}")
         cpu_milliseconds = 0.0
         while request := queues[role].get():
-            results.append(run_request(connection, request, cpu_milliseconds))
+            execution = run_request(connection, request, cpu_milliseconds)
+            if execution.error or execution.start_time >= report_start_time:
+                executions.append(execution)
             cpu_milliseconds = read_scan_cpu_milliseconds(connection)
 
     def send_requests() -> None:
@@ -120,7 +124,6 @@ def run_agents(
             query = queries.draw_query()
             queues[query.role].put(Request(query, start_time, index % CHECK_INTERVAL == 0))
 
-    executions: list[Execution] = []
     with ExitStack() as stack:
         connections = [stack.enter_context(connect_analyst(cluster, arguments)) for _ in roles]
         executor = stack.enter_context(ThreadPoolExecutor(len(roles) + 1))
@@ -128,7 +131,7 @@ def run_agents(
         sender = executor.submit(send_requests)
         try:
             time.sleep(arguments.agent_warm_up_seconds)
-            start_time = time.perf_counter()
+            report_start_time = time.perf_counter()
             yield executions
         finally:
             is_done.set()
@@ -136,9 +139,7 @@ def run_agents(
                 queues[role].put(None)
         sender.result()
         list(sessions)
-    reported = [item for item in results if item.error or item.start_time >= start_time]
-    executions += reported
-    print_kinds(reported)
+    print_kinds([item for item in executions if isinstance(item, AgentExecution)])
 
 
 def print_kinds(executions: Sequence[AgentExecution]) -> None:

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 from bench.measurement import pin_process
@@ -47,9 +47,9 @@ def replace_node(cluster: Cluster, role: str, outage_seconds: float) -> None:
 
 def run_events(
     cluster: Cluster, names: Sequence[str], loan_count: int, seconds: float
-) -> list[Event]:
+) -> Iterator[Event]:
     """Spreads the events evenly over `seconds`. One that takes longer delays the others."""
-    first_time, spacing_seconds, events = time.time(), seconds / (len(names) + 1), []
+    first_time, spacing_seconds = time.time(), seconds / (len(names) + 1)
     for index, name in enumerate(names, 1):
         time.sleep(max(first_time + index * spacing_seconds - time.time(), 0))
         start_time = time.time()
@@ -57,6 +57,5 @@ def run_events(
             update_every_loan(cluster, loan_count)
         else:
             replace_node(cluster, name.removeprefix("lose-"), min(spacing_seconds / 4, 30))
-        events.append(Event(name, start_time, time.time()))
         print(f"{name} took {time.time() - start_time:.0f} s", flush=True)
-    return events
+        yield Event(name, start_time, time.time())

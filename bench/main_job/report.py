@@ -1,17 +1,18 @@
 """The table and the plot of a run's intervals."""
 
+import csv
 import json
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from matplotlib.figure import Figure
 
+from bench.analyst_mix.clients import Execution
 from bench.analyst_mix.queries import CLASS_WEIGHTS
 from bench.main_job.events import Event
 from bench.main_job.resources import MEASURED_ROLES
-from bench.measurement import get_percentile
 
 PANELS = {
     "commits/s": ["commits/s"],
@@ -21,6 +22,8 @@ PANELS = {
     "rows": ["tail rows", "dead rows"],
     "bucket": ["objects", "bucket MiB"],
 }
+UNPLOTTED_NAMES = ["queries/s", "failed", "wait p99", "vacuums", "stolen %"]
+COLUMN_NAMES = ["second", *(name for names in PANELS.values() for name in names), *UNPLOTTED_NAMES]
 
 
 @dataclass(frozen=True)
@@ -30,39 +33,50 @@ class Interval:
     values: dict[str, float]
 
 
-def compute_p99(milliseconds: Iterable[float]) -> float:
-    """Returns NaN without samples."""
-    values = sorted(milliseconds)
-    return get_percentile(values, 99) if values else math.nan
-
-
 def format_value(value: float) -> str:
     if math.isnan(value):
         return "-"
     return f"{value:.1f}" if 0 < value < 100 else f"{value:.0f}"
 
 
-def print_intervals(intervals: Sequence[Interval], start_time: float) -> None:
-    names = ["second", *(name for names in PANELS.values() for name in names), "stolen %"]
-    print(*names, sep="  ")
-    for interval in intervals:
-        values = {"second": interval.end_time - start_time} | interval.values
-        print(
-            *(format_value(values.get(name, math.nan)).rjust(len(name)) for name in names), sep="  "
+def print_header() -> None:
+    print(*COLUMN_NAMES, sep="  ")
+
+
+def print_interval(interval: Interval, start_time: float) -> None:
+    values = {"second": interval.end_time - start_time} | interval.values
+    cells = (format_value(values.get(name, math.nan)).rjust(len(name)) for name in COLUMN_NAMES)
+    print(*cells, sep="  ", flush=True)
+
+
+def save_intervals(intervals: Sequence[Interval], start_time: float, directory: Path) -> None:
+    rows = [
+        {"minute": (item.end_time - start_time) / 60}
+        | {name: value for name, value in item.values.items() if not math.isnan(value)}
+        for item in intervals
+    ]
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "intervals.json").write_text(json.dumps(rows, indent=1))
+
+
+def save_executions(executions: Sequence[Execution], start_counter: float, directory: Path) -> None:
+    """`start_counter` is the value of time.perf_counter at the start of the first interval."""
+    with (directory / "queries.csv").open("w", newline="") as file:
+        writer = csv.writer(file)
+        writer.writerow(["second", "class", "template", "milliseconds", "freshness wait", "error"])
+        writer.writerows(
+            [
+                *(item.start_time - start_counter, item.template.query_class, item.template.name),
+                *(item.milliseconds, item.wait_milliseconds.get("freshness wait"), item.error),
+            ]
+            for item in executions
         )
 
 
-def save_intervals(
+def plot_intervals(
     intervals: Sequence[Interval], events: Sequence[Event], start_time: float, directory: Path
 ) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
     minutes = [(interval.end_time - start_time) / 60 for interval in intervals]
-    rows = [
-        {"minute": minute}
-        | {name: value for name, value in item.values.items() if not math.isnan(value)}
-        for minute, item in zip(minutes, intervals, strict=True)
-    ]
-    (directory / "intervals.json").write_text(json.dumps(rows, indent=1))
     figure = Figure(figsize=(10, 12), layout="constrained")
     for index, (label, names) in enumerate(PANELS.items(), 1):
         axes = figure.add_subplot(len(PANELS), 1, index, xlabel="minute", ylabel=label)

@@ -38,5 +38,9 @@ def measure_resources(cluster: Cluster) -> dict[str, float]:
         sql = "SELECT sum(tail_row_count), sum(dead_row_count) FROM lakeshared.tables"
         [counts] = connection.execute(sql)
         values["tail rows"], values["dead rows"] = (float(count or 0) for count in counts)
+    # A new writer counts from 0.
+    with suppress(psycopg.OperationalError):
+        [(count,)] = cluster.query("SELECT sum(autovacuum_count) FROM pg_stat_user_tables")
+        values["vacuums"] = float(count)
     values["objects"], values["bucket MiB"] = measure_directory(cluster.bucket_directory)
     return values

@@ -6,25 +6,25 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import psycopg
 
-from bench.commits.runs import TMPFS_DIRECTORY, Transaction, TransactionLogs
+from bench.commits.runs import TMPFS_DIRECTORY
 from bench.load import Load, Measurements, run_checker
+from bench.main_job.commit_log import CommitLog
 from harness.cluster import Cluster
 from harness.ledger import run_write_mix
 
-LOGGED_TRANSACTIONS_PER_SECOND = 2000
+LOGGED_TRANSACTIONS_PER_SECOND = 1000
 POLL_INTERVAL_SECONDS = 0.1
 
 
 @dataclass
 class Writes:
-    sampling_rate: float
-    transactions: list[Transaction] = field(default_factory=list)
+    log: CommitLog
     # The Unix times at which pgbench or the checker started and then failed, and the errors.
     errors: list[tuple[float, float, str]] = field(default_factory=list)
     checks: Measurements = field(default_factory=Measurements)
@@ -32,12 +32,11 @@ class Writes:
 
 @contextmanager
 def run_writes(cluster: Cluster, load: Load) -> Iterator[Writes]:
-    """The transactions are read after the block, because parsing would delay the scan clients."""
-    writes = Writes(min(LOGGED_TRANSACTIONS_PER_SECOND / (load.write_rate or 1), 1))
+    sampling_rate = min(LOGGED_TRANSACTIONS_PER_SECOND / (load.write_rate or 1), 1)
     is_done = threading.Event()
 
     def repeat_pgbench(log_directory: str) -> None:
-        options = [*load.list_pgbench_options(), "--log", f"--sampling-rate={writes.sampling_rate}"]
+        options = [*load.list_pgbench_options(), "--log", f"--sampling-rate={sampling_rate}"]
         for index in itertools.count():
             start_time = time.time()
             log_option = f"--log-prefix={log_directory}/{index}"
@@ -58,16 +57,16 @@ def run_writes(cluster: Cluster, load: Load) -> Iterator[Writes]:
             except psycopg.Error as error:
                 writes.errors.append((start_time, time.time(), f"freshness check: {error}"))
 
-    with tempfile.TemporaryDirectory(dir=TMPFS_DIRECTORY) as log_directory:
-        with ThreadPoolExecutor() as executor:
-            tasks = [
-                executor.submit(repeat_pgbench, log_directory),
-                executor.submit(repeat_checker),
-            ]
-            try:
-                yield writes
-            finally:
-                is_done.set()
-        for task in tasks:
-            task.result()
-        writes.transactions = TransactionLogs(Path(log_directory)).read_transactions()
+    with (
+        tempfile.TemporaryDirectory(dir=TMPFS_DIRECTORY) as log_directory,
+        closing(CommitLog(Path(log_directory), sampling_rate)) as log,
+        ThreadPoolExecutor() as executor,
+    ):
+        writes = Writes(log)
+        tasks = [executor.submit(repeat_pgbench, log_directory), executor.submit(repeat_checker)]
+        try:
+            yield writes
+        finally:
+            is_done.set()
+    for task in tasks:
+        task.result()
