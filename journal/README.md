@@ -120,6 +120,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 - [The analyst mix, and how its answers are checked](analyst-mix.md)
 - [The caveats of release 0.1.0](caveats.md)
+- [Benchmarks of components](component-benchmarks.md)
 - [Component figures from a loaded machine](component-figures.md)
 - [The long differential run with nested queries](differential-run.md)
 - [Contradictions between the documents](document-contradictions.md)

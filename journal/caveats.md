@@ -58,6 +58,6 @@ Each is settled here, from the current documents, code and tests:
 | Speed | 300 scan clients raise the commit p99 | Open | The target is missed |
 | Speed | Short scans miss their targets beside large joins | Open | Selective scans still miss theirs |
 | Speed | 40,000 commits a second have not run on 2 TB | Open | Unproven |
-| Speed | The commit rate recovers slowly after a failover or with cold caches | Limit | Failures may cost time. [Benchmarks](../docs/benchmarks.md) has the figures |
+| Speed | The commit rate recovers slowly after a failover or with cold caches | Limit | Failures may cost time. [Benchmarks](component-benchmarks.md) has the figures |
 | Coverage | No physical backups or standbys; some languages and authentication methods are not built | Limit | Each is refused with an error. Restore and readers replace the first two |
 | Coverage | Amazon S3, Spark, Trino and several kinds of fault are untested | Limit | No failure is known. The random faults now cover five log nodes, their replacement, DDL and two-phase commit. [The rest](../docs/guarantees.md) is listed |

@@ -74,7 +74,7 @@ eight processes that read memory on their own vCPUs. Cells are the medians of p5
 | And pgbench and the other nodes confined to six vCPUs | 1.16, 4.4 | 2.02, 7.5 |
 
 A pinned backend skips the kernel's search for an idle CPU, so this supports the guess above, and `--dedicate-cores` now pins them.
-In [phases of 30 s](../docs/benchmarks.md#commits), pinned but without `SCHED_BATCH`, the target was clearly missed. While the host took 5 to 6% of the
+In [phases of 30 s](component-benchmarks.md#commits), pinned but without `SCHED_BATCH`, the target was clearly missed. While the host took 5 to 6% of the
 CPU time, the application's 23 vCPUs fell seconds behind, and the backlog lasted into the next phase.
 
 With `SCHED_BATCH`, private huge pages, only the log on the disk and a quiet host, scans raised the p99 by 16% (23% between the phases' medians).

@@ -62,7 +62,7 @@ Woken backends that preempt their waker are the largest remaining loss. `SCHED_B
 
 ## CPU time by role
 
-In a [later comparison](../docs/benchmarks.md#commits), the writer took as much CPU time for a commit as stock PostgreSQL, and storage and scan nodes were
+In a [later comparison](component-benchmarks.md#commits), the writer took as much CPU time for a commit as stock PostgreSQL, and storage and scan nodes were
 a tenth of the total. jemalloc's own functions had 0.5% of a profile's samples; it was not compared with mimalloc here.
 
 A backend's profile is flat, with 4% in the extension, so two general changes were tried. Both are settings, and off by default.

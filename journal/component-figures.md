@@ -6,7 +6,7 @@ because several decisions rested on them.
 
 ## Writer failover
 
-[Benchmarks](../docs/benchmarks.md) has the commit rates and latencies. This table comes from one 32-vCPU virtual machine that ran all nodes and clients and was saturated by
+[Benchmarks](component-benchmarks.md) has the commit rates and latencies. This table comes from one 32-vCPU virtual machine that ran all nodes and clients and was saturated by
 other work (load average 70 to 100), so it understates an idle machine.
 
 | Fault, from `python -m bench.writer_failover` | Seconds to the first commit on the new writer |
@@ -116,7 +116,7 @@ index is 0.7% of its size, and one page's changes are read from the cache in 8.2
 
 ## Readers
 
-One run on the [benchmark machine](../docs/benchmarks.md), whose writer was limited to about 30,000 commits a
+One run on the [benchmark machine](component-benchmarks.md), whose writer was limited to about 30,000 commits a
 second at the time. Freshness at 40,000 is unmeasured.
 
     bench/run --data-dir DIR --readers 1 --loans 2000000 --payments 2000000 --seconds 15 \

@@ -9,7 +9,7 @@ times the WAL of stock PostgreSQL.
 | Native redo of every record | Not built. Most record types are rare |
 | Native redo of the frequent changes, and images for the rest | Chosen: 11 more change kinds |
 
-`docs/benchmarks.md` has the ratios.
+[The benchmarks](component-benchmarks.md) have the ratios.
 
 ## SP-GiST on text
 

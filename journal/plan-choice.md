@@ -51,7 +51,7 @@ Seeds 3 and 4 later had 5 and 4 violations in 280 queries each, at a load averag
 
 Correcting only the table's row count changed nothing: decorrelation computes it again from each predicate's selectivity.
 
-New seeds then had [no violation on an idle machine](../docs/benchmarks.md#plan-choice). The earlier build was not run there, so that figure
+New seeds then had [no violation on an idle machine](component-benchmarks.md#plan-choice). The earlier build was not run there, so that figure
 does not measure these changes. At a load average of 60 to 115, seeds 3 to 6 still had 14 violations in 1,120 queries:
 
 - In seven, the outer filter matches no row. The row plan never runs its inner side, but scan nodes first aggregate 400,000 groups or more.

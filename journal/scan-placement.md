@@ -4,7 +4,7 @@
 
 Every query ran on every scan node. A join sent its build side to all of them, over a network that carries a few hundred
 MB a second and uses the nodes' cores for it, and each stage waited for the slowest node. The
-[analyst mix](../docs/benchmarks.md#the-analyst-mix) collapsed on both shapes of the ledger. The new scheduler, expressions
+[analyst mix](component-benchmarks.md#the-analyst-mix) collapsed on both shapes of the ledger. The new scheduler, expressions
 and operators alone did not cure that: see the first row of each table below.
 
 ## Options
@@ -72,7 +72,7 @@ A backend picks the node for which the fewest other backends of its server wait.
 round trip. Forwarding through a fixed entry node would have added one to every query, and was not built.
 
 That rule alone keeps feeding a slow or paused node, because few wait for it. Three additions deal with that. Only their
-[joint effect](../docs/benchmarks.md#a-failing-scan-node) was measured.
+[joint effect](component-benchmarks.md#a-failing-scan-node) was measured.
 
 - A node compares the wall time and the CPU time of its slices, and declines queries at twice the ratio of its peers.
 - Coordinators tell backends which peers are silent, so no query has to probe a paused node when its penalty expires.

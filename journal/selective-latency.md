@@ -2,7 +2,7 @@
 
 ## Problem
 
-On separate machines, the selective class of the [analyst mix](../docs/benchmarks.md#the-analyst-mix) had a median of 39 ms and a p99 of 142
+On separate machines, the selective class of the [analyst mix](component-benchmarks.md#the-analyst-mix) had a median of 39 ms and a p99 of 142
 to 363 ms at 2,000 commits a second. The target is 50 ms. With round trips of 2 to 3 ms, the lower bound is about 8 ms: one each from the client
 to the reader, from there to the writer, and to a scan node. Reading the code found many more.
 

@@ -4,7 +4,7 @@
 
 A miss downloaded and expanded a whole 32 MiB stripe, and the cache held only uncompressed pages. With caches of half the
 data, uniform keys ran at 600 commits/s instead of 30,000, at 38 ms of storage CPU each. The cache was emptied at each
-start, and a second follower had none. `docs/benchmarks.md` has the full curve. Other times here are from a 32-vCPU machine
+start, and a second follower had none. [The benchmarks](component-benchmarks.md) have the full curve. Other times here are from a 32-vCPU machine
 at a load average of 40 to 110, so only sizes and counts are exact.
 
 ## Roofline of a miss

@@ -4,7 +4,7 @@
 
 Restarting, pausing, adding or removing a storage node raised the commit p99 to 0.1 to 1.7 s in one of two runs, and a restarted cluster had
 30 to 46% of its throughput after 15 s. Nothing had run on more than 60 GB. The machines and the final figures are in
-[benchmarks](../docs/benchmarks.md#a-large-ledger-on-separate-machines).
+[benchmarks](component-benchmarks.md#a-large-ledger-on-separate-machines).
 
 ## Causes
 
