@@ -14,6 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from bench.analyst_mix.agents import add_agent_options, run_agents
+from bench.analyst_mix.cache_overhead import measure_bulk_updates, measure_unique_queries
 from bench.analyst_mix.checking import AnswerSample
 from bench.analyst_mix.clients import connect_analyst, print_executions, run_analysts, time_query
 from bench.analyst_mix.queries import CLASS_WEIGHTS, Template, load_templates
@@ -175,6 +176,8 @@ SCENARIOS = {
     "mix": measure_mix,
     "phases": measure_phases,
     "repeats": measure_repeats,
+    "no-repeats": measure_unique_queries,
+    "bulk-updates": measure_bulk_updates,
     "round-trips": measure_round_trips,
 }
 

@@ -33,7 +33,9 @@ mod window;
 mod worker;
 
 pub use chunk::Chunk;
-pub use coordinator::cache::{AggregateCache, CachePolicy, CachePurpose, QueryCache, StateRequest};
+pub use coordinator::cache::{
+    AggregateCache, CachePolicy, CachePurpose, QueryCache, StateRequest, create_sign_column,
+};
 pub use coordinator::dispatch::{
     CallError, CallEvent, CallResult, Cluster, Strategy, Topology, Work, coordinate_query,
 };

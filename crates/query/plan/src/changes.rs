@@ -3,29 +3,41 @@
 use std::fmt;
 use std::hash::{Hash, Hasher};
 
-use lakeshared_types::Lsn;
+use lakeshared_types::{Lsn, type_oids};
 use serde::{Deserialize, Serialize};
 
-use crate::{Plan, TableScan};
+use crate::{DataType, Plan, ScanColumn, TableScan};
 
-/// Makes a scan return one side of the difference between two snapshots. The rows at `base_lsn`,
-/// plus the added and minus the removed ones, are those at the query's LSN, which can be the
-/// earlier one. A row can be on both sides.
+/// Makes a scan return the difference between two snapshots. Its last column is the
+/// [sign](ScanColumn::describe_sign). The rows at `base_lsn`, plus the added and minus the removed
+/// ones, are those at the query's LSN, which can be the earlier one. A row can have both signs.
+///
+/// A source can omit pairs of an added and a removed row that are identical in the scanned columns.
+/// Two scans need not omit the same pairs, so one scan must supply both signs.
 ///
 /// A source that lacks the changes refuses the scan. Every such scan, also one with equal LSNs,
 /// asks the source to retain later changes of its columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChangeSelection {
     pub base_lsn: Lsn,
-    pub side: ChangeSide,
     /// A source can refuse the scan if it has more rows.
     pub max_row_count: usize,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum ChangeSide {
-    Added,
-    Removed,
+impl ScanColumn {
+    /// Returns the `Bool` column that is true for an added row, and false for a removed one.
+    pub fn describe_sign() -> ScanColumn {
+        let mut column = ScanColumn::describe_address();
+        column.attribute_index = ScanColumn::ADDRESS_INDEX - 1;
+        column.data_type = DataType::Bool;
+        column.descriptor.name = "is_added".to_owned();
+        column.descriptor.type_oid = type_oids::BOOL;
+        (
+            column.descriptor.layout.length,
+            column.descriptor.layout.alignment,
+        ) = (1, 1);
+        column
+    }
 }
 
 /// The statistics of `ANALYZE`, in which zero means unknown. They affect no result, so all values

@@ -23,7 +23,7 @@ mod status;
 mod time_format;
 mod window;
 
-pub use changes::{CacheOutcome, ChangeSelection, ChangeSide, TableEstimates};
+pub use changes::{CacheOutcome, ChangeSelection, TableEstimates};
 pub use collection::{Collection, CollectionResult};
 pub use error_mask::{MaskScope, MaskedPlan, RowConsumer, mask_errors};
 pub use expression::{

@@ -57,6 +57,9 @@ fn compare_under_changes(
     if seed % 4 == 3 {
         policy.max_foreground_time = Duration::ZERO;
     }
+    if seed % 5 == 4 {
+        policy.max_cancelled_row_count = 0;
+    }
     let mut tables = VersionedTables::new(rows, CAPACITY_BYTES, policy);
     let run_round = |round| {
         tables.change_randomly(random, rows);

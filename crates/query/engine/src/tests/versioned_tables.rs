@@ -4,8 +4,9 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use lakeshared_plan::{CacheOutcome, ChangeSide, DataType, Expression, Plan, ScanError, TableScan};
+use lakeshared_plan::{CacheOutcome, DataType, Expression, Plan, ScanError, TableScan};
 use lakeshared_scheduler::ExecutionContext;
 use lakeshared_types::{Datum, Lsn};
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ pub struct VersionedTables {
     /// Changes at or below this LSN are no longer retained.
     pub min_base_lsn: u64,
     pub cache: Arc<AggregateCache>,
+    change_scan_count: AtomicUsize,
     /// Each has the LSN of its query.
     state_requests: Arc<Mutex<Vec<(StateRequest, u64)>>>,
 }
@@ -53,6 +55,7 @@ impl VersionedTables {
             versions: tables.iter().map(add_versions).collect(),
             lsn: 1,
             min_base_lsn: 0,
+            change_scan_count: AtomicUsize::new(0),
             state_requests: Arc::default(),
             cache: Arc::new(AggregateCache::new(capacity_bytes, policy)),
         }
@@ -202,6 +205,32 @@ struct Node<'t> {
     row_counts: [Cell<usize>; 2],
 }
 
+impl Node<'_> {
+    /// Returns the signed rows. Every second call omits the pairs of identical rows.
+    fn combine_changes(
+        &self,
+        mut inserted: Vec<Row>,
+        mut deleted: Vec<Row>,
+        is_forward: bool,
+    ) -> Vec<Row> {
+        if self
+            .tables
+            .change_scan_count
+            .fetch_add(1, Ordering::Relaxed)
+            .is_multiple_of(2)
+        {
+            inserted.retain(|row| {
+                let index = deleted.iter().position(|other| other == row);
+                index.map(|index| deleted.swap_remove(index)).is_none()
+            });
+        }
+        for (rows, is_added) in [(&mut inserted, is_forward), (&mut deleted, !is_forward)] {
+            (rows.iter_mut()).for_each(|row| row.push(Datum::Word(is_added.into())));
+        }
+        [inserted, deleted].concat()
+    }
+}
+
 impl TableSource for Node<'_> {
     fn get_morsels(&self, scan: &TableScan, _: &[Expression]) -> Result<Vec<Morsel>> {
         let base_lsn = scan.changes.map_or(self.lsn, |changes| changes.base_lsn.0);
@@ -211,22 +240,29 @@ impl TableSource for Node<'_> {
                 "the changes are not retained".to_owned(),
             ));
         }
-        let is_selected = |lsns: &Range<u64>| match scan.changes {
-            None => lsns.contains(&self.lsn),
-            Some(changes) if (changes.side == ChangeSide::Added) == (base_lsn < self.lsn) => {
-                changed_lsns.contains(&lsns.start)
-            }
-            Some(_) => changed_lsns.contains(&lsns.end),
+        let columns = &scan.columns[..scan.columns.len() - usize::from(scan.changes.is_some())];
+        let list_rows = |is_selected: &dyn Fn(&Range<u64>) -> bool| {
+            let versions = self.tables.versions[scan.relation.relfilenumber as usize].iter();
+            Vec::from_iter(
+                versions
+                    .filter(|(_, lsns)| is_selected(lsns))
+                    .map(|(row, _)| {
+                        Row::from_iter(
+                            columns
+                                .iter()
+                                .map(|column| row[column.attribute_index].clone()),
+                        )
+                    }),
+            )
         };
-        let versions = self.tables.versions[scan.relation.relfilenumber as usize].iter();
-        let rows: Vec<Row> = (versions.filter(|(_, lsns)| is_selected(lsns)))
-            .map(|(row, _)| {
-                scan.columns
-                    .iter()
-                    .map(|column| row[column.attribute_index].clone())
-                    .collect()
-            })
-            .collect();
+        let rows = match scan.changes {
+            None => list_rows(&|lsns| lsns.contains(&self.lsn)),
+            Some(_) => self.combine_changes(
+                list_rows(&|lsns| changed_lsns.contains(&lsns.start)),
+                list_rows(&|lsns| changed_lsns.contains(&lsns.end)),
+                base_lsn < self.lsn,
+            ),
+        };
         self.row_counts[usize::from(scan.changes.is_some())].update(|count| count + rows.len());
         let types = Vec::from_iter(scan.columns.iter().map(|column| column.data_type));
         Ok(rows

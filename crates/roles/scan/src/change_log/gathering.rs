@@ -8,6 +8,7 @@ use lakeshared_engine::Chunk;
 use lakeshared_plan::{ScanColumn, ScanError};
 
 use super::ChangeBlock;
+use super::pairing::{CopiedRows, compute_difference_masks};
 use crate::table::SegmentChanges;
 
 /// A capture reads at most this many columns from local files, because queries wait for it.
@@ -57,7 +58,10 @@ pub fn gather_changes(
             .get_store()
             .warm_columns(absent_columns);
     }
-    let blocks = [0, 1].map(|side| copy_rows(&sources, side, columns));
+    let blocks = create_blocks(
+        [0, 1].map(|side| copy_rows(&sources, side, columns)),
+        columns,
+    );
     Ok(GatheredChanges { blocks, references })
 }
 
@@ -66,7 +70,7 @@ fn copy_rows(
     sources: &[(SegmentChanges, Vec<Arc<Column>>)],
     side: usize,
     columns: &Arc<[ScanColumn]>,
-) -> Option<ChangeBlock> {
+) -> CopiedRows {
     let rows = sources
         .iter()
         .flat_map(|(segment, _)| &segment.changed_rows[side]);
@@ -82,13 +86,29 @@ fn copy_rows(
         }
         builder.finish()
     };
-    let values = (columns.iter().enumerate().map(copy_column))
-        .chain([Column::from_integers(&lsns, None, None)]);
-    let rows = Chunk {
-        row_count: lsns.len(),
-        columns: values.map(Arc::new).collect(),
-    };
-    ChangeBlock::new(columns, rows)
+    let values = columns.iter().enumerate().map(copy_column);
+    let values = values.map(Arc::new).collect();
+    CopiedRows { values, lsns }
+}
+
+pub fn create_blocks(
+    sides: [CopiedRows; 2],
+    columns: &Arc<[ScanColumn]>,
+) -> [Option<ChangeBlock>; 2] {
+    let masks = compute_difference_masks(&sides, columns);
+    [0, 1].map(|side| {
+        let CopiedRows { values, lsns } = &sides[side];
+        let metadata = [lsns, &masks[side]].map(|words| Column::from_integers(words, None, None));
+        let rows = Chunk {
+            row_count: lsns.len(),
+            columns: values
+                .iter()
+                .cloned()
+                .chain(metadata.map(Arc::new))
+                .collect(),
+        };
+        ChangeBlock::new(columns, rows)
+    })
 }
 
 fn read_column(segment: &SegmentChanges, column: &ScanColumn) -> Result<Arc<Column>, ScanError> {

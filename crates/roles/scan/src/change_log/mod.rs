@@ -5,6 +5,7 @@
 //! in memory it holds a reference instead, so only a query that needs the row reads its segment.
 
 mod gathering;
+mod pairing;
 #[cfg(test)]
 mod tests;
 
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use foldhash::HashMap;
-use lakeshared_columnar::{Bitmap, Column, ColumnBuilder};
+use lakeshared_columnar::{Bitmap, Bounds, Column, ColumnBuilder};
 use lakeshared_engine::{Chunk, Morsel, concatenate_chunks};
 use lakeshared_expression::kernels::build_mask;
 use lakeshared_expression::vector::Rows;
@@ -22,6 +23,7 @@ use lakeshared_types::Lsn;
 
 use self::gathering::GatheredChanges;
 pub use self::gathering::gather_changes;
+use self::pairing::{UNPAIRED_BIT, get_column_bit};
 use crate::table::{SealedRows, SegmentChanges};
 
 /// Smaller blocks are concatenated.
@@ -30,7 +32,7 @@ const FULL_BLOCK_ROW_COUNT: usize = 8192;
 /// Some inserted rows, or some deleted ones, in any order.
 pub struct ChangeBlock {
     columns: Arc<[ScanColumn]>,
-    /// The values of `columns`, and then the commit LSN. It has at least one row.
+    /// The values of `columns`, the commit LSN, and the [difference mask](pairing). It has at least one row.
     rows: Chunk,
     creation_time: Instant,
 }
@@ -59,6 +61,31 @@ impl ChangeBlock {
             Rows::Range { start: 0, len }.decode_integers(&self.rows.columns[self.columns.len()]);
         build_mask(&lsns, move |lsn| {
             (after_lsn.0 < lsn as u64) & (lsn as u64 <= max_lsn.0)
+        })
+    }
+
+    /// Returns `columns` of the rows of `selection`, except the pairs that are identical in those.
+    /// Returns `None` if the block lacks one of `columns`.
+    fn read_rows(&self, mut selection: Bitmap, columns: &[ScanColumn]) -> Option<Morsel> {
+        let find_index = |column| self.columns.iter().position(|other| other == column);
+        let indexes: Vec<_> = columns.iter().map(find_index).collect::<Option<_>>()?;
+        let bits = (indexes.iter()).fold(UNPAIRED_BIT, |bits, &index| bits | get_column_bit(index));
+        let (masks, len) = (
+            &self.rows.columns[self.columns.len() + 1],
+            self.rows.row_count,
+        );
+        if masks.get_bounds() != Bounds::new(UNPAIRED_BIT, UNPAIRED_BIT) {
+            let (masks, _) = Rows::Range { start: 0, len }.decode_integers(masks);
+            selection.intersect(&build_mask(&masks, move |mask| mask & bits != 0));
+        }
+        Some(Morsel {
+            row_count: len,
+            columns: (indexes
+                .iter()
+                .map(|&index| self.rows.columns[index].clone()))
+            .collect(),
+            visibility: selection.has_zeros().then(|| Arc::new(selection)),
+            deferred: None,
         })
     }
 }
@@ -192,44 +219,32 @@ impl ChangeLog {
         }
     }
 
-    /// Returns `columns` of the rows that were inserted (`side` 0) or deleted (1) above `after_lsn`,
-    /// up to and including `max_lsn`. Returns `None` if the log lacks any of that.
+    /// Returns `columns` of the rows that were inserted, and of those that were deleted, above
+    /// `after_lsn`, up to and including `max_lsn`. It omits most updates that changed none of `columns`.
+    /// Returns `None` if the log lacks any of that.
     pub fn read_changes(
         &self,
         after_lsn: Lsn,
         max_lsn: Lsn,
-        side: usize,
         columns: &[ScanColumn],
-    ) -> Option<ChangedRows> {
+    ) -> Option<[ChangedRows; 2]> {
         if after_lsn < self.start_lsn || self.end_lsn < max_lsn {
             return None;
         }
-        let read_side = |side: &VecDeque<ChangeBlock>| {
-            let first_index = side.partition_point(|block| block.get_lsn_range()[1] <= after_lsn);
-            let blocks = side
-                .range(first_index..)
-                .take_while(|block| block.get_lsn_range()[0] <= max_lsn);
-            let selections = blocks.map(|block| (block, block.select_rows(after_lsn, max_lsn)));
-            let create_morsel = |(block, selection): (&ChangeBlock, Bitmap)| {
-                let find_column = |column| {
-                    let index = block.columns.iter().position(|other| other == column)?;
-                    Some(block.rows.columns[index].clone())
-                };
-                Some(Morsel {
-                    row_count: block.rows.row_count,
-                    columns: columns.iter().map(find_column).collect::<Option<_>>()?,
-                    visibility: selection.has_zeros().then(|| Arc::new(selection)),
-                    deferred: None,
-                })
-            };
-            (selections.filter(|(_, selection)| selection.has_ones()))
-                .map(create_morsel)
-                .collect::<Option<_>>()
+        let read_side = |side: usize| {
+            let blocks = &self.sides[side];
+            let first_index = blocks.partition_point(|block| block.get_lsn_range()[1] <= after_lsn);
+            let mut copies = (blocks.range(first_index..))
+                .take_while(|block| block.get_lsn_range()[0] <= max_lsn)
+                .map(|block| (block, block.select_rows(after_lsn, max_lsn)))
+                .filter(|(_, selection)| selection.has_ones())
+                .map(|(block, selection)| block.read_rows(selection, columns))
+                .collect::<Option<Vec<_>>>()?;
+            copies.retain(|morsel| morsel.visibility.as_deref().is_none_or(Bitmap::has_ones));
+            let references = self.list_references(after_lsn, max_lsn, side);
+            Some(ChangedRows { copies, references })
         };
-        Some(ChangedRows {
-            copies: read_side(&self.sides[side])?,
-            references: self.list_references(after_lsn, max_lsn, side),
-        })
+        Some([read_side(0)?, read_side(1)?])
     }
 
     /// A row is inserted once and deleted once, so one bitmap holds all changes of a segment.

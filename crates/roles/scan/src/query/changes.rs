@@ -1,12 +1,12 @@
-//! Gives the engine the added or the removed rows of some shards.
+//! Gives the engine the added and the removed rows of some shards.
 
 use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Instant;
 
 use lakeshared_columnar::{Bitmap, Column};
-use lakeshared_engine::{DeferredColumns, Morsel, TableSource};
-use lakeshared_plan::{ChangeSelection, ChangeSide, Expression, ScanColumn, ScanError, TableScan};
+use lakeshared_engine::{DeferredColumns, Morsel, TableSource, create_sign_column};
+use lakeshared_plan::{ChangeSelection, Expression, ScanColumn, ScanError, TableScan};
 use lakeshared_types::Lsn;
 
 use super::pruning::SegmentFilter;
@@ -15,6 +15,8 @@ use crate::shard::{Shard, WaitLimit};
 use crate::table::{RowFilter, SealedRows};
 
 const TOAST_VALUE: &str = "a changed row may have a TOAST value";
+/// Capturing a row takes about this many times as long as applying it to a state.
+const CAPTURE_COST_FACTOR: usize = 2;
 
 /// Answers the scans of changes, and passes all others to `snapshot`.
 pub struct ChangeSource<'a> {
@@ -73,32 +75,42 @@ impl<'a> ChangeSource<'a> {
         let lsn = self.lsn;
         let refuse = |reason: &str| ScanError::Refused(reason.to_owned());
         let (after_lsn, max_lsn) = (selection.base_lsn.min(lsn), selection.base_lsn.max(lsn));
-        let is_removal = selection.side == ChangeSide::Removed;
-        let side = usize::from(is_removal != (lsn < selection.base_lsn));
+        let (_sign, columns) = (scan.columns.split_last())
+            .ok_or_else(|| refuse("a scan of changes has no sign column"))?;
         // Every shard gets the request, so that all of them have the changes next time.
+        let mut max_capture_count = selection.max_row_count / CAPTURE_COST_FACTOR;
         let read_shard = |shard: &Arc<Shard>| {
             shard.wait_for_lsn(max_lsn, self.wait_limit).ok()?;
-            shard.read_changes(scan, after_lsn, max_lsn, side)
+            let sides = shard.read_changes(
+                scan.relation,
+                columns,
+                [after_lsn, max_lsn],
+                max_capture_count,
+            );
+            max_capture_count *= usize::from(sides.is_some());
+            sides
         };
         let (mut morsels, mut references) = (Vec::new(), Vec::new());
-        for rows in Vec::from_iter(self.shards.iter().map(read_shard)) {
-            let rows =
-                rows.ok_or_else(|| refuse("the changes since the state are not retained"))?;
-            morsels.extend(rows.copies);
-            references.extend(rows.references);
-        }
-        if !references.is_empty() {
-            let filter = SegmentFilter::new(&scan.columns, predicates);
-            let stream = ColumnStream::new(self.wait_limit.timeout);
-            references.retain(|(rows, _)| filter.may_match_segment(rows));
-            for (rows, selection) in references {
-                let morsel = read_segment(&rows, selection, &scan.columns, &stream);
-                morsels.push(morsel.map_err(convert_read_error)?);
+        let signs = [selection.base_lsn < lsn, selection.base_lsn > lsn];
+        for sides in Vec::from_iter(self.shards.iter().map(read_shard)) {
+            let sides = sides.ok_or_else(|| {
+                refuse("the changes since the state are too many or not retained")
+            })?;
+            for (rows, is_added) in sides.into_iter().zip(signs) {
+                for morsel in rows.copies {
+                    morsels.push(add_sign(morsel, is_added)?);
+                }
+                references.extend(rows.references.into_iter().map(|rows| (rows, is_added)));
             }
         }
-        // Vacuum can have removed the values before `lsn`.
-        if is_removal && morsels.iter().any(Morsel::may_have_external_datums) {
-            return Err(refuse(TOAST_VALUE));
+        if !references.is_empty() {
+            let filter = SegmentFilter::new(columns, predicates);
+            let stream = ColumnStream::new(self.wait_limit.timeout);
+            references.retain(|((rows, _), _)| filter.may_match_segment(rows));
+            for ((rows, selection), is_added) in references {
+                let morsel = read_segment(&rows, selection, columns, &stream);
+                morsels.push(add_sign(morsel.map_err(convert_read_error)?, is_added)?);
+            }
         }
         let count_rows = |morsel: &Morsel| {
             morsel
@@ -114,6 +126,19 @@ impl<'a> ChangeSource<'a> {
         self.change_count.update(|count| count + row_count);
         Ok(morsels)
     }
+}
+
+fn add_sign(mut morsel: Morsel, is_added: bool) -> Result<Morsel, ScanError> {
+    let sign = create_sign_column(is_added, morsel.row_count);
+    match morsel.deferred.take() {
+        Some(values) => morsel.deferred = Some(Arc::new(ChangedSegment { values, sign })),
+        // Vacuum can have removed the values before the query's LSN.
+        None if !is_added && morsel.may_have_external_datums() => {
+            return Err(ScanError::Refused(TOAST_VALUE.to_owned()));
+        }
+        None => morsel.columns.push(sign),
+    }
+    Ok(morsel)
 }
 
 fn read_segment(
@@ -133,12 +158,11 @@ fn read_segment(
         columns.push(values);
     }
     let deferred = (!missing_indexes.is_empty()).then(|| {
-        let segment = stream.add_segment(StreamSegment {
+        stream.add_segment(StreamSegment {
             group: rows.columns.clone(),
             columns: std::mem::take(&mut columns),
             missing_indexes,
-        });
-        Arc::new(ChangedSegment(segment)) as Arc<dyn DeferredColumns>
+        })
     });
     Ok(Morsel {
         row_count: rows.row_count,
@@ -157,11 +181,15 @@ fn convert_read_error(error: ScanError) -> ScanError {
 }
 
 #[derive(Debug)]
-struct ChangedSegment(Arc<dyn DeferredColumns>);
+struct ChangedSegment {
+    values: Arc<dyn DeferredColumns>,
+    sign: Arc<Column>,
+}
 
 impl DeferredColumns for ChangedSegment {
     fn load_columns(&self) -> Result<Vec<Arc<Column>>, ScanError> {
-        let columns = self.0.load_columns().map_err(convert_read_error)?;
+        let mut columns = self.values.load_columns().map_err(convert_read_error)?;
+        columns.push(self.sign.clone());
         match columns.iter().any(|column| column.has_external_datums()) {
             true => Err(ScanError::Refused(TOAST_VALUE.to_owned())),
             false => Ok(columns),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use lakeshared_lake::ImageEntry;
-use lakeshared_plan::{ScanColumn, TableScan};
+use lakeshared_plan::ScanColumn;
 use lakeshared_types::{Lsn, RelationId, TableDescriptor, abort_on_panic};
 use parking_lot::Mutex;
 
@@ -53,18 +53,19 @@ impl RowFilter for AllRows {
 }
 
 impl Shard {
-    /// Like [`ChangeLog::read_changes`], and retains the later changes of the scan's columns. The
-    /// shard must have applied the log through `max_lsn`.
+    /// Like [`ChangeLog::read_changes`], and retains the later changes of `columns`. The
+    /// shard must have applied the log through `max_lsn`. If the log lacks over `max_capture_count`
+    /// rows, this leaves them to [`maintain_change_logs`].
     pub fn read_changes(
         self: &Arc<Shard>,
-        scan: &TableScan,
-        after_lsn: Lsn,
-        max_lsn: Lsn,
-        side: usize,
-    ) -> Option<ChangedRows> {
+        relation: RelationId,
+        columns: &[ScanColumn],
+        [after_lsn, max_lsn]: [Lsn; 2],
+        max_capture_count: usize,
+    ) -> Option<[ChangedRows; 2]> {
         let create_table = || {
             Arc::new(Mutex::new(LoggedTable {
-                relation: scan.relation,
+                relation,
                 log: ChangeLog::new(max_lsn),
                 columns: Arc::default(),
                 request_times: Vec::new(),
@@ -75,18 +76,16 @@ impl Shard {
             .change_logs
             .tables
             .lock()
-            .entry(scan.relation)
+            .entry(relation)
             .or_insert_with(create_table)
             .clone();
         let mut table = table.lock();
-        let has_new_columns = table.request_columns(&scan.columns);
+        let has_new_columns = table.request_columns(columns);
         if has_new_columns || after_lsn == max_lsn || table.log.get_end_lsn() < max_lsn {
-            table.capture_changes(self, has_new_columns.then_some(max_lsn));
+            table.capture_changes(self, has_new_columns.then_some(max_lsn), max_capture_count);
         }
-        (table
-            .log
-            .read_changes(after_lsn, max_lsn, side, &scan.columns))
-        .or_else(|| (after_lsn == max_lsn).then(Default::default))
+        (table.log.read_changes(after_lsn, max_lsn, columns))
+            .or_else(|| (after_lsn == max_lsn).then(Default::default))
     }
 }
 
@@ -121,8 +120,14 @@ impl LoggedTable {
     }
 
     /// Extends the log to the shard's applied LSN, or restarts it there. If the table still has the
-    /// changes above `repeat_lsn`, they are captured again.
-    fn capture_changes(&mut self, shard: &Arc<Shard>, repeat_lsn: Option<Lsn>) {
+    /// changes above `repeat_lsn`, they are captured again. More than `max_row_count` rows are left
+    /// to a later capture, unless they also exceed `MAX_CAPTURED_ROW_COUNT`.
+    fn capture_changes(
+        &mut self,
+        shard: &Arc<Shard>,
+        repeat_lsn: Option<Lsn>,
+        max_row_count: usize,
+    ) {
         let (result, lsn) = {
             let (state, _policy) = (&mut *shard.state.lock(), abort_on_panic());
             let (lsn, creation_lsn) = (
@@ -140,7 +145,7 @@ impl LoggedTable {
                     table.list_changes(
                         self.log.get_end_lsn(),
                         lsn,
-                        MAX_CAPTURED_ROW_COUNT,
+                        max_row_count.min(MAX_CAPTURED_ROW_COUNT),
                         directory,
                         &AllRows,
                     )
@@ -150,7 +155,11 @@ impl LoggedTable {
                 }
                 None => Err(MissingChanges::Lost),
             };
-            let is_delayed = matches!(result, Err(MissingChanges::InClosedStripe));
+            let is_delayed = match result {
+                Err(MissingChanges::InClosedStripe) => true,
+                Err(MissingChanges::TooMany) => max_row_count < MAX_CAPTURED_ROW_COUNT,
+                _ => false,
+            };
             (state.change_log_ends).insert(
                 self.relation,
                 if is_delayed {
@@ -163,7 +172,10 @@ impl LoggedTable {
         };
         match result.map(|segments| gather_changes(segments, &self.columns)) {
             Ok(Ok(changes)) => self.log.append_changes(lsn, changes),
-            Ok(Err(_)) | Err(MissingChanges::Lost) => self.log = ChangeLog::new(lsn),
+            Err(MissingChanges::TooMany) if max_row_count < MAX_CAPTURED_ROW_COUNT => {}
+            Ok(Err(_)) | Err(MissingChanges::Lost | MissingChanges::TooMany) => {
+                self.log = ChangeLog::new(lsn)
+            }
             Err(MissingChanges::InClosedStripe) => {
                 let (relation, filter, is_cancelled) =
                     (self.relation, &AllRows, AtomicBool::new(false));
@@ -194,7 +206,7 @@ pub fn maintain_change_logs(shard: &Arc<Shard>) {
             return false;
         }
         table.remove_expired_columns();
-        table.capture_changes(shard, None);
+        table.capture_changes(shard, None, MAX_CAPTURED_ROW_COUNT);
         true
     });
     let shard_count = shard

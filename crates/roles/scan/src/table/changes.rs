@@ -16,8 +16,10 @@ pub struct SegmentChanges {
 }
 
 pub enum MissingChanges {
-    /// They are below the floor, or too many.
+    /// They are below the floor.
     Lost,
+    /// They exceed `max_row_count`.
+    TooMany,
     /// A closed base can have changed.
     InClosedStripe,
 }
@@ -59,7 +61,7 @@ impl Table {
             let row_count = changed_rows.iter().map(Vec::len).sum();
             max_row_count = max_row_count
                 .checked_sub(row_count)
-                .ok_or(MissingChanges::Lost)?;
+                .ok_or(MissingChanges::TooMany)?;
             let rows = (segment.get_sealed_rows())
                 .filter(|rows| row_count > 0 && filter.may_match_segment(rows));
             changes.extend(

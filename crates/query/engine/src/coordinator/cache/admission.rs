@@ -297,12 +297,12 @@ impl Lookup<'_> {
             coordinator,
             base_lsn: self.access.lsn,
             max_row_count: 0,
-            small_row_count: 0,
+            policy: self.access.cache.policy,
         };
         let scans = self
             .plan
             .list_scans()
-            .flat_map(|scan| builder.scan_changes(scan).added);
+            .map(|scan| builder.scan_changes(scan));
         let no_rows = Plan::Append(scans.map(|scan| scan.add_projection([])).collect());
         coordinator.materialize_all_columns(&no_rows).map(drop)
     }

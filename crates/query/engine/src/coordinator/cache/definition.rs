@@ -34,7 +34,7 @@ pub fn list_linear_sides(kind: JoinKind) -> [bool; 2] {
 }
 
 /// Returns how many columns of the probe and the build side, which have `widths`, a join outputs.
-fn count_side_outputs(kind: JoinKind, widths: [usize; 2]) -> [usize; 2] {
+pub fn count_side_outputs(kind: JoinKind, widths: [usize; 2]) -> [usize; 2] {
     use JoinKind::*;
     match kind {
         Semi | Anti | Mark | NullAwareMark => [widths[0], 0],

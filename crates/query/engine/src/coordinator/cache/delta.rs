@@ -3,91 +3,54 @@
 //! No rule reads a table at the base LSN. Where one needs old rows, it takes the current rows of the
 //! affected keys and undoes their changes.
 
-use lakeshared_expression::value::is_integer;
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::{ChangeSelection, ChangeSide, DataType, JoinKind, Plan, TableScan};
+use lakeshared_plan::{ChangeSelection, JoinKind, Plan, ScanColumn, TableScan};
 use lakeshared_types::Lsn;
 
 use super::create_refusal;
 use super::definition::list_linear_sides;
+use super::key_selection::KeyRows;
 use super::lifting::{estimate_scanned_rows, estimate_value_count};
+use super::signs::{
+    add_sign, count_value_columns, create_sign_column, invert_signs, join_signed_rows,
+    move_sign_to_end, split_by_sign,
+};
+use super::store::CachePolicy;
 use crate::Result;
+use crate::chunk::{Chunk, count_rows};
 use crate::coordinator::inspection::list_columns;
 use crate::coordinator::joins::Join;
 use crate::coordinator::lowering::{Coordinator, list_plan_types};
+use crate::coordinator::stage::Relation;
 use crate::row_difference::remove_common_rows;
 
 const TOO_MANY_ROWS: &str = "the changes affect too many rows";
 
-/// The base rows, plus the rows of the plans in `added` and minus those in `removed`, are the current
-/// rows. A row can be in both, even if no snapshot has it.
-#[derive(Clone, Default)]
-pub struct Delta {
-    pub added: Vec<Plan>,
-    pub removed: Vec<Plan>,
-}
+/// Plans of [signed rows](super::signs). The base rows, plus the added and minus the removed ones, are
+/// the current rows. A row can have both signs, even if no snapshot has it.
+///
+/// Two runs of a scan of changes can differ, so a rule stores a delta that it reads more than once.
+pub type Delta = Vec<Plan>;
 
-impl Delta {
-    pub fn is_empty(&self) -> bool {
-        self.added.is_empty() && self.removed.is_empty()
-    }
-
-    pub fn add_delta(&mut self, other: Delta) {
-        self.added.extend(other.added);
-        self.removed.extend(other.removed);
-    }
-
-    pub fn subtract_delta(&mut self, other: Delta) {
-        self.added.extend(other.removed);
-        self.removed.extend(other.added);
-    }
-
-    /// `operator` must treat each row independently of the others.
-    fn map_plans(&self, operator: impl Fn(Plan) -> Plan) -> Delta {
-        let [added, removed] = [&self.added, &self.removed]
-            .map(|plans| plans.iter().cloned().map(&operator).collect());
-        Delta { added, removed }
-    }
-
-    /// Returns the same rows in at most one plan for each side.
-    fn concatenate_plans(self) -> Delta {
-        let [added, removed] = [self.added, self.removed]
-            .map(|plans| Vec::from_iter((!plans.is_empty()).then_some(Plan::Append(plans))));
-        Delta { added, removed }
-    }
-}
-
-/// A delta whose rows are stored, and in which no row is on both sides.
-#[derive(Default)]
-struct NetDelta {
-    delta: Delta,
+/// A delta with at least one row, which can be read repeatedly.
+struct StoredDelta {
+    rows: Plan,
     row_count: usize,
 }
 
-/// The values of some keys in the rows of deltas.
-#[derive(Default)]
-struct KeyRows {
-    plans: Vec<Plan>,
-    row_count: usize,
-}
-
-impl KeyRows {
-    fn add_delta(mut self, net: &NetDelta, keys: &[Expression]) -> Result<KeyRows> {
-        for plan in net.delta.added.iter().chain(&net.delta.removed) {
-            let values = plan.clone().add_projection(keys.to_vec());
-            // The two sides of a join can have different integer types.
-            let widen_key =
-                |(index, data_type)| match is_integer(data_type) && data_type != DataType::Int8 {
-                    true => Column(index).cast_to(DataType::Int8),
-                    false => Column(index),
-                };
-            let types = list_plan_types(&values)?.into_iter();
-            self.plans
-                .push(values.add_projection(types.enumerate().map(widen_key)));
+fn list_key_rows(deltas: &[(&Option<StoredDelta>, &[Expression])]) -> Result<KeyRows> {
+    let mut key_rows = KeyRows::default();
+    for (delta, keys) in deltas {
+        if let Some(delta) = delta {
+            key_rows.add_rows(&delta.rows, delta.row_count, keys)?;
         }
-        self.row_count += net.row_count;
-        Ok(self)
     }
+    Ok(key_rows)
+}
+
+/// Applies `operator`, which must treat each row independently of the others.
+fn map_rows(delta: Delta, operator: impl FnOnce(Plan) -> Plan) -> Delta {
+    Vec::from_iter((!delta.is_empty()).then(|| operator(Plan::Append(delta))))
 }
 
 /// Tells whether `derive_delta` has a rule for the root of `plan`.
@@ -103,37 +66,38 @@ pub fn has_delta_rule(plan: &Plan) -> bool {
 pub struct DeltaBuilder<'c, 'a> {
     pub coordinator: &'c mut Coordinator<'a>,
     pub base_lsn: Lsn,
-    /// The limit on the changes of a table, and on the rows of a step that the coordinator holds.
+    /// The limit on the changes of a table, and on the rows of a stored delta.
     pub max_row_count: usize,
-    /// A plan that scans at most this many rows is evaluated whole instead of by key.
-    pub small_row_count: u64,
+    pub policy: CachePolicy,
 }
 
 impl DeltaBuilder<'_, '_> {
     /// Every operator of `plan` passes [`has_delta_rule`].
     pub fn derive_delta(&mut self, plan: &Plan) -> Result<Delta> {
         Ok(match plan {
-            Plan::Scan(scan) => self.scan_changes(scan),
-            Plan::Values { .. } => Delta::default(),
+            Plan::Scan(scan) => vec![self.scan_changes(scan)],
+            Plan::Values { .. } => Delta::new(),
             Plan::Append(inputs) => {
-                let mut delta = Delta::default();
+                let mut delta = Delta::new();
                 for input in inputs {
-                    delta.add_delta(self.derive_delta(input)?);
+                    delta.extend(self.derive_delta(input)?);
                 }
                 delta
             }
             Plan::Shared(input) | Plan::Sort { input, .. } => self.derive_delta(input)?,
-            Plan::Filter { input, predicates } => {
-                (self.derive_delta(input)?).map_plans(|rows| rows.add_filter(predicates.clone()))
-            }
-            Plan::Project { input, expressions } => (self.derive_delta(input)?.concatenate_plans())
-                .map_plans(|rows| rows.add_projection(expressions.clone())),
-            Plan::Unnest { input, unnest } => {
-                self.derive_delta(input)?.map_plans(|rows| Plan::Unnest {
-                    input: Box::new(rows),
-                    unnest: unnest.clone(),
-                })
-            }
+            // Only a filter directly above a scan prunes it.
+            Plan::Filter { input, predicates } => (self.derive_delta(input)?.into_iter())
+                .map(|rows| rows.add_filter(predicates.clone()))
+                .collect(),
+            Plan::Project { input, expressions } => map_rows(self.derive_delta(input)?, |rows| {
+                let sign = Column(count_value_columns(&rows));
+                rows.add_projection(expressions.iter().cloned().chain([sign]))
+            }),
+            Plan::Unnest { input, unnest } => map_rows(self.derive_delta(input)?, |rows| {
+                let sign_index = count_value_columns(&rows);
+                let (input, unnest) = (Box::new(rows), unnest.clone());
+                move_sign_to_end(Plan::Unnest { input, unnest }, sign_index)
+            }),
             Plan::HashJoin {
                 kind,
                 probe,
@@ -147,54 +111,35 @@ impl DeltaBuilder<'_, '_> {
                 keys,
                 conditions,
             })?,
-            Plan::Aggregate {
-                input,
-                keys,
-                aggregates,
-            } => (self.list_affected_groups(input, keys)?)
-                .map_plans(|rows| rows.add_aggregation(keys.clone(), aggregates.clone())),
+            Plan::Aggregate { input, keys, .. } => self.recompute_groups(plan, input, keys)?,
             Plan::Window { input, window } => {
                 let keys = list_columns(window.partition_columns.iter().copied());
-                (self.list_affected_groups(input, &keys)?)
-                    .map_plans(|rows| rows.add_window((**window).clone()))
+                self.recompute_groups(plan, input, &keys)?
             }
-            Plan::TopN {
-                input,
-                keys,
-                row_count,
-            } => self
-                .list_affected_groups(input, &[])?
-                .map_plans(|rows| Plan::TopN {
-                    input: Box::new(rows),
-                    keys: keys.clone(),
-                    row_count: *row_count,
-                }),
+            Plan::TopN { input, .. } => self.recompute_groups(plan, input, &[])?,
             Plan::Intermediate { .. } | Plan::RankFilter { .. } => {
                 unreachable!("it has no delta rule")
             }
         })
     }
 
-    /// Tells whether `plan` has other rows than at the base LSN.
-    pub fn has_net_changes(&mut self, plan: &Plan) -> Result<bool> {
-        Ok(!self.derive_net_delta(plan)?.delta.is_empty())
+    /// Returns false only if `plan` has the same rows as at the base LSN.
+    pub fn may_have_changed(&mut self, plan: &Plan) -> Result<bool> {
+        Ok(self.store_delta(plan)?.is_some())
     }
 
-    pub fn scan_changes(&self, scan: &TableScan) -> Delta {
-        let [added, removed] = [ChangeSide::Added, ChangeSide::Removed].map(|side| {
-            let mut scan = scan.clone();
-            scan.changes = Some(ChangeSelection {
-                base_lsn: self.base_lsn,
-                side,
-                max_row_count: self.max_row_count,
-            });
-            // One side can have several versions of a row.
-            for column in &mut scan.columns {
-                (column.is_unique, column.is_not_null) = (false, false);
-            }
-            vec![Plan::Scan(scan)]
+    pub fn scan_changes(&self, scan: &TableScan) -> Plan {
+        let mut scan = scan.clone();
+        scan.changes = Some(ChangeSelection {
+            base_lsn: self.base_lsn,
+            max_row_count: self.max_row_count,
         });
-        Delta { added, removed }
+        // The changes can have several versions of a row.
+        for column in &mut scan.columns {
+            (column.is_unique, column.is_not_null) = (false, false);
+        }
+        scan.columns.push(ScanColumn::describe_sign());
+        Plan::Scan(scan)
     }
 
     /// With L for the linear side and O for the other one, the result is
@@ -211,54 +156,67 @@ impl DeltaBuilder<'_, '_> {
             std::mem::swap(&mut linear_side, &mut other_side);
             std::mem::swap(&mut linear_keys, &mut other_keys);
         }
-        let join_rows = |linear_rows: &Plan, other_rows: &Plan| {
-            let (probe, build) = match is_probe_linear {
-                true => (linear_rows, other_rows),
-                false => (other_rows, linear_rows),
-            };
-            Join {
-                probe,
-                build,
-                ..join
+        // Both arguments have the linear side first.
+        let join_rows = |mut inputs: [&Plan; 2], mut has_signs: [bool; 2]| {
+            if !is_probe_linear {
+                inputs.reverse();
+                has_signs.reverse();
             }
-            .to_plan()
+            join_signed_rows(join, inputs, has_signs)
         };
-        let other = self.derive_net_delta(other_side)?;
-        if other.delta.is_empty() && is_probe_linear && self.is_small(other_side) {
-            let delta = self.derive_delta(linear_side)?.concatenate_plans();
-            return Ok(delta.map_plans(|rows| join_rows(&rows, other_side)));
+        let other = self.store_delta(other_side)?;
+        if other.is_none() && is_probe_linear && self.is_small(other_side) {
+            let delta = self.derive_delta(linear_side)?;
+            return Ok(map_rows(delta, |rows| {
+                join_rows([&rows, other_side], [true, false])
+            }));
         }
-        let linear = self.derive_net_delta(linear_side)?;
-        let linear_key_rows = KeyRows::default().add_delta(&linear, &linear_keys)?;
-        let other_key_rows = KeyRows::default().add_delta(&other, &other_keys)?;
-        let linear_rows = self.select_keys(linear_side, &linear_keys, &other_key_rows)?;
-        if join.kind == JoinKind::Inner || other.delta.is_empty() {
-            // The join is linear in O too, so `O - delta O` replaces the old rows.
-            let other_rows = self.select_keys(other_side, &other_keys, &linear_key_rows)?;
-            let mut delta = linear.delta.map_plans(|rows| join_rows(&rows, &other_rows));
-            let join_changes = |rows| (other.delta).map_plans(|changes| join_rows(rows, &changes));
-            delta.add_delta(join_changes(&linear_rows));
-            (linear.delta.added.iter()).for_each(|rows| delta.subtract_delta(join_changes(rows)));
-            (linear.delta.removed.iter()).for_each(|rows| delta.add_delta(join_changes(rows)));
+        let linear = self.store_delta(linear_side)?;
+        let (linear_changes, other_changes) =
+            ((&linear, &linear_keys[..]), (&other, &other_keys[..]));
+        let mut delta = Delta::new();
+        if let Some(other) = other.as_ref().filter(|_| join.kind != JoinKind::Inner) {
+            let rows =
+                self.select_keys(linear_side, &linear_keys, &list_key_rows(&[other_changes])?)?;
+            let key_rows = list_key_rows(&[linear_changes, other_changes])?;
+            let [new_rows, old_rows] =
+                self.restore_old_rows(other_side, &other_keys, &key_rows, other)?;
+            delta.extend(linear.map(|linear| join_rows([&linear.rows, &old_rows], [true, false])));
+            delta.push(add_sign(join_rows([&rows, &new_rows], [false; 2]), true));
+            delta.push(add_sign(join_rows([&rows, &old_rows], [false; 2]), false));
             return Ok(delta);
         }
-        let key_rows = linear_key_rows.add_delta(&other, &other_keys)?;
-        let [new_rows, old_rows] =
-            self.restore_old_rows(other_side, &other_keys, &key_rows, &other)?;
-        let mut delta = linear.delta.map_plans(|rows| join_rows(&rows, &old_rows));
-        delta.added.push(join_rows(&linear_rows, &new_rows));
-        delta.removed.push(join_rows(&linear_rows, &old_rows));
+        if let Some(linear) = &linear {
+            let rows =
+                self.select_keys(other_side, &other_keys, &list_key_rows(&[linear_changes])?)?;
+            delta.push(join_rows([&linear.rows, &rows], [true, false]));
+        }
+        // The join is linear in O too, so `O - delta O` replaces the old rows.
+        if let Some(other) = &other {
+            let rows =
+                self.select_keys(linear_side, &linear_keys, &list_key_rows(&[other_changes])?)?;
+            delta.push(join_rows([&rows, &other.rows], [false, true]));
+            delta.extend(
+                linear
+                    .map(|linear| invert_signs(join_rows([&linear.rows, &other.rows], [true; 2]))),
+            );
+        }
         Ok(delta)
     }
 
-    /// Returns one plan with all current rows, and one with all old rows, of the groups of `input`
-    /// that have changed.
-    fn list_affected_groups(&mut self, input: &Plan, keys: &[Expression]) -> Result<Delta> {
-        let net = self.derive_net_delta(input)?;
-        if net.delta.is_empty() {
-            return Ok(net.delta);
-        }
-        let key_rows = KeyRows::default().add_delta(&net, keys)?;
+    /// Applies the root of `plan` to all current rows, and to all old rows, of the groups of its
+    /// `input` that have changed.
+    fn recompute_groups(
+        &mut self,
+        plan: &Plan,
+        input: &Plan,
+        keys: &[Expression],
+    ) -> Result<Delta> {
+        let changes = self.store_delta(input)?;
+        let key_rows = list_key_rows(&[(&changes, keys)])?;
+        let Some(changes) = changes else {
+            return Ok(Delta::new());
+        };
         let null_tests = (0..keys.len()).map(|index| Expression::IsNull(Box::new(Column(index))));
         let null_keys = Plan::Append(key_rows.plans.clone())
             .add_filter(vec![Expression::Or(null_tests.collect())]);
@@ -270,10 +228,15 @@ impl DeltaBuilder<'_, '_> {
                 .count_rows()
                 > 0;
         let keys = if has_null_key { &[] } else { keys };
-        let [added, removed] = self
-            .restore_old_rows(input, keys, &key_rows, &net)?
-            .map(|rows| vec![rows]);
-        Ok(Delta { added, removed })
+        let apply_operator = |(rows, is_added)| {
+            let mut plan = plan.clone();
+            *plan.list_inputs_mut()[0] = rows;
+            add_sign(plan, is_added)
+        };
+        let versions = self.restore_old_rows(input, keys, &key_rows, &changes)?;
+        Ok((versions.into_iter().zip([true, false]))
+            .map(apply_operator)
+            .collect())
     }
 
     /// Returns the current and the old rows of `plan` whose `keys` are in `key_rows`.
@@ -282,26 +245,28 @@ impl DeltaBuilder<'_, '_> {
         plan: &Plan,
         keys: &[Expression],
         key_rows: &KeyRows,
-        net: &NetDelta,
+        changes: &StoredDelta,
     ) -> Result<[Plan; 2]> {
         let new_rows = self.select_keys(plan, keys, key_rows)?;
-        let mut old_rows = Delta::default();
-        old_rows.added.push(new_rows.clone());
-        old_rows.subtract_delta(
-            net.delta
-                .map_plans(|rows| filter_by_keys(rows, keys, key_rows)),
-        );
-        let mut old_rows = self.cancel_common_rows(old_rows)?.delta;
-        if !old_rows.removed.is_empty() {
+        let rows = self
+            .coordinator
+            .materialize_all_columns(&Plan::Append(vec![
+                add_sign(new_rows.clone(), true),
+                invert_signs(key_rows.filter_rows(&changes.rows, keys)),
+            ]))?;
+        // The scan would use all cores, and the cancellation uses one.
+        let max_row_count = self.max_row_count / self.coordinator.context.get_thread_count();
+        if rows.count_rows() > max_row_count.max(self.policy.max_cancelled_row_count) {
+            return Err(create_refusal(TOO_MANY_ROWS));
+        }
+        let [old_rows, missing_rows] = self.cancel_common_rows(&rows)?;
+        if !missing_rows.is_empty() {
             return Err(create_refusal(
                 "an added row has another encoding in its table",
             ));
         }
-        let (types, rows) = (list_plan_types(&new_rows)?, Vec::new());
-        Ok([
-            new_rows,
-            old_rows.added.pop().unwrap_or(Plan::Values { types, rows }),
-        ])
+        let types = list_plan_types(&new_rows)?;
+        Ok([new_rows, self.coordinator.read_chunks(&types, &old_rows)])
     }
 
     /// Stores the current rows of `plan` whose `keys` are in `key_rows`.
@@ -311,10 +276,6 @@ impl DeltaBuilder<'_, '_> {
         keys: &[Expression],
         key_rows: &KeyRows,
     ) -> Result<Plan> {
-        if key_rows.row_count == 0 {
-            let (types, rows) = (list_plan_types(plan)?, Vec::new());
-            return Ok(Plan::Values { types, rows });
-        }
         let value_counts = keys
             .iter()
             .map(|key| estimate_value_count(plan, key).unwrap_or(u64::MAX));
@@ -323,68 +284,55 @@ impl DeltaBuilder<'_, '_> {
         {
             return Err(create_refusal(TOO_MANY_ROWS));
         }
-        let rows = (self.coordinator).materialize_all_columns(&filter_by_keys(
-            plan.clone(),
-            keys,
-            key_rows,
-        ))?;
+        let rows = (self.coordinator).materialize_all_columns(&key_rows.filter_rows(plan, keys))?;
         Ok(self.coordinator.read_relation(rows).plan)
     }
 
-    fn derive_net_delta(&mut self, plan: &Plan) -> Result<NetDelta> {
+    /// Returns `None` only if `plan` has the same rows as at the base LSN.
+    fn store_delta(&mut self, plan: &Plan) -> Result<Option<StoredDelta>> {
         let delta = self.derive_delta(plan)?;
-        self.cancel_common_rows(delta)
-    }
-
-    /// This removes the updates that change none of the columns of `delta`.
-    fn cancel_common_rows(&mut self, delta: Delta) -> Result<NetDelta> {
-        let (mut sides, mut types) = ([Vec::new(), Vec::new()], Vec::new());
-        for (chunks, plans) in sides.iter_mut().zip([delta.added, delta.removed]) {
-            if !plans.is_empty() {
-                let rows = self
-                    .coordinator
-                    .materialize_all_columns(&Plan::Append(plans))?;
-                if rows.count_rows() > self.max_row_count {
-                    return Err(create_refusal(TOO_MANY_ROWS));
-                }
-                (*chunks, types) = (self.coordinator.fetch_chunks(&rows)?, rows.types.clone());
+        if delta.is_empty() {
+            return Ok(None);
+        }
+        let rows = (self.coordinator).materialize_all_columns(&Plan::Append(delta))?;
+        let row_count = rows.count_rows();
+        if row_count > self.max_row_count {
+            return Err(create_refusal(TOO_MANY_ROWS));
+        } else if row_count > self.policy.max_cancelled_row_count {
+            let rows = self.coordinator.read_relation(rows).plan;
+            return Ok(Some(StoredDelta { rows, row_count }));
+        }
+        let mut chunks = Vec::new();
+        for (side, is_added) in self
+            .cancel_common_rows(&rows)?
+            .into_iter()
+            .zip([true, false])
+        {
+            for mut chunk in side {
+                (chunk.columns).push(create_sign_column(is_added, chunk.row_count));
+                chunks.push(chunk);
             }
         }
-        if sides.iter().all(|chunks| !chunks.is_empty()) {
-            let remove_rows = || remove_common_rows([&sides[0], &sides[1]]);
-            sides = self
-                .coordinator
-                .context
-                .run_scheduled(remove_rows)
-                .map(|chunk| vec![chunk]);
-        }
-        let mut row_count = 0;
-        let [added, removed] = sides.map(|mut chunks| {
-            chunks.retain(|chunk| chunk.row_count > 0);
-            row_count += crate::chunk::count_rows(&chunks);
-            Vec::from_iter(
-                (!chunks.is_empty()).then(|| self.coordinator.read_chunks(&types, &chunks)),
-            )
-        });
-        let delta = Delta { added, removed };
-        Ok(NetDelta { delta, row_count })
+        Ok((!chunks.is_empty()).then(|| StoredDelta {
+            rows: self.coordinator.read_chunks(&rows.types, &chunks),
+            row_count: count_rows(&chunks),
+        }))
+    }
+
+    /// Returns the added and the removed rows of `signed_rows`, such that no row is on both sides.
+    fn cancel_common_rows(&mut self, signed_rows: &Relation) -> Result<[Vec<Chunk>; 2]> {
+        let chunks = self.coordinator.fetch_chunks(signed_rows)?;
+        Ok(self.coordinator.context.run_scheduled(|| {
+            let sides = split_by_sign(chunks, signed_rows.types.len() - 1);
+            match sides.iter().any(Vec::is_empty) {
+                true => sides,
+                false => remove_common_rows([&sides[0], &sides[1]])
+                    .map(|chunk| Vec::from_iter((chunk.row_count > 0).then_some(chunk))),
+            }
+        }))
     }
 
     fn is_small(&self, plan: &Plan) -> bool {
-        estimate_scanned_rows(plan).unwrap_or(u64::MAX) <= self.small_row_count
-    }
-}
-
-/// Without `keys`, all rows pass.
-fn filter_by_keys(rows: Plan, keys: &[Expression], key_rows: &KeyRows) -> Plan {
-    if keys.is_empty() {
-        return rows;
-    }
-    Plan::HashJoin {
-        kind: JoinKind::Semi,
-        probe: Box::new(rows),
-        build: Box::new(Plan::Append(key_rows.plans.clone())),
-        keys: keys.iter().cloned().zip((0..).map(Column)).collect(),
-        conditions: Vec::new(),
+        estimate_scanned_rows(plan).unwrap_or(u64::MAX) <= self.policy.small_row_count
     }
 }

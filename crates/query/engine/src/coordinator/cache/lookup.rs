@@ -20,8 +20,8 @@ use crate::coordinator::stage::Relation;
 /// A definition holds its plan, and gives each partition a copy of the predicates.
 const MAX_PLAN_BYTES: usize = 256 << 10;
 const MAX_COPIED_PREDICATE_BYTES: usize = 1 << 20;
-/// A changed row takes about this long, so more changes than fit in the time of a scan are refused.
-const TIME_PER_CHANGE: Duration = Duration::from_nanos(50);
+/// An added or a removed row takes about this long, so more changes than fit in the time of a scan are refused.
+const TIME_PER_CHANGE: Duration = Duration::from_nanos(25);
 /// A state cannot spill, so a query uses one only within this fraction of its memory limit.
 pub const QUERY_MEMORY_DIVISOR: usize = 8;
 
@@ -255,7 +255,7 @@ impl<'q> Lookup<'q> {
             coordinator,
             base_lsn,
             max_row_count: time_limit.div_duration_f64(TIME_PER_CHANGE) as usize,
-            small_row_count: cache.policy.small_row_count,
+            policy: cache.policy,
         };
         let state = (cached.state.advance_to(lsn, view, &mut builder))
             .inspect_err(|error| self.discard_state(&cached, error))?;

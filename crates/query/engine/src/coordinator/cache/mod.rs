@@ -10,11 +10,13 @@ mod definition;
 mod delta;
 mod extremes;
 mod history;
+mod key_selection;
 mod layout;
 mod lifting;
 mod lookup;
 mod matching;
 mod reading;
+mod signs;
 mod state;
 mod store;
 mod time_bounds;
@@ -26,6 +28,7 @@ use lakeshared_plan::{CacheOutcome, ScanError};
 use lakeshared_types::Lsn;
 
 pub use self::admission::StateRequest;
+pub use self::signs::create_sign_column;
 pub use self::store::{AggregateCache, CachePolicy};
 
 /// One query's access to its coordinator's cache.

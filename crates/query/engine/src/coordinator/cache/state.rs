@@ -7,8 +7,8 @@ use lakeshared_columnar::{Bitmap, Column, Interpretation, Value};
 use lakeshared_expression::float_sums::negate_float_state;
 use lakeshared_expression::kernels::map_values;
 use lakeshared_expression::numeric::Numeric;
-use lakeshared_expression::vector::{Rows, build_column};
-use lakeshared_plan::{Aggregate, DataType, Plan};
+use lakeshared_expression::vector::build_column;
+use lakeshared_plan::{Aggregate, DataType, Expression, Plan};
 use lakeshared_types::Lsn;
 
 use super::create_refusal;
@@ -18,6 +18,7 @@ use super::extremes::Extremes;
 use super::layout::{Component, Layout};
 use super::matching::View;
 use super::reading::build_result_plan;
+use super::signs::{add_sign, count_value_columns, decode_integers, split_by_sign};
 use crate::Result;
 use crate::chunk::{Chunk, count_rows};
 use crate::coordinator::inspection::list_columns;
@@ -172,11 +173,11 @@ impl State {
                 lsn,
                 ..self.clone()
             },
-            Delta::default(),
+            Delta::new(),
         );
         let Some(layout) = &self.layout else {
             return match lsn != self.lsn
-                && builder.has_net_changes(&self.definition.build_input())?
+                && builder.may_have_changed(&self.definition.build_input())?
             {
                 true => Err(create_refusal(CHANGED_INPUT)),
                 false => Ok(state),
@@ -187,17 +188,21 @@ impl State {
         }
         for &(index, [old_bound, new_bound]) in &view.moved_bounds {
             let definition = Arc::make_mut(&mut state.definition);
-            let (plans, outer_bound, inner_bound) = match new_bound.includes_bound(old_bound) {
-                true => (&mut delta.added, new_bound, old_bound),
-                false => (&mut delta.removed, old_bound, new_bound),
+            let is_added = new_bound.includes_bound(old_bound);
+            let (outer_bound, inner_bound) = match is_added {
+                true => (new_bound, old_bound),
+                false => (old_bound, new_bound),
             };
             let mut predicates = definition.predicates.clone();
             predicates[index] = outer_bound.to_predicate();
             predicates.insert(0, inner_bound.get_complement().to_predicate());
-            plans.push(push_down_predicates(&definition.source, predicates));
+            delta.push(add_sign(
+                push_down_predicates(&definition.source, predicates),
+                is_added,
+            ));
             definition.predicates[index] = new_bound.to_predicate();
         }
-        for index in 0..state.components.len() {
+        for index in (0..state.components.len()).filter(|_| !delta.is_empty()) {
             state.apply_delta(builder.coordinator, layout, index, &delta)?;
         }
         Ok(state)
@@ -211,26 +216,26 @@ impl State {
         delta: &Delta,
     ) -> Result<()> {
         let component = &layout.components[index];
-        let (extremes, mut has_removals) = (Extremes::from_component(component), false);
-        let rows = &mut self.components[index];
-        for (plans, is_removal) in [(&delta.added, false), (&delta.removed, true)] {
-            let input = Plan::Append(plans.clone());
-            let plan = match extremes {
-                _ if plans.is_empty() => continue,
-                Some(extremes) => extremes.aggregate_within_boundaries(
-                    input,
-                    coordinator.read_chunks(&component.types, &rows.merged),
-                ),
-                None => component.aggregate_input(input),
-            };
-            for chunk in coordinator.fetch_plan_chunks(&plan)? {
-                has_removals |= is_removal;
-                rows.changes.push(if is_removal {
-                    negate_totals(component, chunk)?
-                } else {
-                    chunk
-                });
-            }
+        let (extremes, rows) = (
+            Extremes::from_component(component),
+            &mut self.components[index],
+        );
+        let input = Plan::Append(delta.clone());
+        let mut signed_component = component.clone();
+        (signed_component.keys).push(Expression::Column(count_value_columns(&input)));
+        let plan = match Extremes::from_component(&signed_component) {
+            Some(extremes) => extremes.aggregate_within_boundaries(
+                input,
+                coordinator.read_chunks(&component.types, &rows.merged),
+            ),
+            None => signed_component.aggregate_input(input),
+        };
+        let [added, removed] =
+            split_by_sign(coordinator.fetch_plan_chunks(&plan)?, component.keys.len());
+        let has_removals = !removed.is_empty();
+        rows.changes.extend(added);
+        for chunk in removed {
+            rows.changes.push(negate_totals(component, chunk)?);
         }
         // Reading a state adds up its rows anyway, so a merge only has to bound their number.
         let max_change_count = extremes.map_or(count_rows(&rows.merged) / 2, |_| 0);
@@ -279,11 +284,6 @@ impl State {
             result_types,
         )
     }
-}
-
-fn decode_integers(column: &Column) -> Vec<i64> {
-    let len = column.get_row_count();
-    Rows::Range { start: 0, len }.decode_integers(column).0
 }
 
 fn negate_totals(component: &Component, mut chunk: Chunk) -> Result<Chunk> {

@@ -31,6 +31,8 @@ pub struct CachePolicy {
     pub max_state_row_count: usize,
     /// A join's input that scans at most this many rows is evaluated whole instead of by key.
     pub small_row_count: u64,
+    /// Up to this many changes of a join's input are searched for pairs that cancel, on one core.
+    pub max_cancelled_row_count: usize,
     /// The assumed CPU time for each input row of a state with lifted parameters.
     pub lifting_time_per_row: Duration,
     /// The same for each of its groups, which every thread holds and merges.
@@ -46,6 +48,7 @@ impl Default for CachePolicy {
         CachePolicy {
             max_state_row_count: 1 << 20,
             small_row_count: 1 << 17,
+            max_cancelled_row_count: 1 << 17,
             lifting_time_per_row: Duration::from_nanos(8),
             lifting_time_per_group: Duration::from_micros(4),
             max_foreground_time: Duration::from_millis(10),
