@@ -23,7 +23,7 @@ use super::staged_generator::StagedGenerator;
 use super::versioned_tables::{CachedRun, VersionedTables};
 use crate::CachePolicy;
 
-const CAPACITY_BYTES: usize = 1 << 30;
+pub const CAPACITY_BYTES: usize = 1 << 30;
 const MICROS_PER_MINUTE: i64 = 60_000_000;
 
 /// An ID, a branch, a grade, an amount, a time and a weight.
@@ -31,7 +31,7 @@ const ENTRY_TYPES: [DataType; 6] = [Int8, Int4, Int4, Numeric, TimestampTz, Floa
 const ENTRY_COUNT: i64 = 400;
 
 /// No measured time affects a decision of this policy.
-fn create_policy() -> CachePolicy {
+pub fn create_policy() -> CachePolicy {
     CachePolicy {
         lifting_time_per_row: Duration::ZERO,
         lifting_time_per_group: Duration::ZERO,
@@ -41,12 +41,12 @@ fn create_policy() -> CachePolicy {
     }
 }
 
-fn list_seeds(seed_count: u64) -> std::ops::Range<u64> {
+pub fn list_seeds(seed_count: u64) -> std::ops::Range<u64> {
     0..seed_count * std::env::var("ENGINE_SEED_FACTOR").map_or(1, |text| text.parse().unwrap())
 }
 
 /// Runs plans while the tables change, sometimes at an earlier LSN. Returns the outcomes.
-fn compare_under_changes(
+pub fn compare_under_changes(
     seed: u64,
     rows: &[Vec<Row>],
     mut policy: CachePolicy,
@@ -79,7 +79,7 @@ fn compare_under_changes(
     (0..round_count).filter_map(run_round).collect()
 }
 
-fn assert_share(
+pub fn assert_share(
     outcomes: &[CacheOutcome],
     min_share: f64,
     is_counted: impl Fn(&CacheOutcome) -> bool,

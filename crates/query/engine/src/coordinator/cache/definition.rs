@@ -77,6 +77,13 @@ pub fn find_column_origins(plan: &Plan, index: usize) -> Option<Vec<(&TableScan,
     }
 }
 
+/// Returns the type modifier of the column of `plan` at `index`, if all of its origins declare the same.
+pub fn find_type_modifier(plan: &Plan, index: usize) -> Option<i32> {
+    let origins = find_column_origins(plan, index)?.into_iter();
+    let mut modifiers = origins.map(|(scan, index)| scan.columns[index].descriptor.type_modifier);
+    (modifiers.next()).filter(|&first| first >= 0 && modifiers.all(|other| other == first))
+}
+
 fn map_expressions(expressions: &[Expression], columns: &[usize]) -> Vec<Expression> {
     let map_expression = |expression: &Expression| expression.map_columns(|index| columns[index]);
     expressions.iter().map(map_expression).collect()

@@ -12,6 +12,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// faster without it.
 const MAX_LIFTING_COST_FACTOR: u32 = 64;
 
+/// That of a *template* covers all definitions that differ only in their parameters.
 #[derive(Default)]
 pub struct History {
     pub record: Mutex<Record>,
@@ -37,12 +38,36 @@ pub struct Record {
     pub has_changing_input: bool,
     /// Whether a computed state has exceeded the size limit.
     pub has_oversized_state: bool,
+    /// Whether a query of the template has used the state of its own definition.
+    pub has_repeats: bool,
+    /// Whether a query of the template has used the state of another definition.
+    pub has_shared_state: bool,
     /// How many states in a row have saved no time.
     failure_count: u32,
     has_saved_time: bool,
 }
 
+/// What a query took that used no state.
+#[derive(Clone, Copy)]
+pub struct ScanSummary {
+    pub cpu_time: Duration,
+    pub group_count: usize,
+    pub byte_count: usize,
+    pub has_cacheable_input: bool,
+}
+
 impl Record {
+    /// `cpu_time` replaces that of `scan`, which it can average with earlier ones.
+    pub fn record_scan(&mut self, scan: ScanSummary, cpu_time: Duration) {
+        self.last_scan = Some((cpu_time, scan.group_count));
+        self.last_result_bytes = scan.byte_count;
+        self.has_cacheable_input = scan.has_cacheable_input;
+    }
+
+    pub fn get_scan_time(&self) -> Option<Duration> {
+        self.last_scan.map(|(cpu_time, _)| cpu_time)
+    }
+
     /// Tells whether the definition is repeated often enough for a state.
     pub fn admits_exact_state(&self) -> bool {
         self.has_saved_time || self.miss_count >> self.failure_count > 0

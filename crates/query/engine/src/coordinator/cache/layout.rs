@@ -17,7 +17,7 @@ use lakeshared_plan::{
 };
 
 use super::create_refusal;
-use super::definition::{Definition, find_column_origins};
+use super::definition::{Definition, find_type_modifier};
 use crate::Result;
 use crate::coordinator::inspection::list_columns;
 use crate::coordinator::lowering::list_plan_types;
@@ -135,7 +135,7 @@ impl LayoutBuilder<'_> {
                 function: ScalarFunction::Number(Floor | Ceil | Truncate { .. } | Constrain { .. }),
                 ..
             } => {}
-            &Column(index) if self.has_declared_scale(index) => {}
+            &Column(index) if find_type_modifier(self.source, index).is_some() => {}
             Expression::Arithmetic {
                 operator,
                 left,
@@ -151,13 +151,6 @@ impl LayoutBuilder<'_> {
             }
             _ => _ = find_or_append(operands, expression.clone()),
         }
-    }
-
-    fn has_declared_scale(&self, column_index: usize) -> bool {
-        let origins = find_column_origins(self.source, column_index).unwrap_or_default();
-        let mut modifiers =
-            (origins.iter()).map(|&(scan, index)| scan.columns[index].descriptor.type_modifier);
-        (modifiers.next()).is_some_and(|first| first >= 0 && modifiers.all(|other| other == first))
     }
 
     fn add_aggregate(&mut self, aggregate: &Aggregate) -> Result<Storage> {
@@ -290,6 +283,11 @@ impl Layout {
             components,
             storages,
         })
+    }
+
+    /// Tells whether the first component has keys for display scales or `AnyValue`.
+    pub fn has_hidden_keys(&self) -> bool {
+        self.components[0].keys.len() > self.components[0].group_width
     }
 }
 

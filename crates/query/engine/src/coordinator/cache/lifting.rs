@@ -3,14 +3,18 @@
 
 use lakeshared_expression::value::is_comparable;
 use lakeshared_plan::Expression::{self, Column};
-use lakeshared_plan::Plan;
+use lakeshared_plan::{DateUnit, Plan};
 
-use super::definition::{Definition, find_column_origins};
+use super::definition::{Definition, find_column_origins, find_type_modifier};
 use super::matching::rewrite_over_keys;
+use super::numeric_bounds::NumericBound;
 use super::time_bounds::TimeBound;
 
 /// The assumed limit on the number of values of a computed group key, such as a month.
 const COMPUTED_KEY_VALUE_COUNT: u64 = 64;
+const YEAR_COUNT: u64 = 16;
+/// A numeric column with more values becomes a key only after rounding.
+const MAX_UNROUNDED_VALUE_COUNT: u64 = 1024;
 
 /// Returns the number of rows in the tables of `plan`, if all have statistics.
 pub fn estimate_scanned_rows(plan: &Plan) -> Option<u64> {
@@ -63,6 +67,11 @@ fn list_required_keys(source: &Plan, predicate: &Expression) -> Option<Vec<(Expr
     if let Some(bound) = TimeBound::from_predicate(predicate) {
         return Some(vec![bound.list_period_keys().next()?]);
     }
+    if let Some(key) =
+        NumericBound::from_predicate(predicate).and_then(|bound| choose_bucket_key(source, &bound))
+    {
+        return Some(vec![key]);
+    }
     let describe_key = |index| Some((Column(index), estimate_value_count(source, &Column(index))?));
     list_column_indexes(predicate)
         .into_iter()
@@ -70,46 +79,97 @@ fn list_required_keys(source: &Plan, predicate: &Expression) -> Option<Vec<(Expr
         .collect()
 }
 
+/// Returns the coarsest key that decides `bound`, if it has fewer values than the column.
+fn choose_bucket_key(source: &Plan, bound: &NumericBound) -> Option<(Expression, u64)> {
+    let value_count = estimate_value_count(source, &Column(bound.column_index))
+        .filter(|&count| count > MAX_UNROUNDED_VALUE_COUNT)?;
+    // The low 11 bits of a type modifier, less its header, are the scale.
+    let modifier = find_type_modifier(source, bound.column_index)?;
+    let column_scale = u16::try_from((modifier - 4) << 21 >> 21).ok()?;
+    let (key, scale) = bound.list_bucket_keys().next()?;
+    let digit_count = column_scale.checked_sub(scale).filter(|&count| count > 0)?;
+    let bucket_count = value_count / 10_u64.saturating_pow(digit_count.into());
+    Some((key, bucket_count.max(COMPUTED_KEY_VALUE_COUNT)))
+}
+
+fn estimate_key_values(source: &Plan, key: &Expression) -> u64 {
+    let count = estimate_value_count(source, key);
+    match (key, count) {
+        (Column(_), Some(count)) => count,
+        (
+            Expression::Extract {
+                unit: DateUnit::Year,
+                ..
+            }
+            | Expression::DateTrunc {
+                unit: DateUnit::Year,
+                ..
+            },
+            _,
+        ) => YEAR_COUNT,
+        _ => count.unwrap_or(u64::MAX).min(COMPUTED_KEY_VALUE_COUNT),
+    }
+}
+
 fn multiply_value_counts(keys: &[(Expression, u64)]) -> u64 {
     keys.iter().map(|key| key.1).fold(1, u64::saturating_mul)
 }
 
+/// A definition in which the columns that a query compares with parameters are keys.
+pub struct LiftedDefinition {
+    pub definition: Definition,
+    /// The expected number of values of each key.
+    pub value_counts: Vec<u64>,
+}
+
+impl LiftedDefinition {
+    pub fn estimate_group_count(&self) -> u64 {
+        self.value_counts
+            .iter()
+            .copied()
+            .fold(1, u64::saturating_mul)
+    }
+}
+
 impl Definition {
-    /// Returns a definition with fewer predicates and filters that answers this one, and that is
-    /// expected to have at most `max_group_count` groups, with their expected number.
-    pub fn lift_parameters(&self, max_group_count: u64) -> Option<(Definition, u64)> {
+    /// Returns a definition that answers this one, with as few predicates and filters as
+    /// `max_group_count` allows.
+    pub fn lift_parameters(&self, max_group_count: u64) -> LiftedDefinition {
         let filters = (self.aggregates.iter()).filter_map(|aggregate| aggregate.filter.as_ref());
         let mut candidates: Vec<_> = (self.predicates.iter().chain(filters))
             .filter_map(|predicate| list_required_keys(&self.source, predicate))
             .collect();
-        if candidates.is_empty() {
-            return None;
-        }
         candidates.sort_by_key(|keys| multiply_value_counts(keys));
-        let estimate_key = |key: &Expression| match (key, estimate_value_count(&self.source, key)) {
-            (Column(_), Some(count)) => count,
-            (_, count) => count.unwrap_or(u64::MAX).min(COMPUTED_KEY_VALUE_COUNT),
+        let mut lifted = LiftedDefinition {
+            definition: self.clone(),
+            value_counts: (self
+                .keys
+                .iter()
+                .map(|key| estimate_key_values(&self.source, key)))
+            .collect(),
         };
-        let mut group_count = self
-            .keys
-            .iter()
-            .map(estimate_key)
-            .fold(1, u64::saturating_mul);
-        let mut lifted = self.clone();
         for mut keys in candidates {
-            keys.retain(|(key, _)| !lifted.keys.contains(key));
-            let new_count = group_count.saturating_mul(multiply_value_counts(&keys));
-            if new_count <= max_group_count {
-                group_count = new_count;
-                lifted.keys.extend(keys.into_iter().map(|(key, _)| key));
+            keys.retain(|(key, _)| !lifted.definition.keys.contains(key));
+            if (lifted.estimate_group_count()).saturating_mul(multiply_value_counts(&keys))
+                <= max_group_count
+            {
+                for (key, value_count) in keys {
+                    lifted.definition.keys.push(key);
+                    lifted.value_counts.push(value_count);
+                }
             }
         }
-        let is_lifted =
-            |predicate: &Expression| rewrite_over_keys(predicate, &lifted.keys).is_some();
-        lifted.predicates.retain(|predicate| !is_lifted(predicate));
-        for aggregate in &mut lifted.aggregates {
+        let Definition {
+            predicates,
+            keys,
+            aggregates,
+            ..
+        } = &mut lifted.definition;
+        let is_lifted = |predicate: &Expression| rewrite_over_keys(predicate, keys).is_some();
+        predicates.retain(|predicate| !is_lifted(predicate));
+        for aggregate in aggregates {
             aggregate.filter.take_if(|filter| is_lifted(filter));
         }
-        (lifted != *self).then_some((lifted, group_count))
+        lifted
     }
 }

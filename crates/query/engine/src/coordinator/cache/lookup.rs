@@ -8,7 +8,7 @@ use lakeshared_plan::{Aggregate, CacheOutcome, Expression, Plan, ScanError};
 
 use super::definition::Definition;
 use super::delta::{DeltaBuilder, has_delta_rule};
-use super::history::History;
+use super::history::{History, ScanSummary};
 use super::matching::{Signature, View};
 use super::state::LOST_EXTREME;
 use super::store::CachedState;
@@ -40,6 +40,7 @@ pub struct Lookup<'q> {
     pub plan: &'q Plan,
     pub plan_bytes: usize,
     pub query: Target,
+    pub template: Arc<History>,
     /// Why no state has answered the query.
     pub miss_reason: Option<String>,
     /// Why the query has computed no state.
@@ -76,51 +77,77 @@ impl Coordinator<'_> {
             && request.plan == *plan
         {
             return self.compute_separately(|coordinator| {
-                lookup.compute_state(coordinator, &request.target, request.layout.clone())
+                lookup.compute_state(coordinator, &request.target, request.layout.clone())?;
+                Ok(Rc::new(Relation::new(&list_plan_types(plan)?)))
             });
         }
         if let Some(rows) = lookup.reuse_state(self)? {
             return Ok(rows);
         }
-        let lifted = lookup.find_lifted_target();
-        if !lookup.keeps_existing_state
-            && let Some(rows) = lookup.admit_state(self, lifted.as_ref())?
-        {
-            return Ok(rows);
-        }
+        let lifted = lookup.lift_parameters();
+        let lifted_target = lifted
+            .as_ref()
+            .and_then(|lifted| lookup.find_lifted_target(lifted));
         let is_first_run = lookup.query.history.record.lock().last_scan.is_none();
-        lookup.query.history.record.lock().miss_count += 1;
+        let variation = (lifted.as_ref().filter(|_| is_first_run))
+            .and_then(|lifted| lookup.describe_variation(lifted));
+        if !lookup.keeps_existing_state {
+            let merged_target = variation
+                .as_ref()
+                .and_then(|miss| lookup.find_merged_target(miss));
+            if let Some(rows) =
+                lookup.admit_state(self, [lifted_target.as_ref(), merged_target.as_ref()])?
+            {
+                return Ok(rows);
+            }
+        }
         let start_time = self.get_cpu_time();
-        let rows = self.run_aggregation(input, keys, aggregates)?;
+        let stored_rows = match is_first_run && !lookup.keeps_existing_state {
+            true => lookup.admit_first_execution(self)?,
+            false => None,
+        };
+        let rows = match stored_rows {
+            Some(rows) => rows,
+            None => {
+                lookup.query.history.record.lock().miss_count += 1;
+                let rows = self.run_aggregation(input, keys, aggregates)?;
+                lookup.report_scan(is_first_run);
+                rows
+            }
+        };
         let cpu_time = self.get_cpu_time().saturating_sub(start_time);
         let is_cacheable = |plan: &Plan| {
             matches!(plan, Plan::Aggregate { .. })
                 && (self.count_result_rows(plan))
-                    .is_some_and(|count| count <= access.cache.policy.max_state_row_count)
+                    .is_some_and(|count| count as u64 <= lookup.get_max_row_count(cpu_time))
         };
-        let mut record = lookup.query.history.record.lock();
-        record.last_scan = Some((cpu_time, rows.count_rows()));
-        record.last_result_bytes = rows.count_bytes();
-        record.has_cacheable_input = input.list_operators().any(is_cacheable);
+        let scan = ScanSummary {
+            cpu_time,
+            group_count: rows.count_rows(),
+            byte_count: rows.count_bytes(),
+            has_cacheable_input: input.list_operators().any(is_cacheable),
+        };
+        lookup
+            .query
+            .history
+            .record
+            .lock()
+            .record_scan(scan, cpu_time);
+        let mut record = lookup.template.record.lock();
+        let mean_time = (record.get_scan_time()).map_or(cpu_time, |time| (time * 3 + cpu_time) / 4);
+        record.record_scan(scan, mean_time);
         drop(record);
         // Only new parameter values count, because an exact state serves the repeated ones.
-        if let Some(lifted) = lifted.filter(|_| is_first_run) {
-            let mut record = lifted.history.record.lock();
+        if let Some(target) = lifted_target.filter(|_| is_first_run) {
+            let mut record = target.history.record.lock();
             record.miss_count += 1;
             record.miss_cpu_time += cpu_time;
-            record.last_result_bytes = rows.count_bytes();
-            record.last_scan = Some((record.miss_cpu_time / record.miss_count, rows.count_rows()));
-            record.has_cacheable_input = input.list_operators().any(is_cacheable);
+            let mean_time = record.miss_cpu_time / record.miss_count;
+            record.record_scan(scan, mean_time);
         }
-        let reason = lookup
-            .miss_reason
-            .take()
-            .or(lookup.rejection_reason.take())
-            .unwrap_or_else(|| match is_first_run {
-                true => "this is the first execution".to_owned(),
-                false => "an earlier state saved no time".to_owned(),
-            });
-        lookup.report_outcome(CacheOutcome::Scanned { reason });
+        if let Some((miss, lifted)) = variation.zip(lifted) {
+            lookup.record_variation(miss, &lifted.definition, scan);
+        }
         Ok(rows)
     }
 
@@ -185,6 +212,7 @@ impl<'q> Lookup<'q> {
             access,
             plan,
             plan_bytes,
+            template: (access.cache).get_history(definition.compute_template_fingerprint()),
             query: Target::new(access, definition, None),
             miss_reason: None,
             rejection_reason: None,
@@ -194,6 +222,27 @@ impl<'q> Lookup<'q> {
 
     pub fn report_outcome(&self, outcome: CacheOutcome) {
         self.access.outcomes.borrow_mut().push(outcome);
+    }
+
+    fn report_scan(&mut self, is_first_run: bool) {
+        let reason =
+            (self.miss_reason.take().or(self.rejection_reason.take())).unwrap_or_else(|| {
+                match is_first_run {
+                    true => "this is the first execution".to_owned(),
+                    false => "an earlier state saved no time".to_owned(),
+                }
+            });
+        self.report_outcome(CacheOutcome::Scanned { reason });
+    }
+
+    /// Tells whether `cached` is likely to be faster than a scan, which can be very selective. If that
+    /// is unknown, the second query of a template scans to measure it.
+    fn is_worth_using(&self, cached: &CachedState) -> bool {
+        let (template, hit_time) = (*self.template.record.lock(), cached.cost.hit_time);
+        cached.fingerprint == self.query.fingerprint
+            || hit_time <= self.access.cache.policy.min_time_limit
+            || (template.get_scan_time())
+                .map_or(!template.has_shared_state, |time| hit_time <= time)
     }
 
     /// Turns the errors that a plain scan may not have into a miss. The cache evaluates expressions
@@ -222,7 +271,10 @@ impl<'q> Lookup<'q> {
             .cache
             .list_candidates(Signature::new(query), self.access.lsn);
         let add_view = |cached: CachedState| Some((cached.state.find_view(query)?, cached));
-        let Some((view, cached)) = candidates.into_iter().find_map(add_view) else {
+        let Some((view, cached)) = (candidates
+            .into_iter()
+            .filter(|cached| self.is_worth_using(cached)))
+        .find_map(add_view) else {
             return Ok(None);
         };
         if cached.state.count_bytes()
@@ -274,8 +326,21 @@ impl<'q> Lookup<'q> {
         if !is_slow {
             cached.history.record.lock().record_saving();
         }
+        let mut template = self.template.record.lock();
+        if cached.fingerprint != self.query.fingerprint {
+            template.has_shared_state = true;
+        } else if !is_slow {
+            template.has_repeats = true;
+            template.has_changing_input &= !cached.state.is_stored_result();
+        }
+        drop(template);
         let input_row_count = cached.state.count_input_rows();
-        cache.record_hit(cached.fingerprint, input_row_count.unwrap_or(0), is_slow);
+        cache.record_hit(
+            cached.fingerprint,
+            input_row_count.unwrap_or(0),
+            cpu_time,
+            is_slow,
+        );
         let change_count = coordinator.runner.count_changes() - start_change_count;
         self.report_outcome(match input_row_count {
             Some(input_row_count) => CacheOutcome::Reused {
@@ -302,6 +367,7 @@ impl<'q> Lookup<'q> {
             return;
         }
         self.access.cache.remove_entry(cached.fingerprint);
+        self.template.record.lock().has_changing_input |= cached.state.is_stored_result();
         let mut record = cached.history.record.lock();
         if *error == create_refusal(LOST_EXTREME) && !record.needs_spare_extremes {
             record.needs_spare_extremes = true;

@@ -1,5 +1,6 @@
 //! Decides whether a query can be computed from a state with another definition.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::FixedState;
@@ -7,6 +8,7 @@ use lakeshared_plan::Expression::{self, Column};
 use lakeshared_plan::{Aggregate, Plan};
 
 use super::definition::{Definition, MappedJoin, map_aggregate};
+use super::numeric_bounds::NumericBound;
 use super::time_bounds::TimeBound;
 
 /// A query as an aggregation of a state's groups. The expressions are over the state's keys.
@@ -22,13 +24,13 @@ pub struct View {
 /// A quick test that excludes most states for which `find_view` fails.
 #[derive(Clone, Copy)]
 pub struct Signature {
-    relation_hash: u64,
+    pub relation_hash: u64,
     /// A Bloom filter of the columns and predicates.
     column_bits: u128,
     predicate_bits: u128,
 }
 
-fn hash_value(value: impl Hash) -> u64 {
+pub fn hash_value(value: impl Hash) -> u64 {
     FixedState::default().hash_one(value)
 }
 
@@ -67,6 +69,27 @@ impl Definition {
         });
         let predicates = Vec::from_iter(predicates);
         hash_value((&self.source, predicates, &self.keys, &self.aggregates))
+    }
+
+    /// Like `compute_fingerprint`, but equal for all parameter values and choices of partitions.
+    pub fn compute_template_fingerprint(&self) -> u64 {
+        let columns = self.source.list_scans().flat_map(|scan| &scan.columns);
+        let names = BTreeSet::from_iter(columns.map(|column| &column.descriptor.name));
+        let operands =
+            (self.aggregates.iter()).flat_map(|call| call.argument.iter().chain(&call.filter));
+        let mut remove_constant = |part: &Expression| match part {
+            Expression::Constant { data_type, .. } => Some(Expression::from_null(*data_type)),
+            Expression::InList { operand, .. } => Some((**operand).clone()),
+            _ => None,
+        };
+        let expressions = (self.predicates.iter().chain(&self.keys).chain(operands))
+            .map(|expression| expression.replace_parts(&mut remove_constant));
+        let functions = (self.aggregates.iter()).map(|call| (call.function, call.is_distinct));
+        hash_value((
+            names,
+            Vec::from_iter(expressions),
+            Vec::from_iter(functions),
+        ))
     }
 
     /// Returns how a state with this definition answers `query`, if it can.
@@ -120,6 +143,10 @@ pub fn rewrite_over_keys(expression: &Expression, keys: &[Expression]) -> Option
     let result = expression.replace_parts(&mut |part| {
         find_key(part).map(Column).or_else(|| {
             is_complete &= !matches!(part, Column(_));
+            if let Some(bound) = NumericBound::from_predicate(part) {
+                return (bound.list_bucket_keys())
+                    .find_map(|(key, scale)| bound.compare_bucket(find_key(&key)?, scale));
+            }
             let mut bound = TimeBound::from_predicate(part)?;
             bound.column_index = (bound.list_period_keys()).find_map(|(key, _)| find_key(&key))?;
             Some(bound.to_predicate())
@@ -129,7 +156,7 @@ pub fn rewrite_over_keys(expression: &Expression, keys: &[Expression]) -> Option
 }
 
 /// If `state` has the rows of `query` with at least its columns, returns the index of each in `state`.
-fn map_source_columns(query: &Plan, state: &Plan) -> Option<Vec<usize>> {
+pub fn map_source_columns(query: &Plan, state: &Plan) -> Option<Vec<usize>> {
     match (query, state) {
         (Plan::Scan(query), Plan::Scan(state)) if query.relation == state.relation => {
             let find_column = |column| state.columns.iter().position(|other| other == column);

@@ -15,11 +15,13 @@ mod layout;
 mod lifting;
 mod lookup;
 mod matching;
+mod numeric_bounds;
 mod reading;
 mod signs;
 mod state;
 mod store;
 mod time_bounds;
+mod variations;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;

@@ -12,6 +12,7 @@ use quick_cache::sync::Cache;
 use super::history::History;
 use super::matching::Signature;
 use super::state::State;
+use super::variations::RecentMisses;
 
 const MAX_HISTORY_COUNT: usize = 1 << 16;
 /// Lookups and evictions visit every entry.
@@ -57,13 +58,15 @@ impl Default for CachePolicy {
     }
 }
 
-/// What computing the groups without the state takes, in CPU time.
+/// What computing the groups takes, in CPU time.
 #[derive(Clone, Copy)]
 pub struct ScanCost {
-    /// For one query.
+    /// For one query, without the state.
     pub query_time: Duration,
     /// For the whole state.
     pub state_time: Duration,
+    /// With the state instead: a moving average of its uses.
+    pub hit_time: Duration,
 }
 
 /// A state with the properties that its successors inherit.
@@ -104,6 +107,7 @@ pub struct AggregateCache {
     /// By the fingerprint of the first definition.
     entries: Mutex<HashMap<u64, Entry>>,
     histories: Cache<u64, Arc<History>>,
+    pub(super) recent_misses: Mutex<RecentMisses>,
     reused_row_count: AtomicU64,
 }
 
@@ -114,6 +118,7 @@ impl AggregateCache {
             capacity_bytes,
             entries: Mutex::default(),
             histories: Cache::new(MAX_HISTORY_COUNT),
+            recent_misses: Mutex::default(),
             reused_row_count: AtomicU64::new(0),
         }
     }
@@ -219,13 +224,21 @@ impl AggregateCache {
     }
 
     /// Removes the entry after several slow hits in a row.
-    pub(super) fn record_hit(&self, fingerprint: u64, reused_row_count: u64, is_slow: bool) {
+    pub(super) fn record_hit(
+        &self,
+        fingerprint: u64,
+        reused_row_count: u64,
+        cpu_time: Duration,
+        is_slow: bool,
+    ) {
         const MAX_SLOW_HIT_COUNT: u32 = 2;
         self.reused_row_count
             .fetch_add(reused_row_count, Ordering::Relaxed);
         let mut entries = self.entries.lock();
         if let Some(entry) = entries.get_mut(&fingerprint) {
             entry.hit_count = entry.hit_count.saturating_add(1).min(u16::MAX.into());
+            let hit_time = &mut entry.latest.cost.hit_time;
+            *hit_time = (*hit_time * 3 + cpu_time) / 4;
             entry.slow_hit_count = if is_slow { entry.slow_hit_count + 1 } else { 0 };
             if entry.slow_hit_count > MAX_SLOW_HIT_COUNT {
                 entries.remove(&fingerprint);
