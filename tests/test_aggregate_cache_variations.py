@@ -10,7 +10,8 @@ import pytest
 from harness.cluster import wait_until
 from harness.differential.compare import list_columnar_scans
 
-ROW_COUNT = 60_000
+# Smaller tables get no merged state.
+ROW_COUNT = 160_000
 WRITER_COUNT = 2
 MIN_REUSE_COUNT = 15
 KEYS = ["branch", "grade", "branch / 2"]

@@ -32,6 +32,24 @@ def test_every_template_is_answered_correctly_under_writes(options):
     assert f"{len(load_templates())} answers checked, 0 problems" in result.stdout
 
 
+def test_cache_measurements_run_and_check_their_answers():
+    scenarios = "no-repeats bulk-updates --loans=20000 --payments=20000 --runs=1 --mode=prefer"
+    result = subprocess.run(
+        [
+            sys.executable,
+            "-m",
+            "bench.analyst_mix",
+            *scenarios.split(),
+            "--set=shared_buffers=256MB",
+        ],
+        cwd=REPOSITORY_ROOT,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert result.stdout.count("with the cache") == 2
+
+
 @pytest.mark.parametrize(
     ("rows", "expected_rows", "is_equal"),
     [

@@ -48,7 +48,7 @@ def measure_unique_queries(
 def measure_bulk_updates(
     cluster: Cluster, arguments: argparse.Namespace, _templates: Sequence[Template]
 ) -> int:
-    """Times the first cached query after each update. Returns the number of wrong answers."""
+    """Times the first query after each update. Returns the number of wrong answers."""
     cluster.query(
         f"""DROP TABLE IF EXISTS bulk_loans;
             CREATE TABLE bulk_loans AS SELECT loan_id, state, balance FROM loans
@@ -57,12 +57,16 @@ def measure_bulk_updates(
     wrong_count = 0
     with connect_analyst(cluster, arguments) as connection:
         for _ in range(arguments.runs):
-            for _ in range(WARM_UP_RUN_COUNT):
-                run_query(connection, BULK_QUERY, "on")
-            cluster.query("UPDATE bulk_loans SET balance = balance + 1")
-            rows, cached = run_query(connection, BULK_QUERY, "on")
-            expected_rows, uncached = run_query(connection, BULK_QUERY, "off")
-            wrong_count += rows != expected_rows
-            print(f"  ms of scan CPU time: {cached:.1f} with the cache, {uncached:.1f} without")
+            times = {}
+            for setting in ("on", "off"):
+                for _ in range(WARM_UP_RUN_COUNT):
+                    run_query(connection, BULK_QUERY, setting)
+                cluster.query("UPDATE bulk_loans SET balance = balance + 1")
+                rows, times[setting] = run_query(connection, BULK_QUERY, setting)
+                wrong_count += rows != run_query(connection, BULK_QUERY, "off")[0]
+            print(
+                f"  ms of scan CPU time: {times['on']:.1f} with the cache,"
+                f" {times['off']:.1f} without"
+            )
     cluster.query("DROP TABLE bulk_loans")
     return wrong_count

@@ -45,6 +45,7 @@ pub enum ScanEvent {
 /// A query on a scan node. Dropping it before its end closes the connection, which cancels it.
 pub struct RemoteScan {
     connection: Option<NodeConnection>,
+    affinity: Option<Affinity>,
 }
 
 pub fn configure_client(config: &'static ClusterConfig) {
@@ -230,10 +231,8 @@ impl RemoteScan {
     /// While another usable node remains, a node may decline and may be silent only briefly. So one
     /// that has hung or lost power delays few queries, and those by little.
     pub fn start(query: Query) -> Result<(RemoteScan, ScanEvent), ScanError> {
-        let (nodes, offer) = (
-            list_nodes_to_try(Affinity::from_query(&query)),
-            ScanRequest::Offer(query),
-        );
+        let affinity = Affinity::from_query(&query);
+        let (nodes, offer) = (list_nodes_to_try(affinity), ScanRequest::Offer(query));
         for [node, next_node] in nodes.array_windows().take(MAX_OFFER_COUNT) {
             if next_node.get_health().is_avoided() {
                 break;
@@ -243,7 +242,9 @@ impl RemoteScan {
                     node.get_health().record_delay();
                     connection.release_connection();
                 }
-                Ok((connection, response)) => return RemoteScan::open(connection, response),
+                Ok((connection, response)) => {
+                    return RemoteScan::open(connection, response, affinity);
+                }
                 Err(_) => node.get_health().record_failure(),
             }
         }
@@ -259,7 +260,9 @@ impl RemoteScan {
                     connection.release_connection();
                     failures.push(format!("{}: {error}", node.config.name));
                 }
-                Ok((connection, response)) => return RemoteScan::open(connection, response),
+                Ok((connection, response)) => {
+                    return RemoteScan::open(connection, response, affinity);
+                }
                 Err(error) => failures.push(report_failure(node, &error)),
             }
         }
@@ -269,8 +272,12 @@ impl RemoteScan {
     fn open(
         connection: NodeConnection,
         response: ScanResponse,
+        affinity: Option<Affinity>,
     ) -> Result<(RemoteScan, ScanEvent), ScanError> {
-        let mut scan = RemoteScan { connection: None };
+        let mut scan = RemoteScan {
+            connection: None,
+            affinity,
+        };
         let event = scan.accept_response(connection, response)?;
         Ok((scan, event))
     }
@@ -285,7 +292,12 @@ impl RemoteScan {
                 self.connection = Some(connection);
                 return Ok(ScanEvent::Batch(batch));
             }
-            ScanResponse::Done(statistics) => Ok(ScanEvent::Done(statistics)),
+            ScanResponse::Done(statistics) => {
+                if let Some(affinity) = self.affinity {
+                    affinity.record_outcomes(&connection.node, &statistics.cache_outcomes);
+                }
+                Ok(ScanEvent::Done(statistics))
+            }
             ScanResponse::Failed(error) | ScanResponse::Isolated(error) => Err(error),
             other => {
                 return Err(ScanError::Internal(format!(

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use lakeshared_config::{ClusterConfig, NodeConfig, Role, ScanPlacement};
 use lakeshared_extension_ffi::shared_memory::share_value;
-use lakeshared_plan::{Plan, Query};
+use lakeshared_plan::{CacheOutcome, Plan, Query};
 use lakeshared_types::failover::NodeHealth;
 use pgrx::prelude::*;
 
@@ -18,8 +18,12 @@ const NODE_SLOT_COUNT: usize = 256;
 const BACKEND_SLOT_COUNT: usize = 2048;
 /// A wait that is not renewed stops counting, because a backend can exit without unwinding.
 const WAIT_LIFETIME: Duration = Duration::from_secs(1);
-/// The node with a query's state can have a quarter and this many more queries than the least busy one.
+/// The node that similar queries prefer can have a quarter and this many more queries than the least
+/// busy one.
 const AFFINITY_WAIT_MARGIN: usize = 2;
+/// The same for the node that has the query's own state. Such a query is short, so it overtakes others.
+const STATE_WAIT_MARGIN: usize = 16;
+const STATE_SLOT_COUNT: usize = 1 << 14;
 
 struct RoutingTable {
     creation_time: Instant,
@@ -28,6 +32,8 @@ struct RoutingTable {
     /// By process number: the expiry time in milliseconds times `NODE_SLOT_COUNT`, plus the slot of
     /// the node that the backend waits for.
     waits: [AtomicU64; BACKEND_SLOT_COUNT],
+    /// By `Affinity::plan_hash`: its high bits, plus the slot of the last node that had the plan's state.
+    state_holders: [AtomicU64; STATE_SLOT_COUNT],
     /// Rotates the choice among equal nodes.
     query_count: AtomicU64,
 }
@@ -40,6 +46,7 @@ pub fn create_table() {
         creation_time: Instant::now(),
         health: std::array::from_fn(|_| NodeHealth::default()),
         waits: [const { AtomicU64::new(0) }; _],
+        state_holders: [const { AtomicU64::new(0) }; _],
         query_count: AtomicU64::new(0),
     });
     let table = table.unwrap_or_else(|error| error!("could not map the routing table: {error}"));
@@ -86,7 +93,8 @@ impl ScanNode {
 /// Returns the scan nodes by the number of queries that this server waits for on them or on their
 /// groups, with avoided nodes last. Ties go to nodes for which `is_connected` holds.
 ///
-/// The first node in the order of `affinity` that is not much busier than the others precedes them.
+/// The node with the query's state precedes them unless it is much busier than the others. Otherwise
+/// the first such node in the order of `affinity` does.
 pub fn rank_nodes(
     config: &ClusterConfig,
     affinity: Option<Affinity>,
@@ -127,11 +135,18 @@ pub fn rank_nodes(
             .map(|node| wait_counts[node.slot]),
     );
     let min_wait_count = wait_counts.iter().copied().min().unwrap_or(0);
-    let max_wait_count = min_wait_count + min_wait_count / 4 + AFFINITY_WAIT_MARGIN;
+    let list_indexes = |margin: usize| {
+        let (wait_counts, max_wait_count) =
+            (&wait_counts, min_wait_count + min_wait_count / 4 + margin);
+        (0..wait_counts.len()).filter(move |&index| wait_counts[index] <= max_wait_count)
+    };
     let preferred_index = affinity.and_then(|affinity| {
-        (0..wait_counts.len())
-            .filter(|&index| wait_counts[index] <= max_wait_count)
-            .max_by_key(|&index| hash_value((affinity, &nodes[index].config.name)))
+        (list_indexes(STATE_WAIT_MARGIN).find(|&index| affinity.has_state_on(&nodes[index])))
+            .or_else(|| {
+                list_indexes(AFFINITY_WAIT_MARGIN).max_by_key(|&index| {
+                    hash_value((affinity.column_hash, &nodes[index].config.name))
+                })
+            })
     });
     if let Some(index) = preferred_index {
         nodes[..=index].rotate_right(1);
@@ -140,20 +155,49 @@ pub fn rank_nodes(
 }
 
 /// Sends similar aggregations to the same node, whose aggregate cache has their states.
-#[derive(Clone, Copy, Hash)]
-pub struct Affinity(u64);
+#[derive(Clone, Copy)]
+pub struct Affinity {
+    /// It depends only on the names of the scanned columns, not on parameters or partitions.
+    column_hash: u64,
+    plan_hash: u64,
+}
 
 impl Affinity {
-    /// It depends only on the names of the scanned columns, not on parameters or partitions.
     pub fn from_query(query: &Query) -> Option<Affinity> {
         let has_aggregation =
             (query.plan.list_operators()).any(|plan| matches!(plan, Plan::Aggregate { .. }));
         (query.uses_aggregate_cache && has_aggregation).then(|| {
             let columns = query.plan.list_scans().flat_map(|scan| &scan.columns);
-            Affinity(hash_value(BTreeSet::from_iter(
-                columns.map(|column| &column.descriptor.name),
-            )))
+            Affinity {
+                column_hash: hash_value(BTreeSet::from_iter(
+                    columns.map(|column| &column.descriptor.name),
+                )),
+                plan_hash: hash_value(&query.plan),
+            }
         })
+    }
+
+    /// Returns the entry of `state_holders` for the plan, and its value if `node` has the state.
+    fn locate_holder(self, node: &ScanNode) -> (&'static AtomicU64, u64) {
+        let entry = &get_table().state_holders[self.plan_hash as usize % STATE_SLOT_COUNT];
+        (
+            entry,
+            self.plan_hash - self.plan_hash % NODE_SLOT_COUNT as u64 + node.slot as u64,
+        )
+    }
+
+    fn has_state_on(self, node: &ScanNode) -> bool {
+        let (entry, value) = self.locate_holder(node);
+        entry.load(Relaxed) == value
+    }
+
+    /// Remembers whether `node` has a state for the query, which it has answered with `outcomes`.
+    pub fn record_outcomes(self, node: &ScanNode, outcomes: &[CacheOutcome]) {
+        let (entry, value) = self.locate_holder(node);
+        match (outcomes.iter()).all(|outcome| matches!(outcome, CacheOutcome::Scanned { .. })) {
+            true => _ = entry.compare_exchange(value, 0, Relaxed, Relaxed),
+            false => entry.store(value, Relaxed),
+        }
     }
 }
 

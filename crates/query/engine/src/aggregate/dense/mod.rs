@@ -31,6 +31,8 @@ const MAX_SLOT_COUNT: usize = 1 << 21;
 
 /// Each row pays for creating and later reading this many slots.
 const SLOTS_PER_ROW: usize = 8;
+/// With many arguments, it pays for this many totals instead.
+const TOTALS_PER_ROW: usize = 24;
 
 /// After repeated misses, at most this many batches are declined without a look at them.
 const MAX_SKIPPED_BATCH_COUNT: usize = 31;
@@ -178,7 +180,8 @@ impl<'a> DenseAggregator<'a> {
     }
 
     fn get_max_slot_count(&self) -> usize {
-        MAX_SLOT_COUNT.min(self.credit_row_count * SLOTS_PER_ROW)
+        let slots_per_row = (TOTALS_PER_ROW / (self.arguments.len() + 1)).clamp(1, SLOTS_PER_ROW);
+        MAX_SLOT_COUNT.min(self.credit_row_count * slots_per_row)
     }
 
     fn get_filter_count(&self) -> usize {

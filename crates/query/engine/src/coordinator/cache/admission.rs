@@ -5,45 +5,29 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use lakeshared_plan::{CacheOutcome, Plan};
+use lakeshared_plan::Plan;
 
 use super::definition::Definition;
-use super::delta::DeltaBuilder;
-use super::history::{History, Record, ScanSummary};
+use super::history::{History, Record};
 use super::layout::Layout;
-use super::lifting::{LiftedDefinition, estimate_scanned_rows, estimate_value_count};
+use super::lifting::{estimate_scanned_rows, estimate_value_count};
 use super::lookup::{Lookup, QUERY_MEMORY_DIVISOR, Target};
-use super::matching::Signature;
-use super::reading::build_result_plan;
-use super::state::State;
-use super::store::{CachedState, ScanCost};
-use super::variations::Miss;
 use super::{CachePurpose, create_refusal};
 use crate::Result;
-use crate::coordinator::lowering::{Coordinator, list_plan_types};
+use crate::coordinator::lowering::Coordinator;
 use crate::coordinator::stage::Relation;
 
-/// A decoded plan and its layout take about this many times its encoded size.
-const PLAN_EXPANSION_FACTOR: usize = 32;
-/// A state with lifted parameters has at least this many input rows for each possible group.
-const MIN_ROWS_PER_LIFTED_GROUP: u64 = 8;
-/// The same for one that merges several queries, which has more aggregates.
-const MIN_ROWS_PER_MERGED_GROUP: u64 = 32;
 /// `CachePolicy::lifting_time_per_row` covers this many aggregates.
 const AGGREGATES_PER_ROW_TIME: usize = 6;
-/// A query that is over this many times faster than a state's scan is selective, and is not merged.
-const MAX_VARIATION_SPEEDUP: u32 = 8;
-/// Bounds the memory of the recent misses.
-const MAX_VARIATION_PLAN_BYTES: usize = 16 << 10;
 /// Reading a row of a state takes about this long.
-const TIME_PER_STATE_ROW: Duration = Duration::from_nanos(60);
+pub const TIME_PER_STATE_ROW: Duration = Duration::from_nanos(60);
 /// A scan takes at least this many times as long as reading the state of its own groups.
 const MIN_EXACT_SPEEDUP: u32 = 8;
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A query waits for another one's scan for as long as that takes on one core, and at least this long.
 const MIN_SHARED_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 
-const TOO_MANY_GROUPS: &str = "the state would be too large";
+pub const TOO_MANY_GROUPS: &str = "the state would be too large";
 const IN_BACKGROUND: &str = "its state is being computed in the background";
 
 /// A state whose computation would delay the query that has admitted it.
@@ -65,77 +49,12 @@ impl Drop for StateRequest {
 }
 
 impl Lookup<'_> {
-    /// Returns `None` if the query's tables have no statistics.
-    pub fn lift_parameters(&self) -> Option<LiftedDefinition> {
-        let max_group_count = self.get_max_group_count(MIN_ROWS_PER_LIFTED_GROUP)?;
-        Some(self.query.definition.lift_parameters(max_group_count))
-    }
-
-    fn get_max_group_count(&self, rows_per_group: u64) -> Option<u64> {
-        let row_count = estimate_scanned_rows(&self.query.definition.source)?;
-        Some((row_count / rows_per_group).min(self.access.cache.policy.max_state_row_count as u64))
-    }
-
     /// Returns how many rows a state can have to be much faster than a scan that takes `scan_time`.
     pub fn get_max_row_count(&self, scan_time: Duration) -> u64 {
         let policy = &self.access.cache.policy;
         let time_limit = (scan_time / MIN_EXACT_SPEEDUP).max(policy.min_time_limit);
         (time_limit.div_duration_f64(TIME_PER_STATE_ROW) as u64)
             .min(policy.max_state_row_count as u64)
-    }
-
-    pub fn find_lifted_target(&self, lifted: &LiftedDefinition) -> Option<Target> {
-        (lifted.definition != self.query.definition).then(|| {
-            Target::new(
-                self.access,
-                lifted.definition.clone(),
-                Some(lifted.estimate_group_count()),
-            )
-        })
-    }
-
-    pub fn describe_variation(&self, lifted: &LiftedDefinition) -> Option<Miss> {
-        (self.plan_bytes <= MAX_VARIATION_PLAN_BYTES)
-            .then(|| Miss::new(lifted, self.query.definition.keys.len()))?
-    }
-
-    /// Remembers `miss` if it read much of its tables, and a state for `lifted` needs only totals.
-    pub fn record_variation(&self, mut miss: Miss, lifted: &Definition, scan: ScanSummary) {
-        let cache = &self.access.cache;
-        let row_count = estimate_scanned_rows(&lifted.source).unwrap_or(0);
-        let has_only_totals =
-            |layout: Layout| layout.components.len() == 1 && !layout.has_hidden_keys();
-        if scan.cpu_time * MAX_VARIATION_SPEEDUP
-            >= cache.policy.lifting_time_per_row.mul_f64(row_count as f64)
-            && Layout::new(lifted).is_ok_and(has_only_totals)
-        {
-            miss.correct_estimate(self.query.definition.keys.len(), scan.group_count as u64);
-            cache.recent_misses.lock().add_miss(miss, scan.cpu_time);
-        }
-    }
-
-    /// All merged definitions of the same tables share a history, so that their failures back off.
-    pub fn find_merged_target(&self, miss: &Miss) -> Option<Target> {
-        let (cache, query) = (&self.access.cache, &self.query.definition);
-        let max_group_count = self.get_max_group_count(MIN_ROWS_PER_MERGED_GROUP)?;
-        let merged = (cache.recent_misses.lock()).merge_misses(
-            miss,
-            max_group_count,
-            cache.policy.lifting_time_per_group,
-        )?;
-        merged.definition.find_view(query)?;
-        let history = cache.get_history(Signature::new(query).relation_hash);
-        let mut record = history.record.lock();
-        (record.miss_count, record.miss_cpu_time) = (merged.miss_count, merged.miss_cpu_time);
-        record.last_scan = Some((merged.miss_cpu_time / merged.miss_count, 0));
-        record.has_oversized_state = false;
-        drop(record);
-        Some(Target {
-            fingerprint: merged.definition.compute_fingerprint(),
-            definition: merged.definition,
-            history,
-            lifted_group_count: Some(merged.group_count),
-        })
     }
 
     /// Stores a state if other queries of the template have been repeated, and it adds little to a
@@ -147,8 +66,7 @@ impl Lookup<'_> {
         let (template, history) = (*self.template.record.lock(), self.query.history.clone());
         let is_long =
             template.get_scan_time() >= Some(self.access.cache.policy.max_foreground_time);
-        let may_store = template.has_repeats && is_long && !template.has_cacheable_input;
-        let Some(_guard) = may_store
+        let Some(_guard) = (template.has_repeats && is_long)
             .then(|| history.computation_lock.try_lock())
             .flatten()
         else {
@@ -276,7 +194,7 @@ impl Lookup<'_> {
     }
 
     /// Returns `None` to store only the result. That adds nothing to the scan, so it precedes an
-    /// expensive layout until the input changes.
+    /// expensive layout until the input of one of the template's results changes.
     fn choose_layout(
         &self,
         coordinator: &Coordinator<'_>,
@@ -284,17 +202,16 @@ impl Lookup<'_> {
         record: Record,
     ) -> Result<Option<Layout>> {
         let is_lifted = target.lifted_group_count.is_some();
-        let prefers_result = !is_lifted && !record.has_changing_input;
+        let has_changing_input =
+            record.has_changing_input || self.template.record.lock().has_changing_input;
+        let prefers_result = !is_lifted && !has_changing_input;
         let group_count = record.last_scan.map_or(0, |(_, group_count)| group_count);
         if record.last_result_bytes > self.get_max_state_bytes(coordinator)
             || group_count > self.access.cache.policy.max_state_row_count
         {
             return Err(create_refusal(TOO_MANY_GROUPS));
         } else if record.has_cacheable_input {
-            return match prefers_result {
-                true => Ok(None),
-                false => Err(create_refusal("its input is a smaller aggregation")),
-            };
+            return Err(create_refusal("its input is a smaller aggregation"));
         }
         let layout = Layout::new(&target.definition).and_then(|layout| {
             self.check_state_size(target, &layout, record)
@@ -307,7 +224,7 @@ impl Lookup<'_> {
         }
     }
 
-    fn get_max_state_bytes(&self, coordinator: &Coordinator<'_>) -> usize {
+    pub fn get_max_state_bytes(&self, coordinator: &Coordinator<'_>) -> usize {
         (self.access.cache.get_max_state_bytes())
             .min(coordinator.context.get_memory_limit_bytes() / QUERY_MEMORY_DIVISOR)
     }
@@ -336,107 +253,6 @@ impl Lookup<'_> {
             true => Err(create_refusal(TOO_MANY_GROUPS)),
             false => Ok(()),
         }
-    }
-
-    /// Stores a state of `target`, and returns the query's result.
-    fn compute_result(
-        &self,
-        coordinator: &mut Coordinator<'_>,
-        target: &Target,
-        layout: Option<Arc<Layout>>,
-    ) -> Result<Rc<Relation>> {
-        let query = &self.query.definition;
-        let view = (target
-            .definition
-            .find_view(query)
-            .filter(|view| view.moved_bounds.is_empty()))
-        .ok_or_else(|| create_refusal("the query has no table rows"))?;
-        let (components, outcome) = self.compute_state(coordinator, target, layout.clone())?;
-        let mut rows = components[0].clone();
-        if let Some(layout) = layout {
-            let plans = components
-                .into_iter()
-                .map(|rows| coordinator.read_relation(rows).plan);
-            let (plans, types) = (Vec::from_iter(plans), list_plan_types(self.plan)?);
-            let plan = build_result_plan(&layout, &plans, &view, &query.aggregates, &types);
-            rows = coordinator.materialize_all_columns(&plan)?;
-        }
-        self.report_outcome(outcome);
-        Ok(rows)
-    }
-
-    /// Stores a state of `target` if it fits. Returns the rows of each component.
-    pub fn compute_state(
-        &self,
-        coordinator: &mut Coordinator<'_>,
-        target: &Target,
-        layout: Option<Arc<Layout>>,
-    ) -> Result<(Vec<Rc<Relation>>, CacheOutcome)> {
-        let (cache, definition) = (&self.access.cache, &target.definition);
-        if target.lifted_group_count.is_some() {
-            cache.recent_misses.lock().settle_misses(definition);
-        }
-        let record = *target.history.record.lock();
-        target.history.record.lock().record_computation();
-        self.request_change_retention(coordinator, &definition.source)?;
-        let start_time = coordinator.get_cpu_time();
-        let components = match &layout {
-            Some(layout) => State::compute_components(
-                coordinator,
-                definition,
-                layout,
-                record.needs_spare_extremes,
-            )?,
-            None => vec![coordinator.materialize_all_columns(self.plan)?],
-        };
-        let state_time = coordinator.get_cpu_time().saturating_sub(start_time);
-        let row_count: usize = components.iter().map(|rows| rows.count_rows()).sum();
-        let byte_count: usize = components.iter().map(|rows| rows.count_bytes()).sum();
-        let mut outcome = CacheOutcome::Scanned {
-            reason: TOO_MANY_GROUPS.to_owned(),
-        };
-        if row_count > cache.policy.max_state_row_count || byte_count > cache.get_max_state_bytes()
-        {
-            target.history.record.lock().has_oversized_state = true;
-        } else if byte_count <= self.get_max_state_bytes(coordinator) {
-            let chunks = components.iter().map(|rows| coordinator.fetch_chunks(rows));
-            let chunks = chunks.collect::<Result<_>>()?;
-            let state = State::new(definition.clone(), layout, self.access.lsn, chunks);
-            let query_time =
-                (record.last_scan).map_or(state_time, |(cpu_time, _)| cpu_time.min(state_time));
-            cache.store_state(CachedState {
-                state: Arc::new(state),
-                fingerprint: target.fingerprint,
-                history: target.history.clone(),
-                cost: ScanCost {
-                    query_time,
-                    state_time,
-                    hit_time: TIME_PER_STATE_ROW.mul_f64(row_count as f64),
-                },
-                definition_bytes: self.plan_bytes * PLAN_EXPANSION_FACTOR,
-            });
-            outcome = CacheOutcome::Stored {
-                reason: self.miss_reason.clone(),
-            };
-        }
-        Ok((components, outcome))
-    }
-
-    /// Scans no changes of each table, which makes the nodes retain the later ones.
-    fn request_change_retention(
-        &self,
-        coordinator: &mut Coordinator<'_>,
-        source: &Plan,
-    ) -> Result<()> {
-        let builder = DeltaBuilder {
-            coordinator,
-            base_lsn: self.access.lsn,
-            max_row_count: 0,
-            policy: self.access.cache.policy,
-        };
-        let scans = source.list_scans().map(|scan| builder.scan_changes(scan));
-        let no_rows = Plan::Append(scans.map(|scan| scan.add_projection([])).collect());
-        coordinator.materialize_all_columns(&no_rows).map(drop)
     }
 }
 

@@ -123,9 +123,24 @@ impl DeltaBuilder<'_, '_> {
         })
     }
 
-    /// Returns false only if `plan` has the same rows as at the base LSN.
+    /// Returns false only if `plan` has the same rows as at the base LSN. It reads no table, so a change
+    /// of any input of a join, a window or an aggregation counts.
     pub fn may_have_changed(&mut self, plan: &Plan) -> Result<bool> {
-        Ok(self.store_delta(plan)?.is_some())
+        let is_row_wise = |plan: &Plan| {
+            matches!(
+                plan,
+                Plan::Scan(_) | Plan::Filter { .. } | Plan::Project { .. } | Plan::Append(_)
+            )
+        };
+        if plan.list_operators().all(is_row_wise) {
+            return Ok(self.store_delta(plan)?.is_some());
+        }
+        for input in plan.list_inputs() {
+            if self.may_have_changed(input)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub fn scan_changes(&self, scan: &TableScan) -> Plan {

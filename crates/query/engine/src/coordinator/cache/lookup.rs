@@ -9,9 +9,10 @@ use lakeshared_plan::{Aggregate, CacheOutcome, Expression, Plan, ScanError};
 use super::definition::Definition;
 use super::delta::{DeltaBuilder, has_delta_rule};
 use super::history::{History, ScanSummary};
+use super::lifting::estimate_scanned_rows;
 use super::matching::{Signature, View};
 use super::state::LOST_EXTREME;
-use super::store::CachedState;
+use super::store::{CachedState, ScanCost};
 use super::{CachePurpose, QueryCache, create_refusal};
 use crate::Result;
 use crate::coordinator::lowering::{Coordinator, list_plan_types};
@@ -20,8 +21,12 @@ use crate::coordinator::stage::Relation;
 /// A definition holds its plan, and gives each partition a copy of the predicates.
 const MAX_PLAN_BYTES: usize = 256 << 10;
 const MAX_COPIED_PREDICATE_BYTES: usize = 1 << 20;
-/// An added or a removed row takes about this long, so more changes than fit in the time of a scan are refused.
-const TIME_PER_CHANGE: Duration = Duration::from_nanos(25);
+/// An added or a removed row takes at least this long.
+const MIN_TIME_PER_CHANGE: Duration = Duration::from_nanos(25);
+/// Changes are in no order, so each takes this many times as long as a row of the state's scan.
+const CHANGE_COST_FACTOR: f64 = 2.0;
+/// A query spends up to this many times its scan on the changes of a state that costs more than that.
+const SHARED_STATE_TIME_FACTOR: u32 = 2;
 /// A state cannot spill, so a query uses one only within this fraction of its memory limit.
 pub const QUERY_MEMORY_DIVISOR: usize = 8;
 
@@ -110,7 +115,7 @@ impl Coordinator<'_> {
             Some(rows) => rows,
             None => {
                 lookup.query.history.record.lock().miss_count += 1;
-                let rows = self.run_aggregation(input, keys, aggregates)?;
+                let rows = self.run_missed_aggregation(input, keys, aggregates)?;
                 lookup.report_scan(is_first_run);
                 rows
             }
@@ -149,6 +154,25 @@ impl Coordinator<'_> {
             lookup.record_variation(miss, &lifted.definition, scan);
         }
         Ok(rows)
+    }
+
+    /// The aggregations from which the engine computes a percentile or a distinct count do not use the
+    /// cache, unless `input` has one of the query's own.
+    fn run_missed_aggregation(
+        &mut self,
+        input: &Plan,
+        keys: &[Expression],
+        aggregates: &[Aggregate],
+    ) -> Result<Rc<Relation>> {
+        let cache = self.cache;
+        self.cache = cache.filter(|_| {
+            input
+                .list_operators()
+                .any(|plan| matches!(plan, Plan::Aggregate { .. }))
+        });
+        let result = self.run_aggregation(input, keys, aggregates);
+        self.cache = cache;
+        result
     }
 
     pub(super) fn get_cpu_time(&self) -> Duration {
@@ -291,6 +315,25 @@ impl<'q> Lookup<'q> {
         self.tolerate_error(result)
     }
 
+    /// Returns the number of changes that take about as long as the query's scan. A state that other
+    /// queries share is worth more.
+    fn get_max_change_count(&self, cached: &CachedState) -> usize {
+        let ScanCost {
+            query_time,
+            state_time,
+            ..
+        } = cached.cost;
+        let row_count = (estimate_scanned_rows(&cached.state.definition.source))
+            .filter(|&count| count > 0)
+            .unwrap_or(u64::MAX);
+        let time_per_change =
+            MIN_TIME_PER_CHANGE.max(state_time.mul_f64(CHANGE_COST_FACTOR / row_count as f64));
+        let time_limit = state_time.min(query_time * SHARED_STATE_TIME_FACTOR);
+        let min_time_limit = self.access.cache.policy.min_time_limit;
+        (time_limit.div_duration_f64(time_per_change))
+            .max(min_time_limit.div_duration_f64(MIN_TIME_PER_CHANGE)) as usize
+    }
+
     fn advance_and_read(
         &self,
         coordinator: &mut Coordinator<'_>,
@@ -302,11 +345,10 @@ impl<'q> Lookup<'q> {
             coordinator.get_cpu_time(),
             coordinator.runner.count_changes(),
         );
-        let time_limit = cached.cost.state_time.max(cache.policy.min_time_limit);
         let mut builder = DeltaBuilder {
             coordinator,
             base_lsn,
-            max_row_count: time_limit.div_duration_f64(TIME_PER_CHANGE) as usize,
+            max_row_count: self.get_max_change_count(&cached),
             policy: cache.policy,
         };
         let state = (cached.state.advance_to(lsn, view, &mut builder))
@@ -331,7 +373,7 @@ impl<'q> Lookup<'q> {
             template.has_shared_state = true;
         } else if !is_slow {
             template.has_repeats = true;
-            template.has_changing_input &= !cached.state.is_stored_result();
+            template.has_changing_input &= !cached.state.is_stored_result() || base_lsn == lsn;
         }
         drop(template);
         let input_row_count = cached.state.count_input_rows();

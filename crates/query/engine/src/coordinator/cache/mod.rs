@@ -6,6 +6,7 @@
 //! changes of placement. Whenever a step fails, the query scans as it would without the cache.
 
 mod admission;
+mod computation;
 mod definition;
 mod delta;
 mod extremes;
@@ -17,6 +18,7 @@ mod lookup;
 mod matching;
 mod numeric_bounds;
 mod reading;
+mod shared_targets;
 mod signs;
 mod state;
 mod store;

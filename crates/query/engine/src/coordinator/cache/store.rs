@@ -30,7 +30,8 @@ const WAL_BYTES_PER_CHANGE: u64 = 128;
 #[derive(Clone, Copy)]
 pub struct CachePolicy {
     pub max_state_row_count: usize,
-    /// A join's input that scans at most this many rows is evaluated whole instead of by key.
+    /// A join's input that scans at most this many rows is evaluated whole instead of by key, and
+    /// such aggregations get no merged state.
     pub small_row_count: u64,
     /// Up to this many changes of a join's input are searched for pairs that cancel, on one core.
     pub max_cancelled_row_count: usize,
