@@ -22,3 +22,16 @@ An unfinished scan of `pg_settings` has pointers to them, so only a `SET` in its
 implementation of `hba.c`. Changing the address of an open connection does not work, because a backend frees the parsed rules after its login. So the address is part of what two clients must have in common,
 and the pool now picks an idle client with the same login before the one that has been idle longest. The proxy also asks the server before the password exchange, once for each address, role and database:
 otherwise a rejected host could tell a right password from a wrong one.
+
+**Compiled code.** The manual also listed that PL/pgSQL functions keep the variable types of their first caller's `search_path`. With one schema for each tenant, that rounded one tenant's
+amounts to another's scale. Domain constraints, partition keys and index predicates are cached with their SQL functions inlined and their immutable calls evaluated, and leaked in the same way. Seven tests failed before the fix.
+
+| Option | Result |
+|---|---|
+| Share a connection only between equal values of `search_path` | Still leaks: the next client can change the value after it has the connection |
+| Replace each connection that has called a user's function | A login for each move of any application with a trigger |
+| `InvalidateSystemCaches` | Also drops the catalog rows, which depend on no setting, and does not reach PL/pgSQL. Not measured |
+| **Drop the relation cache, domain constraints and dictionaries, and mark each PL/pgSQL function as out of date** | Chosen |
+
+PL/pgSQL's table of functions is private, so a plugin records the called ones. A connection is replaced if it has more compiled functions than that, as after `CREATE FUNCTION`.
+With 20 clients on 5 connections, the p50 of a point read that needs a move rose from 1,037, 1,062 and 1,026 µs to 1,230, 1,157 and 1,511, in alternating runs on a busy machine.

@@ -177,7 +177,76 @@ def test_name_of_a_custom_setting_follows_its_client_and_reaches_no_other(connec
     assert set(query_every_backend(connect, query).values()) == {(None,)}
     assert session.execute(query).fetchone() == ("",)
     with pytest.raises(errors.InvalidParameterValue):
-        session.execute("SELECT set_config('lakeshared.remove_unset_settings', 'on', false)")
+        session.execute("SELECT set_config('lakeshared.complete_discard', 'on', false)")
+
+
+@pytest.fixture(scope="module")
+def tenant_schemas(cluster):
+    """Each object in `public` depends on the `search_path` with which it is first used."""
+    for name, number in [("first", 1), ("second", 2)]:
+        cluster.query(
+            f"""CREATE SCHEMA {name}; CREATE DOMAIN {name}.amount AS numeric(9, {number});
+            CREATE FUNCTION {name}.get_number() RETURNS int IMMUTABLE RETURN {number}"""
+        )
+    cluster.query(
+        """SET search_path = public, first;
+        CREATE FUNCTION get_scale() RETURNS int LANGUAGE plpgsql
+            AS 'DECLARE value amount = 0; BEGIN RETURN scale(value); END';
+        CREATE FUNCTION add_number(int) RETURNS int IMMUTABLE LANGUAGE sql
+            AS 'SELECT $1 + get_number()';
+        CREATE DOMAIN offset_number AS int CHECK (add_number(VALUE) = 2);
+        CREATE TABLE routed (id int) PARTITION BY LIST (add_number(id));
+        CREATE TABLE "1" PARTITION OF routed FOR VALUES IN (1);
+        CREATE TABLE "2" PARTITION OF routed FOR VALUES IN (2);
+        CREATE FUNCTION is_second() RETURNS bool IMMUTABLE
+            RETURN current_setting('search_path') = 'public, second';
+        CREATE TABLE indexed (id int); CREATE UNIQUE INDEX ON indexed (id) WHERE is_second()"""
+    )
+
+
+@pytest.mark.usefixtures("tenant_schemas")
+@pytest.mark.parametrize(
+    ("role", "query"),
+    [
+        ("writer", "SELECT get_scale()"),
+        ("reader", "SELECT get_scale()"),
+        ("writer", "SELECT 1 + pg_input_is_valid('0', 'offset_number')::int"),
+        ("reader", "SELECT 1 + pg_input_is_valid('0', 'offset_number')::int"),
+        ("writer", "INSERT INTO routed VALUES (0) RETURNING tableoid::regclass::name::text"),
+        (
+            "writer",
+            """WITH rows AS (INSERT INTO indexed VALUES (0), (0) ON CONFLICT DO NOTHING RETURNING 1)
+            SELECT 3 - count(*) FROM rows""",
+        ),
+    ],
+)
+def test_code_compiled_with_a_search_path_reaches_no_other_client(connect, role, query):
+    def run_on_every_backend(schema):
+        sessions = [connect(role) for _ in range(POOL_SIZE * (2 if role == "reader" else 1))]
+        results = {}
+        for session in sessions:
+            session.execute(f"BEGIN; SET LOCAL search_path = public, {schema}")
+            session.execute("SAVEPOINT before_query")
+            results[get_pid(session)] = str(session.execute(query).fetchone()[0]).strip('"')
+            session.execute("ROLLBACK TO before_query")
+        for session in sessions:
+            session.execute("ROLLBACK")
+        return results
+
+    first_results = run_on_every_backend("first")
+    assert set(first_results.values()) == {"1"}
+    assert run_on_every_backend("second") == dict.fromkeys(first_results, "2")
+
+
+@pytest.mark.usefixtures("tenant_schemas")
+def test_function_compiled_by_its_creation_reaches_no_other_client(connect):
+    connect().execute(
+        """SET search_path = public, first;
+        CREATE FUNCTION get_new_scale() RETURNS int LANGUAGE plpgsql
+            AS 'DECLARE value amount = 0; BEGIN RETURN scale(value); END'"""
+    )
+    query = "SELECT set_config('search_path', 'public, second', true), get_new_scale()"
+    assert {scale for _, scale in query_every_backend(connect, query).values()} == {2}
 
 
 def test_state_of_an_extension_stays_with_its_client(cluster, connect):

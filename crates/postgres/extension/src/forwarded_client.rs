@@ -33,6 +33,7 @@ unsafe extern "C-unwind" fn verify_client(
         else {
             return null_mut();
         };
+        crate::compiled_code::install_plugin();
         *uses_tls = client.uses_tls;
         client.address.to_string().as_pg_cstr()
     }

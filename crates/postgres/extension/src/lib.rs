@@ -1,6 +1,7 @@
 //! The library that PostgreSQL loads. The hooks live in the `extension-*` crates.
 
 mod branch_setup;
+mod compiled_code;
 mod forwarded_client;
 mod function_owner;
 mod health;

@@ -9,12 +9,13 @@ use pgrx::pg_sys::GucSource::{PGC_S_DEFAULT, PGC_S_SESSION};
 use pgrx::pg_sys::{self, GucContext::PGC_USERSET, Oid, config_generic};
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
+use crate::compiled_code::{discard_compiled_code, has_unrecorded_function};
 use crate::library_use::{LibraryUse, find_stateful_use};
 
 /// PostgreSQL needs a variable, but shows the result of `show_session_state`.
 static SESSION_STATE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
 /// Like `seed`, it is a command, and its value never changes.
-static REMOVE_UNSET_SETTINGS: GucSetting<bool> = GucSetting::<bool>::new(false);
+static COMPLETE_DISCARD: GucSetting<bool> = GucSetting::<bool>::new(false);
 
 thread_local! {
     static OUTPUT_BUFFER: RefCell<CString> = RefCell::default();
@@ -42,13 +43,13 @@ pub(crate) fn define_settings() {
             Some(show_session_state),
         );
         GucRegistry::define_bool_guc_with_hooks(
-            c"lakeshared.remove_unset_settings",
-            c"Removes the names of the custom settings that have no value.",
+            c"lakeshared.complete_discard",
+            c"Discards compiled code, and the names of the custom settings that have no value.",
             c"A proxy sets it after DISCARD ALL.",
-            &REMOVE_UNSET_SETTINGS,
+            &COMPLETE_DISCARD,
             GucContext::Userset,
             flags,
-            Some(remove_unset_settings),
+            Some(complete_discard),
             None,
             None,
         );
@@ -76,7 +77,7 @@ fn list_state_entries() -> Option<Vec<Vec<u8>>> {
     }
     let mut entries = Vec::new();
     // SAFETY: the variable belongs to this thread. Local buffers keep `temp_buffers` from changing.
-    if library_use.is_some() || unsafe { pg_sys::NLocBuffer } > 0 {
+    if library_use.is_some() || has_unrecorded_function() || unsafe { pg_sys::NLocBuffer } > 0 {
         entries.push(ProxySettings::UNSHARABLE_ENTRY.into());
     }
     for pointer in list_settings() {
@@ -114,7 +115,7 @@ fn is_unset_placeholder(setting: &config_generic) -> bool {
 /// Refuses `on` except in a `SET` that is its own transaction, because an unfinished query of
 /// `pg_settings` has a pointer to each placeholder.
 #[pg_guard]
-unsafe extern "C-unwind" fn remove_unset_settings(
+unsafe extern "C-unwind" fn complete_discard(
     value: *mut bool,
     _extra: *mut *mut c_void,
     source: pg_sys::GucSource::Type,
@@ -130,12 +131,13 @@ unsafe extern "C-unwind" fn remove_unset_settings(
         {
             return false;
         }
-        pg_sys::PreventInTransactionBlock(true, c"SET lakeshared.remove_unset_settings".as_ptr());
+        pg_sys::PreventInTransactionBlock(true, c"SET lakeshared.complete_discard".as_ptr());
         for setting in list_settings() {
             if is_unset_placeholder(&*setting) {
                 RemovePlaceholderVariable(setting);
             }
         }
+        discard_compiled_code();
     }
     true
 }

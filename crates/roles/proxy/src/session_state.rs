@@ -16,7 +16,7 @@ const EXPORT_QUERY: &str = "
         parameter_types::pg_catalog.oid[], result_types::pg_catalog.oid[] FROM pg_catalog.pg_prepared_statement()
     UNION ALL SELECT 'pin', name, NULL, NULL, NULL FROM pg_catalog.pg_cursor()
     UNION ALL SELECT 'pin', pg_catalog.pg_listening_channels(), NULL, NULL, NULL";
-const RESET_QUERIES: [&str; 2] = ["DISCARD ALL", "SET lakeshared.remove_unset_settings = on"];
+const RESET_QUERIES: [&str; 2] = ["DISCARD ALL", "SET lakeshared.complete_discard = on"];
 const SET_QUERY: &str = "SELECT pg_catalog.set_config($1, $2, false)";
 
 pub(crate) struct Statement {
