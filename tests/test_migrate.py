@@ -1,6 +1,7 @@
 """`lakeshared migrate` moves a database from a running PostgreSQL server."""
 
 import json
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -9,7 +10,7 @@ import pytest
 from psycopg import sql
 from psycopg.conninfo import make_conninfo
 
-from harness.cluster import wait_until
+from harness.cluster import get_program, wait_until
 from harness.stock import run_stock_server
 
 SCHEMA = r"""
@@ -32,6 +33,20 @@ SCHEMA = r"""
     ALTER ROLE "o'brien" SET search_path = "$user", public;
     GRANT SELECT ON report TO staff"""
 PAYMENT = 'INSERT INTO "Payments" (amount) VALUES (1) RETURNING id'
+# On the cluster, the copy of the loan 20000 waits for the advisory lock 1.
+LARGE_SCHEMA = r"""
+    CREATE FUNCTION wait_for_lock(id int) RETURNS bool
+        RETURN CASE WHEN id = 20000 THEN pg_advisory_xact_lock_shared(1) IS NOT NULL END;
+    CREATE TABLE loans (id serial PRIMARY KEY CHECK (wait_for_lock(id)), balance int DEFAULT 0,
+        doubled int GENERATED ALWAYS AS (balance * 2) STORED, padding text);
+    INSERT INTO loans (padding) SELECT repeat('x', 1000) FROM generate_series(1, 20000);
+    CREATE TABLE notes (loan_id int REFERENCES loans, body text);
+    ALTER TABLE notes REPLICA IDENTITY FULL;
+    INSERT INTO notes SELECT id, E'\\.\n\té' || padding FROM loans"""
+CHANGE = """WITH changed AS (UPDATE loans SET balance = balance + 1
+        WHERE id = (SELECT 1 + floor(random() * 19999)::int) RETURNING id)
+    INSERT INTO notes SELECT id FROM changed"""
+COUNT_COMPLETE_TABLES = "SELECT count(*) FROM pg_subscription_rel"
 COUNT_REPLICATION_OBJECTS = """SELECT (SELECT count(*) FROM pg_publication) + count(*)
     FROM pg_replication_slots WHERE database = current_database()"""
 
@@ -111,6 +126,52 @@ def test_move_under_load_through_a_writer_crash_and_back(cluster, stock_dsn):
     query = 'SELECT count(*) FROM "Payments"'
     wait_until(lambda: run_sql(source, query) == [(last_id + 1,)], "the source has the payment")
     run_sql(source, "DROP SUBSCRIPTION back")
+
+
+@pytest.mark.parametrize("option", ["--jobs=3", "--no-wait"])
+def test_interrupted_copy_by_ranges_loses_and_duplicates_no_row(cluster, stock_dsn, option):
+    source, target, run_migrate = create_source(cluster, stock_dsn, f"ranges{option}")
+    run_sql(source, LARGE_SCHEMA)
+    cluster.query(sql.SQL("CREATE DATABASE {}").format(sql.Identifier(f"ranges{option}")))
+    is_done = Event()
+
+    def run_changes():
+        with psycopg.connect(source, autocommit=True) as connection:
+            while not is_done.wait(0.005):
+                connection.execute(CHANGE)
+
+    def has_partial_copy():
+        waits = run_sql(target, "SELECT 1 FROM pg_locks WHERE NOT granted")
+        return waits and run_sql(target, COUNT_COMPLETE_TABLES) == [(1,)] and has_loan()
+
+    def has_loan():
+        return run_sql(target, "SELECT 1 FROM loans LIMIT 1")
+
+    with ThreadPoolExecutor() as executor, psycopg.connect(target, autocommit=True) as blocker:
+        changes = executor.submit(run_changes)
+        try:
+            blocker.execute("SELECT pg_advisory_lock(1)")
+            command = [get_program("lakeshared"), "migrate", "start", f"--source={source}"]
+            with subprocess.Popen([*command, f"--config={cluster.config_path}"]) as process:
+                try:
+                    wait_until(has_partial_copy, "one range of loans waits")
+                finally:
+                    process.kill()
+            # The killed command's range commits only after the next one has begun.
+            resumption = executor.submit(run_migrate, "start", option)
+            query = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype = 'relation'"
+            wait_until(lambda: run_sql(target, query), "the next command waits for the range")
+            blocker.execute("SELECT pg_advisory_unlock(1)")
+            resumption.result()
+            run_migrate("start")
+        finally:
+            is_done.set()
+            blocker.close()
+        changes.result()
+    run_migrate("cut-over")
+    for table in ["loans", "notes"]:
+        query = f"SELECT count(*), sum(hashtext({table}::text)) FROM {table}"
+        assert run_sql(target, query) == run_sql(source, query)
 
 
 def test_problems_are_listed_and_change_nothing(cluster, stock_dsn):

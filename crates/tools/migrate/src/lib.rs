@@ -6,7 +6,9 @@
 mod check;
 mod comparison;
 mod cut_over;
+mod range_copy;
 mod server;
+mod session;
 mod start;
 mod status;
 

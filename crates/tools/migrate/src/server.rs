@@ -2,7 +2,7 @@
 //! the same here as in the subscription, because both use libpq.
 
 use std::io::{Seek, Write};
-use std::process::Command;
+use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, ensure};
 use lakeshared_config::ClusterConfig;
@@ -10,17 +10,20 @@ use lakeshared_sql_client::{build_writer_dsn, quote_dsn_value};
 use serde::de::DeserializeOwned;
 
 /// They override the defaults of the role and the database, and fix the text form of values.
-const SESSION_SETTINGS: &str = "
+pub(crate) const SESSION_SETTINGS: &str = "
     SET search_path = pg_catalog, pg_temp; SET standard_conforming_strings = on;
     SET client_encoding = UTF8; SET client_min_messages = error; SET row_security = off;
     SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';
     SET statement_timeout = 0; SET lock_timeout = 0; SET synchronous_commit = on;
     SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = UTC; SET lc_monetary = 'C';
-    SET extra_float_digits = 3; SET bytea_output = hex; SET quote_all_identifiers = off;\n";
+    SET extra_float_digits = 3; SET bytea_output = hex; SET quote_all_identifiers = off;
+    SET idle_in_transaction_session_timeout = 0;
+    DO $$ BEGIN PERFORM set_config(name, '0', false) FROM unnest('{idle_session_timeout,transaction_timeout}'::text[]) name
+        WHERE current_setting(name, true) <> '0'; END $$;\n";
 
 pub(crate) struct Server {
     /// For error messages.
-    label: &'static str,
+    pub(crate) label: &'static str,
     pub(crate) dsn: String,
     /// It is passed in the environment, which other users cannot read.
     password: Option<String>,
@@ -40,6 +43,10 @@ pub(crate) fn create_command(program: &str) -> anyhow::Result<Command> {
 pub(crate) fn run_command(command: &mut Command) -> anyhow::Result<String> {
     let output =
         (command.output()).with_context(|| format!("cannot run {:?}", command.get_program()))?;
+    check_output(output)
+}
+
+fn check_output(output: Output) -> anyhow::Result<String> {
     let messages = String::from_utf8_lossy(&output.stderr);
     ensure!(
         output.status.success(),
@@ -84,11 +91,7 @@ impl Server {
         Ok(command)
     }
 
-    /// Stops at the first error. Returns the rows of all statements, one on each line.
-    pub(crate) fn run_script(&self, script: &str) -> anyhow::Result<String> {
-        let mut file = tempfile::tempfile()?;
-        write!(file, "{SESSION_SETTINGS}{script}")?;
-        file.rewind()?;
+    pub(crate) fn create_psql_command(&self) -> anyhow::Result<Command> {
         let mut command = self.create_client_command("psql")?;
         command.args([
             "--no-psqlrc",
@@ -97,7 +100,40 @@ impl Server {
             "--no-align",
             "--set=ON_ERROR_STOP=1",
         ]);
-        run_command(command.stdin(file)).with_context(|| format!("on {}", self.label))
+        Ok(command)
+    }
+
+    /// Stops at the first error. Returns the rows of all statements, one on each line.
+    pub(crate) fn run_script(&self, script: &str) -> anyhow::Result<String> {
+        let mut file = tempfile::tempfile()?;
+        write!(file, "{SESSION_SETTINGS}{script}")?;
+        file.rewind()?;
+        run_command(self.create_psql_command()?.stdin(file))
+            .with_context(|| format!("on {}", self.label))
+    }
+
+    /// Passes the output of `script` to the `COPY FROM STDIN` in `target_script`. After an error,
+    /// `target` can have committed a part of it.
+    pub(crate) fn pipe_rows(
+        &self,
+        script: &str,
+        target: &Server,
+        target_script: &str,
+    ) -> anyhow::Result<()> {
+        let create_command = |server: &Server, script| {
+            let mut command = server.create_psql_command()?;
+            command.args(["--command", SESSION_SETTINGS, "--command", script]);
+            anyhow::Ok(command)
+        };
+        let mut sender = (create_command(self, script)?.stdout(Stdio::piped()))
+            .stderr(Stdio::piped())
+            .spawn()?;
+        let rows = sender.stdout.take().expect("the output is piped");
+        let target_result = create_command(target, target_script)
+            .and_then(|mut command| run_command(command.stdin(rows)));
+        let result = check_output(sender.wait_with_output()?);
+        target_result.with_context(|| format!("on {}", target.label))?;
+        (result.map(drop)).with_context(|| format!("on {}", self.label))
     }
 
     pub(crate) fn query_rows<T: DeserializeOwned>(&self, query: &str) -> anyhow::Result<Vec<T>> {

@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use serde::Deserialize;
 
+use crate::range_copy::Attempt;
 use crate::server::{create_command, quote_literal, run_command};
 use crate::{Migration, Phase};
 
@@ -24,7 +25,12 @@ pub(crate) fn hash_schema(dump: &str) -> String {
 
 impl Migration {
     /// Returns once the cluster copies by itself. A later call also subscribes to new tables.
-    pub fn start(&self) -> anyhow::Result<()> {
+    /// Before that, `job_count` sessions copy the large tables; 0 leaves those to the cluster too.
+    pub fn start(
+        &self,
+        job_count: usize,
+        report_bytes: impl Fn(u64, u64) + Sync,
+    ) -> anyhow::Result<()> {
         let (problems, name) = (self.list_problems()?, &self.name);
         ensure!(problems.is_empty(), "{}", problems.join("\n"));
         match self.get_phase()? {
@@ -35,20 +41,26 @@ impl Migration {
             }
             phase => ensure!(phase != Phase::CutOver, "the database is already cut over"),
         }
+        let attempt = Attempt::begin(self)?;
         // A new slot would skip the changes since the tables were copied.
-        self.get_status()?.check_slot()?;
+        let status = self.get_status()?;
+        status.check_phase()?;
+        status.check_slot()?;
         self.source.run_script(&format!(
             "SELECT 'CREATE PUBLICATION {name} FOR ALL TABLES'
             WHERE NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '{name}') \\gexec
             SELECT pg_create_logical_replication_slot('{name}', 'pgoutput')
             WHERE NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '{name}')"
         ))?;
+        if !status.is_enabled {
+            attempt.copy_large_tables(job_count, report_bytes)?;
+        }
         let script = format!(
             "ALTER SUBSCRIPTION {name} CONNECTION {}; ALTER SUBSCRIPTION {name} ENABLE;
             ALTER SUBSCRIPTION {name} REFRESH PUBLICATION",
             quote_literal(&self.source.dsn)
         );
-        self.target.run_script(&script).map(drop)
+        attempt.run_script(&script)
     }
 
     /// Roles that the cluster already has keep their attributes and passwords.

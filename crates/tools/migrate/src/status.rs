@@ -38,7 +38,8 @@ pub struct Status {
 struct TableState {
     name: String,
     byte_count: u64,
-    is_ready: bool,
+    /// `None` if the table is not subscribed yet.
+    is_ready: Option<bool>,
 }
 
 /// A restart of either server causes a few errors.
@@ -47,10 +48,7 @@ const MAX_NEW_ERROR_COUNT: u64 = 3;
 impl Status {
     /// Fails if a wait that began at `start_error_count` errors cannot be expected to end.
     pub fn check_progress(&self, start_error_count: u64) -> anyhow::Result<()> {
-        ensure!(
-            self.phase == Phase::Replicating,
-            "another command has ended the migration"
-        );
+        self.check_phase()?;
         ensure!(
             self.error_count <= start_error_count + MAX_NEW_ERROR_COUNT,
             "the replication keeps failing; the writer's log has the errors, and it retries by itself"
@@ -60,6 +58,14 @@ impl Status {
             "the subscription is disabled; run `lakeshared migrate start`"
         );
         self.check_slot()
+    }
+
+    pub(crate) fn check_phase(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.phase == Phase::Replicating,
+            "another command has ended the migration"
+        );
+        Ok(())
     }
 
     pub fn check_slot(&self) -> anyhow::Result<()> {
@@ -94,11 +100,14 @@ impl Migration {
             return Ok(status);
         }
         let mut copies: Vec<TableState> = self.target.query_rows(&format!(
-            "SELECT srrelid::regclass AS name, pg_table_size(srrelid) AS byte_count, srsubstate = 'r' AS is_ready
-            FROM pg_subscription_rel JOIN pg_subscription ON oid = srsubid WHERE subname = '{name}'"
+            "SELECT pg_class.oid::regclass AS name, coalesce(pg_table_size(pg_class.oid), 0) AS byte_count,
+                srsubstate = 'r' AS is_ready
+            FROM pg_class LEFT JOIN (pg_subscription_rel JOIN pg_subscription ON oid = srsubid AND subname = '{name}')
+                ON srrelid = pg_class.oid
+            WHERE relkind = 'r' AND pg_relation_is_publishable(pg_class.oid) OR srrelid IS NOT NULL"
         ))?;
         copies.sort_by(|left, right| left.name.cmp(&right.name));
-        status.has_subscribed_tables = !copies.is_empty();
+        status.has_subscribed_tables = copies.iter().any(|copy| copy.is_ready.is_some());
         for table in self.source.query_rows::<TableState>(
             "SELECT oid::regclass AS name, coalesce(pg_table_size(oid), 0) AS byte_count, true AS is_ready
             FROM pg_class WHERE relkind = 'r' AND pg_relation_is_publishable(oid)",
@@ -107,7 +116,7 @@ impl Migration {
             status.table_count += 1;
             status.total_bytes += table.byte_count;
             match index.ok().map(|index| &copies[index]) {
-                Some(copy) if copy.is_ready => status.copied_bytes += table.byte_count,
+                Some(copy) if copy.is_ready == Some(true) => status.copied_bytes += table.byte_count,
                 copy => {
                     status.copied_bytes += copy.map_or(0, |copy| copy.byte_count.min(table.byte_count));
                     status.pending_tables.push(table.name);

@@ -38,6 +38,14 @@ pub enum MigrateCommand {
         /// Return while the cluster still copies the rows.
         #[arg(long)]
         no_wait: bool,
+        /// How many sessions copy the large tables. With 0 or `--no-wait`, one worker copies each.
+        #[arg(
+            long,
+            value_name = "COUNT",
+            default_value_t = 8,
+            conflicts_with = "no_wait"
+        )]
+        jobs: u8,
     },
     /// Print the progress of the copy, and the lag.
     Status {
@@ -71,9 +79,18 @@ pub fn run_command(command: MigrateCommand) -> anyhow::Result<()> {
             ensure!(problems.is_empty(), "{}", problems.join("\n"));
             println!("The database can be moved.");
         }
-        MigrateCommand::Start { servers, no_wait } => {
+        MigrateCommand::Start {
+            servers,
+            no_wait,
+            jobs,
+        } => {
             let migration = servers.connect()?;
-            migration.start()?;
+            let progress = Progress::new("Copying large tables");
+            migration.start(
+                if no_wait { 0 } else { jobs.into() },
+                |copied_bytes, total_bytes| progress.report_bytes(copied_bytes, total_bytes),
+            )?;
+            drop(progress);
             print_status(&match no_wait {
                 true => migration.get_status()?,
                 false => wait_for_copy(&migration)?,
