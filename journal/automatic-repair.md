@@ -47,3 +47,8 @@ log disk usually has a cause that all nodes share, and a shard whose image canno
 
 **Not done.** A failover still needs the object store, because its conditional PUT allocates each term. Without it, log nodes would have to store their votes, which a rolled-back disk can forget.
 For the same reason, no writer is elected by one verified and one restarted log node: [the model loses a commit](log-restarts.md) if the restarted one is trusted.
+
+## Degraded nodes
+
+A node with a full disk sent heartbeats, and so kept its work. Stopping its heartbeats was rejected: an outage of the store or a full log degrades all nodes at once, and they would all
+count as lost. Instead each storage node fetches the others' health once in each `repair.delay`, and counts a node's degraded time only while its peers are healthy.

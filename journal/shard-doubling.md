@@ -27,6 +27,11 @@ Log files and packed page images serve both children. Reference counts would nee
 forgets an inherited file when it would have deleted it, and a sweep deletes what no descendant lists. Reading every inherited archive would take
 2,016 manifests for each shard and sweep, so the sweep waits until they have expired. That keeps up to one more `retention` of files.
 
+## Interrupted commands
+
+At first only a repeated command ended a doubling, so a lost terminal doubled the ingest work indefinitely. A storage node now takes over after the command's lease has expired.
+Resuming after a fixed time would ignore a running command's `--drain-timeout`, and sharing the placement's lease would stop repairs, so the doubling has its own.
+
 ## Figures
 
 `python -m bench.history doubling --rows 1000000 --rate 2000 --seconds 200 --runs 2`, once, with 30 to 100 ms for each request to the store, at a
@@ -50,5 +55,4 @@ No scan or commit failed. The slowest scan is probably the first after the switc
 ## Not done
 
 - Scan nodes do not open the children's stripes before the switch, and keep their number of ingest threads until a restart.
-- No node resumes an interrupted command.
 - Nothing above a million rows was measured.

@@ -150,3 +150,19 @@ def test_shard_without_followers_moves_at_once_and_returning_nodes_are_used(star
     assert "4 shards lack a healthy storage follower" in check_status(cluster).stderr
     cluster.start_node("storage1")
     wait_until(lambda: check_status(cluster).returncode == 0, "storage1 follows every shard")
+
+
+def test_log_member_that_stays_degraded_is_replaced():
+    options = ["--option=repair.delay=3s", "--option=log.member_count=3"]
+    with run_deployment(*options, log=4) as deployment:
+        deployment.stop_node("log1")
+        # Its space is below `writer.min_log_reserve_mib`.
+        options = [f"--address={':'.join(map(str, deployment.get_address('log1')))}"]
+        deployment.run_join_command("log1", "log", *options, f"--option=log.max_bytes={32 << 20}")
+
+        def is_replaced():
+            assert deployment.processes["log1"].poll() is None, deployment.read_log("log1")
+            report = wait_for_node_reports(deployment.config_path)["log1"]
+            return report["health"] == "degraded" and report["log"]["is_spare"]
+
+        wait_until(is_replaced, "log4 has replaced log1", 300)

@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from harness.cluster import get_program, list_paths
+from harness.cluster import get_program, list_paths, wait_until
 from harness.transfers import create_accounts, read_transfer_count, run_load
 
 SMALL_STRIPES = "--config=shard_map.blocks_per_stripe=64"
@@ -22,6 +22,7 @@ OPTIONS = [
 CREATE_LOANS = """CREATE TABLE {0} WITH (autovacuum_enabled = off) AS
     SELECT id, md5(id::text) AS note FROM generate_series(1, 50000) id"""
 TOTALS = "SELECT count(*), sum(id) FROM {0}"
+COUNT_SHARDS = "SELECT count(DISTINCT shard), count(DISTINCT node) FROM lakeshared.shards"
 EXPECTED_TOTALS = [(50_000, 1_250_025_000)]
 
 
@@ -35,6 +36,14 @@ def check_position(cluster, position, table):
     with cluster.connect_to_reader() as reader:
         reader.execute(f"SET lakeshared.as_of = '{position}'")
         check_totals(reader, table)
+
+
+def kill_doubling_command(cluster, shard_count):
+    command = [get_program("lakeshared"), "set-shard-count", str(shard_count)]
+    command.append(f"--config={cluster.config_path}")
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        assert process.stderr.readline() == "Loading 2 new shards\n"
+        process.kill()
 
 
 def test_doubling_under_load_copies_nothing_and_keeps_the_history(start_cluster):
@@ -61,17 +70,12 @@ def test_doubling_under_load_copies_nothing_and_keeps_the_history(start_cluster)
             connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         cluster.query("DELETE FROM emptied")
         with run_load(cluster.connect, cluster.connect_to_reader) as load:
-            command = [get_program("lakeshared"), "set-shard-count", "4"]
-            command.append(f"--config={cluster.config_path}")
-            with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
-                assert process.stderr.readline() == "Loading 2 new shards\n"
-                process.kill()
+            kill_doubling_command(cluster, 4)
             load.wait_for_progress()
             cluster.run_admin_command("set-shard-count", 4)
         for connection in [writer, reader]:
             check_totals(connection, "emptied")
-    counts = "SELECT count(DISTINCT shard), count(DISTINCT node) FROM lakeshared.shards"
-    assert cluster.query(counts) == [(4, 3)]
+    assert cluster.query(COUNT_SHARDS) == [(4, 3)]
     assert set(cluster.list_parquet_files("unchanged")) <= set(paths["unchanged"])
 
     cluster.restart_from_empty_disks()
@@ -105,3 +109,12 @@ def test_doubling_under_load_copies_nothing_and_keeps_the_history(start_cluster)
         check_totals(writer, "unchanged")
         assert read_transfer_count(writer, "require") == load.transfer_count
     assert "No problem found" in cluster.run_admin_command("verify")
+
+
+def test_storage_nodes_finish_the_doubling_of_a_killed_command(start_cluster):
+    cluster = start_cluster(*OPTIONS)
+    cluster.query(CREATE_LOANS.format("loans"))
+    kill_doubling_command(cluster, 2)
+    wait_until(lambda: cluster.query(COUNT_SHARDS) == [(2, 3)], "all nodes have shards", 300)
+    with cluster.connect() as writer:
+        check_totals(writer, "loans")

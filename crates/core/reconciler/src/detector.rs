@@ -12,6 +12,8 @@ const MAX_STEP_DURATION: Duration = Duration::from_secs(1);
 pub(crate) const MIN_PRESENT_TIME: Duration = Duration::from_secs(3);
 /// Absences add up until a node is present for this long, so that one that keeps crashing is lost.
 const RECOVERY_TIME: Duration = Duration::from_secs(10);
+/// A degraded node still does a part of its work, so it gets this many times `repair_delay` to recover.
+const DEGRADED_DELAY_FACTOR: u32 = 4;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct NodeState {
@@ -19,6 +21,8 @@ pub(crate) struct NodeState {
     pub(crate) present_time: Duration,
     pub(crate) absent_time: Duration,
     total_absent_time: Duration,
+    /// Without interruption, and while the other working nodes of its role were healthy.
+    degraded_time: Duration,
     /// Since the observer last lacked a log majority.
     pub(crate) has_been_present: bool,
 }
@@ -63,7 +67,27 @@ impl Detector {
                 state.total_absent_time = Duration::ZERO;
             }
             state.has_been_present |= is_present;
+            state.degraded_time = (state.degraded_time + step_duration)
+                * observation.degraded_names.contains(name).into();
             self.nodes.insert(name.clone(), state);
+        }
+        self.ignore_shared_problems(observation);
+    }
+
+    /// A move cannot solve a problem that several nodes have, and a degraded node is better than none.
+    fn ignore_shared_problems(&mut self, observation: &Observation<'_>) {
+        for name in observation.degraded_names {
+            let is_impaired_peer = |other: &String| {
+                other != name
+                    && observation.find_role(other) == observation.find_role(name)
+                    && (observation.degraded_names.contains(other)
+                        || !self.get_state(other).absent_time.is_zero())
+            };
+            if observation.list_assigned_names().any(is_impaired_peer)
+                && let Some(state) = self.nodes.get_mut(name)
+            {
+                state.degraded_time = Duration::ZERO;
+            }
         }
     }
 
@@ -72,7 +96,11 @@ impl Detector {
     }
 
     pub(crate) fn is_lost(&self, name: &str) -> bool {
-        self.get_state(name).total_absent_time >= self.repair_delay
+        let state = self.get_state(name);
+        state
+            .total_absent_time
+            .max(state.degraded_time / DEGRADED_DELAY_FACTOR)
+            >= self.repair_delay
     }
 
     /// Returns whether the node is observed, and neither absent nor lost.

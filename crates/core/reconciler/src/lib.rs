@@ -28,11 +28,17 @@ pub struct Observation<'a> {
     pub next_log_members: Option<&'a [String]>,
     /// For each log node that answers, the nodes whose heartbeats it receives.
     pub heartbeats: &'a BTreeMap<String, BTreeSet<String>>,
+    /// The nodes that last reported a problem, such as a full disk.
+    pub degraded_names: &'a BTreeSet<String>,
 }
 
 impl Observation<'_> {
     fn find_member(&self, name: &str) -> Option<&Member> {
         self.members.iter().find(|member| member.node.name == name)
+    }
+
+    fn find_role(&self, name: &str) -> Option<Role> {
+        self.find_member(name).map(|member| member.node.role)
     }
 
     /// Returns the nodes that follow shards or hold the log, some of them repeatedly.

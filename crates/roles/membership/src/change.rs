@@ -59,7 +59,7 @@ impl Change<'_> {
         })
     }
 
-    fn report_progress(&self, text: &str) {
+    pub(crate) fn report_progress(&self, text: &str) {
         match self.plan_cell.is_some() {
             true => tracing::info!("{text}"),
             false => eprintln!("{text}"),

@@ -1,4 +1,4 @@
-//! The lease of the process that drives a change of the placement. A storage node takes it over if
+//! The lease of the process that drives a change of the placement or a doubling. A storage node takes it over if
 //! its holder ends without releasing it. Safety does not depend on it, because each step of a change
 //! is conditional on the cluster's record.
 
@@ -10,7 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::watch::POLL_INTERVAL;
 
-const RECORD_NAME: &str = "change-lease";
+pub(crate) const PLACEMENT_LEASE: LeaseRecord = LeaseRecord("change-lease");
+/// Repairs continue during a doubling, so it has its own lease.
+pub(crate) const DOUBLING_LEASE: LeaseRecord = LeaseRecord("doubling-lease");
 /// A lease expires after this many consecutive polls find it unchanged.
 const EXPIRY_POLL_COUNT: u32 = 10;
 
@@ -27,24 +29,33 @@ impl Record for ChangeLease {
     }
 }
 
-impl ChangeLease {
+/// The name of a lease's record.
+#[derive(Clone, Copy)]
+pub(crate) struct LeaseRecord(&'static str);
+
+impl LeaseRecord {
     /// Takes the lease from any holder.
-    pub fn acquire(bucket: &Bucket, drain_timeout: Duration) -> Result<ChangeLease, BucketError> {
+    pub fn acquire(
+        self,
+        bucket: &Bucket,
+        drain_timeout: Duration,
+    ) -> Result<ChangeLease, BucketError> {
         let lease = ChangeLease {
             holder_id: rand::random(),
             is_released: false,
             drain_timeout,
         };
-        lease.store_if(bucket, |_| true).map(|_| lease)
+        self.store_if(bucket, lease, |_| true).map(|_| lease)
     }
 
     /// Waits for an expiry, and then takes the lease. Returns `None` if it is renewed. It takes a
     /// released lease only with a `drain_timeout`; an expired one keeps its own.
     pub fn acquire_unused(
+        self,
         bucket: &Bucket,
         drain_timeout: Option<Duration>,
     ) -> Result<Option<ChangeLease>, BucketError> {
-        let record = bucket.read_record::<ChangeLease>(RECORD_NAME)?;
+        let record = bucket.read_record::<ChangeLease>(self.0)?;
         let held_record = record.as_ref().filter(|record| !record.value.is_released);
         let Some(drain_timeout) = held_record
             .map(|record| record.value.drain_timeout)
@@ -54,7 +65,7 @@ impl ChangeLease {
         };
         for Versioned { version, .. } in (0..EXPIRY_POLL_COUNT).filter_map(|_| held_record) {
             std::thread::sleep(POLL_INTERVAL);
-            let update = bucket.poll_record::<ChangeLease>(RECORD_NAME, version)?;
+            let update = bucket.poll_record::<ChangeLease>(self.0, version)?;
             if !matches!(update, RecordUpdate::Unchanged) {
                 return Ok(None);
             }
@@ -65,8 +76,8 @@ impl ChangeLease {
             drain_timeout,
         };
         let result = match record {
-            Some(record) => bucket.swap_record(RECORD_NAME, &record.version, &lease),
-            None => bucket.create_record(RECORD_NAME, &lease),
+            Some(record) => bucket.swap_record(self.0, &record.version, &lease),
+            None => bucket.create_record(self.0, &lease),
         };
         match result {
             Err(BucketError::Conflict { .. }) => Ok(None),
@@ -75,17 +86,23 @@ impl ChangeLease {
     }
 
     /// Renews the lease while `operation` runs, and then releases it.
-    pub fn hold_during<T>(mut self, bucket: &Bucket, operation: impl FnOnce() -> T) -> T {
+    pub fn hold_during<T>(
+        self,
+        bucket: &Bucket,
+        mut lease: ChangeLease,
+        operation: impl FnOnce() -> T,
+    ) -> T {
         std::thread::scope(|scope| {
             let (_sender, receiver) = mpsc::channel::<()>();
             scope.spawn(move || {
-                while !self.is_released {
-                    self.is_released =
+                while !lease.is_released {
+                    lease.is_released =
                         receiver.recv_timeout(POLL_INTERVAL) != Err(RecvTimeoutError::Timeout);
-                    match self.store_if(bucket, |stored| stored.holder_id == self.holder_id) {
+                    match self.store_if(bucket, lease, |stored| stored.holder_id == lease.holder_id)
+                    {
                         Ok(true) => {}
                         Ok(false) => break,
-                        Err(error) => tracing::warn!(%error, "cannot store {RECORD_NAME}"),
+                        Err(error) => tracing::warn!(%error, "cannot store {}", self.0),
                     }
                 }
             });
@@ -95,15 +112,16 @@ impl ChangeLease {
 
     /// Returns false, and stores nothing, if `can_replace` rejects the stored lease.
     fn store_if(
-        &self,
+        self,
         bucket: &Bucket,
+        lease: ChangeLease,
         can_replace: impl Fn(&ChangeLease) -> bool,
     ) -> Result<bool, BucketError> {
         loop {
-            let result = match bucket.read_record(RECORD_NAME)? {
+            let result = match bucket.read_record(self.0)? {
                 Some(record) if !can_replace(&record.value) => return Ok(false),
-                Some(record) => bucket.swap_record(RECORD_NAME, &record.version, self),
-                None => bucket.create_record(RECORD_NAME, self),
+                Some(record) => bucket.swap_record(self.0, &record.version, &lease),
+                None => bucket.create_record(self.0, &lease),
             };
             if !matches!(result, Err(BucketError::Conflict { .. })) {
                 return result.map(|_| true);

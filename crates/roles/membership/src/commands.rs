@@ -9,7 +9,7 @@ use lakeshared_log_client::list_members;
 use lakeshared_types::FORMAT_VERSION;
 
 use crate::change::Change;
-use crate::change_lease::ChangeLease;
+use crate::change_lease::PLACEMENT_LEASE;
 use crate::{ClusterRecord, load_topology};
 
 #[derive(Clone, Copy, clap::Args)]
@@ -124,8 +124,8 @@ fn change_nodes(
     if change.is_settled_on(&nodes) {
         return Ok(());
     }
-    let lease = ChangeLease::acquire(&change.bucket, timeouts.drain_timeout)?;
-    lease.hold_during(&change.bucket.clone(), || {
+    let lease = PLACEMENT_LEASE.acquire(&change.bucket, timeouts.drain_timeout)?;
+    PLACEMENT_LEASE.hold_during(&change.bucket.clone(), lease, || {
         change.drain_followers(timeouts.drain_timeout)?;
         if !change.is_settled_on(&nodes) {
             change.apply_step(|placement| placement.begin_change(&nodes, config))?;

@@ -1,18 +1,23 @@
 //! Doubles the shard count.
 //!
 //! Each step is one conditional PUT of the cluster's record, after which the cluster is fully usable.
-//! Storage nodes create and retire the manifests. The steps take no lease, so repairs continue.
+//! Storage nodes create and retire the manifests. The steps take no lease on the placement, so repairs continue.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use lakeshared_bucket::Bucket;
 use lakeshared_config::{ChangePhase, ClusterConfig, Placement, SHARDED_ROLES};
 use lakeshared_monitor::{NodeReport, fetch_cluster_report};
+use lakeshared_reconciler::ShardPlan;
 use lakeshared_storage_client::StorageClient;
 use lakeshared_types::{Lsn, ShardLayout};
 
 use crate::change::{CHECK_INTERVAL, Change, PUBLICATION_TIMEOUT};
+use crate::change_lease::{DOUBLING_LEASE, PLACEMENT_LEASE};
+use crate::observer::PlanCell;
 use crate::readiness::{check_shard, find_max_applied_lsn};
+use crate::repair::load_planned_nodes;
 use crate::{ChangeTimeouts, ClusterRecord, load_topology, rebalance_shards};
 
 /// Also finishes an interrupted call. Afterwards, it spreads the shards over the nodes.
@@ -22,34 +27,91 @@ pub fn set_shard_count(
     timeouts: ChangeTimeouts,
 ) -> anyhow::Result<()> {
     let change = Change::open(config)?;
-    let get_newest_layout = |placement: &Placement| {
-        config
-            .shard_map
-            .get_layout(*placement.get_doubling_counts().end())
-    };
-    let layouts =
-        std::iter::successors(Some(get_newest_layout(&config.get_placement())), |layout| {
-            layout.get_next_layout()
-        });
+    let layouts = std::iter::successors(
+        Some(get_newest_layout(config, &config.get_placement())),
+        |layout| layout.get_next_layout(),
+    );
     let counts = Vec::from_iter(layouts.map(ShardLayout::get_shard_count));
     ensure!(
         counts.contains(&shard_count),
         "the shard count can only double, so it must be one of {counts:?}"
     );
+    let lease = DOUBLING_LEASE.acquire(&change.bucket, timeouts.drain_timeout)?;
+    DOUBLING_LEASE.hold_during(&change.bucket, lease, || {
+        double_shards(config, &change, shard_count, timeouts)
+    })?;
+    rebalance_shards(config, timeouts)
+}
+
+/// Finishes a doubling that no command drives. It begins no further one.
+pub(crate) fn resume_doubling(
+    config: &ClusterConfig,
+    bucket: &Bucket,
+    plan_cell: &PlanCell,
+) -> anyhow::Result<()> {
+    if config.get_placement().get_doubling_phase().is_none() {
+        return Ok(());
+    }
+    let mut timeouts = ChangeTimeouts::default();
+    let Some(lease) = DOUBLING_LEASE.acquire_unused(bucket, Some(timeouts.drain_timeout))? else {
+        return Ok(());
+    };
+    timeouts.drain_timeout = lease.drain_timeout;
+    let open_change = || {
+        let mut change = Change::open(config)?;
+        change.plan_cell = Some(plan_cell);
+        anyhow::Ok(change)
+    };
+    DOUBLING_LEASE.hold_during(bucket, lease, || {
+        tracing::info!("resuming an interrupted doubling");
+        double_shards(config, &open_change()?, 0, timeouts)
+    })?;
+    // This must not take the lease from a repeated command, or delay a repair.
+    let mut change = open_change()?;
+    let nodes = change.list_serving_nodes();
+    if change.get_phase().is_some()
+        || change.is_settled_on(&nodes)
+        || matches!(change.get_plan().shards, ShardPlan::Move { .. })
+    {
+        return Ok(());
+    }
+    let Some(lease) = PLACEMENT_LEASE.acquire_unused(bucket, Some(timeouts.drain_timeout))? else {
+        return Ok(());
+    };
+    PLACEMENT_LEASE.hold_during(bucket, lease, || {
+        load_planned_nodes(config, &mut change, ShardPlan::Keep, &nodes)?;
+        change.drain_followers(timeouts.drain_timeout)
+    })
+}
+
+fn get_newest_layout(config: &ClusterConfig, placement: &Placement) -> ShardLayout {
+    (config.shard_map).get_layout(*placement.get_doubling_counts().end())
+}
+
+/// Takes steps until no doubling is in progress, and there are at least `shard_count` shards.
+fn double_shards(
+    config: &ClusterConfig,
+    change: &Change<'_>,
+    shard_count: u16,
+    timeouts: ChangeTimeouts,
+) -> anyhow::Result<()> {
     loop {
         let placement = config.get_placement();
-        let layout = get_newest_layout(&placement);
+        let layout = get_newest_layout(config, &placement);
         let count = layout.get_shard_count();
         match placement.get_doubling_phase() {
-            None if count >= shard_count => return rebalance_shards(config, timeouts),
+            None if count >= shard_count => return Ok(()),
             None => {}
             Some(ChangePhase::Loading) => {
-                eprintln!("Loading {count} new shards");
-                wait_until_ready(config, &change, layout, timeouts.load_timeout)
-                    .context("the new shards do not serve yet; repeat the command to go on")?;
+                change.report_progress(&format!("Loading {count} new shards"));
+                wait_until_ready(config, change, layout, timeouts.load_timeout).context(
+                    "the new shards do not serve yet; a storage node continues the doubling",
+                )?;
             }
             Some(ChangePhase::Draining) => {
-                eprintln!("The {count} new shards serve; waiting for earlier scans to end");
+                change.report_progress(&format!(
+                    "The {count} new shards serve; waiting for earlier scans to end"
+                ));
                 change.wait_for_earlier_scans(timeouts.drain_timeout);
             }
         }

@@ -1,7 +1,7 @@
 //! Every node sends heartbeats to the log nodes. Each storage node also runs a reconciler on the replies,
 //! so that the loss of one restarts no timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,16 +14,20 @@ use lakeshared_log_client::{
     Heartbeat, LogRecord, MembershipError, RelayClient, begin_member_change, read_boot_clock,
     spawn_without_signals,
 };
+use lakeshared_monitor::{Health, fetch_node_reports};
 use lakeshared_reconciler::{Observation, Plan, Reconciler};
 use parking_lot::Mutex;
 
 use crate::ClusterRecord;
-use crate::repair::run_repairs;
+use crate::doubling::resume_doubling;
+use crate::repair::{repeat_task, run_due_change};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(500);
 const REGISTRY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 const PLAN_LIFETIME: Duration = Duration::from_secs(3);
+
+type Task = fn(&ClusterConfig, &Bucket, &PlanCell) -> anyhow::Result<()>;
 
 /// The reconciler's last plan, the generation of the placement for which it was made, and its time.
 #[derive(Default)]
@@ -50,7 +54,7 @@ pub(crate) fn start_heartbeats(
     data_directory: &Path,
 ) -> io::Result<()> {
     // A writer whose disk fails resigns instead, and other roles have no work that could move.
-    let disk_probe = matches!(node.role, Role::Log | Role::Storage | Role::Scan)
+    let disk_probe = has_movable_work(node.role)
         .then(|| DiskProbe::start_unnamed(data_directory))
         .transpose()?;
     let (config, bucket, node) = (config.clone(), bucket.clone(), node.clone());
@@ -67,9 +71,24 @@ pub(crate) fn start_heartbeats(
         log_record: None,
         has_seen_followers: false,
         plan_cell: plan_cell.clone(),
+        degraded_names: Arc::default(),
     });
+    if let Some(observer) = &observer {
+        let (config, names) = (config.clone(), observer.degraded_names.clone());
+        spawn_without_signals("health-checks", move || {
+            poll_degraded_names(&config, &names)
+        })?;
+    }
     if node.role == Role::Storage {
-        spawn_without_signals("repair", move || run_repairs(&config, &bucket, &plan_cell))?;
+        for (name, task) in [
+            ("repair", run_due_change as Task),
+            ("doubling", resume_doubling),
+        ] {
+            let (config, bucket, plan_cell) = (config.clone(), bucket.clone(), plan_cell.clone());
+            spawn_without_signals(name, move || {
+                repeat_task(|| task(&config, &bucket, &plan_cell))
+            })?;
+        }
     }
     spawn_without_signals("heartbeats", move || {
         loop {
@@ -97,6 +116,21 @@ pub(crate) fn start_heartbeats(
     Ok(())
 }
 
+fn poll_degraded_names(config: &ClusterConfig, names: &Mutex<BTreeSet<String>>) -> ! {
+    loop {
+        std::thread::sleep(config.repair.delay);
+        let mut nodes = config.list_current_nodes();
+        nodes.retain(|node| has_movable_work(node.role));
+        let mut reports = fetch_node_reports(config, &nodes);
+        reports.retain(|report| report.health == Health::Degraded);
+        *names.lock() = reports.into_iter().map(|report| report.name).collect();
+    }
+}
+
+fn has_movable_work(role: Role) -> bool {
+    matches!(role, Role::Log | Role::Storage | Role::Scan)
+}
+
 struct Observer {
     config: ClusterConfig,
     bucket: Bucket,
@@ -104,6 +138,7 @@ struct Observer {
     log_record: Option<(LogRecord, Instant)>,
     has_seen_followers: bool,
     plan_cell: Arc<PlanCell>,
+    degraded_names: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Observer {
@@ -120,7 +155,9 @@ impl Observer {
             (log_name, names.chain([own_name.to_owned()]).collect())
         };
         let topology = self.config.get_topology();
+        let degraded_names = self.degraded_names.lock().clone();
         let observation = Observation {
+            degraded_names: &degraded_names,
             members: &topology.members,
             placement: &topology.placement,
             log_members: &log_members,

@@ -3,29 +3,29 @@
 
 use anyhow::Context;
 use lakeshared_bucket::Bucket;
-use lakeshared_config::{ChangePhase, ClusterConfig, Placement};
+use lakeshared_config::{ChangePhase, ClusterConfig, NodeConfig, Placement};
 use lakeshared_reconciler::ShardPlan;
 
 use crate::ChangeTimeouts;
 use crate::change::Change;
-use crate::change_lease::ChangeLease;
+use crate::change_lease::PLACEMENT_LEASE;
 use crate::observer::PlanCell;
 use crate::watch::POLL_INTERVAL;
 
 /// After a failure, other nodes get this many polls to take the lease.
 const FAILURE_POLL_COUNT: u32 = 2;
 
-pub(crate) fn run_repairs(config: &ClusterConfig, bucket: &Bucket, plan_cell: &PlanCell) -> ! {
+pub(crate) fn repeat_task(task: impl Fn() -> anyhow::Result<()>) -> ! {
     loop {
         std::thread::sleep(POLL_INTERVAL);
-        if let Err(error) = run_due_change(config, bucket, plan_cell) {
+        if let Err(error) = task() {
             tracing::warn!("cannot finish a change of the placement: {error:#}");
             std::thread::sleep(POLL_INTERVAL * FAILURE_POLL_COUNT);
         }
     }
 }
 
-fn run_due_change(
+pub(crate) fn run_due_change(
     config: &ClusterConfig,
     bucket: &Bucket,
     plan_cell: &PlanCell,
@@ -41,11 +41,11 @@ fn run_due_change(
     // A command that fails releases the lease, and leaves its change for its repetition.
     let timeouts = ChangeTimeouts::default();
     let Some(lease) =
-        ChangeLease::acquire_unused(bucket, has_plan.then_some(timeouts.drain_timeout))?
+        PLACEMENT_LEASE.acquire_unused(bucket, has_plan.then_some(timeouts.drain_timeout))?
     else {
         return Ok(());
     };
-    lease.hold_during(bucket, || {
+    PLACEMENT_LEASE.hold_during(bucket, lease, || {
         let mut change = Change::open(config)?;
         change.plan_cell = Some(plan_cell);
         if let Some(phase) = change.get_phase() {
@@ -56,18 +56,29 @@ fn run_due_change(
             (_, ref plan @ ShardPlan::Move { ref nodes, reason }) => {
                 let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
                 tracing::warn!(?names, ?reason, "moving the shards");
-                change.executed_plan = Some(plan.clone());
-                change.apply_step(|placement| placement.begin_change(nodes, config))?;
-                if let Err(error) = change.switch_after_loads(timeouts.load_timeout) {
-                    change
-                        .apply_step(Placement::finish_change)
-                        .with_context(|| format!("{error:#}"))?;
-                    return Err(error);
-                }
+                load_planned_nodes(config, &mut change, plan.clone(), nodes)?;
             }
             (Some(ChangePhase::Loading), _) => change.apply_step(Placement::finish_change)?,
             (None, _) => {}
         }
         change.drain_followers(lease.drain_timeout)
     })
+}
+
+/// Switches to `nodes` once they have loaded their shards. After a failure, it cancels the change.
+pub(crate) fn load_planned_nodes(
+    config: &ClusterConfig,
+    change: &mut Change<'_>,
+    plan: ShardPlan,
+    nodes: &[NodeConfig],
+) -> anyhow::Result<()> {
+    change.executed_plan = Some(plan);
+    change.apply_step(|placement| placement.begin_change(nodes, config))?;
+    let result = change.switch_after_loads(ChangeTimeouts::default().load_timeout);
+    if let Err(error) = &result {
+        change
+            .apply_step(Placement::finish_change)
+            .with_context(|| format!("{error:#}"))?;
+    }
+    result
 }

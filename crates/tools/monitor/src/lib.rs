@@ -8,6 +8,6 @@ mod report;
 mod server;
 mod state;
 
-pub use report::{Health, NodeReport, fetch_cluster_report};
+pub use report::{Health, NodeReport, fetch_cluster_report, fetch_node_reports};
 pub use server::start_server;
 pub use state::{NodeState, ServerStatus};

@@ -155,7 +155,10 @@ fn is_disk_full(state: &NodeState) -> bool {
 
 /// Asks all nodes at the same time. An unresponsive node delays the result by a few seconds.
 pub fn fetch_cluster_report(config: &ClusterConfig) -> Vec<NodeReport> {
-    let nodes = config.list_current_nodes();
+    fetch_node_reports(config, &config.list_current_nodes())
+}
+
+pub fn fetch_node_reports(config: &ClusterConfig, nodes: &[NodeConfig]) -> Vec<NodeReport> {
     let states: Vec<NodeState> = std::thread::scope(|scope| {
         let spawn_request = |node| scope.spawn(move || fetch_node_state(config, node));
         let threads: Vec<_> = nodes.iter().map(spawn_request).collect();

@@ -177,3 +177,24 @@ fn cluster_settles_after_random_faults() {
         );
     }
 }
+
+#[test]
+fn node_is_replaced_if_it_alone_stays_degraded() {
+    for mut world in start_worlds() {
+        for role in [Role::Log, Role::Storage, Role::Scan] {
+            let [name, other_name] = [0, 1].map(|index| role.build_node_name(index));
+            let change_count = world.change_count;
+            world
+                .degraded_names
+                .extend([name.clone(), other_name.clone()]);
+            world.run_seconds(400);
+            world.degraded_names.remove(&other_name);
+            world.run_seconds(175);
+            assert_eq!(world.change_count, change_count);
+            world.run_seconds(400);
+            assert_eq!(world.change_count, change_count + 1);
+            assert!(!world.log_members.contains(&name));
+            assert_eq!(world.placement.list_followed_shards(&name), []);
+        }
+    }
+}

@@ -42,6 +42,7 @@ pub struct World {
     pub log_members: Vec<String>,
     next_log_members: Option<Vec<String>>,
     pub stopped_names: BTreeSet<String>,
+    pub degraded_names: BTreeSet<String>,
     /// Each is in ascending order.
     cut_links: BTreeSet<[String; 2]>,
     pub is_store_down: bool,
@@ -77,6 +78,7 @@ impl World {
                 .collect(),
             next_log_members: None,
             stopped_names: BTreeSet::new(),
+            degraded_names: BTreeSet::new(),
             cut_links: BTreeSet::new(),
             is_store_down: false,
             change_count: 0,
@@ -153,6 +155,7 @@ impl World {
                     log_members: &self.log_members,
                     next_log_members: self.next_log_members.as_deref(),
                     heartbeats: &heartbeats,
+                    degraded_names: &self.degraded_names,
                 };
                 let entry = self.reconcilers.entry(name.clone());
                 let reconciler = entry.or_insert_with(|| Reconciler::new(self.config.repair.delay));
