@@ -260,3 +260,11 @@ def test_node_stops_if_its_cluster_is_created_again():
             deployment.run_command("create")
         assert process.wait(60) == 1
         assert "deleted and created again" in deployment.read_log("scan1")
+
+
+def test_server_opens_a_tls_connection(deployment):
+    dsn = deployment.run_command("dsn").strip() + " sslmode=require"
+    with deployment.connect() as connection, connection.transaction(force_rollback=True):
+        connection.execute("CREATE EXTENSION dblink")
+        query = "SELECT * FROM dblink(%s, 'SELECT 1') AS remote (value int)"
+        assert connection.execute(query, [dsn]).fetchall() == [(1,)]

@@ -83,6 +83,8 @@ impl Installation {
         command.env("LC_ALL", "C").stdin(Stdio::null());
         // With backtraces on, pgrx adds one to each SQL error.
         command.env_remove("RUST_BACKTRACE");
+        // libpq in the server refuses TLS if it cannot search `~/.postgresql`.
+        command.envs(self.account.iter().map(|user| ("HOME", &user.dir)));
         let (directory, parent_id) = (data_directory.to_owned(), getpid());
         let account = self.account.as_ref().map(|user| (user.uid, user.gid));
         let prepare_child = move || {
