@@ -16,6 +16,7 @@ from harness.cluster import Cluster
 from harness.ledger import FreshnessChecker, run_write_mix
 
 CHECK_INTERVAL_SECONDS = 2
+CONNECTION_POLL_SECONDS = 0.1
 POINT_READ_INTERVAL_SECONDS = 0.005
 CLIENTS_PER_PGBENCH_THREAD = 16
 
@@ -88,10 +89,15 @@ def run_point_reader(
 
 def run_checker(cluster: Cluster, is_done: threading.Event, result: Measurements) -> None:
     with closing(FreshnessChecker(cluster)) as checker:
-        while not is_done.wait(CHECK_INTERVAL_SECONDS):
-            checker.commit_payment()
-            result.violations += checker.find_violations()
-            result.check_count += 1
+        check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
+        while not is_done.wait(CONNECTION_POLL_SECONDS):
+            # It sends nothing, and fails once the writer has closed the connection.
+            checker.writer.pgconn.consume_input()
+            if time.monotonic() >= check_time:
+                checker.commit_payment()
+                result.violations += checker.find_violations()
+                result.check_count += 1
+                check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
 
 
 def run_load(cluster: Cluster, load: Load) -> Measurements:

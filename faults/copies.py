@@ -19,10 +19,12 @@ from faults.history import Activity, Copy, Incident, Read, Recorder
 from faults.injector import Injector, print_event
 from faults.rules import RECOVERY_TIMEOUT
 from faults.session import Endpoint, Session, SessionError, StatementError
-from harness.cluster import Cluster, list_paths, parse_lsn, run_program
+from harness.cluster import Cluster, parse_lsn, run_program
 
 # Archives hold the history between the two durations.
-ARCHIVE_OPTIONS = ["--config=storage.manifest_window=3s", "--retention=10s"]
+ARCHIVE_OPTIONS = ["--config=storage.manifest_window=2s", "--retention=3s"]
+# With the default, a killed command would stop garbage collection for the rest of the run.
+PIN_LIFETIME_LINE = 'command_pin_lifetime = "5s"'
 DOUBLING = "doubled shard count"
 DOUBLED_SHARD_COUNT = 8
 MAX_DOUBLING_DELAY = 90
@@ -67,6 +69,10 @@ class Operator:
         self.backup_path = self.directory / "backup.toml"
         text = self.config_path.read_text()
         self.backup_path.write_text(text.replace('prefix = ""', 'prefix = "copy"'))
+        self.short_pin_config_path = self.config_path.with_name("short-pin.toml")
+        self.short_pin_config_path.write_text(
+            re.sub("command_pin_lifetime = .*", PIN_LIFETIME_LINE, text)
+        )
 
     @contextmanager
     def run_in_background(self) -> Iterator[None]:
@@ -86,7 +92,6 @@ class Operator:
             for future in futures:
                 future.result()
         self.has_faults = False
-        self.delete_command_pins()
         if self.double_shards():
             self.recorder.append(Activity(DOUBLING))
         else:
@@ -102,7 +107,7 @@ class Operator:
             timeout = generator.uniform(0, 4)
         try:
             output = run_program(
-                "lakeshared", *arguments, f"--config={self.config_path}", timeout=timeout
+                "lakeshared", *arguments, f"--config={self.get_config_path()}", timeout=timeout
             )
         except (RuntimeError, subprocess.TimeoutExpired) as error:
             print_event(f"{arguments} failed: {error}")
@@ -110,11 +115,8 @@ class Operator:
         print_event(f"{arguments} succeeded")
         return output
 
-    def delete_command_pins(self) -> None:
-        """That of a killed command would stop garbage collection for the rest of the run."""
-        with self.injector.remount_lock:
-            for path in list_paths(self.injector.cluster.local.bucket_directory, "pins/restore-*"):
-                path.unlink(missing_ok=True)
+    def get_config_path(self) -> Path:
+        return self.short_pin_config_path if self.has_faults else self.config_path
 
     def double_shards(self) -> bool:
         arguments = ["set-shard-count", DOUBLED_SHARD_COUNT, "--drain-timeout=5s"]
@@ -127,7 +129,6 @@ class Operator:
 
     def manage_copies(self, stop_event: threading.Event) -> None:
         while not stop_event.wait(self.random.uniform(0, 2)):
-            self.delete_command_pins()
             if lsn := self.progress.latest_writer_lsn.value:
                 self.recent_lsns.append(lsn)
                 self.random.choice(
@@ -178,7 +179,7 @@ class Operator:
     def create_branch(self, target: str) -> None:
         """The branch then stays stopped, while its parent collects garbage."""
         name = f"branch-{next(self.numbers)}"
-        options = [f"--branch={self.config_path}", f"--branch-name={name}", target]
+        options = [f"--branch={self.get_config_path()}", f"--branch-name={name}", target]
         try:
             with self.run_cluster(name, *options) as (output, endpoint):
                 self.branches.append(branch := Copy("branch", name, find_lsn(output), 0))

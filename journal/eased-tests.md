@@ -30,3 +30,10 @@ A later review (by a model) looked for interleavings that fail a test although t
 | `test_saved_files_are_not_used_after_a_later_crash` | It failed once without the checksum error. At a higher fault rate, an upload that is stored late repaired the object | No upload faults during the stop |
 
 The first two tests also run with a disk cache, which showed [a bug of hydration](bug-hydration-memory.md).
+
+## Two limits that were restored
+
+| Test | Had been eased | Now |
+|---|---|---|
+| `test_history_five_log_nodes.py` | With archives, `retention` rose from 3 to 10 s, and the test deleted the pins of killed commands | 3 s, with a manifest window of 2 s. The pins expire by `storage.command_pin_lifetime`, which is 5 s during the faults |
+| `test_main_job.py` | A client of the killed writer could fail at any later time, because the checker is idle for 2 s between checks | The checker polls its idle connection, and each error must again come within 1 s of the failover |

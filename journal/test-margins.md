@@ -22,4 +22,4 @@ fraction of its timeout that each `wait_until` used. Only one of its 2,226 tests
 No limit was raised.
 
 Two later failures came from valid interleavings. The main job's checker pauses for 2 s between checks, so it noticed the killed writer more than a
-second after the failover; an error is now expected from each client that the killed writer had. A barrier of 100 image requests blocked two loads of 32 and 64 stripes.
+second after the failover; it [now polls](eased-tests.md#two-limits-that-were-restored) its connection. A barrier of 100 image requests blocked two loads of 32 and 64 stripes.

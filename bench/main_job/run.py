@@ -137,16 +137,12 @@ class Run:
         print(f"  scan p99 {scan_p99:.1f} ms", flush=True)
 
     def list_problems(self) -> list[str]:
-        """Only the loss of the writer may interrupt its clients. An idle client notices it late."""
+        """Only the loss of the writer may interrupt its clients."""
         failovers = [event for event in self.events if event.name == "lose-writer"]
         write_errors = [
             message
-            for client_start_time, error_time, message in self.writes.errors
-            if not any(
-                event.start_time <= error_time
-                and (client_start_time < event.start_time or error_time <= event.end_time + 1)
-                for event in failovers
-            )
+            for error_time, message in self.writes.errors
+            if not any(event.start_time <= error_time <= event.end_time + 1 for event in failovers)
         ]
         wrong_answers = self.writes.checks.violations + self.long_snapshot.problems
         return wrong_answers + write_errors + self.task_errors

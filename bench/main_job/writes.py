@@ -25,8 +25,8 @@ POLL_INTERVAL_SECONDS = 0.1
 @dataclass
 class Writes:
     log: CommitLog
-    # The Unix times at which pgbench or the checker started and then failed, and the errors.
-    errors: list[tuple[float, float, str]] = field(default_factory=list)
+    # The Unix times at which pgbench or the checker ended with an error, and the errors.
+    errors: list[tuple[float, str]] = field(default_factory=list)
     checks: Measurements = field(default_factory=Measurements)
 
 
@@ -38,7 +38,6 @@ def run_writes(cluster: Cluster, load: Load) -> Iterator[Writes]:
     def repeat_pgbench(log_directory: str) -> None:
         options = [*load.list_pgbench_options(), "--log", f"--sampling-rate={sampling_rate}"]
         for index in itertools.count():
-            start_time = time.time()
             log_option = f"--log-prefix={log_directory}/{index}"
             with run_write_mix(cluster.dsn, load.loan_count, *options, log_option) as write_mix:
                 while write_mix.is_running():
@@ -47,15 +46,14 @@ def run_writes(cluster: Cluster, load: Load) -> Iterator[Writes]:
                 try:
                     write_mix.wait_for_result()
                 except RuntimeError as error:
-                    writes.errors.append((start_time, time.time(), str(error)))
+                    writes.errors.append((time.time(), str(error)))
 
     def repeat_checker() -> None:
         while not is_done.wait(POLL_INTERVAL_SECONDS):
-            start_time = time.time()
             try:
                 run_checker(cluster, is_done, writes.checks)
             except psycopg.Error as error:
-                writes.errors.append((start_time, time.time(), f"freshness check: {error}"))
+                writes.errors.append((time.time(), f"freshness check: {error}"))
 
     with (
         tempfile.TemporaryDirectory(dir=TMPFS_DIRECTORY) as log_directory,

@@ -33,6 +33,9 @@ pub struct StorageSettings {
     /// A manifest lists this much history. Archived manifests have the rest of `retention`.
     #[serde(with = "humantime_serde")]
     pub manifest_window: Duration,
+    /// How long the pin of a killed command, such as `backup`, delays garbage collection.
+    #[serde(with = "humantime_serde")]
+    pub command_pin_lifetime: Duration,
     /// A follower takes over a shard whose owner is unreachable and has left work undone this long.
     #[serde(with = "humantime_serde")]
     pub takeover_delay: Duration,
@@ -58,6 +61,7 @@ impl Default for StorageSettings {
             reimage_percent: 25,
             target_log_file_count: 32,
             manifest_window: Duration::from_secs(300),
+            command_pin_lifetime: Duration::from_secs(600),
             takeover_delay: Duration::from_secs(3),
             hedge_delay: Duration::from_millis(20),
             request_timeout: Duration::from_secs(180),

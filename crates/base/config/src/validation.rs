@@ -39,6 +39,10 @@ impl ClusterConfig {
             ("repair.delay", self.repair.delay.is_zero()),
             ("log.segment_bytes", log.segment_bytes == 0),
             ("storage.flush_size_mib", storage.flush_size_mib == 0),
+            (
+                "storage.command_pin_lifetime",
+                storage.command_pin_lifetime.is_zero(),
+            ),
             ("storage.request_timeout", storage.request_timeout.is_zero()),
             (
                 "writer.bulk_ingest_lag_mib",

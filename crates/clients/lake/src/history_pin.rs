@@ -8,13 +8,13 @@ use lakeshared_bucket::Bucket;
 use lakeshared_types::{Lsn, ShardId, ShardLayout};
 use parking_lot::Mutex;
 
-use crate::pins::{PIN_LIFETIME, PinHolder};
+use crate::pins::PinHolder;
 use crate::threads::{READ_THREAD_COUNT, map_concurrently};
 use crate::{ArchiveReader, LakeError, Manifest, read_manifests, read_roots};
 
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
-/// Allows for a write in progress, and for clocks that differ.
-const EXPIRY_MARGIN: Duration = Duration::from_secs(120);
+const RENEWALS_PER_LIFETIME: u32 = 10;
+/// This last part of a lifetime allows for a write in progress, and for clocks that differ.
+const EXPIRY_MARGIN_FRACTION: f64 = 0.2;
 
 /// Stops garbage collection at the current horizons until it is dropped. Each manifest that is read
 /// meanwhile keeps its files, and its history from `gc.retention_horizon` on.
@@ -27,17 +27,18 @@ pub struct HistoryPin {
 }
 
 impl HistoryPin {
-    /// `purpose` becomes part of the pin's name.
+    /// `purpose` becomes part of the pin's name. It expires `lifetime` after its process is killed.
     pub fn acquire(
         bucket: &Bucket,
         layout: ShardLayout,
         purpose: &str,
+        lifetime: Duration,
     ) -> Result<HistoryPin, LakeError> {
         let name = format!("{purpose}-{:016x}", crate::generate_unique_id());
         let shards: Vec<ShardId> = layout.list_shards().collect();
         let lsns = read_horizon_bounds(bucket, &shards);
         // Without shards no horizon is checked, so the pin keeps whatever history there is.
-        let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), PIN_LIFETIME);
+        let mut holder = PinHolder::new(bucket.clone(), &name, Vec::new(), lifetime);
         // A delayed attempt of the first write can create the record again after its deletion.
         holder.write_expired_pin()?;
         let valid_until = Arc::new(Mutex::new(write_pin(&mut holder, lsns)?));
@@ -125,7 +126,7 @@ fn write_pin(
 ) -> Result<SystemTime, LakeError> {
     let now = SystemTime::now();
     holder.renew_with_archives(lsn, archive_lsn, now)?;
-    Ok(now + PIN_LIFETIME - EXPIRY_MARGIN)
+    Ok(now + holder.lifetime.mul_f64(1.0 - EXPIRY_MARGIN_FRACTION))
 }
 
 fn renew_until_stopped(
@@ -134,7 +135,8 @@ fn renew_until_stopped(
     valid_until: &Mutex<SystemTime>,
     stop_receiver: &mpsc::Receiver<()>,
 ) {
-    while stop_receiver.recv_timeout(RENEWAL_INTERVAL) == Err(mpsc::RecvTimeoutError::Timeout) {
+    let interval = holder.lifetime / RENEWALS_PER_LIFETIME;
+    while stop_receiver.recv_timeout(interval) == Err(mpsc::RecvTimeoutError::Timeout) {
         match write_pin(holder, lsns) {
             Ok(time) => {
                 let mut valid_until = valid_until.lock();

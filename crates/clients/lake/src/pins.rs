@@ -52,7 +52,7 @@ pub struct PinHolder {
     bucket: Bucket,
     name: String,
     shards: Vec<ShardId>,
-    lifetime: Duration,
+    pub(crate) lifetime: Duration,
     version: Option<RecordVersion>,
     /// Until a write is confirmed, a delayed write of a process that has exited can still land.
     has_confirmed_write: bool,

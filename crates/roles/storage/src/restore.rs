@@ -38,7 +38,12 @@ pub fn find_published_position(
     work_directory: &Path,
 ) -> anyhow::Result<(Lsn, bool)> {
     let bucket = Bucket::connect(&source.object_store)?;
-    let pin = HistoryPin::acquire(&bucket, source.get_shard_layout(), "restore")?;
+    let pin = HistoryPin::acquire(
+        &bucket,
+        source.get_shard_layout(),
+        "restore",
+        source.storage.command_pin_lifetime,
+    )?;
     let manifests = pin.read_manifests()?;
     let covered_lsns = manifests.iter().map(|manifest| manifest.covered_lsn);
     let published_lsn = covered_lsns.min().context("the source has no shard")?;

@@ -45,7 +45,12 @@ pub fn verify_objects(
     work_directory: &Path,
     report_progress: ProgressCallback<'_>,
 ) -> anyhow::Result<ObjectReport> {
-    let pin = HistoryPin::acquire(bucket, config.get_shard_layout(), "verify")?;
+    let pin = HistoryPin::acquire(
+        bucket,
+        config.get_shard_layout(),
+        "verify",
+        config.storage.command_pin_lifetime,
+    )?;
     let context = Context::new(config, "verify", bucket.clone(), work_directory)?;
     let mut report = ObjectReport::default();
     let mut manifests = Vec::new();

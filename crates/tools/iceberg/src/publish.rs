@@ -72,7 +72,12 @@ impl<'a> Publication<'a> {
         work_directory: &Path,
     ) -> anyhow::Result<Publication<'a>> {
         let layout = config.get_shard_layout();
-        let pin = HistoryPin::acquire(&warehouse.bucket, layout, "iceberg")?;
+        let pin = HistoryPin::acquire(
+            &warehouse.bucket,
+            layout,
+            "iceberg",
+            config.storage.command_pin_lifetime,
+        )?;
         if let Some(lsn) = as_of {
             client.batch_execute(&format!("SET lakeshared.as_of = '{lsn}'"))?;
         }

@@ -131,7 +131,13 @@ fn hold_keeps_its_files_and_no_history() {
         blocks_per_stripe: 16,
     };
     let mut owner = fixture.acquire_shard("first");
-    let pin = HistoryPin::acquire(&fixture.bucket, shard_map.get_initial_layout(), "test").unwrap();
+    let pin = HistoryPin::acquire(
+        &fixture.bucket,
+        shard_map.get_initial_layout(),
+        "test",
+        PIN_LIFETIME,
+    )
+    .unwrap();
     let files = [200, 300, 400].map(|lsn| publish_new_file(&mut owner, lsn));
     collect_garbage(&mut owner, 0);
     assert_eq!(collect_garbage(&mut owner, 10), (0, 400, 100));
@@ -142,7 +148,13 @@ fn hold_keeps_its_files_and_no_history() {
     assert!(fixture.contains_object(&files[0]));
     release_holds(&fixture.bucket, shard_map.get_initial_layout(), "snapshot").unwrap();
     // A delayed attempt of the first creation arrives.
-    let pin = HistoryPin::acquire(&fixture.bucket, shard_map.get_initial_layout(), "test").unwrap();
+    let pin = HistoryPin::acquire(
+        &fixture.bucket,
+        shard_map.get_initial_layout(),
+        "test",
+        PIN_LIFETIME,
+    )
+    .unwrap();
     let file_names = [(SHARD, [files[0].name.clone()].into())].into();
     assert!(pin.create_holds("snapshot", file_names).is_err());
     drop(pin);
@@ -163,13 +175,23 @@ fn overlapping_history_pins_do_not_stop_collection() {
         blocks_per_stripe: 16,
     };
     let mut owner = fixture.acquire_shard("first");
-    let first_pin =
-        HistoryPin::acquire(&fixture.bucket, shard_map.get_initial_layout(), "test").unwrap();
+    let first_pin = HistoryPin::acquire(
+        &fixture.bucket,
+        shard_map.get_initial_layout(),
+        "test",
+        PIN_LIFETIME,
+    )
+    .unwrap();
     let files = [200, 300, 400].map(|lsn| publish_new_file(&mut owner, lsn));
     collect_garbage(&mut owner, 0);
     assert_eq!(collect_garbage(&mut owner, 10), (0, 400, 100));
-    let _second_pin =
-        HistoryPin::acquire(&fixture.bucket, shard_map.get_initial_layout(), "test").unwrap();
+    let _second_pin = HistoryPin::acquire(
+        &fixture.bucket,
+        shard_map.get_initial_layout(),
+        "test",
+        PIN_LIFETIME,
+    )
+    .unwrap();
     drop(first_pin);
     publish_new_file(&mut owner, 500);
     collect_garbage(&mut owner, 11);

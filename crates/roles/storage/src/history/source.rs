@@ -38,7 +38,12 @@ impl HistorySource {
         work_directory: &Path,
     ) -> anyhow::Result<HistorySource> {
         let bucket = Bucket::connect(&config.object_store)?;
-        let pin = HistoryPin::acquire(&bucket, config.get_shard_layout(), "restore")?;
+        let pin = HistoryPin::acquire(
+            &bucket,
+            config.get_shard_layout(),
+            "restore",
+            config.storage.command_pin_lifetime,
+        )?;
         HistorySource::open_with_pin(
             Context::new(config, "restore", bucket, work_directory)?,
             pin,

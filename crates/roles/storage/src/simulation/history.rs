@@ -138,7 +138,12 @@ impl Simulation {
             io_concurrency: 1,
             ..Context::new(&self.config, "command", bucket.clone(), directory.path())?
         };
-        let pin = HistoryPin::acquire(bucket, self.get_command_layout(), "command")?;
+        let pin = HistoryPin::acquire(
+            bucket,
+            self.get_command_layout(),
+            "command",
+            self.config.storage.command_pin_lifetime,
+        )?;
         Ok((
             HistorySource::open_with_pin(context, pin, RestoreTarget::Lsn(lsn))?,
             directory,
