@@ -12,6 +12,8 @@ import struct
 import subprocess
 from pathlib import Path
 
+from harness.cluster import wait_until
+
 ISOLATION_COMMAND = [
     "unshare",
     "--net",
@@ -135,7 +137,11 @@ class Disk:
             fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", SHUTDOWN_WITHOUT_FLUSH))
         finally:
             os.close(descriptor)
-        run_command("umount", self.directory)
+        # An exiting process leaves its network namespace before the kernel closes its files.
+        wait_until(
+            lambda: subprocess.run(["umount", self.directory]).returncode == 0,
+            f"{self.directory} is unmounted",
+        )
         self.mount()
 
     def allocate_free_space(self) -> None:
