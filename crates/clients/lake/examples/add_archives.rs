@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use lakeshared_bucket::Bucket;
 use lakeshared_config::ClusterConfig;
-use lakeshared_lake::{LakeError, ShardOwner, map_concurrently};
+use lakeshared_lake::{Collection, Retention, ShardOwner, map_concurrently};
 
 fn main() -> Result<(), Box<dyn Error>> {
     let path = std::env::args()
@@ -21,10 +21,14 @@ fn main() -> Result<(), Box<dyn Error>> {
     let shards = Vec::from_iter(config.shard_map.list_initial_shards());
     map_concurrently(&shards, shards.len(), |&shard| {
         let mut owner = ShardOwner::acquire(&bucket, shard, "add_archives")?;
+        owner.create_collector().sweep_orphans()?;
         for index in (0..archive_count).rev() {
             owner.archive_manifest(SystemTime::now() - window * index, 0)?;
         }
-        Ok::<_, LakeError>(())
+        // A running owner records a sweep at least twice an hour, so its successor reads few archives.
+        let mut collection = Collection::default();
+        (owner.create_collector()).record_sweep(Retention::from_config(&config), &mut collection);
+        owner.finish_collection(&collection)
     })?;
     Ok(())
 }
