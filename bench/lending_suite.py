@@ -42,6 +42,7 @@ CLUSTER_OPTIONS = [
 # A query is columnar if PostgreSQL reads at most this many rows more than twice those it returns.
 MAX_BACKEND_ROW_COUNT = 20_000
 GROWTH_FACTOR = 10
+SET_NUMBERS = [1, 2, 3, 4]
 
 
 @dataclass(frozen=True)
@@ -266,7 +267,7 @@ def measure_growth(runner: Runner, queries: list[Query]) -> None:
 def main() -> int:
     parser = create_parser("python -m bench.lending_suite", __doc__)
     add_option = parser.add_argument
-    add_option("--sets", type=int, nargs="+", choices=[1, 2, 3], default=[1, 2, 3], metavar="N")
+    add_option("--sets", type=int, nargs="+", choices=SET_NUMBERS, default=SET_NUMBERS, metavar="N")
     add_option("--queries", nargs="+", metavar="NAME", help="run only these queries of the sets")
     add_option("--measure", choices=["peers", "policies", "growth"], default="peers")
     add_option("--loans", type=int, default=200_000, help="rows; all tables have 26 times as many")
