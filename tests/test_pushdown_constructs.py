@@ -127,6 +127,52 @@ QUERIES = [
         WHERE squares ? (id % 70 * (id % 70))::text OR squares @> '{"4": 2, "3969": "63"}'""",
     "SELECT id, sum(span) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"
     " FROM items",
+    *(
+        f"SELECT {key}, percentile_cont({fractions}) WITHIN GROUP (ORDER BY {value})::text"
+        " FROM items WHERE id < 5000 GROUP BY 1"
+        for key in ["term", "key"]
+        for fractions in ["0.37", "ARRAY[0, 0.5, NULL, 0.999, 1]"]
+        for value in [
+            "paid_at - '2024-01-01'",
+            "age(opened_at, '1500-01-01') DESC",
+            "make_interval(0, id % 50 * 997, 0, -id, 0, 0, id / 7.0)",
+        ]
+    ),
+    *(
+        f"SELECT count(*), count(value), sum(value * id) FROM (SELECT id, ({subquery}) AS value"
+        " FROM items a WHERE id % 9 = 1) s"
+        for subquery in [
+            *(
+                f"SELECT b.id FROM items b WHERE {conditions} ORDER BY b.paid_at DESC LIMIT 1"
+                for conditions in [
+                    "b.key = a.key AND b.paid_at < a.paid_at",
+                    "b.grade = a.grade AND b.amount <= a.amount",
+                    "b.label::char(4) = a.label AND b.id + 5 < a.id",
+                    "b.key = a.key AND b.ratio <> a.ratio",
+                ]
+            ),
+            "SELECT term FROM items b WHERE b.key = a.key GROUP BY 1"
+            " ORDER BY count(*) DESC, 1 LIMIT 1",
+            "SELECT sum(id) FROM items b WHERE b.grade = a.grade AND b.id < a.id GROUP BY term"
+            " HAVING count(*) > 9 ORDER BY term LIMIT 1",
+        ]
+    ),
+    *(
+        f"SELECT term, count(*), sum(value) FROM items a {kind} JOIN LATERAL ({subquery}) s (value)"
+        " ON true WHERE a.id % 9 = 1 GROUP BY 1"
+        for kind in ["INNER", "LEFT"]
+        for subquery in [
+            "SELECT b.id FROM items b WHERE b.key = a.key AND b.paid_at < a.paid_at"
+            " ORDER BY b.paid_at DESC LIMIT 2",
+            "SELECT count(*) FROM items b WHERE b.key = a.key AND b.amount > a.amount",
+            "SELECT sum(id) FROM items b WHERE b.key = a.key AND b.id <> a.id GROUP BY grade",
+        ]
+    ),
+    *(
+        f"SELECT {test} (SELECT b.term FROM items b WHERE b.key = a.key GROUP BY 1"
+        " HAVING sum(b.id) > 4000), count(*) FROM items a WHERE id % 9 = 1 GROUP BY 1"
+        for test in ["EXISTS", "term IN", "term > ALL"]
+    ),
 ]
 
 
@@ -174,6 +220,11 @@ def test_one_scan_returns_the_rows_of_the_row_path(connections, sql):
         "SELECT count(*) FROM (SELECT generate_series(1, max(term)) FROM items) s",
         "SELECT count(*) FROM (SELECT id FROM items ORDER BY unnest(codes)) s",
         "SELECT count(*) FROM items, jsonb_array_elements_text(fees -> 0)",
+        "SELECT sum((SELECT b.id FROM items b WHERE b.key = a.key AND b.id % 4 < scale(a.amount)"
+        " ORDER BY 1 LIMIT 1)) FROM items a WHERE id < 500",
+        "SELECT sum((SELECT term FROM items b WHERE b.key = a.key GROUP BY 1)) FROM items a",
+        "SELECT percentile_cont(0.99999) WITHIN GROUP (ORDER BY paid_at - '2024-01-01')::text"
+        " FROM items",
         "SELECT count(*) FROM items, generate_series(1, id * 4500000::int8) WHERE id < 2",
     ],
 )

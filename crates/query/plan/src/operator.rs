@@ -100,7 +100,8 @@ pub enum AggregateFunction {
     Min,
     /// On `Bool`, this is `bool_or`.
     Max,
-    /// `percentile_cont` of `Float8` values, or `percentile_disc` of any comparable type.
+    /// `percentile_cont` of `Float8` values or of the `OrderKey` values of intervals, or
+    /// `percentile_disc` of any comparable type.
     Percentile {
         /// The bits of an `f64` from 0 to 1.
         fraction_bits: u64,

@@ -263,11 +263,12 @@ pub fn get_aggregate_kind(function_oid: Oid) -> Option<AggregateKind> {
         F_STDDEV_POP_INT2 | F_STDDEV_POP_INT4 | F_STDDEV_POP_INT8 | F_STDDEV_POP_FLOAT4
         | F_STDDEV_POP_FLOAT8 | F_STDDEV_POP_NUMERIC => variance(false, true),
         F_MODE => AggregateKind::Mode,
-        F_PERCENTILE_CONT_FLOAT8_FLOAT8 | F_PERCENTILE_CONT__FLOAT8_FLOAT8 => {
-            AggregateKind::Percentile {
-                is_continuous: true,
-            }
-        }
+        F_PERCENTILE_CONT_FLOAT8_FLOAT8
+        | F_PERCENTILE_CONT__FLOAT8_FLOAT8
+        | F_PERCENTILE_CONT_FLOAT8_INTERVAL
+        | F_PERCENTILE_CONT__FLOAT8_INTERVAL => AggregateKind::Percentile {
+            is_continuous: true,
+        },
         F_PERCENTILE_DISC_FLOAT8_ANYELEMENT | F_PERCENTILE_DISC__FLOAT8_ANYELEMENT => {
             AggregateKind::Percentile {
                 is_continuous: false,

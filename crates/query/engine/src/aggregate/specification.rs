@@ -326,7 +326,9 @@ fn resolve_function(
             Function::Max
         }
         (AggregateFunction::Percentile { is_continuous, .. }, Some(data_type))
-            if is_comparable(data_type) && (!is_continuous || data_type == DataType::Float8) =>
+            if is_comparable(data_type)
+                && (!is_continuous
+                    || matches!(data_type, DataType::Float8 | DataType::OrderKey)) =>
         {
             Function::Max
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use lakeshared_columnar::{Bitmap, Column, ColumnBuilder, Interpretation, Value};
 use lakeshared_expression::error::create_invalid_plan_error;
+use lakeshared_expression::function::interpolate_interval_keys;
 use lakeshared_expression::kernels::{build_mask, gather_values, map_values, zip_values};
 use lakeshared_expression::value::{get_storage_class, is_comparable, is_float};
 use lakeshared_expression::vector::{Rows, Vector};
@@ -13,6 +14,7 @@ use lakeshared_plan::AggregateFunction::{Count, Max, Min, Sum};
 use lakeshared_plan::DataType::{self, Float4, Float8, Int2, Int4, Int8, Numeric, OpaqueBytes};
 use lakeshared_plan::{Frame, FrameBound, PercentileMethod, Window, WindowFunction};
 use lakeshared_scheduler::ExecutionContext;
+use lakeshared_types::Datum;
 
 use super::aggregates::{count_values, find_extremes, sum_unordered_floats, sum_values};
 use super::compile_keys;
@@ -74,7 +76,10 @@ pub fn list_window_types(window: &Window, types: &[DataType]) -> Result<Vec<Data
             method,
             ..
         } => get_type(column)
-            .filter(|&data_type| data_type == Float8 || method != PercentileMethod::Continuous)
+            .filter(|&data_type| {
+                matches!(data_type, Float8 | DataType::OrderKey)
+                    || method != PercentileMethod::Continuous
+            })
             .filter(|_| weight_column.is_none_or(|column| get_type(column) == Some(Int8))),
         WindowFunction::UnionSize { column } => (get_type(column)? == OpaqueBytes).then_some(Int8),
     };
@@ -190,7 +195,7 @@ fn evaluate_function(
                 let weights = weights.as_ref().map(|weights| &weights[partition.clone()]);
                 let row_count =
                     weights.map_or(partition.len() as i64, |weights| weights.iter().sum());
-                Ok(compute_percentile(method, fraction, row_count, |index| {
+                compute_percentile(method, fraction, row_count, |index| {
                     let index = if is_reversed {
                         row_count - 1 - index
                     } else {
@@ -201,13 +206,13 @@ fn evaluate_function(
                     let position = partition.start + offset.min(partition.len() - 1);
                     // The first of equal values also represents them when they are counted.
                     values.get_value(rows.find_first_peer(&partition, position))
-                }))
+                })
             })
         }
         WindowFunction::UnionSize { column } => {
             let sets = rows.decode_column(column);
             evaluate_for_partitions(rows, Int8, |partition| {
-                Ok(Value::Word(count_union(
+                Ok(Datum::Word(count_union(
                     partition.map(|position| sets.get_value(position)),
                 )))
             })
@@ -245,15 +250,15 @@ fn gather_column(rows: &SortedRows<'_>, column: usize, positions: &[u32]) -> Col
 }
 
 /// Gives each row the value that `evaluate` returns for the positions of its partition.
-fn evaluate_for_partitions<'a>(
+fn evaluate_for_partitions(
     rows: &SortedRows<'_>,
     data_type: DataType,
-    evaluate: impl Fn(Range<usize>) -> Result<Value<'a>>,
+    evaluate: impl Fn(Range<usize>) -> Result<Datum>,
 ) -> Result<Column> {
     let mut builder = ColumnBuilder::new_temporary(get_storage_class(data_type));
     for frames in rows.list_frames(Frame::PARTITION)?.chunk_by(PartialEq::eq) {
         let value = evaluate(frames[0].start as usize..frames[0].end as usize)?;
-        frames.iter().for_each(|_| builder.push_value(value));
+        frames.iter().for_each(|_| builder.push_datum(&value));
     }
     Ok(builder.finish())
 }
@@ -272,21 +277,27 @@ fn compute_percentile<'a>(
     fraction: f64,
     row_count: i64,
     get_value: impl Fn(i64) -> Value<'a>,
-) -> Value<'a> {
+) -> Result<Datum> {
     let index = fraction * (row_count - 1) as f64;
     let (lower_index, upper_index) = (index.floor() as i64, index.ceil() as i64);
-    match method {
+    let value = match method {
         PercentileMethod::Discrete => {
             get_value(((fraction * row_count as f64).ceil() as i64).max(1) - 1)
         }
-        PercentileMethod::Lower => get_value(lower_index),
         PercentileMethod::Upper => get_value(upper_index),
-        PercentileMethod::Continuous => match (get_value(lower_index), get_value(upper_index)) {
-            (Value::Word(low), Value::Word(high)) if lower_index != upper_index => {
-                let [low, high] = [low, high].map(|word| f64::from_bits(word as u64));
-                Value::Word((low + index.fract() * (high - low)).to_bits() as i64)
+        PercentileMethod::Continuous if lower_index != upper_index => {
+            match (get_value(lower_index), get_value(upper_index)) {
+                (Value::Word(low), Value::Word(high)) => {
+                    let [low, high] = [low, high].map(|word| f64::from_bits(word as u64));
+                    Value::Word((low + index.fract() * (high - low)).to_bits() as i64)
+                }
+                (low @ Value::Bytes(_), high @ Value::Bytes(_)) => {
+                    return interpolate_interval_keys(low, high, index.fract()).map(Datum::Bytes);
+                }
+                (value, _) => value,
             }
-            (value, _) => value,
-        },
-    }
+        }
+        PercentileMethod::Lower | PercentileMethod::Continuous => get_value(lower_index),
+    };
+    Ok(value.to_datum())
 }

@@ -6,10 +6,9 @@ use lakeshared_plan::IntervalTotalFunction::{self, *};
 use lakeshared_plan::ScanError;
 
 use super::get_word;
-use super::time::{DAYS_PER_MONTH, Interval};
+use super::time::Interval;
 use crate::Result;
 use crate::numeric::Numeric;
-use crate::scalar::calendar::SECONDS_PER_DAY;
 use crate::vector::Vector;
 
 /// The magnitude of an interval with a field at its limit. Integers let a moving window frame reuse
@@ -73,25 +72,10 @@ pub fn finish_total(values: &[Value<'_>]) -> Result<Interval> {
         micros: get_sum(2)?,
     };
     match values.get(4) {
-        Some(&count) => Ok(divide_interval(sum, get_word(count)? as f64)),
+        Some(&count) => {
+            let count = get_word(count)? as f64;
+            Ok(sum.scale_fields(|field| field / count))
+        }
         None => Ok(sum),
-    }
-}
-
-/// Carries fractions of months into days, and of days into the time, with the floating-point
-/// operations of `interval_div`. `count` is at least 1.
-fn divide_interval(interval: Interval, count: f64) -> Interval {
-    const DAY: f64 = SECONDS_PER_DAY as f64;
-    let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
-    let months = f64::from(interval.months) / count;
-    let days = f64::from(interval.days) / count;
-    let carried_days = round_to_millionths(months.fract() * DAYS_PER_MONTH as f64);
-    let seconds = round_to_millionths((days.fract() + carried_days - carried_days.trunc()) * DAY);
-    let whole_days = (seconds / DAY).trunc();
-    let micros = interval.micros as f64 / count + (seconds - whole_days * DAY) * 1e6;
-    Interval {
-        months: months as i32,
-        days: days as i32 + whole_days as i32 + carried_days as i32,
-        micros: micros.round_ties_even() as i64,
     }
 }

@@ -6,18 +6,21 @@
 
 use std::cmp::Ordering;
 use std::io::Write;
+use std::rc::Rc;
 
-use lakeshared_columnar::{ColumnBuilder, Value};
-use lakeshared_pgformat::varlena::append_packed;
+use lakeshared_columnar::{Bitmap, ColumnBuilder, StorageClass, Value};
 use lakeshared_plan::DataType::{self, Bool, Int4, OpaqueBytes, Text};
 use lakeshared_plan::JsonbFunction::{self, *};
 use lakeshared_plan::ScanError;
 
 use super::array_builder::{VarlenaList, push_list};
+use super::number_text::NumberText;
+use super::{MAX_BATCH_RESULT_BYTES, check_result_size, push_varlena_parts};
 use crate::Result;
 use crate::error::{check_depth, create_invalid_data_error, create_sql_error};
 use crate::numeric::Numeric;
-use crate::value::get_payload;
+use crate::value::{get_content, get_payload};
+use crate::vector::Vector;
 
 /// The child count of a header, and the length or end offset of an entry.
 const SIZE_MASK: u32 = 0x0FFF_FFFF;
@@ -113,12 +116,45 @@ pub fn apply(
         }
         (_, Some(&key)) => root.get_field(&get_payload(key)?)?,
     };
-    let encode_child = |child: Child<'_>| child.to_datum(matches!(function, GetText | GetPathText));
-    match child.map_or(Ok(None), encode_child)? {
-        Some(datum) => output.push_datum_bytes(&datum),
+    push_child(child, matches!(function, GetText | GetPathText), output)
+}
+
+#[inline]
+fn push_child(
+    child: Option<Child<'_>>,
+    returns_text: bool,
+    output: &mut ColumnBuilder,
+) -> Result<()> {
+    match child.filter(|child| !(returns_text && child.kind == KIND_NULL)) {
+        Some(child) => {
+            child.use_payload(returns_text, |parts| push_varlena_parts(parts, output))?
+        }
         None => output.push_null(),
     }
     Ok(())
+}
+
+/// Like `apply` for each of `rows`, if `function` extracts a field and `arguments[1]` is constant.
+pub fn extract_fields(
+    function: JsonbFunction,
+    arguments: &[Rc<Vector>],
+    rows: &Bitmap,
+) -> Result<Option<Vector>> {
+    let (Get | GetText, [documents, keys]) = (function, arguments) else {
+        return Ok(None);
+    };
+    let Some(key @ Value::Bytes(_)) = rows.iter_ones().next().map(|row| keys.get_value(row)) else {
+        return Ok(None);
+    };
+    let key = get_payload(key)?;
+    let result_type = if function == Get { OpaqueBytes } else { Text };
+    let push_field = |row, output: &mut ColumnBuilder| {
+        let payload = get_content(OpaqueBytes, documents.get_value(row))?;
+        let field = Container::parse(&payload)?.get_field(&key)?;
+        push_child(field, function == GetText, output)?;
+        check_result_size(output.get_byte_size(), MAX_BATCH_RESULT_BYTES)
+    };
+    Vector::try_from_rows(result_type, rows, push_field).map(Some)
 }
 
 fn create_format_error() -> ScanError {
@@ -127,6 +163,7 @@ fn create_format_error() -> ScanError {
 
 impl<'a> Container<'a> {
     /// Takes constant time.
+    #[inline]
     fn parse(bytes: &'a [u8]) -> Result<Container<'a>> {
         let (&header, rest) = bytes.split_first_chunk().ok_or_else(create_format_error)?;
         let header = u32::from_le_bytes(header);
@@ -154,6 +191,7 @@ impl<'a> Container<'a> {
     }
 
     /// Returns the children from `first_index` on.
+    #[inline]
     fn list_children(
         &self,
         first_index: usize,
@@ -191,6 +229,7 @@ impl<'a> Container<'a> {
             })
     }
 
+    #[inline]
     fn get_child(&self, index: usize) -> Result<Child<'a>> {
         self.list_children(index)
             .next()
@@ -204,6 +243,7 @@ impl<'a> Container<'a> {
             .map(move |value| Ok((keys.next().transpose()?, value?)))
     }
 
+    #[inline]
     fn get_field(&self, key: &[u8]) -> Result<Option<Child<'a>>> {
         let mut indexes = 0..self.count_keys();
         while indexes.len() > OFFSET_STRIDE {
@@ -264,13 +304,23 @@ impl<'a> Container<'a> {
                 format!("cannot extract elements from {kind}"),
             ));
         }
-        let datums = self
-            .list_children(0)
-            .map(|child| child?.to_datum(returns_text));
-        let datums = datums.collect::<Result<Vec<_>>>()?;
-        let elements = datums
-            .iter()
-            .map(|datum| datum.as_deref().map_or(Value::Null, Value::Bytes));
+        let is_null = |entry: &[u8; 4]| {
+            returns_text && u32::from_le_bytes(*entry) & ENTRY_KIND_MASK == KIND_NULL
+        };
+        if !self.entries.iter().any(is_null) {
+            let mut list = VarlenaList::new(self.entries.len());
+            for child in self.list_children(0) {
+                child?.use_payload(returns_text, |parts| list.push_element(parts))?;
+            }
+            list.finish_array(output);
+            return Ok(());
+        }
+        let mut texts = ColumnBuilder::new_temporary(StorageClass::Varlena);
+        for child in self.list_children(0) {
+            push_child(Some(child?), returns_text, &mut texts)?;
+        }
+        let texts = texts.finish();
+        let elements = (0..texts.get_row_count()).map(|row| texts.get_value(row));
         push_list(-1, &Vec::from_iter(elements), output)
     }
 
@@ -380,25 +430,33 @@ impl<'a> Container<'a> {
 }
 
 impl Child<'_> {
-    /// Returns a `text` or a `jsonb` datum, or `None` for NULL.
-    fn to_datum(self, returns_text: bool) -> Result<Option<Vec<u8>>> {
+    /// Passes the parts of the payload of a `text` or a `jsonb` datum to `consume`.
+    #[inline]
+    fn use_payload<T>(self, returns_text: bool, consume: impl FnOnce(&[&[u8]]) -> T) -> Result<T> {
         let Child { kind, data } = self;
-        let mut datum = Vec::with_capacity(data.len() + 12);
-        match (returns_text, kind) {
-            (true, KIND_NULL) => return Ok(None),
-            (true, KIND_STRING) | (false, KIND_CONTAINER) => append_packed(&mut datum, data),
+        let (number, mut text, header);
+        let parts: [&[u8]; 2] = match (returns_text, kind) {
+            (true, KIND_STRING) | (false, KIND_CONTAINER) => [data, &[]],
+            (true, KIND_FALSE) => [b"false", &[]],
+            (true, KIND_TRUE) => [b"true", &[]],
+            (true, KIND_NUMERIC)
+                if let Some((mantissa, scale)) = Value::Bytes(data).to_scaled() =>
+            {
+                number = NumberText::new(mantissa, scale);
+                [number.as_bytes(), &[]]
+            }
             (true, _) => {
-                let mut text = Vec::new();
+                text = Vec::new();
                 self.append_text(&mut text, 0)?;
-                append_packed(&mut datum, &text);
+                [&text, &[]]
             }
             (false, _) => {
-                let header = (HEADER_ARRAY | HEADER_SCALAR | 1).to_le_bytes();
-                let entry = (ENTRY_HAS_END_OFFSET | kind | data.len() as u32).to_le_bytes();
-                append_packed(&mut datum, &[&header, &entry, data].concat());
+                let entry = ENTRY_HAS_END_OFFSET | kind | data.len() as u32;
+                header = [HEADER_ARRAY | HEADER_SCALAR | 1, entry].map(u32::to_le_bytes);
+                [header.as_flattened(), data]
             }
-        }
-        Ok(Some(datum))
+        };
+        Ok(consume(&parts[..if parts[1].is_empty() { 1 } else { 2 }]))
     }
 
     fn to_numeric(self) -> Result<Numeric> {

@@ -7,6 +7,7 @@ mod interval_total;
 mod jsonb;
 mod memo;
 mod number;
+mod number_text;
 mod order;
 mod position;
 mod postgres;
@@ -24,6 +25,7 @@ use std::sync::atomic::AtomicUsize;
 
 use lakeshared_collation::check_locale;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
+use lakeshared_pgformat::varlena::MAX_SHORT_PAYLOAD_LENGTH;
 use lakeshared_plan::{
     DataType, ErrorFunction, FastPath, IntervalTotalFunction, NumberFunction, RowFunction,
     ScalarFunction, SortOrder, TextFunction, TimeFunction,
@@ -32,7 +34,7 @@ use lakeshared_plan::{
 pub use self::array::{visit_array_elements, visit_element_values};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::number::convert_numeric_to_float;
-pub use self::order::compare_order_keys;
+pub use self::order::{compare_order_keys, interpolate_interval_keys};
 pub use self::position::{approximate_value, has_buckets};
 use self::text::TextState;
 pub(crate) use self::time_format::find_format_unit;
@@ -283,6 +285,11 @@ impl Call {
                 }
                 _ => send_rows(rows),
             };
+        } else if let (&ScalarFunction::Jsonb(function), [0]) =
+            (&self.function, &self.varying_indexes[..])
+            && let Some(results) = jsonb::extract_fields(function, arguments, rows)?
+        {
+            return Ok(results);
         } else if let ScalarFunction::Text(function) = &self.function
             && let Some(results) =
                 text::apply_to_rows(function, &self.text_state, &arguments[0], rows)?
@@ -418,8 +425,32 @@ fn get_word(value: Value<'_>) -> Result<i64> {
     }
 }
 
+#[inline]
 fn push_varlena(payload: &[u8], output: &mut ColumnBuilder) {
-    let mut datum = Vec::with_capacity(4 + payload.len());
-    lakeshared_pgformat::varlena::append_packed(&mut datum, payload);
+    push_varlena_parts(&[payload], output);
+}
+
+/// Appends the varlena whose payload is the concatenation of `parts`. A short one needs no allocation.
+#[inline]
+fn push_varlena_parts(parts: &[&[u8]], output: &mut ColumnBuilder) {
+    let mut datum = [0; 1 + MAX_SHORT_PAYLOAD_LENGTH];
+    let mut length = 1;
+    for part in parts {
+        let Some(target) = datum.get_mut(length..length + part.len()) else {
+            return push_long_varlena(parts, output);
+        };
+        target.copy_from_slice(part);
+        length += part.len();
+    }
+    datum[0] = (length as u8) << 1 | 1;
+    output.push_datum_bytes(&datum[..length]);
+}
+
+#[inline(never)]
+fn push_long_varlena(parts: &[&[u8]], output: &mut ColumnBuilder) {
+    let length = size_of::<u32>() + parts.iter().map(|part| part.len()).sum::<usize>();
+    let mut datum = Vec::with_capacity(length);
+    datum.extend_from_slice(&((length as u32) << 2).to_le_bytes());
+    parts.iter().for_each(|part| datum.extend_from_slice(part));
     output.push_datum_bytes(&datum);
 }

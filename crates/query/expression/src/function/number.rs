@@ -5,6 +5,7 @@ use lakeshared_plan::DataType::{self, Float4, Float8, Int8, Text};
 use lakeshared_plan::NumberFunction::{self, *};
 use lakeshared_plan::ScanError;
 
+use super::number_text::{NumberText, parse_scaled_number};
 use super::{get_word, push_varlena};
 use crate::Result;
 use crate::error::{create_integer_overflow_error, create_out_of_range_error, create_sql_error};
@@ -189,10 +190,13 @@ fn convert_value(
     output: &mut ColumnBuilder,
 ) -> Result<()> {
     match (source, target) {
+        (DataType::Numeric, Text) if let Some((mantissa, scale)) = value.to_scaled() => {
+            push_varlena(NumberText::new(mantissa, scale).as_bytes(), output)
+        }
         (DataType::Numeric, Text) => {
             push_varlena(Numeric::from_value(value)?.to_string().as_bytes(), output)
         }
-        (_, Text) => push_varlena(get_word(value)?.to_string().as_bytes(), output),
+        (_, Text) => push_varlena(NumberText::new(get_word(value)?, 0).as_bytes(), output),
         (DataType::Numeric, _) => output.push_word(convert_numeric_to_float(
             &Numeric::from_value(value)?,
             target,
@@ -224,6 +228,12 @@ pub fn parse_plain_number(
     output: &mut ColumnBuilder,
 ) -> Result<()> {
     let payload = get_payload(value)?;
+    if target == DataType::Numeric
+        && let Some((mantissa, scale)) = parse_scaled_number(&payload)
+    {
+        output.push_scaled_numeric(mantissa, scale);
+        return Ok(());
+    }
     let text = str::from_utf8(&payload).unwrap_or_default();
     if target == DataType::Numeric {
         match Numeric::parse_decimal(text) {

@@ -9,6 +9,7 @@ use std::ffi::CStr;
 
 use lakeshared_collation::compare_text;
 use lakeshared_columnar::{ColumnBuilder, Value};
+use lakeshared_pgformat::varlena::append_packed;
 use lakeshared_plan::DataType::{self, Int4, OpaqueBytes, OrderKey, Text};
 use lakeshared_plan::OrderFunction::{self, *};
 use lakeshared_plan::{LocaleProvider, ScanError, SortOrder};
@@ -105,6 +106,26 @@ pub fn compare_order_keys(left: &[u8], right: &[u8]) -> Result<Ordering> {
         }
         _ => Err(create_format_error()),
     }
+}
+
+/// Returns the key datum of the interval at `fraction` of the way between two keys of intervals.
+pub fn interpolate_interval_keys(
+    low: Value<'_>,
+    high: Value<'_>,
+    fraction: f64,
+) -> Result<Vec<u8>> {
+    let decode_interval = |key| match parse_key(&get_payload(key)?)? {
+        Key::Ranked { value, .. } => Interval::from_value(Value::Bytes(value)),
+        Key::Text { .. } => Err(create_format_error()),
+    };
+    let interval = (decode_interval(low)?.interpolate(decode_interval(high)?, fraction))
+        .ok_or_else(|| {
+            ScanError::Refused("a percentile of intervals is infinite or can overflow".into())
+        })?;
+    let key = encode_key(&SortOrder::Interval, Value::Bytes(&interval.to_bytes()))?;
+    let mut datum = Vec::new();
+    append_packed(&mut datum, &key);
+    Ok(datum)
 }
 
 /// `entries` ascend by the OID of their label.

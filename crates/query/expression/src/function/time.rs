@@ -89,6 +89,42 @@ impl Interval {
         }
     }
 
+    /// Carries fractions of months into days, and of days into the time, with the floating-point
+    /// operations of `interval_mul` and `interval_div`. `scale` does not increase a magnitude.
+    pub fn scale_fields(self, scale: impl Fn(f64) -> f64) -> Interval {
+        const DAY: f64 = SECONDS_PER_DAY as f64;
+        let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+        let (months, days) = (scale(self.months.into()), scale(self.days.into()));
+        let carried_days = round_to_millionths(months.fract() * DAYS_PER_MONTH as f64);
+        let seconds =
+            round_to_millionths((days.fract() + carried_days - carried_days.trunc()) * DAY);
+        let whole_days = (seconds / DAY).trunc();
+        let micros = scale(self.micros as f64) + (seconds - whole_days * DAY) * 1e6;
+        Interval {
+            months: months as i32,
+            days: days as i32 + whole_days as i32 + carried_days as i32,
+            micros: micros.round_ties_even() as i64,
+        }
+    }
+
+    /// Returns `self + (end - self) * fraction`, for a `fraction` from 0 to 1. Returns `None` if a field
+    /// uses over a quarter of its range, as those of an infinite interval do.
+    pub fn interpolate(self, end: Interval, fraction: f64) -> Option<Interval> {
+        let is_small = |interval: Interval| {
+            interval.micros.unsigned_abs() < 1 << 61
+                && (interval.days.unsigned_abs()).max(interval.months.unsigned_abs()) < 1 << 29
+        };
+        let add_multiple = |left: Interval, right: Interval, sign: i32| Interval {
+            micros: left.micros + right.micros * i64::from(sign),
+            days: left.days + right.days * sign,
+            months: left.months + right.months * sign,
+        };
+        (is_small(self) && is_small(end)).then(|| {
+            let offset = add_multiple(end, self, -1).scale_fields(|field| field * fraction);
+            add_multiple(self, offset, 1)
+        })
+    }
+
     pub fn is_finite(self) -> bool {
         self != Interval::INFINITY && self != Interval::NEGATIVE_INFINITY
     }

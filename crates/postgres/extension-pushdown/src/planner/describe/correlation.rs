@@ -188,7 +188,7 @@ impl Subquery {
     }
 
     /// Returns whether a result depends on all inner rows that match the outer row.
-    fn combines_rows(&self) -> bool {
+    pub fn combines_rows(&self) -> bool {
         let fragment = &self.fragment;
         fragment.grouping.is_some() || fragment.top_n.is_some() || !fragment.windows.is_empty()
     }

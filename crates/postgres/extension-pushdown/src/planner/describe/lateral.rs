@@ -9,6 +9,7 @@ use pgrx::pg_sys::{self, BoolExprType, PlannerParamItem, RTEKind, SubPlan};
 use super::condition::{is_policy, list_sorted_conditions};
 use super::correlation::{Subquery, remove_correlated_conditions};
 use super::join::{describe_condition, is_where_condition};
+use super::outer_values::decorrelate_subquery;
 use super::query::{describe_query_clauses, describe_query_source};
 use super::subplan::SubplanScope;
 use super::table::get_alias;
@@ -43,7 +44,9 @@ pub fn describe_lateral_join(
     } else {
         inputs.kind
     };
-    let mut join = subquery.build_join_at(kind, &[], inner_rel.read().relid as i32)?;
+    let mut join = decorrelate_subquery(&mut subquery, &probe, |subquery| {
+        subquery.build_join_at(kind, &[], inner_rel.read().relid as i32)
+    })?;
     if let Input::Subquery(source) = &mut join.build.input {
         Rc::make_mut(source).alias = get_alias(root, inner_rel);
     }

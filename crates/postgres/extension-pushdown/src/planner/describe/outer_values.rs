@@ -1,4 +1,4 @@
-//! Aggregate subqueries that are correlated by more than equalities.
+//! Subqueries with an aggregation, a window or a limit that are correlated by more than equalities.
 //!
 //! The subquery is joined with the distinct values of its outer references, and grouped by them. It is
 //! then correlated by equalities with those values only.
@@ -6,7 +6,7 @@
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, Oid};
 
-use super::correlation::Subquery;
+use super::correlation::{Subquery, SubqueryJoin};
 use super::{
     allocate_range_index, build_condition, build_subquery_source, estimate_distinct_count,
 };
@@ -15,10 +15,10 @@ use crate::node_builders::{build_comparison, build_var};
 use crate::nodes::{Expr, insert_unique, read_integers};
 use crate::planner::join_order::optimize_fragment;
 use crate::source::{Source, SubquerySource};
-use crate::translate::check_fragment;
+use crate::translate::{Unsupported, check_fragment, get_comparison_operator};
 
 /// Their equal values are identical, if the collation is deterministic.
-const EXACT_TYPES: [Oid; 9] = [
+const EXACT_TYPES: [Oid; 10] = [
     pg_sys::BOOLOID,
     pg_sys::INT2OID,
     pg_sys::INT4OID,
@@ -28,10 +28,36 @@ const EXACT_TYPES: [Oid; 9] = [
     pg_sys::TIMESTAMPTZOID,
     pg_sys::UUIDOID,
     pg_sys::TEXTOID,
+    pg_sys::VARCHAROID,
 ];
 
-/// Rewrites `subquery`, which runs for each row of `outer`. After `None`, it must not be used.
-pub fn join_outer_values(subquery: &mut Subquery, outer: &Source) -> Option<()> {
+/// Returns the result of `build_join` for `subquery`, which runs for each row of `outer` and is
+/// rewritten if its conditions require that. After an error, it must not be used.
+pub fn decorrelate_subquery(
+    subquery: &mut Subquery,
+    outer: &Source,
+    build_join: impl Fn(&Subquery) -> Result<SubqueryJoin, Unsupported>,
+) -> Result<SubqueryJoin, Unsupported> {
+    build_join(subquery).or_else(|reason| {
+        if !subquery.combines_rows() || join_outer_values(subquery, outer).is_none() {
+            return Err(reason);
+        }
+        build_join(subquery)
+    })
+}
+
+/// Returns whether `clause` has one result for all equal values of `parameter`, such as 1.0 and 1.00.
+fn ignores_representation(clause: Expr, parameter: Expr) -> bool {
+    let is_comparison = (clause.downcast::<pg_sys::OpExpr>())
+        .is_some_and(|operation| get_comparison_operator(operation.opno).is_some());
+    let is_direct_operand = || {
+        let mut operands = clause.get_operands().into_iter().flatten();
+        operands.all(|operand| operand == parameter || !operand.contains(|node| node == parameter))
+    };
+    EXACT_TYPES.contains(&parameter.get_base_type()) || (is_comparison && is_direct_operand())
+}
+
+fn join_outer_values(subquery: &mut Subquery, outer: &Source) -> Option<()> {
     // SAFETY: The list holds parameter IDs.
     let parameter_ids = unsafe { read_integers(subquery.plan.parParam) };
     let is_outer_reference = |node: Expr| {
@@ -45,15 +71,13 @@ pub fn join_outer_values(subquery: &mut Subquery, outer: &Source) -> Option<()> 
             return None;
         }
         for parameter in condition.clause.find_all(is_outer_reference) {
+            if !ignores_representation(condition.clause, parameter) {
+                return None;
+            }
             insert_unique(&mut parameters, parameter);
         }
     }
-    let find_value = |&parameter| {
-        subquery
-            .move_outside(parameter, Vec::new())
-            .ok()
-            .filter(|value| EXACT_TYPES.contains(&value.get_base_type()))
-    };
+    let find_value = |&parameter| subquery.move_outside(parameter, Vec::new()).ok();
     let values: Vec<_> = parameters.iter().map(find_value).collect::<Option<_>>()?;
     let range_index = allocate_range_index();
     let distinct_values = build_distinct_values(subquery, outer, &values, range_index)?;

@@ -9,9 +9,10 @@ use std::cell::Cell;
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 
-use super::correlation::{Subquery, remove_correlated_conditions};
+use super::correlation::{Subquery, SubqueryJoin, remove_correlated_conditions};
 use super::local::{describe_local_query, list_local_origins};
 use super::outer_rows::describe_outer_rows;
+use super::outer_values::decorrelate_subquery;
 use super::query::{describe_query_clauses, describe_query_source, find_top_relation};
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
@@ -232,7 +233,9 @@ fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowere
         let fragment = is_list.then(|| describe_local_query(subroot)).flatten();
         Ok((fragment.ok_or(reason)?, Vec::new()))
     })?;
-    let is_plain = fragment.grouping.is_none();
+    // An aggregation without keys, or with an empty grouping set, has a row even without input.
+    let has_default_row = (fragment.grouping.as_ref())
+        .is_some_and(|grouping| grouping.keys.is_empty() || !grouping.sets.is_empty());
     let subquery = Subquery {
         root,
         subroot,
@@ -241,10 +244,10 @@ fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowere
         conditions,
     };
     match plan.subLinkType {
-        SubLinkType::EXPR_SUBLINK if is_plain => lower_lookup(subquery, source),
-        SubLinkType::EXPR_SUBLINK => lower_aggregate(subquery, source),
-        _ if !is_plain && !parameter_ids.is_empty() => Err(Unsupported::new(
-            "a correlated EXISTS or IN with aggregation",
+        SubLinkType::EXPR_SUBLINK if has_default_row => lower_aggregate(subquery, source),
+        SubLinkType::EXPR_SUBLINK => lower_lookup(subquery, source),
+        _ if has_default_row && !parameter_ids.is_empty() => Err(Unsupported::new(
+            "a correlated EXISTS or IN with aggregation and no GROUP BY",
         )),
         SubLinkType::EXISTS_SUBLINK => add_mark(&subquery, source, &[]),
         SubLinkType::ANY_SUBLINK | SubLinkType::ALL_SUBLINK => lower_quantifier(subquery, source),
@@ -263,6 +266,12 @@ fn add_mark(subquery: &Subquery, source: Source, tests: &[Expr]) -> Result<Lower
     Ok(join.attach(source, mark))
 }
 
+fn build_left_join(subquery: &mut Subquery, outer: &Source) -> Result<SubqueryJoin, Unsupported> {
+    decorrelate_subquery(subquery, outer, |subquery| {
+        subquery.build_join(JoinKind::Left, &[])
+    })
+}
+
 /// An outer row without a group gets the aggregates of no rows: zero for `count`, and else NULL.
 fn lower_aggregate(mut subquery: Subquery, source: Source) -> Result<Lowered, Unsupported> {
     let value = subquery.fragment.outputs[0];
@@ -275,10 +284,7 @@ fn lower_aggregate(mut subquery: Subquery, source: Source) -> Result<Lowered, Un
         .aggregates
         .clone();
     subquery.fragment.outputs = aggregates.clone();
-    let join = subquery.build_join(JoinKind::Left, &[]).or_else(|reason| {
-        super::outer_values::join_outer_values(&mut subquery, &source).ok_or(reason)?;
-        subquery.build_join(JoinKind::Left, &[])
-    })?;
+    let join = build_left_join(&mut subquery, &source)?;
     let replace_aggregate = |(&aggregate, &column): (&Expr, &Expr)| match is_count(aggregate) {
         true => (aggregate, build_count_or_zero(column)),
         false => (aggregate, column),
@@ -293,7 +299,7 @@ fn lower_aggregate(mut subquery: Subquery, source: Source) -> Result<Lowered, Un
 }
 
 /// A unique index or `LIMIT 1` must rule out the error for a second row.
-fn lower_lookup(subquery: Subquery, source: Source) -> Result<Lowered, Unsupported> {
+fn lower_lookup(mut subquery: Subquery, source: Source) -> Result<Lowered, Unsupported> {
     let subroot = subquery.subroot;
     let is_unique = find_top_relation(subroot).is_some_and(|rel| is_single_row(subroot, rel));
     let limit = subquery
@@ -306,7 +312,7 @@ fn lower_lookup(subquery: Subquery, source: Source) -> Result<Lowered, Unsupport
             "a scalar subquery without an aggregate or a unique key",
         ));
     }
-    let join = subquery.build_join(JoinKind::Left, &[])?;
+    let join = build_left_join(&mut subquery, &source)?;
     let expression = join.columns[0];
     Ok(join.attach(source, expression))
 }
