@@ -66,3 +66,22 @@ timestamp column now counts as 200 values, PostgreSQL's default for an unknown e
 - `pg_prewarm` of 5.7 GB right after a restart took 99 s on a busy machine. Storage nodes discard their
   hydrated images at start, and a sequential reader waits for each stripe in turn.
 - At peak, about 60% of the sampled backends were waiting for the log, and a third of the CPU was idle.
+
+## The main job's short form on this version
+
+`experiments/first-version/main_job.py --short --check none` runs today's benchmark on b7cfa4f, which lacks the settings and views that
+it reads. These runs alternated with c153008 on an idle machine with 32 vCPUs: 25 million rows, 40,000 commits/s, 300 analysts, and
+a statement timeout of 90 s.
+
+| Three runs each | b7cfa4f | c153008 |
+|---|---|---|
+| Scan p99, ms | The timeout, in all three | 75, 73, 76 |
+| Selective p50, ms | 13,117, 10,777, 11,142 | 10.4, 9.9, 10.0 |
+| Aggregate p50, ms | 25,089, 25,431, 21,814 | 18.8, 18.3, 18.4 |
+| Queries/s, of 30 | 8.9, 9.0, 9.6 | 30.7, 30.7, 30.6 |
+| Failed queries | 23, 20, 21 | 0, 0, 0 |
+| Commit p99 before the scans, ms | 20, 7.8, 22 | 6.3, 422, 6.2 |
+| Commit p99 beside them, ms | 1,105, 1,147, 1,008 | 6.4, 5.6, 6.7 |
+
+b7cfa4f is overloaded at this rate, so its latencies measure a queue, and their ratio is no speedup of one query. The 422 ms came
+in the first 20 s interval after the load and the warm-up.
