@@ -16,6 +16,8 @@
 A failed write leaves the segment in memory. A failed read aborts the node, because making replay and chunk encoding fallible would end in the same reload.
 A reader's follower looks up no multixact, so it discards them. Base backups and manifests are now decoded as their parts arrive.
 
-**Result.** The same start peaks at 142 MiB instead of 101 MiB without multixacts, in one run.
+**Result.** The same start peaked at 142 MiB instead of 101 MiB without multixacts, in one run.
 
-**Test.** `test_multixacts_take_bounded_memory`. Its limit of 48 MiB was within the variation of concurrent downloads, so it also checks the size of the spill file, and its limit is 144 MiB.
+**An eased test.** `test_multixacts_take_bounded_memory` allows 48 MiB of growth. That was once raised to 144 MiB, because six later starts peaked at 150 to 178 MiB, against 100 to 108 MiB
+without multixacts. Each download's thread decompressed into its own allocator arena, and a base backup's parts had 4 MiB. With one decompressing thread and parts of 1 MiB, six starts peaked
+at 115 to 123 MiB, against 99 to 103 MiB. The two changes were not measured separately. The limit is 48 MiB again, and the test also checks the size of the spill file.

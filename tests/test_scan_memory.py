@@ -472,6 +472,5 @@ def test_multixacts_take_bounded_memory(start_cluster):
     assert measure_spill_file_mib() > member_mib - 8
     final_mib = measure_memory_after_restart()
     assert measure_spill_file_mib() > member_mib - 8
-    # Resident multixacts took over twice their size. Concurrent downloads add up to 50 MiB.
     for before_mib, after_mib in zip(initial_mib, final_mib, strict=True):
-        assert after_mib < before_mib + member_mib * 3 // 2
+        assert after_mib < before_mib + member_mib // 2

@@ -11,7 +11,8 @@ use lakeshared_storage_client::{BackupCursor, ReadPosition, Response, StorageErr
 use lakeshared_types::Lsn;
 use parking_lot::Mutex;
 
-const MAX_PART_BYTES: usize = 4 << 20;
+/// A part is copied while it is encoded and sent, so the node needs several times this much memory.
+const MAX_PART_BYTES: usize = 1 << 20;
 /// The state of an unfinished backup is released this long after its last request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 

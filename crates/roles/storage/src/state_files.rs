@@ -31,8 +31,11 @@ fn add_chunk(batch: &mut UploadBatch<'_>, name: &str, data: &[u8]) -> FileRef {
 }
 
 pub(crate) fn download_chunk(bucket: &Bucket, file: &FileRef) -> anyhow::Result<Vec<u8>> {
-    let content = file.download_content(bucket)?;
-    decode_chunk(&content).with_context(|| format!("{} is corrupt", file.name))
+    decode_chunk_file(file, &file.download_content(bucket)?)
+}
+
+fn decode_chunk_file(file: &FileRef, content: &[u8]) -> anyhow::Result<Vec<u8>> {
+    decode_chunk(content).with_context(|| format!("{} is corrupt", file.name))
 }
 
 pub(crate) fn decode_chunk(content: &[u8]) -> anyhow::Result<Vec<u8>> {
@@ -128,10 +131,11 @@ fn assemble_state<'a>(
     let mut assembler = StateAssembler::default();
     for files in files.chunks(CHUNKS_PER_DOWNLOAD) {
         let contents = map_concurrently(files, context.io_concurrency, |(_, file)| {
-            download_chunk(&context.caches.bucket, file)
+            file.download_content(&context.caches.bucket)
         })?;
-        for (&(name, _), content) in files.iter().zip(contents) {
-            assembler.add_chunk(name, content)?;
+        // One thread reuses one buffer, whereas each download's thread has its own allocator arena.
+        for (&(name, file), content) in files.iter().zip(contents) {
+            assembler.add_chunk(name, decode_chunk_file(file, &content)?)?;
         }
     }
     let state = assembler.finish_state(known_state)?;
