@@ -24,6 +24,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Replication slots that survive the writer](replication-slots.md)
 - [Rotating the secret](secret-rotation.md)
 - [Tagged records and negotiated protocol versions](tagged-records.md)
+- [Writes to the writer's disk that nothing needs](local-writes.md)
 - [Filtering WAL by shard](wal-filtering.md)
 - [A disk cache on the writer](writer-disk-cache.md)
 - [Prewarming a new writer](writer-prewarm.md)

@@ -34,3 +34,15 @@ The update is 3.4 times as fast as before. But one process hardly overloads this
 Only its simulation does. An update of 100 million rows was not run.
 
 One later run updated 5 million rows beside 40,000 commits/s in 22.8 s, which is 3.8 times the fixed limit's rate above. The commit p99 went from 3.6 to 9.0 ms.
+
+## Batches
+
+A nightly job updates a few thousand rows in each transaction. The first MiB of each was exempt, so such a job was not paced at all, and its commits counted as the application's.
+
+| Option | Verdict |
+|---|---|
+| A lower threshold for delays between rows | Rejected. The batch would hold its row locks for longer |
+| A delay before the backend's next write | Rejected. Behind a connection pool, the next write is another client's |
+| A delay after the commit has released its locks | Chosen. Only the batch's client waits |
+
+A batch takes its WAL from the rate while it runs, not at its commit. Otherwise its run time and its delay would add up, and the controller would settle at half of the possible speed.

@@ -66,3 +66,34 @@ def test_bulk_transaction_is_not_delayed_while_it_blocks_a_session(start_cluster
         blocked_update = executor.submit(cluster.query, increment_sql)
         wait_until(blocked_update.done, "the blocked update completes")
         assert blocked_update.result() == [(len(futures) + 1,)]
+
+
+def test_batch_is_delayed_after_its_commit_and_holds_no_lock(start_cluster):
+    cluster = start_cluster("--set=autovacuum=off", "--set=lakeshared.bulk_wal_rate=0")
+    load_ledger(cluster.dsn, 5000, 1)
+    cluster.query("CREATE TABLE counters AS SELECT 0 AS value")
+    # Its 256 KiB of WAL are below the size of a bulk transaction.
+    batch_sql = """UPDATE counters SET value = value + 1;
+                   SELECT pg_logical_emit_message(true, 'test', repeat('x', 1 << 18))"""
+    with cluster.connect() as connection, ThreadPoolExecutor() as executor:
+        connection.execute("SET lakeshared.bulk_wal_rate = '1kB'")
+        # The wait event is read before and after the locks, so they belong to one delay.
+        state_sql = f"""SELECT wait_event, query_start FROM pg_stat_activity
+                        WHERE pid = {connection.info.backend_pid}"""
+        lock_sql = f"""SELECT count(*) FROM pg_locks WHERE pid = {connection.info.backend_pid}
+                       AND locktype IN ('relation', 'transactionid')"""
+        futures = []
+
+        def check_delayed_batch():
+            if not futures or futures[-1].done():
+                futures.append(executor.submit(connection.execute, batch_sql))
+            [state] = cluster.query(state_sql)
+            results = [cluster.query(lock_sql), cluster.query("TABLE counters")]
+            if state[0] != "WalThrottle" or cluster.query(state_sql) != [state]:
+                return False
+            assert results == [[(0,)], [(len(futures),)]]
+            return True
+
+        with run_write_mix(cluster.dsn, 5000, "--client=16", "--time=3600"):
+            wait_until(check_delayed_batch, "a batch is delayed")
+        assert not any(future.exception() for future in futures)

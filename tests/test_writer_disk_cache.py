@@ -88,3 +88,40 @@ def test_cached_pages_do_not_return_after_a_truncation(cluster):
             wait_until(lambda version=version: is_table_cached(version), "the table is cached")
             connection.execute("DELETE FROM notes")
             wait_until(is_table_truncated, "the table is truncated")
+
+
+def test_checkpoint_leaves_a_cached_page_to_its_eviction(start_cluster):
+    cluster = start_cluster(
+        "--set=shared_buffers=4MB",
+        "--set=lakeshared.disk_cache_size=256MB",
+        "--set=autovacuum=off",
+        "--set=bgwriter_lru_maxpages=0",
+    )
+    sum_randomly = """SELECT sum((SELECT version FROM notes WHERE id = step * 7919 % 20000))
+                      FROM generate_series(1, 20000) step"""
+    list_buffers = """SELECT bufferid, isdirty FROM pg_buffercache
+                      WHERE relfilenode = pg_relation_filenode('notes')
+                        AND relforknumber = 0 AND relblocknumber = 0"""
+    with cluster.connect(columnar="off") as connection:
+        connection.execute(
+            """CREATE EXTENSION pg_buffercache;
+               CREATE TABLE notes (id int PRIMARY KEY, version int, padding text)
+               WITH (fillfactor = 90);
+               INSERT INTO notes SELECT id, 1, repeat('x', 300) FROM generate_series(0, 19999) id"""
+        )
+
+        def is_table_cached():
+            miss_count = get_statistic(cluster, "misses")
+            assert connection.execute(sum_randomly).fetchone() == (20000,)
+            return get_statistic(cluster, "misses") < miss_count + 20
+
+        wait_until(is_table_cached, "the table is cached")
+        # This caches the catalog rows, whose reads could otherwise evict the page.
+        connection.execute(list_buffers)
+        connection.execute("UPDATE notes SET version = 2 WHERE id = 0")
+        connection.execute("CHECKPOINT")
+        [(buffer_id, is_dirty)] = connection.execute(list_buffers)
+        assert is_dirty
+        evict_sql = f"SELECT pg_buffercache_evict({buffer_id})"
+        wait_until(lambda: connection.execute(evict_sql).fetchone()[0], "the page is evicted")
+        assert connection.execute(sum_randomly).fetchone() == (20001,)

@@ -213,6 +213,11 @@ impl CacheFiles {
         self.find_page(id).is_some()
     }
 
+    /// Returns whether [`Self::write_page`] would store the page.
+    pub fn has_slot(&self, id: PageId) -> bool {
+        self.index.find_position(id).is_some()
+    }
+
     fn measure_io(&self, transfer: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let start_time = Instant::now();
         let result = transfer();

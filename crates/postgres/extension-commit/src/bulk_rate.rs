@@ -19,12 +19,17 @@ use crate::shared::{Shared, get_shared};
 /// lags while it has not applied the WAL that was visible before those intervals.
 const MIN_FREQUENT_COMMIT_COUNT: u64 = 25;
 const HISTORY_LENGTH: usize = 5;
-/// A transaction is delayed each time it has written this much.
-const DELAY_INTERVAL_BYTES: u64 = 32 << 10;
+/// A transaction that has written more WAL than this is a batch, and all of its WAL uses the rate.
+pub(crate) const BATCH_WAL_BYTES: u64 = 128 << 10;
+/// Above this it is also a bulk transaction, which can be delayed while it holds its locks. The
+/// delay for this many bytes always comes after the commit.
+pub(crate) const BULK_WAL_BYTES: u64 = 1 << 20;
+/// A batch takes its WAL from the rate each time it has written this much.
+pub(crate) const RESERVATION_BYTES: u64 = 32 << 10;
 /// Unused time beyond this allows no later burst.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(5);
-/// Bounds the delay that one large record causes for the other bulk transactions.
-const MAX_SHARED_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the delay that one large record causes for other transactions, and the delay after a commit.
+pub(crate) const MAX_SHARED_DELAY: Duration = Duration::from_secs(1);
 /// Short transactions that wait for each other's locks stay below this.
 const LONG_LOCK_WAIT_MICROSECONDS: i64 = 50_000;
 
@@ -32,8 +37,8 @@ static RATE_KIB: GucSetting<i32> = GucSetting::<i32>::new(-1);
 static TOLERANCE_MILLISECONDS: GucSetting<i32> = GucSetting::<i32>::new(3);
 
 thread_local! {
-    /// The process's WAL volume at its last delay, and the end of that delay on the boot-time clock.
-    static LAST_DELAY: Cell<(u64, Duration)> = const { Cell::new((0, Duration::ZERO)) };
+    /// The transaction's WAL volume at its last reservation, and that reservation's `end_time`.
+    static LAST_RESERVATION: Cell<(u64, Duration)> = const { Cell::new((0, Duration::ZERO)) };
 }
 
 /// The streamer sets the first three fields, and takes the values of the counters.
@@ -57,11 +62,8 @@ impl PacingState {
         }
     }
 
-    /// Takes `byte_count` from the shared rate, and returns when the process may continue.
-    fn reserve_bytes(&self, byte_count: u64, now: Duration) -> Duration {
-        let duration = Duration::from_secs_f64(
-            byte_count as f64 / self.bytes_per_second.load(Relaxed).max(1) as f64,
-        );
+    /// Takes `duration` from the shared rate, and returns until when it is used up.
+    fn reserve_duration(&self, duration: Duration, now: Duration) -> Duration {
         let extend_delay = |end_time| {
             let start_time =
                 Duration::from_nanos(end_time).max(now.saturating_sub(MAX_BURST_DURATION));
@@ -98,35 +100,53 @@ pub(crate) fn define_settings() {
     );
 }
 
-/// Returns the bytes of `total_bytes`, this process's WAL volume, that are due for a delay. The
-/// first `exempt_bytes` never are.
-pub(crate) fn count_due_bytes(total_bytes: u64, exempt_bytes: u64) -> Option<u64> {
-    (total_bytes > exempt_bytes)
-        .then(|| total_bytes - exempt_bytes.max(LAST_DELAY.get().0))
-        .filter(|&byte_count| byte_count >= DELAY_INTERVAL_BYTES)
+/// Both times are on the boot-time clock.
+pub(crate) struct Reservation {
+    /// The transaction may write more WAL from then on.
+    pub(crate) write_time: Duration,
+    /// Its commit may be reported from then on.
+    pub(crate) end_time: Duration,
 }
 
-/// Returns when the process may continue, on the boot-time clock. The parameters are those of
-/// [`count_due_bytes`].
-pub(crate) fn schedule_delay(total_bytes: u64, exempt_bytes: u64) -> Option<Duration> {
-    let byte_count = count_due_bytes(total_bytes, exempt_bytes)?;
+/// Returns the part of `wal_bytes`, the transaction's WAL volume, that it must still take from the rate.
+pub(crate) fn count_unreserved_bytes(wal_bytes: u64) -> u64 {
+    match wal_bytes > BATCH_WAL_BYTES {
+        true => wal_bytes - LAST_RESERVATION.get().0,
+        false => 0,
+    }
+}
+
+/// Takes the result of [`count_unreserved_bytes`] from the rate. Returns `None` if no rate applies.
+pub(crate) fn reserve_rate(wal_bytes: u64) -> Option<Reservation> {
     let (pacing, now) = (&get_shared().positions.pacing, read_boot_clock());
+    let byte_count = count_unreserved_bytes(wal_bytes);
     pacing.bulk_byte_count.fetch_add(byte_count, Relaxed);
+    let (_, last_end_time) = LAST_RESERVATION.replace((wal_bytes, now));
+    let bytes_per_second = match RATE_KIB.get() {
+        _ if !pacing.are_commits_frequent.load(Relaxed) => return None,
+        0 => return None,
+        ..0 => pacing.bytes_per_second.load(Relaxed).max(1),
+        rate_kib => u64::from(rate_kib.cast_unsigned()) << 10,
+    };
+    let [duration, deferred_duration] = [byte_count, BULK_WAL_BYTES]
+        .map(|bytes| Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64));
     let end_time = match RATE_KIB.get() {
-        _ if !pacing.are_commits_frequent.load(Relaxed) => now,
-        0 => now,
-        ..0 => pacing.reserve_bytes(byte_count, now),
+        ..0 => pacing.reserve_duration(duration, now),
         // An interrupt can have ended the last delay early.
-        rate => {
-            LAST_DELAY
-                .get()
-                .1
-                .clamp(now.saturating_sub(MAX_BURST_DURATION), now)
-                + Duration::from_secs(byte_count >> 10) / rate.cast_unsigned()
+        _ => {
+            let min_start_time = now.saturating_sub(MAX_BURST_DURATION);
+            last_end_time.clamp(min_start_time, now + deferred_duration) + duration
         }
     };
-    LAST_DELAY.set((total_bytes, end_time));
-    Some(end_time)
+    LAST_RESERVATION.set((wal_bytes, end_time));
+    Some(Reservation {
+        write_time: end_time.saturating_sub(deferred_duration),
+        end_time,
+    })
+}
+
+pub(crate) fn end_transaction() {
+    LAST_RESERVATION.take();
 }
 
 /// Returns whether any process has waited long for a lock that this transaction can hold. A delay
@@ -163,8 +183,15 @@ fn can_hold_lock(tag: pg_sys::LOCKTAG) -> bool {
 pub(crate) struct Pacer {
     controller: RateController,
     interval_start_time: Instant,
-    /// The commit count of each recent interval, and the visible LSN at its end. Newest first.
-    history: VecDeque<(u64, u64)>,
+    /// Newest first.
+    history: VecDeque<PastInterval>,
+}
+
+struct PastInterval {
+    commit_count: u64,
+    bulk_bytes_per_second: f64,
+    /// The visible LSN at its end.
+    end_lsn: u64,
 }
 
 impl Pacer {
@@ -184,15 +211,20 @@ impl Pacer {
         }
         self.interval_start_time += duration;
         let commit_count = pacing.commit_count.swap(0, Relaxed);
-        self.history
-            .push_front((commit_count, shared.get_visible_lsn()));
+        self.history.push_front(PastInterval {
+            commit_count,
+            bulk_bytes_per_second: pacing.bulk_byte_count.swap(0, Relaxed) as f64
+                / duration.as_secs_f64(),
+            end_lsn: shared.get_visible_lsn(),
+        });
         let expired_interval = self.history.remove(HISTORY_LENGTH);
+        // The delay after a batch's commit can span several intervals.
+        let bulk_rates = self.history.iter().map(|past| past.bulk_bytes_per_second);
         self.controller.add_sample(IntervalSample {
             commit_count,
             slow_commit_count: pacing.slow_commit_count.swap(0, Relaxed),
-            bulk_bytes_per_second: pacing.bulk_byte_count.swap(0, Relaxed) as f64
-                / duration.as_secs_f64(),
-            is_storage_lagging: expired_interval.is_some_and(|(_, lsn)| applied_lsn < lsn),
+            bulk_bytes_per_second: bulk_rates.sum::<f64>() / self.history.len() as f64,
+            is_storage_lagging: expired_interval.is_some_and(|past| applied_lsn < past.end_lsn),
         });
         let tolerance = Duration::from_millis(TOLERANCE_MILLISECONDS.get() as u64);
         let slow_wait = self.controller.get_slow_wait(tolerance);
@@ -202,7 +234,7 @@ impl Pacer {
         pacing
             .bytes_per_second
             .store(self.controller.get_bytes_per_second(), Relaxed);
-        let recent_count: u64 = self.history.iter().map(|(count, _)| count).sum();
+        let recent_count: u64 = self.history.iter().map(|past| past.commit_count).sum();
         pacing
             .are_commits_frequent
             .store(recent_count >= MIN_FREQUENT_COMMIT_COUNT, Relaxed);

@@ -133,3 +133,19 @@ pub(crate) fn exit_as_crash() -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(2) }
 }
+
+pub(crate) fn is_client_backend() -> bool {
+    // SAFETY: PostgreSQL sets the variable when the process starts.
+    unsafe { pg_sys::MyBackendType == pg_sys::BackendType::B_BACKEND }
+}
+
+/// Only the streamer's main thread may call this. It does not wait for the checkpoint.
+pub(crate) fn request_immediate_checkpoint() {
+    unsafe extern "C" {
+        /// Raises no error without `CHECKPOINT_WAIT`.
+        fn RequestCheckpoint(flags: u32);
+    }
+    // While writes are refused, PostgreSQL would skip the checkpoint as idle without `CHECKPOINT_FORCE`.
+    // SAFETY: the streamer has a `PGPROC` and holds no lock.
+    unsafe { RequestCheckpoint(pg_sys::CHECKPOINT_IMMEDIATE | pg_sys::CHECKPOINT_FORCE) };
+}

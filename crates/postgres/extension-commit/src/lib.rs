@@ -9,6 +9,7 @@ mod catalog_scan;
 mod change_estimates;
 mod config_reload;
 mod descriptor_upgrade;
+mod early_checkpoint;
 mod ffi;
 mod huge_pages;
 mod launcher_link;
@@ -97,6 +98,10 @@ pub fn install_hooks(node: &'static NodeContext) {
         pg_sys::shmem_request_hook = Some(request_shared_memory);
         pg_sys::shmem_startup_hook = Some(initialize_shared_memory);
         pg_sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut());
+        pg_sys::RegisterResourceReleaseCallback(
+            Some(throttle::delay_committed_batch),
+            std::ptr::null_mut(),
+        );
     }
     lakeshared_extension_pages::set_storage_wait_callback(cancellation::check_storage_wait);
     bulk_rate::define_settings();
@@ -136,6 +141,7 @@ extern "C-unwind" fn handle_transaction_event(event: XactEvent::Type, _argument:
         XactEvent::XACT_EVENT_COMMIT | XactEvent::XACT_EVENT_PREPARE => {
             if ffi::has_xid() {
                 xid_reservation::extend_reservation();
+                throttle::schedule_commit_delay();
             }
             outcome::protect_commit_report();
         }
@@ -163,6 +169,7 @@ extern "C-unwind" fn initialize_shared_memory() {
     if let Err(error) = create_shared_state(get_installation().node) {
         error!("{error:#}");
     }
+    throttle::register_wait_event();
     // SAFETY: the postmaster has not forked yet, and the hooks' shared state now exists.
     unsafe {
         ffi::commit_hooks = &COMMIT_HOOKS;

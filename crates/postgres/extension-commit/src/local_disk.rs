@@ -7,14 +7,10 @@ use lakeshared_disk::measure_disk_space;
 use lakeshared_pgformat::wal::{WAL_PAGE_SIZE, WAL_SEGMENT_SIZE};
 use pgrx::pg_sys;
 
+use crate::ffi::request_immediate_checkpoint;
 use crate::shared::Shared;
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
-
-unsafe extern "C" {
-    /// Raises no error without `CHECKPOINT_WAIT`.
-    fn RequestCheckpoint(flags: u32);
-}
 
 #[derive(Default)]
 pub(crate) struct LocalDisk {
@@ -45,10 +41,8 @@ impl LocalDisk {
         let reserve_mib = (settings.bulk_log_reserve_mib).max(settings.min_log_reserve_mib);
         if free_bytes <= u64::from(reserve_mib) << 20 && Some(now) >= self.next_checkpoint_time {
             self.next_checkpoint_time = Some(now + CHECKPOINT_INTERVAL);
-            // Only a checkpoint deletes the WAL that a slot has released. While writes are refused,
-            // PostgreSQL would skip it as idle without `CHECKPOINT_FORCE`.
-            // SAFETY: the streamer has a `PGPROC` and holds no lock.
-            unsafe { RequestCheckpoint(pg_sys::CHECKPOINT_IMMEDIATE | pg_sys::CHECKPOINT_FORCE) };
+            // Only a checkpoint deletes the WAL that a slot has released.
+            request_immediate_checkpoint();
         }
         Some(free_bytes)
     }

@@ -13,7 +13,8 @@ use pgrx::prelude::*;
 
 use crate::bulk_rate::Pacer;
 use crate::descriptor_upgrade::DescriptorUpgrade;
-use crate::ffi::{exit_as_crash, exit_if_postmaster_died};
+use crate::early_checkpoint::CheckpointTimer;
+use crate::ffi::{exit_as_crash, exit_if_postmaster_died, request_immediate_checkpoint};
 use crate::lease::MajorityWait;
 use crate::limits::WriteLimits;
 use crate::publisher::Publisher;
@@ -69,6 +70,7 @@ struct Streamer {
     publisher: Publisher,
     write_limits: WriteLimits,
     pacer: Pacer,
+    checkpoint_timer: CheckpointTimer,
     descriptor_upgrade: DescriptorUpgrade,
     /// The end of each unacknowledged batch, and until when the log nodes may be receiving it.
     batch_ends: VecDeque<(Lsn, Instant)>,
@@ -106,6 +108,11 @@ impl Streamer {
             publisher: Publisher::default(),
             write_limits: WriteLimits::start(shared)?,
             pacer: Pacer::new(),
+            checkpoint_timer: CheckpointTimer::new(
+                wal_writeback::read_writeback_age(),
+                Instant::now(),
+                shared.get_visible_lsn(),
+            ),
             descriptor_upgrade: DescriptorUpgrade::new(),
             batch_ends: VecDeque::new(),
             batch_time: Instant::now(),
@@ -174,6 +181,12 @@ impl Streamer {
         self.detect_stall(tick_duration);
         self.pacer
             .update_rate(self.shared, self.write_limits.get_applied_lsn());
+        let visible_lsn = self.shared.get_visible_lsn();
+        if (self.checkpoint_timer).take_due_checkpoint(self.tick_time, visible_lsn)
+            && !shutdown::has_begun()
+        {
+            request_immediate_checkpoint();
+        }
         self.descriptor_upgrade.start_leader_if_due(self.tick_time);
         let oldest_snapshot_lsn = find_oldest_snapshot_lsn(self.shared);
         self.oldest_snapshot_lsn = self.oldest_snapshot_lsn.max(oldest_snapshot_lsn);

@@ -1,7 +1,9 @@
 //! Delays transactions that write WAL faster than the log or storage absorbs it.
 
-use std::sync::atomic::AtomicU64;
+use std::cell::Cell;
+use std::ffi::c_void;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, Instant};
 
 use lakeshared_extension_pages::storage::is_waiting_for_response;
@@ -10,34 +12,56 @@ use lakeshared_log_client::read_boot_clock;
 use pgrx::pg_sys::XLogRecPtr;
 use pgrx::prelude::*;
 
-use crate::bulk_rate;
+use crate::bulk_rate::{
+    self, BATCH_WAL_BYTES, BULK_WAL_BYTES, MAX_SHARED_DELAY, RESERVATION_BYTES,
+};
 use crate::cancellation::restore_cancellation;
-use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid};
+use crate::ffi::{can_process_interrupts, exit_if_postmaster_died, has_xid, is_client_backend};
 use crate::lease::{MajorityWait, raise_majority_error, wait_for_writable_log};
 use crate::outcome::is_committing;
 use crate::shared::get_shared;
 
-/// A transaction that has written more WAL than this is a bulk transaction.
-const BULK_WAL_BYTES: u64 = 1 << 20;
 /// How far a bulk transaction can be ahead of the log majority. Other commits queue behind this.
 const BULK_UNACKNOWLEDGED_BYTES: u64 = 8 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// This process's total WAL volume when its previous transaction ended.
 static EARLIER_WAL_BYTES: AtomicU64 = AtomicU64::new(0);
+static WAIT_EVENT: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    /// The end of the delay for a batch that has committed, on the boot-time clock.
+    static COMMIT_DELAY_END_TIME: Cell<Option<Duration>> = const { Cell::new(None) };
+}
+
+/// The postmaster calls this once shared memory exists, because a delay after a commit must not fail.
+pub(crate) fn register_wait_event() {
+    // SAFETY: the name is a C string, which PostgreSQL copies.
+    let event = unsafe { pg_sys::WaitEventExtensionNew(c"WalThrottle".as_ptr()) };
+    WAIT_EVENT.store(event, Relaxed);
+}
 
 fn get_total_wal_bytes() -> u64 {
     // SAFETY: the variable belongs to this thread.
     unsafe { pg_sys::pgWalUsage.wal_bytes }
 }
 
-/// Returns the total WAL volume above which the current transaction is a bulk transaction.
-fn get_bulk_start_bytes() -> u64 {
-    EARLIER_WAL_BYTES.load(Relaxed) + BULK_WAL_BYTES
+fn count_transaction_wal_bytes() -> u64 {
+    get_total_wal_bytes().saturating_sub(EARLIER_WAL_BYTES.load(Relaxed))
 }
 
-pub(crate) fn is_bulk_transaction() -> bool {
-    get_total_wal_bytes() > get_bulk_start_bytes()
+pub(crate) fn is_batch() -> bool {
+    count_transaction_wal_bytes() > BATCH_WAL_BYTES
+}
+
+fn is_bulk_transaction() -> bool {
+    count_transaction_wal_bytes() > BULK_WAL_BYTES
+}
+
+/// A query that only prunes pages uses the rate once it is a bulk transaction.
+fn is_reservation_due() -> bool {
+    bulk_rate::count_unreserved_bytes(count_transaction_wal_bytes()) >= RESERVATION_BYTES
+        && (has_xid() || is_bulk_transaction())
 }
 
 fn get_limit_lsn() -> XLogRecPtr {
@@ -51,9 +75,8 @@ fn get_limit_lsn() -> XLogRecPtr {
 }
 
 pub(crate) extern "C" fn observe_insertion(lsn: XLogRecPtr) {
-    if lsn > get_limit_lsn()
-        || bulk_rate::count_due_bytes(get_total_wal_bytes(), get_bulk_start_bytes()).is_some()
-    {
+    // An interrupt for the commit record would end the delay after the commit.
+    if (lsn > get_limit_lsn() || is_reservation_due()) && !is_committing() {
         // SAFETY: the flag belongs to this thread and its signal handlers.
         unsafe { pg_sys::InterruptPending = 1 };
     }
@@ -94,7 +117,12 @@ pub(crate) fn delay_transaction() {
         // Other backends can need the buffer that is being read, so the delay comes afterwards.
         return observe_insertion(lsn);
     }
-    wait_for_bulk_rate();
+    if is_reservation_due()
+        && let Some(reservation) = bulk_rate::reserve_rate(count_transaction_wal_bytes())
+        && is_bulk_transaction()
+    {
+        wait_for_bulk_rate(reservation.write_time);
+    }
     let mut limit_wait = LimitWait::default();
     while lsn > get_limit_lsn() && !is_interrupted() {
         limit_wait.sleep_or_refuse(lsn);
@@ -113,8 +141,36 @@ fn can_delay_process() -> bool {
     }
 }
 
+/// Call this after the commit record of a transaction with an XID. No client repeats the batches of
+/// a background worker.
+pub(crate) fn schedule_commit_delay() {
+    if is_batch() && is_client_backend() {
+        let max_end_time = read_boot_clock() + MAX_SHARED_DELAY;
+        let reservation = bulk_rate::reserve_rate(count_transaction_wal_bytes());
+        COMMIT_DELAY_END_TIME.set(reservation.map(|item| item.end_time.min(max_end_time)));
+    }
+}
+
+/// A resource release callback. The batch is visible and has released its locks, so only its own
+/// client waits. Any interrupt ends the delay.
+#[pg_guard]
+pub(crate) extern "C-unwind" fn delay_committed_batch(
+    phase: pg_sys::ResourceReleasePhase::Type,
+    _is_commit: bool,
+    is_top_level: bool,
+    _argument: *mut c_void,
+) {
+    if is_top_level
+        && phase == pg_sys::ResourceReleasePhase::RESOURCE_RELEASE_AFTER_LOCKS
+        && let Some(end_time) = COMMIT_DELAY_END_TIME.take()
+    {
+        wait_for_bulk_rate(end_time);
+    }
+}
+
 pub(crate) fn end_transaction() {
     EARLIER_WAL_BYTES.store(get_total_wal_bytes(), Relaxed);
+    bulk_rate::end_transaction();
 }
 
 fn is_interrupted() -> bool {
@@ -122,9 +178,8 @@ fn is_interrupted() -> bool {
     unsafe { (&raw const pg_sys::InterruptPending).read_volatile() != 0 }
 }
 
-fn wait_for_bulk_rate() {
-    let end_time = bulk_rate::schedule_delay(get_total_wal_bytes(), get_bulk_start_bytes());
-    while let Some(delay) = end_time.and_then(|time| time.checked_sub(read_boot_clock()))
+fn wait_for_bulk_rate(end_time: Duration) {
+    while let Some(delay) = end_time.checked_sub(read_boot_clock())
         && !is_interrupted()
         && get_shared()
             .positions
@@ -142,9 +197,8 @@ fn sleep_in_wait_event(duration: Duration) {
     // SAFETY: PostgreSQL keeps the pointer valid, and only this process writes through it. Interrupts
     // can be processed within another wait.
     unsafe {
-        let event = pg_sys::WaitEventExtensionNew(c"WalThrottle".as_ptr());
         let previous_event = pg_sys::my_wait_event_info.read_volatile();
-        pg_sys::my_wait_event_info.write_volatile(event);
+        pg_sys::my_wait_event_info.write_volatile(WAIT_EVENT.load(Relaxed));
         std::thread::sleep(duration);
         pg_sys::my_wait_event_info.write_volatile(previous_event);
     }

@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 
 use pgrx::pg_sys::{self, PGPROC, TransactionId, XLogRecPtr};
 
-use crate::ffi::{PqCommMethods, exit_if_postmaster_died};
+use crate::ffi::{PqCommMethods, exit_if_postmaster_died, is_client_backend};
 use crate::lease::MajorityWait;
 use crate::shared::{get_process_number, get_shared};
 use crate::slot::Commit;
-use crate::throttle::is_bulk_transaction;
+use crate::throttle::is_batch;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -50,9 +50,7 @@ pub(crate) extern "C" fn finish_commit(
     let start_time = Instant::now();
     wait_until_visible(lsn, Some(commit));
     // No client waits for the commit of a background worker, such as a subscription's.
-    // SAFETY: PostgreSQL sets the variable when the process starts.
-    if unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_BACKEND && !is_bulk_transaction()
-    {
+    if is_client_backend() && !is_batch() {
         get_shared()
             .positions
             .pacing

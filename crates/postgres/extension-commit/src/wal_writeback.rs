@@ -1,6 +1,6 @@
 //! Writes the local WAL files to the disk in small pieces, and frees them likewise.
 //!
-//! Nothing syncs these files. So the kernel would write all that are 30 s old in one burst every
+//! Nothing syncs these files. So the kernel would write all that have expired in one burst every
 //! 5 s, and a log node on the same disk would wait behind it. The same holds for the
 //! hundreds of megabytes that each checkpoint deletes. See journal/commit-isolation.md.
 
@@ -17,13 +17,25 @@ use lakeshared_types::Lsn;
 
 use crate::shared::Shared;
 
-/// Under a bulk load, checkpoints delete the files sooner, and they are never written.
-const WRITEBACK_AGE: Duration = Duration::from_secs(25);
+const DIRTY_EXPIRY_PATH: &str = "/proc/sys/vm/dirty_expire_centisecs";
+const DEFAULT_DIRTY_EXPIRY: Duration = Duration::from_secs(30);
+/// Bounds the memory of the samples.
+const MAX_DIRTY_EXPIRY: Duration = Duration::from_secs(3600);
 /// It divides the segment size.
 const PIECE_BYTES: u64 = 128 << 10;
 /// Twice the default `max_wal_size`.
 const MAX_OPEN_SEGMENT_COUNT: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Returns an age just below that at which the kernel writes a dirty file. A file that a checkpoint
+/// deletes sooner never reaches the disk.
+pub(crate) fn read_writeback_age() -> Duration {
+    let text = std::fs::read_to_string(DIRTY_EXPIRY_PATH).unwrap_or_default();
+    let expiry = (text.trim().parse()).map_or(DEFAULT_DIRTY_EXPIRY, |centiseconds: u32| {
+        Duration::from_millis(10) * centiseconds
+    });
+    expiry.min(MAX_DIRTY_EXPIRY) * 5 / 6
+}
 
 pub(crate) fn start_writeback(shared: &'static Shared) -> std::io::Result<()> {
     spawn_without_signals("wal-writeback", move || write_old_wal(shared)).map(drop)
@@ -31,12 +43,13 @@ pub(crate) fn start_writeback(shared: &'static Shared) -> std::io::Result<()> {
 
 fn write_old_wal(shared: &Shared) -> ! {
     let (mut samples, mut segments) = (VecDeque::new(), WrittenSegments::default());
+    let writeback_age = read_writeback_age();
     let mut next_piece = shared.get_visible_lsn() / PIECE_BYTES;
     loop {
         std::thread::sleep(SAMPLE_INTERVAL);
         samples.push_back((Instant::now(), shared.get_visible_lsn() / PIECE_BYTES));
         while let Some((_, end_piece)) =
-            samples.pop_front_if(|(time, _)| time.elapsed() >= WRITEBACK_AGE)
+            samples.pop_front_if(|(time, _)| time.elapsed() >= writeback_age)
         {
             for piece in next_piece..end_piece {
                 segments.write_piece(Lsn(piece * PIECE_BYTES));

@@ -1,5 +1,7 @@
 //! What happens instead of writing a page.
 
+use std::sync::atomic::{AtomicU32, Ordering};
+
 use lakeshared_pgformat::page::{
     MAX_UNLOGGED_PAGE_LSN, PAGE_HEADER_SIZE, PageHeader, get_line_pointer,
 };
@@ -28,12 +30,34 @@ pub unsafe fn write_page(page_id: PageId, buffer: *mut Page) {
     // SAFETY: the caller's guarantee.
     let lsn = match unsafe { copy_unlogged_page(page_id, buffer, &header) } {
         Some(mut page) => wal::log_verbatim_page(page_id, &mut page),
+        None if defer_checkpoint_write(page_id, buffer) => return,
         None => header.lsn,
     };
     let written_lsns = &get_shared_state().written_lsns;
     written_lsns.advance(LsnKey::Page(page_id), lsn);
     // SAFETY: concurrent changes are limited to hints, for which any value is valid.
     disk_cache::write_page(page_id, || unsafe { buffer.read() });
+}
+
+/// A checkpoint only serves to delete local WAL, so it leaves a logged page dirty, and the disk cache
+/// gets the page when it is evicted. Returns whether it did so. See journal/local-writes.md.
+fn defer_checkpoint_write(page_id: PageId, buffer: *mut Page) -> bool {
+    // SAFETY: PostgreSQL sets the variable when the process starts.
+    let is_checkpointer = unsafe { pg_sys::MyBackendType } == pg_sys::BackendType::B_CHECKPOINTER;
+    let Some(index) =
+        find_buffer_index(buffer).filter(|_| is_checkpointer && disk_cache::has_slot(page_id))
+    else {
+        return false;
+    };
+    // SAFETY: the checkpointer has pinned the buffer, and is writing it. With this flag,
+    // `TerminateBufferIO` keeps it dirty. The store releases the header's lock.
+    unsafe {
+        let descriptor = &raw mut (*pg_sys::BufferDescriptors.add(index)).bufferdesc;
+        let state = pg_sys::LockBufHdr(descriptor) | pg_sys::BM_JUST_DIRTIED;
+        AtomicU32::from_ptr(&raw mut (*descriptor).state.value)
+            .store(state & !pg_sys::BM_LOCKED, Ordering::Release);
+    }
+    true
 }
 
 /// Call this after `CREATE DATABASE` has copied `relation`. The `log_cnt` of a copied sequence counts
@@ -104,7 +128,7 @@ fn is_empty_heap_page(page: &Page, header: &PageHeader) -> bool {
 unsafe fn discard_prelogged_values(page_id: PageId, buffer: *mut Page) -> bool {
     // SAFETY: the caller's guarantee.
     let position = find_log_count(page_id, unsafe { &*buffer });
-    let Some(position) = position.filter(|_| is_shared_buffer(buffer)) else {
+    let Some(position) = position.filter(|_| find_buffer_index(buffer).is_some()) else {
         return false;
     };
     // SAFETY: the field is aligned and inside the page. Its users take an exclusive lock, and
@@ -123,8 +147,10 @@ fn find_log_count(page_id: PageId, page: &Page) -> Option<usize> {
     (tuple_range.len() == SEQUENCE_TUPLE_SIZE).then_some(tuple_range.start + LOG_COUNT_OFFSET)
 }
 
-fn is_shared_buffer(buffer: *mut Page) -> bool {
+/// Returns `None` unless `buffer` is a shared buffer.
+fn find_buffer_index(buffer: *mut Page) -> Option<usize> {
     // SAFETY: both variables are constant once shared memory exists.
     let (start, buffer_count) = unsafe { (pg_sys::BufferBlocks.addr(), pg_sys::NBuffers) };
-    (start..start + buffer_count as usize * PAGE_SIZE).contains(&buffer.addr())
+    Some(buffer.addr().checked_sub(start)? / PAGE_SIZE)
+        .filter(|&index| index < buffer_count as usize)
 }

@@ -151,6 +151,11 @@ pub(crate) fn prefetch_cached_pages(fork: ForkId, blocks: Range<BlockNumber>) ->
     missing_blocks
 }
 
+/// Returns whether [`write_page`] would write the page to the disk.
+pub(crate) fn has_slot(id: PageId) -> bool {
+    (DISK_CACHE.get()).is_some_and(|cache| cache.files.has_slot(id))
+}
+
 /// The page's written LSN must have advanced before the call.
 pub(crate) fn write_page(id: PageId, copy_page: impl FnOnce() -> Page) {
     if let Some(cache) = DISK_CACHE.get() {
