@@ -35,5 +35,5 @@ The first two tests also run with a disk cache, which showed [a bug of hydration
 
 | Test | Had been eased | Now |
 |---|---|---|
-| `test_history_five_log_nodes.py` | With archives, `retention` rose from 3 to 10 s, and the test deleted the pins of killed commands | 3 s, with a manifest window of 2 s. The pins expire by `storage.command_pin_lifetime`, which is 5 s during the faults |
+| `test_history_five_log_nodes.py` | With archives, `retention` rose from 3 to 10 s, and the test deleted the pins of killed commands | 3 s, with a manifest window of 2 s. The pins expire by `storage.command_pin_lifetime`, which is 5 s during the faults. In one run, 18 of 22 snapshots and 10 of 11 backups succeeded, and none failed for an expired pin |
 | `test_main_job.py` | A client of the killed writer could fail at any later time, because the checker is idle for 2 s between checks | The checker polls its idle connection, and each error must again come within 1 s of the failover |

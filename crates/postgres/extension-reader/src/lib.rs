@@ -29,6 +29,7 @@ mod open_relations;
 mod privileges;
 mod relation_maps;
 mod retention;
+mod role_rows;
 mod settings;
 mod shared;
 mod smgr;
