@@ -30,6 +30,11 @@ TEMPLATES = {
         "SELECT count(*), max(branch) FROM sales WHERE price {operator} {limit}",
         "reused the finer groups",
     ),
+    "days": (
+        """SELECT branch, count(*), sum(fee) FROM receipts JOIN sales USING (id)
+           WHERE paid_at >= '2025-01-{day}' AND paid_at < '2025-01-{end_day}' GROUP BY 1""",
+        "reused the finer groups",
+    ),
     "join": (
         """SELECT grade, count(*), sum(fee) FROM refunds JOIN sales USING (id) GROUP BY 1""",
         "reused the groups",
@@ -52,11 +57,15 @@ CHANGES = [
     "DELETE FROM sales WHERE id = {id}; INSERT INTO sales VALUES ({id} + 2, 1, 1, {limit}, 1)",
     "BEGIN; UPDATE sales SET grade = 1 WHERE id = {id}; ROLLBACK",
     "INSERT INTO refunds VALUES ({id}, {grade})",
+    "UPDATE receipts SET paid_at = '2025-01-{day} 09:00', fee = {grade} WHERE id = {id}",
 ]
 
 
 def draw_parameters(generator):
+    day = generator.randint(1, 20)
     return {
+        "day": day,
+        "end_day": day + generator.randint(2, 9),
         "grade": generator.randint(0, 4),
         "limit": generator.randint(-30, 30) / 10,
         "operator": generator.choice(["<", "<=", ">", ">="]),
@@ -65,6 +74,11 @@ def draw_parameters(generator):
         "measures": ", ".join(generator.sample(MEASURES, generator.randint(1, 3))),
         "filter": generator.choice(FILTERS),
     }
+
+
+def build_partition_statement(day):
+    return f"""CREATE TABLE receipts_{day} PARTITION OF receipts
+               FOR VALUES FROM ('2025-01-{day}') TO ('2025-01-{day + 1}');"""
 
 
 def write_until_done(cluster, writer_index, is_done):
@@ -101,7 +115,12 @@ def test_each_kind_of_reuse_is_exact_under_concurrent_writes(start_cluster, plac
             CREATE TABLE branches AS SELECT branch FROM generate_series(0, 5) branch;
             CREATE TABLE refunds AS SELECT id / 3 * 7 AS id, id % 5 AS fee
             FROM generate_series(1, {ROW_COUNT} / 3) id;
-            ANALYZE sales, branches, refunds"""
+            CREATE TABLE receipts (id int, fee int, paid_at timestamp) PARTITION BY RANGE (paid_at);
+            {"".join(map(build_partition_statement, range(1, 30)))}
+            INSERT INTO receipts SELECT id, id % 3, timestamp '2025-01-01' + id * interval '15 s'
+            FROM generate_series(1, {ROW_COUNT}, 3) id;
+            CREATE INDEX ON receipts (id);
+            ANALYZE sales, branches, refunds, receipts"""
     )
     generator, is_done, reuse_counts = random.Random(1), threading.Event(), Counter()
     with ThreadPoolExecutor() as executor, cluster.connect(columnar="require") as connection:

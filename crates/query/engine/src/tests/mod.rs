@@ -4,6 +4,7 @@ mod access_paths;
 mod aggregate_cache;
 mod aggregation;
 mod builders;
+mod cache_partitions;
 mod cache_variations;
 mod cluster;
 mod comparisons;

@@ -34,14 +34,20 @@ pub struct ChangeBlock {
     columns: Arc<[ScanColumn]>,
     /// The values of `columns`, the commit LSN, and the [difference mask](pairing). It has at least one row.
     rows: Chunk,
+    /// The bits that any of the masks has.
+    mask_union: i64,
     creation_time: Instant,
 }
 
 impl ChangeBlock {
     fn new(columns: &Arc<[ScanColumn]>, rows: Chunk) -> Option<ChangeBlock> {
-        (rows.row_count > 0).then(|| ChangeBlock {
+        let len = Some(rows.row_count).filter(|&count| count > 0)?;
+        let (masks, _) =
+            Rows::Range { start: 0, len }.decode_integers(&rows.columns[columns.len() + 1]);
+        Some(ChangeBlock {
             columns: columns.clone(),
             rows,
+            mask_union: masks.iter().fold(0, |union, mask| union | mask),
             creation_time: Instant::now(),
         })
     }
@@ -64,12 +70,17 @@ impl ChangeBlock {
         })
     }
 
-    /// Returns `columns` of the rows of `selection`, except the pairs that are identical in those.
-    /// Returns `None` if the block lacks one of `columns`.
-    fn read_rows(&self, mut selection: Bitmap, columns: &[ScanColumn]) -> Option<Morsel> {
+    /// Returns the index of each of `columns`, and the bits of the masks whose rows a scan of them
+    /// reads. Returns `None` if the block lacks one.
+    fn locate_columns(&self, columns: &[ScanColumn]) -> Option<(Vec<usize>, i64)> {
         let find_index = |column| self.columns.iter().position(|other| other == column);
         let indexes: Vec<_> = columns.iter().map(find_index).collect::<Option<_>>()?;
         let bits = (indexes.iter()).fold(UNPAIRED_BIT, |bits, &index| bits | get_column_bit(index));
+        Some((indexes, bits))
+    }
+
+    /// Returns the columns at `indexes` of the rows of `selection` whose masks have one of `bits`.
+    fn read_rows(&self, mut selection: Bitmap, indexes: &[usize], bits: i64) -> Option<Morsel> {
         let (masks, len) = (
             &self.rows.columns[self.columns.len() + 1],
             self.rows.row_count,
@@ -78,7 +89,7 @@ impl ChangeBlock {
             let (masks, _) = Rows::Range { start: 0, len }.decode_integers(masks);
             selection.intersect(&build_mask(&masks, move |mask| mask & bits != 0));
         }
-        Some(Morsel {
+        selection.has_ones().then(|| Morsel {
             row_count: len,
             columns: (indexes
                 .iter()
@@ -162,6 +173,7 @@ impl ChangeLog {
                 previous.rows.row_count < FULL_BLOCK_ROW_COUNT.min(2 * block.rows.row_count)
                     && previous.columns == block.columns
             }) {
+                block.mask_union |= previous.mask_union;
                 block.rows = concatenate_chunks(&[previous.rows, block.rows]);
             }
             side.push_back(block);
@@ -234,13 +246,19 @@ impl ChangeLog {
         let read_side = |side: usize| {
             let blocks = &self.sides[side];
             let first_index = blocks.partition_point(|block| block.get_lsn_range()[1] <= after_lsn);
-            let mut copies = (blocks.range(first_index..))
+            let mut copies = Vec::new();
+            for block in (blocks.range(first_index..))
                 .take_while(|block| block.get_lsn_range()[0] <= max_lsn)
-                .map(|block| (block, block.select_rows(after_lsn, max_lsn)))
-                .filter(|(_, selection)| selection.has_ones())
-                .map(|(block, selection)| block.read_rows(selection, columns))
-                .collect::<Option<Vec<_>>>()?;
-            copies.retain(|morsel| morsel.visibility.as_deref().is_none_or(Bitmap::has_ones));
+            {
+                let select_rows = || block.select_rows(after_lsn, max_lsn);
+                match block.locate_columns(columns) {
+                    Some((indexes, bits)) if block.mask_union & bits != 0 => {
+                        copies.extend(block.read_rows(select_rows(), &indexes, bits))
+                    }
+                    None if select_rows().has_ones() => return None,
+                    _ => {}
+                }
+            }
             let references = self.list_references(after_lsn, max_lsn, side);
             Some(ChangedRows { copies, references })
         };

@@ -257,7 +257,7 @@ impl Lookup<'_> {
 }
 
 /// The other query can have a lower priority, so the wait has a timeout.
-fn wait_for_computation(coordinator: &Coordinator<'_>, history: &History) -> Result<()> {
+pub fn wait_for_computation(coordinator: &Coordinator<'_>, history: &History) -> Result<()> {
     let scan_time = history.record.lock().get_scan_time().unwrap_or_default();
     let deadline = Instant::now() + scan_time.max(MIN_SHARED_SCAN_TIMEOUT);
     while history

@@ -18,7 +18,7 @@ use crate::coordinator::lowering::{Coordinator, list_plan_types};
 use crate::coordinator::stage::Relation;
 
 /// A decoded plan and its layout take about this many times its encoded size.
-const PLAN_EXPANSION_FACTOR: usize = 32;
+pub const PLAN_EXPANSION_FACTOR: usize = 32;
 
 impl Lookup<'_> {
     /// Stores a state of `target`, and returns the query's result.
@@ -106,7 +106,7 @@ impl Lookup<'_> {
     }
 
     /// Scans no changes of each table, which makes the nodes retain the later ones.
-    fn request_change_retention(
+    pub fn request_change_retention(
         &self,
         coordinator: &mut Coordinator<'_>,
         source: &Plan,

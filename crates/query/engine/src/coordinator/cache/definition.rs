@@ -207,7 +207,10 @@ impl FlatPlan {
             scans.push(flat.source.clone());
             first.get_or_insert(flat);
         }
-        let source = Plan::Append(scans);
+        let source = match <[Plan; 1]>::try_from(scans) {
+            Ok([scan]) => scan,
+            Err(scans) => Plan::Append(scans),
+        };
         first.map(|first| FlatPlan { source, ..first })
     }
 

@@ -285,6 +285,11 @@ impl Layout {
         })
     }
 
+    /// Tells whether a state has one row of counts and sums for each group.
+    pub fn has_only_totals(&self) -> bool {
+        self.components.len() == 1 && !self.has_hidden_keys()
+    }
+
     /// Tells whether the first component has keys for display scales or `AnyValue`.
     pub fn has_hidden_keys(&self) -> bool {
         self.components[0].keys.len() > self.components[0].group_width
@@ -301,6 +306,13 @@ impl Component {
             order: None,
             types: Vec::new(),
         }
+    }
+
+    /// Returns the component for an `input` whose last column is a further key, such as the sign.
+    pub fn add_last_column_key(&self, input: &Plan) -> Component {
+        let mut component = self.clone();
+        component.keys.push(Column(input.count_columns() - 1));
+        component
     }
 
     pub fn filter_input(&self, input: Plan) -> Plan {

@@ -13,6 +13,7 @@ use super::lifting::estimate_scanned_rows;
 use super::matching::{Signature, View};
 use super::state::LOST_EXTREME;
 use super::store::{CachedState, ScanCost};
+use super::time_bounds::TimeBound;
 use super::{CachePurpose, QueryCache, create_refusal};
 use crate::Result;
 use crate::coordinator::lowering::{Coordinator, list_plan_types};
@@ -87,6 +88,11 @@ impl Coordinator<'_> {
             });
         }
         if let Some(rows) = lookup.reuse_state(self)? {
+            return Ok(rows);
+        }
+        if !lookup.keeps_existing_state
+            && let Some(rows) = lookup.combine_partition_states(self)?
+        {
             return Ok(rows);
         }
         let lifted = lookup.lift_parameters();
@@ -334,10 +340,32 @@ impl<'q> Lookup<'q> {
             .max(min_time_limit.div_duration_f64(MIN_TIME_PER_CHANGE)) as usize
     }
 
-    fn advance_and_read(
+    /// Returns and stores the successor of `cached` at the query's LSN, or removes its entry.
+    pub fn advance_state(
         &self,
         coordinator: &mut Coordinator<'_>,
         mut cached: CachedState,
+        moved_bounds: &[(usize, [TimeBound; 2])],
+    ) -> Result<CachedState> {
+        let mut builder = DeltaBuilder {
+            coordinator,
+            base_lsn: cached.state.lsn,
+            max_row_count: self.get_max_change_count(&cached),
+            policy: self.access.cache.policy,
+        };
+        let state = (cached
+            .state
+            .advance_to(self.access.lsn, moved_bounds, &mut builder))
+        .inspect_err(|error| self.discard_state(&cached, error))?;
+        cached.state = Arc::new(state);
+        self.access.cache.store_state(cached.clone());
+        Ok(cached)
+    }
+
+    fn advance_and_read(
+        &self,
+        coordinator: &mut Coordinator<'_>,
+        cached: CachedState,
         view: &View,
     ) -> Result<Rc<Relation>> {
         let (cache, lsn, base_lsn) = (&self.access.cache, self.access.lsn, cached.state.lsn);
@@ -345,16 +373,7 @@ impl<'q> Lookup<'q> {
             coordinator.get_cpu_time(),
             coordinator.runner.count_changes(),
         );
-        let mut builder = DeltaBuilder {
-            coordinator,
-            base_lsn,
-            max_row_count: self.get_max_change_count(&cached),
-            policy: cache.policy,
-        };
-        let state = (cached.state.advance_to(lsn, view, &mut builder))
-            .inspect_err(|error| self.discard_state(&cached, error))?;
-        cached.state = Arc::new(state);
-        cache.store_state(cached.clone());
+        let cached = self.advance_state(coordinator, cached, &view.moved_bounds)?;
         let (aggregates, result_types) = (
             &self.query.definition.aggregates,
             list_plan_types(self.plan)?,

@@ -17,6 +17,7 @@ mod lifting;
 mod lookup;
 mod matching;
 mod numeric_bounds;
+mod partition_states;
 mod reading;
 mod shared_targets;
 mod signs;

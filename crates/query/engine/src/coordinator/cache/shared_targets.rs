@@ -51,11 +51,9 @@ impl Lookup<'_> {
     pub fn record_variation(&self, mut miss: Miss, lifted: &Definition, scan: ScanSummary) {
         let cache = &self.access.cache;
         let row_count = estimate_scanned_rows(&lifted.source).unwrap_or(0);
-        let has_only_totals =
-            |layout: Layout| layout.components.len() == 1 && !layout.has_hidden_keys();
         if scan.cpu_time * MAX_VARIATION_SPEEDUP
             >= cache.policy.lifting_time_per_row.mul_f64(row_count as f64)
-            && Layout::new(lifted).is_ok_and(has_only_totals)
+            && Layout::new(lifted).is_ok_and(|layout| layout.has_only_totals())
         {
             miss.correct_estimate(self.query.definition.keys.len(), scan.group_count as u64);
             cache.recent_misses.lock().add_miss(miss, scan.cpu_time);

@@ -40,7 +40,8 @@ pub fn move_sign_to_end(rows: Plan, sign_index: usize) -> Plan {
 }
 
 /// Runs `join` on the probe and the build `inputs`, of which those with `has_signs` are signed. The
-/// join must be linear in each of these. The sign of the result is the product of theirs.
+/// join must be linear in each of these. The sign of the result is the product of theirs. The last
+/// column of a single such input can have any type.
 pub fn join_signed_rows(join: Join<'_>, inputs: [&Plan; 2], has_signs: [bool; 2]) -> Plan {
     let widths = inputs.map(Plan::count_columns);
     let [probe_columns, build_columns] =
@@ -61,24 +62,31 @@ pub fn join_signed_rows(join: Join<'_>, inputs: [&Plan; 2], has_signs: [bool; 2]
     (join.to_plan()).add_projection(list_columns(mapped.columns).into_iter().chain(sign))
 }
 
-/// Returns the added and the removed rows of `chunks`, without the sign at `sign_index`.
-pub fn split_by_sign(chunks: Vec<Chunk>, sign_index: usize) -> [Vec<Chunk>; 2] {
-    let mut sides = [Vec::new(), Vec::new()];
+/// Returns the rows of `chunks` for each of the values below `value_count` in the column at `index`,
+/// without that column.
+pub fn split_by_column(chunks: Vec<Chunk>, index: usize, value_count: usize) -> Vec<Vec<Chunk>> {
+    let mut parts = vec![Vec::new(); value_count];
     for mut chunk in chunks {
-        let signs = decode_integers(&chunk.columns.remove(sign_index));
-        for (side, is_added) in sides.iter_mut().zip([true, false]) {
-            let rows = collect_indexes(&build_mask(&signs, |sign| (sign != 0) == is_added));
+        let values = decode_integers(&chunk.columns.remove(index));
+        for (part, expected_value) in parts.iter_mut().zip(0..) {
+            let rows = collect_indexes(&build_mask(&values, |value| value == expected_value));
             let select_rows = |column: &Arc<Column>| match rows.len() == chunk.row_count {
                 true => column.clone(),
                 false => Arc::new(column.select_rows(&rows)),
             };
-            side.extend((!rows.is_empty()).then(|| Chunk {
+            part.extend((!rows.is_empty()).then(|| Chunk {
                 row_count: rows.len(),
                 columns: chunk.columns.iter().map(select_rows).collect(),
             }));
         }
     }
-    sides
+    parts
+}
+
+/// Returns the added and the removed rows of `chunks`, without the sign at `sign_index`.
+pub fn split_by_sign(chunks: Vec<Chunk>, sign_index: usize) -> [Vec<Chunk>; 2] {
+    let mut parts = split_by_column(chunks, sign_index, 2);
+    [1, 0].map(|sign| std::mem::take(&mut parts[sign]))
 }
 
 pub fn create_sign_column(is_added: bool, row_count: usize) -> Arc<Column> {

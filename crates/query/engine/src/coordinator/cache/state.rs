@@ -8,7 +8,7 @@ use lakeshared_expression::float_sums::negate_float_state;
 use lakeshared_expression::kernels::map_values;
 use lakeshared_expression::numeric::Numeric;
 use lakeshared_expression::vector::build_column;
-use lakeshared_plan::{Aggregate, DataType, Expression, Plan};
+use lakeshared_plan::{Aggregate, DataType, Plan};
 use lakeshared_types::Lsn;
 
 use super::create_refusal;
@@ -18,7 +18,8 @@ use super::extremes::Extremes;
 use super::layout::{Component, Layout};
 use super::matching::View;
 use super::reading::build_result_plan;
-use super::signs::{add_sign, count_value_columns, decode_integers, split_by_sign};
+use super::signs::{add_sign, decode_integers, split_by_sign};
+use super::time_bounds::TimeBound;
 use crate::Result;
 use crate::chunk::{Chunk, count_rows};
 use crate::coordinator::inspection::list_columns;
@@ -120,7 +121,7 @@ impl State {
         }
     }
 
-    fn list_chunks(&self) -> impl Iterator<Item = &Chunk> {
+    pub fn list_chunks(&self) -> impl Iterator<Item = &Chunk> {
         self.components.iter().flat_map(ComponentRows::list_chunks)
     }
 
@@ -144,6 +145,10 @@ impl State {
         self.layout.is_none()
     }
 
+    pub fn has_layout(&self, layout: &Layout) -> bool {
+        (self.layout.as_ref()).is_some_and(|own| own.components == layout.components)
+    }
+
     pub fn has_extremes(&self) -> bool {
         (self.layout.iter().flat_map(|layout| &layout.components))
             .any(|component| component.order.is_some())
@@ -161,11 +166,11 @@ impl State {
             .any(|column| column.has_external_datums())
     }
 
-    /// Returns the state at `lsn`, the query's LSN, with the time bounds of `view`.
+    /// Returns the state at `lsn`, the query's LSN, with the [`View::moved_bounds`].
     pub fn advance_to(
         &self,
         lsn: Lsn,
-        view: &View,
+        moved_bounds: &[(usize, [TimeBound; 2])],
         builder: &mut DeltaBuilder<'_, '_>,
     ) -> Result<State> {
         let (mut state, mut delta) = (
@@ -186,7 +191,7 @@ impl State {
         if lsn != self.lsn {
             delta = builder.derive_delta(&self.definition.build_input())?;
         }
-        for &(index, [old_bound, new_bound]) in &view.moved_bounds {
+        for &(index, [old_bound, new_bound]) in moved_bounds {
             let definition = Arc::make_mut(&mut state.definition);
             let is_added = new_bound.includes_bound(old_bound);
             let (outer_bound, inner_bound) = match is_added {
@@ -221,8 +226,7 @@ impl State {
             &mut self.components[index],
         );
         let input = Plan::Append(delta.clone());
-        let mut signed_component = component.clone();
-        (signed_component.keys).push(Expression::Column(count_value_columns(&input)));
+        let signed_component = component.add_last_column_key(&input);
         let plan = match Extremes::from_component(&signed_component) {
             Some(extremes) => extremes.aggregate_within_boundaries(
                 input,
@@ -339,7 +343,7 @@ impl Coordinator<'_> {
         rows.parts.iter().map(Part::get_chunk).collect()
     }
 
-    fn fetch_plan_chunks(&mut self, plan: &Plan) -> Result<Vec<Chunk>> {
+    pub(super) fn fetch_plan_chunks(&mut self, plan: &Plan) -> Result<Vec<Chunk>> {
         let rows = self.materialize_all_columns(plan)?;
         self.fetch_chunks(&rows)
     }

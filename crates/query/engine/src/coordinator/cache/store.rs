@@ -168,6 +168,10 @@ impl AggregateCache {
         candidates
     }
 
+    pub(super) fn get_state(&self, fingerprint: u64) -> Option<CachedState> {
+        Some(self.entries.lock().get(&fingerprint)?.latest.clone())
+    }
+
     /// Stores `cached`, unless the entry has a state with a later LSN.
     pub(super) fn store_state(&self, cached: CachedState) {
         let state_bytes = cached.state.count_bytes() + cached.definition_bytes;

@@ -1,5 +1,6 @@
 //! Comparisons of a timestamp column with a constant, which the clock or a parameter moves.
 
+use lakeshared_expression::scalar::calendar::CivilDate;
 use lakeshared_plan::ComparisonOperator::{self, Greater, GreaterOrEqual, Less, LessOrEqual};
 use lakeshared_plan::{DataType, DateUnit, Expression, TimeZone};
 use lakeshared_types::Datum;
@@ -9,11 +10,12 @@ const MICROS_PER_HOUR: i64 = 3_600_000_000;
 /// A state follows a bound this far. So a 7-day and a 30-day range do not share one.
 const MAX_MOVE_MICROS: i64 = MICROS_PER_HOUR / 6;
 
-/// The periods in UTC by which a state can group a timestamp, longest first. Each has its length and
-/// the assumed number of periods in a table.
-const PERIODS: [(DateUnit, i64, u64); 2] = [
-    (DateUnit::Day, 24 * MICROS_PER_HOUR, 1024),
-    (DateUnit::Hour, MICROS_PER_HOUR, 24 * 1024),
+/// The periods in UTC by which a state can group a timestamp, longest first. Each has the assumed
+/// number of periods in a table.
+const PERIODS: [(DateUnit, u64); 3] = [
+    (DateUnit::Month, 64),
+    (DateUnit::Day, 1024),
+    (DateUnit::Hour, 24 * 1024),
 ];
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -86,24 +88,52 @@ impl TimeBound {
         }
     }
 
+    /// Returns the number of the period that starts at the bound, if the bound divides no period.
+    fn find_period_number(self, unit: DateUnit) -> Option<i64> {
+        let micros = MICROS_PER_HOUR * if unit == DateUnit::Hour { 1 } else { 24 };
+        let number = (matches!(self.operator, Less | GreaterOrEqual) && self.time % micros == 0)
+            .then_some(self.time / micros)?;
+        let date = CivilDate::from_day(number);
+        match unit {
+            DateUnit::Month => (date.day == 1).then_some(date.year * 12 + date.month),
+            _ => Some(number),
+        }
+    }
+
+    fn build_period_key(self, unit: DateUnit) -> Expression {
+        Expression::DateTrunc {
+            unit,
+            operand: Box::new(Expression::Column(self.column_index)),
+            time_zone: (self.data_type == DataType::TimestampTz).then(|| TimeZone {
+                initial_offset: 0,
+                transitions: Vec::new(),
+                valid_until: i64::MAX,
+            }),
+        }
+    }
+
     /// Returns the truncations of the column that pass the bound exactly when the column does, each
     /// with its assumed number of values.
     pub fn list_period_keys(self) -> impl Iterator<Item = (Expression, u64)> {
-        let is_aligned = move |&(_, micros, _): &(_, i64, _)| {
-            matches!(self.operator, Less | GreaterOrEqual) && self.time % micros == 0
-        };
-        let build_key = move |(unit, _, period_count)| {
-            let key = Expression::DateTrunc {
-                unit,
-                operand: Box::new(Expression::Column(self.column_index)),
-                time_zone: (self.data_type == DataType::TimestampTz).then(|| TimeZone {
-                    initial_offset: 0,
-                    transitions: Vec::new(),
-                    valid_until: i64::MAX,
-                }),
-            };
-            (key, period_count)
-        };
-        PERIODS.into_iter().filter(is_aligned).map(build_key)
+        PERIODS.into_iter().filter_map(move |(unit, period_count)| {
+            (self.find_period_number(unit)).map(|_| (self.build_period_key(unit), period_count))
+        })
+    }
+
+    /// If this lower bound and the upper bound `end` enclose `period_count` whole periods of one column,
+    /// returns its truncation to those.
+    pub fn find_range_key(self, end: TimeBound, period_count: usize) -> Option<Expression> {
+        (self.operator == GreaterOrEqual
+            && end
+                == TimeBound {
+                    operator: Less,
+                    time: end.time,
+                    ..self
+                })
+        .then_some(())?;
+        PERIODS.into_iter().find_map(|(unit, _)| {
+            let count = end.find_period_number(unit)? - self.find_period_number(unit)?;
+            (count == period_count as i64).then(|| self.build_period_key(unit))
+        })
     }
 }
