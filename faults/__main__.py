@@ -5,6 +5,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from faults.extended_nemesis import EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO
 from faults.history import load_history
 from faults.nemesis import ALL_SCENARIO_COUNTS, REPAIR_SCENARIO
 from faults.report import Report
@@ -21,8 +22,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--scenarios",
         nargs="+",
-        choices=list(ALL_SCENARIO_COUNTS),
-        default=list(ALL_SCENARIO_COUNTS),
+        choices=[*ALL_SCENARIO_COUNTS, *EXTENDED_SCENARIOS, PIN_LIFETIME_SCENARIO],
     )
     parser.add_argument(
         "--repair",
@@ -39,7 +39,29 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="adds archives, snapshots, branches, backups and a doubling of the shard count",
     )
-    return parser.parse_args()
+    parser.add_argument(
+        "--extended",
+        action="store_true",
+        help="adds a proxy, a subscription, frequent checkpoints, an unlogged table, cursors, "
+        "subqueries, scans of own writes and the expiry of the reader's pin",
+    )
+    parser.add_argument(
+        "--upgrade",
+        type=Path,
+        metavar="DIST",
+        help="upgrades one node at a time to this release tree, such as build/seeded-bugs/dist",
+    )
+    arguments = parser.parse_args()
+    if arguments.scenarios is None:
+        arguments.scenarios = list(ALL_SCENARIO_COUNTS)
+        arguments.scenarios += 2 * EXTENDED_SCENARIOS if arguments.extended else []
+    if set(EXTENDED_SCENARIOS) & set(arguments.scenarios) and not arguments.extended:
+        parser.error(f"the scenarios {EXTENDED_SCENARIOS} need --extended")
+    if arguments.upgrade and arguments.scenarios == [REPAIR_SCENARIO]:
+        parser.error("--upgrade and --repair cannot be combined")
+    if arguments.upgrade and not (arguments.upgrade / "bin/lakeshared").exists():
+        parser.error(f"--upgrade={arguments.upgrade} has no bin/lakeshared")
+    return arguments
 
 
 def main() -> int:
@@ -52,6 +74,8 @@ def main() -> int:
             arguments.scenarios,
             extra_node_count=arguments.extra_nodes,
             has_operator=arguments.operator,
+            is_extended=arguments.extended,
+            next_release=str(arguments.upgrade.resolve()) if arguments.upgrade else "",
         )
         history = record_history(options, arguments.output_directory / f"seed-{seed}")
         print(f"seed {seed} finished after {len(history.faults)} faults", flush=True)

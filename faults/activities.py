@@ -15,7 +15,11 @@ EVICTED_COLUMNS = "scan node with evicted columns after a scenario"
 PLACEMENT_CHANGE = "completed placement change"
 PUSHED_JOINS = "run whose joins are pushed down"
 LOG_REPLACEMENT = "replaced log node"
-PREWARMING = "writer that prewarmed its buffers"
+# By kind, a pattern for the nodes' logs.
+LOGGED_ACTIVITIES = {
+    "writer that prewarmed its buffers": "finished prewarming",
+    "automatic checkpoint": "checkpoint starting: (wal|time)",
+}
 # The kinds that every seed can produce.
 ACTIVITY_KINDS = (
     CATALOG_REWRITE,

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from faults import schema
-from faults.history import Read, Recorder, Write
+from faults.history import Read, Recorder, Rows, Write
 from faults.outages import WRITERS, is_refusal
 from faults.rules import RECOVERING_KINDS, get_read_kind
 from faults.session import Endpoint, Session, SessionError, StatementError
@@ -22,6 +22,7 @@ RECONNECT_DELAY = 0.05
 AS_OF_LSN_COUNT = 40
 UNIQUE_VIOLATION = "23505"
 FEATURE_EVENTS = ("nextval", "migration", "documents columnar", "documents pages")
+EXTENDED_EVENTS = ("proxy", "unlogged", schema.OWN_WRITES_PATH, schema.CURSOR_PATH)
 WRITE_MODES = {"plain": 8, "asynchronous": 4, "cancelled": 3, "subtransactions": 2, "rollback": 1}
 
 
@@ -29,7 +30,7 @@ class Progress:
     """Shared memory with the invocation time of the latest operation that produced each event."""
 
     def __init__(self) -> None:
-        self.events = ["refusal", *RECOVERING_KINDS, *WRITERS, *FEATURE_EVENTS]
+        self.events = ["refusal", *RECOVERING_KINDS, *WRITERS, *FEATURE_EVENTS, *EXTENDED_EVENTS]
         self.latest_writer_lsn = PROCESS_CONTEXT.RawValue("Q", 0)
         self.times = PROCESS_CONTEXT.RawArray("d", len(self.events))
         self.stop_event = PROCESS_CONTEXT.Event()
@@ -211,20 +212,24 @@ class ReadClient(Client):
                 session.execute("ROLLBACK TO reading")
         session.execute("COMMIT")
 
+    def fetch_results(self, session: Session, read: Read) -> tuple[int, dict[str, Rows]]:
+        """Returns `read.lsn` and `read.results`."""
+        [[lsn, results]] = session.execute(schema.build_read(read.path, read.account_ids))
+        return parse_lsn(lsn), {name: sorted(rows) for name, rows in json.loads(results).items()}
+
     def run_read(self, recorder: Recorder, session: Session, read: Read) -> None:
         recorder.append(read)
         try:
-            [[lsn, results]] = session.execute(schema.build_read(read.path, read.account_ids))
+            lsn, results = self.fetch_results(session, read)
         except (StatementError, SessionError) as error:
             read.outcome, read.error = "failed", str(error)
             raise
         else:
-            read.outcome, read.lsn = "ok", parse_lsn(lsn)
-            read.results = {name: sorted(rows) for name, rows in json.loads(results).items()}
+            read.outcome, read.lsn, read.results = "ok", lsn, results
         finally:
             read.completed_at = time.monotonic()
             recorder.append(read)
-        if (kind := get_read_kind(read)) in RECOVERING_KINDS:
+        if (kind := get_read_kind(read)) in (*RECOVERING_KINDS, *EXTENDED_EVENTS):
             self.progress.report_event(kind, read.invoked_at)
         if read.server in WRITERS and read.path != schema.LSN_PATH:
             self.progress.latest_writer_lsn.value = read.lsn

@@ -64,6 +64,7 @@ class Node:
     def __init__(self, cluster: Cluster, name: str, role: str, index: int) -> None:
         self.name = name
         self.role = role
+        self.program = get_program("lakeshared")
         self.config_path = cluster.config_path
         self.log_path = cluster.directory / "logs" / f"{name}.log"
         self.host = Host(name, index)
@@ -71,7 +72,7 @@ class Node:
         self.process: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
-        command = ["nsenter", f"--net={self.host.namespace_path}", get_program("lakeshared")]
+        command = ["nsenter", f"--net={self.host.namespace_path}", self.program]
         command += ["node", self.name, f"--config={self.config_path}"]
         command += [f"--data-dir={self.disk.directory}"]
         with self.log_path.open("ab") as log_file:
@@ -155,14 +156,16 @@ class IsolatedCluster:
             )
             (directory / "nodes" / name).mkdir()
         self.nodes: dict[str, Node] = {}
-        self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": []}
+        self.endpoints: dict[str, list[Endpoint]] = {"writer": [], "reader": [], "proxy": []}
         for index, entry in enumerate(tomllib.loads(config_text)["nodes"]):
             node = self.nodes[entry["name"]] = Node(self.local, entry["name"], entry["role"], index)
-            port = entry["address"].rpartition(":")[2]
-            for address in (entry["address"], entry["metrics_address"]):
+            addresses = [entry[key] for key in ("address", "reader_address") if key in entry]
+            for address in (*addresses, entry["metrics_address"]):
                 moved_address = address.replace("127.0.0.1", node.host.address)
                 config_text = config_text.replace(address, moved_address)
-            if node.role in self.endpoints:
+            # A proxy has two endpoints: that of the writer, then that of the readers.
+            for address in addresses if node.role in self.endpoints else []:
+                port = address.rpartition(":")[2]
                 dsn = make_conninfo(
                     self.local.dsn, host=node.host.address, port=port, target_session_attrs="any"
                 )

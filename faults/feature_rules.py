@@ -1,4 +1,4 @@
-"""The rules for sequences, logical decoding, DDL, snapshots, branches and backups."""
+"""The rules for sequences, logical decoding, DDL, unlogged tables and copies of the cluster."""
 
 import bisect
 import itertools
@@ -8,6 +8,9 @@ from collections.abc import Iterator
 from faults.feature_schema import DOCUMENT_COUNT, compute_score_sum
 from faults.history import History
 from faults.schema import COPY_PATHS
+
+SWITCHOVER_SCENARIO = "switch_writer"
+EMPTY_TOTALS = [[0, 0], [0, 0]]
 
 
 def check_sequences(history: History) -> Iterator[str]:
@@ -51,6 +54,24 @@ def check_schema_changes(history: History) -> Iterator[str]:
         expected_totals = [DOCUMENT_COUNT, compute_score_sum(item.number)]
         if item.totals and item.totals != expected_totals:
             yield f"expected the totals {expected_totals} in {item}"
+
+
+def check_unlogged_tables(history: History) -> Iterator[str]:
+    """An unlogged table is exact or empty. Neither a running writer nor a switchover empties it."""
+    for read in history.unlogged_reads:
+        expected_totals = [DOCUMENT_COUNT, compute_score_sum(read.revision)]
+        if read.totals not in ([expected_totals] * 2, EMPTY_TOTALS):
+            yield f"expected the totals {expected_totals} or no rows in {read}"
+    committed_reads = [read for read in history.unlogged_reads if read.is_committed]
+    for previous, read in itertools.pairwise(committed_reads):
+        scenarios = {
+            fault.scenario
+            for fault in history.faults
+            if fault.started_at < read.completed_at and previous.invoked_at < fault.ended_at
+        }
+        is_same_server = previous.server_start_time == read.server_start_time
+        if read.totals == EMPTY_TOTALS and (is_same_server or scenarios == {SWITCHOVER_SCENARIO}):
+            yield f"the rows were lost without a crash between {previous} and {read}"
 
 
 def check_copies(history: History) -> Iterator[str]:

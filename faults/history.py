@@ -140,6 +140,18 @@ class Revision:
 
 
 @dataclass
+class UnloggedRead:
+    """A read of an unlogged table, in a transaction that then fills or changes all its rows."""
+
+    revision: int  # From a logged table. It determines the rows, unless there are none.
+    totals: Rows  # The row count and the sum, from the heap and through the index.
+    server_start_time: str
+    invoked_at: float
+    completed_at: float
+    is_committed: bool
+
+
+@dataclass
 class LogMembers:
     """Log nodes that may have been the members in an interval. During a change, two overlap."""
 
@@ -170,6 +182,7 @@ Record = (
     | Ticket
     | Delivery
     | Revision
+    | UnloggedRead
     | LogMembers
     | Publication
     | Copy
@@ -189,6 +202,7 @@ class History:
     tickets: list[Ticket] = field(default_factory=list)
     deliveries: list[Delivery] = field(default_factory=list)
     revisions: list[Revision] = field(default_factory=list)
+    unlogged_reads: list[UnloggedRead] = field(default_factory=list)
     log_members: list[LogMembers] = field(default_factory=list)
     publications: list[Publication] = field(default_factory=list)
     copies: list[Copy] = field(default_factory=list)
@@ -242,6 +256,8 @@ def load_history(directory: Path) -> History:
                     history.deliveries.append(record)
                 case Revision():
                     history.revisions.append(record)
+                case UnloggedRead():
+                    history.unlogged_reads.append(record)
                 case LogMembers():
                     log_members[record.started_at] = record
                 case Publication():

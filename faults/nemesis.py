@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import random
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import TypeVar
@@ -80,12 +80,15 @@ class Nemesis:
         self.wait_for_recovery()
         cycle = [name for name in names for _ in range(ALL_SCENARIO_COUNTS.get(name, 1))]
         for name in itertools.islice(shuffle_repeatedly(cycle, self.random), scenario_count):
-            print_event(f"scenario {name}")
-            self.injector.scenario = name
-            getattr(self, name)()
-            self.wait_for_recovery()
-            for kind in list_scan_activities(self.cluster):
-                self.injector.recorder.append(Activity(kind))
+            self.run_scenario(name)
+
+    def run_scenario(self, name: str) -> None:
+        print_event(f"scenario {name}")
+        self.injector.scenario = name
+        getattr(self, name)()
+        self.wait_for_recovery()
+        for kind in list_scan_activities(self.cluster):
+            self.injector.recorder.append(Activity(kind))
 
     def wait_for_background_work(self) -> None:
         end_time = time.monotonic()
@@ -180,19 +183,24 @@ class Nemesis:
         return self.random.sample(nodes, len(nodes))
 
     def combine_faults(
-        self, target_node: Node | None = None, start_operation: Callable[[], None] = lambda: None
+        self,
+        target_node: Node | None = None,
+        start_operation: Callable[[], None] = lambda: None,
+        target_kinds: Sequence[str] = (),
     ) -> None:
         """Overlaps up to four faults on different nodes. At most one log disk is lost.
 
-        `target_node`, a storage or scan node, gets an additional fault. `start_operation` is called
-        once all faults are in force.
+        `target_node` gets an additional fault. It needs `target_kinds` unless it is a storage or
+        scan node. `start_operation` is called once all faults are in force.
         """
         candidates = {role: self.shuffle_nodes(role) for role in KINDS_BY_ROLE}
         candidates["writer"] = self.get_writers()
         faults = []
         if target_node:
-            candidates[target_node.role].remove(target_node)
-            faults.append((self.random.choice(KINDS_BY_ROLE[target_node.role]), target_node))
+            if target_node in candidates.get(target_node.role, []):
+                candidates[target_node.role].remove(target_node)
+            kinds = target_kinds or KINDS_BY_ROLE[target_node.role]
+            faults.append((self.random.choice(kinds), target_node))
         loses_log_disk = False
         for role, kind in itertools.islice(self.role_kinds, self.random.randint(2, 4)):
             is_log_disk_loss = role == "log" and kind in DISK_LOSS_KINDS

@@ -40,6 +40,7 @@ class Report:
         self.operation_counts["prepare ok"] += sum(write.is_prepared for write in history.writes)
         self.operation_counts["slot read ok"] += len(history.deliveries)
         self.operation_counts.update(f"documents {item.kind} ok" for item in history.revisions)
+        self.operation_counts["unlogged read ok"] += len(history.unlogged_reads)
         self.add_durations(history)
 
     def add_operation(self, kind: str, operation: Write | Read) -> None:

@@ -6,7 +6,13 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
 
-from faults.feature_rules import check_copies, check_schema_changes, check_sequences, check_slots
+from faults.feature_rules import (
+    check_copies,
+    check_schema_changes,
+    check_sequences,
+    check_slots,
+    check_unlogged_tables,
+)
 from faults.history import History, Publication, Read, Write
 from faults.model import (
     EMPTY_POSITIONS,
@@ -41,12 +47,15 @@ EXPIRED_SNAPSHOT_ERROR = "is older than the table's columnar data"
 # The kinds of operations that must succeed again after faults.
 RECOVERING_KINDS = ("write", *READ_PATHS, "reader", "as_of")
 FINAL_STATE_SOURCES = ("pages", "columnar", "parquet")
+PROXY = "proxy1"
 Messages = Iterator[str]
 
 
 def get_read_kind(read: Read) -> str:
     if read.as_of:
         return read.copy_kind or "as_of"
+    if read.server == PROXY:
+        return "proxy"
     return read.path if read.server in WRITERS or read.path not in READ_PATHS else "reader"
 
 
@@ -449,6 +458,7 @@ RULES: dict[str, Callable[[Evidence], Messages]] = {
     "slots": lambda evidence: check_slots(evidence.history),
     "slot_order": check_slot_order,
     "schema_changes": lambda evidence: check_schema_changes(evidence.history),
+    "unlogged_tables": lambda evidence: check_unlogged_tables(evidence.history),
     "copies": lambda evidence: check_copies(evidence.history),
     "progress": check_progress,
     "availability": check_availability,

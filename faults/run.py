@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -9,15 +10,18 @@ from contextlib import nullcontext
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 
-from faults.activities import PREWARMING, PUSHED_JOINS, are_joins_pushed_down
+from faults.activities import LOGGED_ACTIVITIES, PUSHED_JOINS, are_joins_pushed_down
+from faults.clients import EXTENDED_EVENTS
 from faults.cluster import CACHE_ROLES, IsolatedCluster
 from faults.copies import ARCHIVE_OPTIONS, Operator
+from faults.extended_clients import EXTENDED_OPTIONS, create_extended_objects, read_subscriber_state
+from faults.extended_nemesis import ExtendedNemesis
 from faults.final_state import READ_ERRORS, create_tables, finish_workload, read_final_states
 from faults.history import Activity, History, Incident, Recorder, load_history
 from faults.injector import Injector, print_event
 from faults.machines import ISOLATION_COMMAND, prepare_namespaces, run_command
 from faults.manifests import record_publications
-from faults.nemesis import REPAIR_SCENARIO, SCENARIO_COUNTS, Nemesis
+from faults.nemesis import REPAIR_SCENARIO, SCENARIO_COUNTS
 from faults.rules import check_history
 from faults.workload import has_large_buffers, run_workload
 from harness.cluster import REPOSITORY_ROOT
@@ -30,6 +34,8 @@ class RunOptions:
     scenarios: list[str] = field(default_factory=lambda: list(SCENARIO_COUNTS))
     extra_node_count: int = 0
     has_operator: bool = False  # See `faults.copies`.
+    is_extended: bool = False  # See `faults.extended_clients`.
+    next_release: str = ""  # The release tree to which the nodes are upgraded, if any.
 
 
 def record_history(
@@ -53,18 +59,24 @@ def record_history(
 
 def run_faults(options: RunOptions, injector: Injector, history_directory: Path) -> None:
     cluster, recorder = injector.cluster, injector.recorder
-    writers, readers = cluster.endpoints["writer"], cluster.endpoints["reader"]
+    writers = cluster.endpoints["writer"]
     create_tables(writers)
+    if options.is_extended:
+        create_extended_objects(writers)
     with (
-        run_workload(writers, readers, options.seed, history_directory) as progress,
+        run_workload(cluster, options.seed, history_directory, options.is_extended) as progress,
         record_publications(injector, history_directory),
     ):
-        nemesis = Nemesis(injector, progress, options.seed)
+        nemesis = ExtendedNemesis(injector, progress, options.seed)
+        if options.next_release:
+            nemesis.plan_upgrade(Path(options.next_release))
         operator = Operator(injector, options.seed, progress, history_directory)
         try:
             with operator.run_in_background() if options.has_operator else nullcontext():
                 nemesis.run_scenarios(options.scenarios, options.scenario_count)
             nemesis.wait_for_background_work()
+            for event in EXTENDED_EVENTS if options.is_extended else []:
+                nemesis.wait_for_event(event, time.monotonic())
         except TimeoutError as error:
             print_event(f"{error}; node reports: {cluster.local.get_node_reports()}")
             recorder.append(Incident(time.monotonic(), str(error)))
@@ -77,6 +89,8 @@ def run_faults(options: RunOptions, injector: Injector, history_directory: Path)
         finish_workload(writers, recorder)
         for state in read_final_states(writers, cluster.local):
             recorder.append(state)
+        if options.is_extended:
+            recorder.append(read_subscriber_state(writers))
         operator.read_final_copies()
         if are_joins_pushed_down(writers):
             recorder.append(Activity(PUSHED_JOINS))
@@ -100,7 +114,10 @@ def main(options: RunOptions, output_directory: Path) -> None:
         log_node_count,
         placement,
         options.scenarios == [REPAIR_SCENARIO],
-        ARCHIVE_OPTIONS if options.has_operator else ["--retention=3s"],
+        [
+            *(ARCHIVE_OPTIONS if options.has_operator else ["--retention=3s"]),
+            *(EXTENDED_OPTIONS if options.is_extended else []),
+        ],
         extra_node_count=options.extra_node_count,
     )
     run_faults(options, Injector(cluster, recorder, options.seed), history_directory)
@@ -108,8 +125,9 @@ def main(options: RunOptions, output_directory: Path) -> None:
         node.pause()
         for message in node.find_crash_messages():
             recorder.append(Incident(time.monotonic(), f"{node.name} logged: {message}"))
-        for _ in range(node.log_path.read_bytes().count(b"finished prewarming")):
-            recorder.append(Activity(PREWARMING))
+        for kind, pattern in LOGGED_ACTIVITIES.items():
+            for _ in re.findall(pattern, node.log_path.read_text(errors="replace")):
+                recorder.append(Activity(kind))
     if check_history(load_history(history_directory)):
         # The disks disappear with the namespaces.
         run_command(

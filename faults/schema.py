@@ -5,7 +5,7 @@ unknown outcome it tries the same sequence number again, and the primary key adm
 the last sequence number of each lane identifies all the transactions in a snapshot.
 """
 
-from faults.history import Write
+from faults.history import Rows, Write
 
 ACCOUNT_COUNT = 10_000
 HOT_ACCOUNT_COUNT = 4
@@ -39,6 +39,12 @@ LSN_PATH = "lsn"
 EQUALITY_PATH = "equality"
 # Reads balances from a temporary table. It needs a REPEATABLE READ transaction.
 TEMP_TABLE_PATH = "temp_table"
+# Uses outer joins, subqueries, windows and distinct aggregates.
+SUBQUERY_PATH = "subqueries"
+# Scans the uncommitted changes of its own transaction. Only the writer runs it.
+OWN_WRITES_PATH = "own_writes"
+# Computes the totals of `accounts` from the rows of a cursor.
+CURSOR_PATH = "cursor"
 COLUMNAR_SETTINGS = {
     "index": "off",
     "pages": "off",
@@ -47,6 +53,9 @@ COLUMNAR_SETTINGS = {
     "join": "require",
     EQUALITY_PATH: "require",
     TEMP_TABLE_PATH: "prefer",
+    SUBQUERY_PATH: "prefer",
+    OWN_WRITES_PATH: "prefer",
+    CURSOR_PATH: "prefer",
 }
 
 # Each query returns an array of integers for each row. Those that start with `lane` and the lane's
@@ -89,6 +98,26 @@ REFRESH_TEMP_TABLE = """
     SAVEPOINT attempt; UPDATE account_copies SET balance = 0 WHERE account_id % 500 = 1;
     ROLLBACK TO attempt;
 """
+SUBQUERY_QUERIES = {
+    "lanes": """SELECT ARRAY[lane, max(sequence), count(DISTINCT sequence), sum(token)]
+                FROM entries GROUP BY lane""",
+    "account_totals": """SELECT ARRAY[count(*), sum(b.balance), sum(a.balance * b.account_id),
+                                      sum(b.version)]
+                         FROM accounts a LEFT JOIN accounts b USING (account_id, version)
+                         WHERE a.holder IN (SELECT holder FROM accounts)""",
+    "recent_totals": f"""SELECT ARRAY[count(*), coalesce(sum(token), 0)]
+                         FROM (SELECT *, rank() OVER (PARTITION BY lane ORDER BY sequence DESC)
+                               FROM entries) ranked
+                         WHERE rank <= {RECENT_ENTRY_COUNT} AND EXISTS (
+                             SELECT FROM recent_entries WHERE token = ranked.token)""",
+}
+# The changes add 1 to one balance, and leave 30 rows whose tokens add up to 465.
+OWN_WRITES = """
+    BEGIN; UPDATE accounts SET balance = balance + 1 WHERE account_id = {account_id};
+    INSERT INTO recent_entries SELECT -1, token, token FROM generate_series(1, 50) token;
+    SAVEPOINT attempt; DELETE FROM recent_entries WHERE lane = -1; ROLLBACK TO attempt;
+    DELETE FROM recent_entries WHERE lane = -1 AND token > 30;
+"""
 INDEX_QUERIES = {
     "last_entries": f"""SELECT ARRAY[last_entry.lane, sequence, token]
                         FROM generate_series(0, {MAX_LANE_COUNT - 1}) lane_index,
@@ -100,6 +129,7 @@ QUERIES_BY_PATH = {
     "join": JOIN_QUERIES,
     EQUALITY_PATH: SHARED_CTE_QUERIES,
     TEMP_TABLE_PATH: TEMP_TABLE_QUERIES,
+    SUBQUERY_PATH: SUBQUERY_QUERIES,
 }
 
 
@@ -117,6 +147,16 @@ def build_account_query(path: str, account_ids: list[int]) -> str:
     if path == EQUALITY_PATH:
         return " UNION ALL ".join(f"{prefix} = {account_id}" for account_id in account_ids)
     return f"{prefix} IN ({', '.join(map(str, account_ids))})"
+
+
+def subtract_own_writes(results: dict[str, Rows], account_id: int) -> None:
+    """Makes `results` those of the snapshot without `OWN_WRITES`."""
+    for totals in results["account_totals"]:
+        totals[1:3] = totals[1] - 1, totals[2] - account_id
+    for totals in results["recent_totals"]:
+        totals[:] = totals[0] - 30, totals[1] - 465
+    for account in results["accounts"]:
+        account[1] -= account[0] == account_id
 
 
 def build_read(path: str, account_ids: list[int]) -> str:

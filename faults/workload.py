@@ -14,6 +14,14 @@ from faults.clients import (
     ReadClient,
     WriteClient,
 )
+from faults.cluster import IsolatedCluster
+from faults.extended_clients import (
+    CursorClient,
+    OwnWritesClient,
+    ProxyReadClient,
+    ProxyWriteClient,
+    UnloggedClient,
+)
 from faults.feature_clients import (
     DocumentClient,
     MigrationClient,
@@ -22,12 +30,22 @@ from faults.feature_clients import (
     SlotClient,
     TwoPhaseClient,
 )
-from faults.schema import EQUALITY_PATH, LSN_PATH, READ_PATHS, TEMP_TABLE_PATH
+from faults.schema import (
+    CURSOR_PATH,
+    EQUALITY_PATH,
+    LSN_PATH,
+    MAX_LANE_COUNT,
+    OWN_WRITES_PATH,
+    READ_PATHS,
+    SUBQUERY_PATH,
+    TEMP_TABLE_PATH,
+)
 from faults.session import Endpoint
 
 PROCESS_COUNT = 4
 FAILOVER_LANE_COUNT = 6
 FAILOVER_TIMEOUT = 5
+EXTENDED_TIMEOUT = 15
 # A pinned client keeps using one writer, and waits for it while it is paused.
 PINNED_TIMEOUT = 60
 # A busy client is blocked in an earlier statement when its paused writer is replaced. Only a client
@@ -99,6 +117,39 @@ def create_reader_clients(endpoint: Endpoint, seed: int, progress: Progress) -> 
     ]
 
 
+def create_extended_clients(
+    cluster: IsolatedCluster, seed: int, progress: Progress
+) -> list[Client]:
+    writers, [reader] = cluster.endpoints["writer"], cluster.endpoints["reader"]
+    writer_proxy, reader_proxy = cluster.endpoints["proxy"]
+    writer_names = {node.host.address: node.name for node in cluster.list_nodes("writer")}
+
+    def create_options(name: str, endpoints: list[Endpoint], think_time: float) -> ClientOptions:
+        return ClientOptions(name, endpoints, EXTENDED_TIMEOUT, think_time)
+
+    clients: list[Client] = [
+        UnloggedClient(create_options("unlogged", writers, 1), seed, progress),
+        OwnWritesClient(
+            create_options("own-writes", writers, 0.3), seed, progress, (OWN_WRITES_PATH,)
+        ),
+    ]
+    for role, endpoints, proxy in [
+        ("writer", writers, writer_proxy),
+        ("reader", [reader], reader_proxy),
+    ]:
+        options = create_options(f"{role}-cursor", endpoints, 0.5)
+        clients.append(CursorClient(options, seed, progress, (CURSOR_PATH,), 0.001))
+        options = create_options(f"{role}-subqueries", endpoints, 0.5)
+        clients.append(ReadClient(options, seed, progress, (SUBQUERY_PATH,)))
+        for index, max_age in enumerate([0, 0, 0.001]):
+            options = create_options(f"{role}-proxy-read-{index}", [proxy], 0.3)
+            clients.append(ProxyReadClient(options, seed, progress, ("index", "columnar"), max_age))
+    for lane in (MAX_LANE_COUNT - 2, MAX_LANE_COUNT - 1):
+        options = create_options(f"proxy-write-{lane}", [writer_proxy], 0.05)
+        clients.append(ProxyWriteClient(options, seed, progress, lane, writer_names))
+    return clients
+
+
 def create_pinned_options(endpoint: Endpoint, name: str, max_think_time: float) -> ClientOptions:
     return ClientOptions(f"{endpoint.server}-{name}", [endpoint], PINNED_TIMEOUT, max_think_time)
 
@@ -110,13 +161,15 @@ def run_clients(clients: list[Client], history_directory: Path) -> None:
 
 @contextmanager
 def run_workload(
-    writers: list[Endpoint], readers: list[Endpoint], seed: int, history_directory: Path
+    cluster: IsolatedCluster, seed: int, history_directory: Path, is_extended: bool
 ) -> Iterator[Progress]:
     """Runs the clients for the duration of the context."""
     progress = Progress()
-    clients = create_writer_clients(writers, seed, progress)
-    for reader in readers:
+    clients = create_writer_clients(cluster.endpoints["writer"], seed, progress)
+    for reader in cluster.endpoints["reader"]:
         clients += create_reader_clients(reader, seed, progress)
+    if is_extended:
+        clients += create_extended_clients(cluster, seed, progress)
     processes = [
         PROCESS_CONTEXT.Process(
             target=run_clients, args=(clients[index::PROCESS_COUNT], history_directory)

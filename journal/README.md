@@ -129,6 +129,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Testing PostgreSQL's features on both scan paths](feature-testing.md)
 - [The first working version](first-working-version.md)
 - [Checking the guarantees from client histories](history-checker.md)
+- [The promises of the newer features, under faults](feature-promises.md)
 - [Faults of similar systems, and the tests for them](known-faults.md)
 - [The main job before and after stripes](main-job.md)
 - [The main job for an hour](main-job-hour.md)

@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from faults.feature_rules import EMPTY_TOTALS, SWITCHOVER_SCENARIO
 from faults.history import (
     Copy,
     Delivery,
@@ -18,6 +19,7 @@ from faults.history import (
     Recovery,
     Revision,
     Ticket,
+    UnloggedRead,
     Write,
     load_history,
 )
@@ -119,6 +121,10 @@ def history():
             Revision("columnar", "reader1", 0, 15, 25, [7000, 1000]),
             Revision("columnar", "reader1", 1, 26, 27, [7000, 8000]),
         ],
+        unlogged_reads=[
+            UnloggedRead(0, EMPTY_TOTALS, "first", 1, 2, True),
+            UnloggedRead(1, [[7000, 8000], [7000, 8000]], "first", 3, 4, True),
+        ],
         log_members=[LogMembers(["log1", "log2", "log3"])],
     )
 
@@ -169,6 +175,23 @@ def read_stale_revision(history):
 
 def ignore_column_default(history):
     history.revisions.append(Revision("columnar", "reader1", 1, 30, 31, [7000, 2000]))
+
+
+def restore_old_unlogged_rows(history: History) -> None:
+    history.unlogged_reads.append(UnloggedRead(2, [[7000, 8000]] * 2, "second", 7, 8, False))
+
+
+def empty_unlogged_table_but_not_its_index(history: History) -> None:
+    history.unlogged_reads[0].totals = [[0, 0], [7000, 1000]]
+
+
+def empty_unlogged_table_of_running_writer(history: History) -> None:
+    history.unlogged_reads[1].totals = EMPTY_TOTALS
+
+
+def empty_unlogged_table_in_switchover(history: History) -> None:
+    history.faults.append(Fault("terminate", ["writer1"], 5, 6, SWITCHOVER_SCENARIO))
+    history.unlogged_reads.append(UnloggedRead(2, EMPTY_TOTALS, "second", 7, 8, True))
 
 
 def commit_with_two_of_five_nodes(history):
@@ -426,6 +449,10 @@ VIOLATIONS = {
     decode_out_of_order: {"slot_order"},
     read_stale_revision: {"schema_changes"},
     ignore_column_default: {"schema_changes"},
+    restore_old_unlogged_rows: {"unlogged_tables"},
+    empty_unlogged_table_but_not_its_index: {"unlogged_tables"},
+    empty_unlogged_table_of_running_writer: {"unlogged_tables"},
+    empty_unlogged_table_in_switchover: {"unlogged_tables"},
     commit_with_two_of_five_nodes: {"majority"},
     commit_with_replaced_members: {"majority"},
 }
@@ -460,6 +487,12 @@ def test_commit_sent_before_a_fault_may_be_acknowledged_during_it(history):
 
 def test_snapshot_of_a_deposed_writer_may_be_refused(history):
     refuse_old_snapshot(history, completed_at=40)
+    assert check_history(history) == {}
+
+
+def test_crash_may_empty_an_unlogged_table(history: History) -> None:
+    empty_unlogged_table_in_switchover(history)
+    history.faults.append(Fault("kill", ["writer2"], 6.2, 6.5, "combine_faults"))
     assert check_history(history) == {}
 
 
