@@ -85,6 +85,23 @@ def test_rebase_keeps_the_columns_of_unscanned_rows_in_free_memory(cluster):
     assert_scan_reads_only_memory(cluster)
 
 
+def test_cached_parts_of_replaced_images_are_deleted(cluster):
+    def list_cache_files():
+        return set(cluster.get_node("scan1").data_directory.glob("images/*"))
+
+    def has_deleted_files(paths):
+        cluster.query("UPDATE entries SET version = version + 1")
+        cluster.flush(image_all_stripes=True)
+        return not paths & list_cache_files()
+
+    create_entries(cluster, table_memory_mib=256)
+    wait_for_rebases(cluster)
+    paths = wait_until(list_cache_files, "the node has cached a part")
+    wait_until(lambda: has_deleted_files(paths), "the parts of replaced images are deleted")
+    with cluster.connect() as connection:
+        assert compare_scan_paths(connection, QUERIES) == []
+
+
 def test_node_that_falls_behind_the_retained_log_keeps_its_columns(start_cluster):
     options = ["--retention=2s", "--config=log.segment_bytes=1048576", "--set=autovacuum=off"]
     cluster = start_cluster("--scan-nodes=1", "--readers=0", *options)

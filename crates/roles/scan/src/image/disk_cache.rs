@@ -14,8 +14,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use lakeshared_disk::{measure_disk_space, write_with_writeback};
 use lakeshared_parquet_image::ImagePart;
 use parking_lot::Mutex;
@@ -24,7 +24,30 @@ const BLOCK_BYTES: u64 = 4096;
 const MAX_PROTECTED_PERCENT: u64 = 75;
 const DOWNLOAD_TIMES_PER_ENTRY: usize = 4;
 
-/// A hash of a part's object name and position. Objects never change, so it identifies the content.
+/// A hash of an object's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ImageKey(u64);
+
+impl ImageKey {
+    pub fn new(object_name: &str) -> ImageKey {
+        ImageKey(finish_hash(&hash_object_name(object_name)))
+    }
+}
+
+fn hash_object_name(object_name: &str) -> blake3::Hasher {
+    // A branch reads its parent's objects under another directory.
+    let file_name = object_name.rsplit('/').next().unwrap_or_default();
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(file_name.as_bytes());
+    hasher
+}
+
+fn finish_hash(hasher: &blake3::Hasher) -> u64 {
+    u64::from_le_bytes(hasher.finalize().as_bytes().as_chunks().0[0])
+}
+
+/// An [`ImageKey`], followed by a hash of a part's object name and position. Objects never change, so
+/// it identifies the content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PartKey(u128);
 
@@ -35,17 +58,17 @@ impl PartKey {
 
     /// Identifies content that is a function of `part` and `variant`.
     pub fn for_variant(object_name: &str, part: &ImagePart, variant: &[u8]) -> PartKey {
-        // A branch reads its parent's objects under another directory.
-        let file_name = object_name.rsplit('/').next().unwrap_or_default();
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(file_name.as_bytes());
+        let mut hasher = hash_object_name(object_name);
+        let image_hash = finish_hash(&hasher);
         for number in [part.offset, part.byte_count.into(), part.checksum.into()] {
             hasher.update(&number.to_le_bytes());
         }
         hasher.update(variant);
-        PartKey(u128::from_le_bytes(
-            hasher.finalize().as_bytes().as_chunks().0[0],
-        ))
+        PartKey(u128::from(image_hash) << u64::BITS | u128::from(finish_hash(&hasher)))
+    }
+
+    fn get_image_key(self) -> ImageKey {
+        ImageKey((self.0 >> u64::BITS) as u64)
     }
 
     pub fn to_bytes(self) -> [u8; 16] {
@@ -217,6 +240,18 @@ impl DiskCache {
         self.delete_file(key);
     }
 
+    /// Deletes the parts of all images except those that `list_images` returns, or none if it returns
+    /// `None`. A part that is added during the call stays.
+    pub fn retain_images(&self, list_images: impl FnOnce() -> Option<HashSet<ImageKey>>) {
+        let mut keys = Vec::from_iter(self.index.lock().entries.keys().copied());
+        if !keys.is_empty()
+            && let Some(images) = list_images()
+        {
+            keys.retain(|key| !images.contains(&key.get_image_key()));
+            keys.into_iter().for_each(|key| self.remove_part(key));
+        }
+    }
+
     /// Only one thread at a time may call it.
     pub fn write_part(&self, key: PartKey, content: &[u8]) -> io::Result<()> {
         // The directory is a cache too, and can have been deleted.
@@ -284,6 +319,39 @@ mod tests {
             is_hit
         };
         offsets.filter(read_part).count()
+    }
+
+    #[test]
+    fn only_parts_of_unlisted_images_are_deleted_also_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_cache = || DiskCache::open(directory.path(), u64::MAX).unwrap();
+        let part = &ImagePart {
+            offset: 0,
+            byte_count: 1,
+            checksum: 0,
+        };
+        let keys = [
+            PartKey::new("shard/current", part),
+            PartKey::for_variant("shard/current", part, b"packed"),
+            PartKey::new("shard/replaced", part),
+            PartKey::for_variant("shard/replaced", part, b"packed"),
+            PartKey::new("shard/new", part),
+        ];
+        for &key in &keys[..4] {
+            open_cache().write_part(key, &[1]).unwrap();
+        }
+        let cache = open_cache();
+        cache.retain_images(|| None);
+        assert_eq!(cache.get_byte_count(), 4 * BLOCK_BYTES);
+        cache.retain_images(|| {
+            cache.write_part(keys[4], &[1]).unwrap();
+            Some(HashSet::from_iter([ImageKey::new("branch/current")]))
+        });
+        for cache in [cache, open_cache()] {
+            let actual = keys.map(|key| cache.contains_part(key));
+            assert_eq!(actual, [true, true, false, false, true]);
+            assert_eq!(cache.get_byte_count(), 3 * BLOCK_BYTES);
+        }
     }
 
     #[test]

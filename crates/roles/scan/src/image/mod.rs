@@ -17,6 +17,7 @@ use lakeshared_parquet_image::{
 use lakeshared_types::TableDescriptor;
 use rayon::prelude::*;
 
+pub use self::disk_cache::ImageKey;
 use self::packed_column::{PackedColumn, unpack_row_group};
 use self::parts::ImageFile;
 pub use self::parts::PartReader;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use crossbeam_channel::Sender;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use lakeshared_bucket::{Bucket, BucketError};
 use lakeshared_lake::FileRef;
 use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, SummarizedImage};
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, oneshot};
 
-use super::disk_cache::{DiskCache, PartKey};
+use super::disk_cache::{DiskCache, ImageKey, PartKey};
 use super::download_limiter::DownloadLimiter;
 use super::packed_column::PackedColumn;
 use crate::store::{ColumnStore, Encoding, LoadError, PartRead, Tier};
@@ -165,6 +165,11 @@ impl PartReader {
 
     pub fn get_disk_bytes(&self) -> u64 {
         self.state.local.disk.get_byte_count()
+    }
+
+    /// See [`DiskCache::retain_images`].
+    pub fn retain_images(&self, list_images: impl FnOnce() -> Option<HashSet<ImageKey>>) {
+        self.state.local.disk.retain_images(list_images);
     }
 
     /// Returns one read for each of `parts`, without waiting. A part that anyone still holds is shared.

@@ -1,6 +1,7 @@
 //! The user tables of one shard. It has threads of its own only while it starts or opens stripes.
 
 mod archives;
+mod cache_cleanup;
 mod catalog;
 mod change_logs;
 mod decoded_batch;

@@ -7,7 +7,7 @@ use lakeshared_lake::ImageEntry;
 use lakeshared_types::TableDescriptor;
 use parking_lot::Mutex;
 
-use crate::image::{Image, ImageResources, read_rows};
+use crate::image::{Image, ImageKey, ImageResources, read_rows};
 use crate::store::LoadError;
 use crate::table::{ImageOpener, ImageRows, SealedRows, StripeLoad};
 
@@ -52,11 +52,20 @@ impl OpenImages {
         results.into_inner()
     }
 
+    /// Returns the images that a base, a view or a running scan holds.
+    pub fn list_open_images(&self) -> Vec<ImageKey> {
+        let mut images = self.segments.lock();
+        images.retain(|_, segments| is_image_open(segments));
+        let names = Vec::from_iter(images.keys().cloned());
+        drop(images);
+        names.iter().map(|name| ImageKey::new(name)).collect()
+    }
+
     /// Replaces each of `segments` with the one that is already open, unless that is damaged.
     fn share_segments(&self, name: &str, segments: &[Arc<SealedRows>]) -> Vec<Arc<SealedRows>> {
         let mut images = self.segments.lock();
         if images.len() == images.capacity() {
-            images.retain(|_, segments| segments.iter().any(|rows| rows.strong_count() > 0));
+            images.retain(|_, segments| is_image_open(segments));
             let image_count = images.len();
             images.reserve(image_count);
         }
@@ -77,6 +86,10 @@ impl OpenImages {
             .map(share_segment)
             .collect()
     }
+}
+
+fn is_image_open(segments: &[Weak<SealedRows>]) -> bool {
+    segments.iter().any(|rows| rows.strong_count() > 0)
 }
 
 impl ImageOpener for OpenImages {

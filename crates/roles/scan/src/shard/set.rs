@@ -8,6 +8,7 @@ use lakeshared_config::{ClusterConfig, NodeContext};
 use lakeshared_types::ShardId;
 use parking_lot::RwLock;
 
+use super::cache_cleanup::start_cache_cleanup;
 use super::change_logs::{CAPTURE_INTERVAL, maintain_change_logs};
 use super::eviction::{ACCOUNTING_INTERVAL, account_for_memory};
 use super::files::MIN_POLL_INTERVAL;
@@ -95,6 +96,7 @@ impl ShardSet {
         for task in list_periodic_tasks(&node.config) {
             (0..task.thread_count).try_for_each(|index| set.start_task_thread(task, index))?;
         }
+        start_cache_cleanup(set.clone())?;
         let (node, shared_set) = (node.clone(), set.clone());
         let follow_placement = move || {
             loop {
