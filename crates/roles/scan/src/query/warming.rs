@@ -5,12 +5,13 @@
 //! only as a last resort.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use lakeshared_columnar::Bitmap;
-use lakeshared_lake::ImageEntry;
+use lakeshared_lake::{ImageEntry, map_concurrently};
 use lakeshared_types::failover::MAX_SILENCE;
 use lakeshared_types::{Fork, RelationId, StripeId, TableDescriptor};
 use parking_lot::Mutex;
@@ -20,13 +21,16 @@ use super::calls::{PeerMessage, PeerResponse};
 use super::peer::Peer;
 use super::residency::{ALL_COPIES, CopyCounts, rank_followers};
 use crate::shard::{Shard, SnapshotRequest, USE_LIFETIME, WaitLimit};
+use crate::store::ColumnLoad;
 use crate::table::{RowFilter, SealedRows};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const COLD_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_COLD_TIME: Duration = Duration::from_secs(4);
 /// A node that serves queries decodes with at most this part of its cores.
 const BACKGROUND_THREAD_DIVISOR: usize = 4;
-const COLD_BATCH_COLUMN_COUNT: usize = 256;
+const COLD_BATCH_COUNT: usize = 16;
+const BATCH_COLUMN_COUNT: usize = 128;
 const BATCH_STRIPE_COUNT: usize = 32;
 /// Warming opens no stripe while indexes and bitmaps take this part of the table memory.
 const OVERHEAD_MEMORY_DIVISOR: usize = 4;
@@ -176,7 +180,10 @@ impl QueryServer {
             if is_complete && !history.is_warm.swap(true, Ordering::Relaxed) {
                 tracing::info!("decoded the columns that other nodes have scanned");
             }
-            std::thread::sleep(POLL_INTERVAL);
+            std::thread::sleep(match history.is_warm() {
+                true => POLL_INTERVAL,
+                false => COLD_POLL_INTERVAL,
+            });
         }
     }
 
@@ -226,7 +233,34 @@ impl QueryServer {
         }
     }
 
+    /// A cold node has many batches in progress, because each waits for the object store.
     fn warm_stripes(&self) {
+        let (tables, store) = (self.list_peer_tables(), &self.shards.resources.store);
+        let core_count = self.pool.get_thread_count();
+        let (batch_count, thread_count) = match self.scan_history.is_warm.load(Ordering::Relaxed) {
+            true => (1, core_count.div_ceil(BACKGROUND_THREAD_DIVISOR)),
+            false => (COLD_BATCH_COUNT, core_count),
+        };
+        let mut batches = Vec::new();
+        for table in &tables {
+            let indexes = table.list_closed_stripes();
+            let chunks = indexes.chunks(BATCH_STRIPE_COUNT);
+            batches.extend(chunks.map(|indexes| (table, indexes.to_vec())));
+        }
+        // The next round repeats what fails.
+        let Ok(_) = map_concurrently(&batches, batch_count, |(table, indexes)| {
+            Ok::<_, Infallible>(self.open_stripes(table, indexes))
+        });
+        let columns = Vec::from_iter(tables.iter().flat_map(PeerTable::list_missing_columns));
+        let batches = Vec::from_iter(columns.chunks(BATCH_COLUMN_COUNT));
+        let Ok(_) = map_concurrently(&batches, batch_count, |batch| {
+            store.load_columns(batch, thread_count);
+            Ok::<_, Infallible>(())
+        });
+    }
+
+    /// Leaves out the columns of which this node holds no copy.
+    fn list_peer_tables(&self) -> Vec<PeerTable> {
         let (config, mut tables) = (&self.node.config, BTreeMap::<_, BTreeMap<_, _>>::new());
         for ((relation, index), attribute_indexes) in self.scan_history.list_peer_stripes() {
             let fork = relation.with_fork(Fork::Main);
@@ -238,7 +272,7 @@ impl QueryServer {
                 .or_default()
                 .insert(index, attribute_indexes);
         }
-        let placement = config.get_placement();
+        let (placement, mut peer_tables) = (config.get_placement(), Vec::new());
         for ((shard_id, relation), mut stripes) in tables {
             let followers = rank_followers(&placement, shard_id).into_iter();
             let rank = followers
@@ -251,63 +285,60 @@ impl QueryServer {
                 attribute_indexes.retain(|index| kept_indexes.contains(index));
                 !attribute_indexes.is_empty()
             });
-            if let Some(shard) = self.shards.get_shard(shard_id) {
-                // The next round repeats what fails.
-                let _ = self.open_stripes(&shard, relation, stripes.keys().copied().collect());
-                self.load_columns(&shard, relation, &stripes);
-            }
+            peer_tables.extend(self.shards.get_shard(shard_id).map(|shard| PeerTable {
+                shard,
+                relation,
+                stripes,
+            }));
         }
+        peer_tables
     }
 
-    fn open_stripes(
-        &self,
-        shard: &Arc<Shard>,
-        relation: RelationId,
-        mut indexes: BTreeSet<u32>,
-    ) -> Option<()> {
-        for (index, _) in shard.list_open_stripes(relation) {
-            indexes.remove(&index);
-        }
+    fn open_stripes(&self, table: &PeerTable, indexes: &[u32]) -> Option<()> {
         let (store, is_cancelled) = (&self.shards.resources.store, AtomicBool::new(false));
         let max_overhead_bytes = store.get_limits().memory_bytes / OVERHEAD_MEMORY_DIVISOR;
-        for indexes in Vec::from_iter(indexes).chunks(BATCH_STRIPE_COUNT) {
-            if !store.has_free_memory() || store.get_overhead_bytes() > max_overhead_bytes {
-                break;
-            }
-            let (lsn, filter) = (shard.get_applied_lsn()?, &StripeFilter(indexes));
-            let request = SnapshotRequest {
-                relation,
-                lsn,
-                filter,
-            };
-            let limit = WaitLimit::new(self.node.config.scan.freshness_timeout, &is_cancelled);
-            let pending = shard.start_snapshot(request, limit).ok()?;
-            shard.finish_snapshot(pending, request, limit).ok()?;
+        if !store.has_free_memory() || store.get_overhead_bytes() > max_overhead_bytes {
+            return None;
         }
-        Some(())
+        let request = SnapshotRequest {
+            relation: table.relation,
+            lsn: table.shard.get_applied_lsn()?,
+            filter: &StripeFilter(indexes),
+        };
+        let limit = WaitLimit::new(self.node.config.scan.freshness_timeout, &is_cancelled);
+        let pending = table.shard.start_snapshot(request, limit).ok()?;
+        (table.shard.finish_snapshot(pending, request, limit).ok()).map(drop)
+    }
+}
+
+/// What peers have scanned of one table in one shard.
+struct PeerTable {
+    shard: Arc<Shard>,
+    relation: RelationId,
+    /// The attribute indexes for each stripe index.
+    stripes: BTreeMap<u32, Vec<usize>>,
+}
+
+impl PeerTable {
+    fn list_closed_stripes(&self) -> Vec<u32> {
+        let mut indexes = BTreeSet::from_iter(self.stripes.keys().copied());
+        for (index, _) in self.shard.list_open_stripes(self.relation) {
+            indexes.remove(&index);
+        }
+        Vec::from_iter(indexes)
     }
 
-    /// `stripes` has the attribute indexes to load for each stripe index.
-    fn load_columns(
-        &self,
-        shard: &Shard,
-        relation: RelationId,
-        stripes: &BTreeMap<u32, Vec<usize>>,
-    ) {
+    fn list_missing_columns(&self) -> Vec<ColumnLoad> {
         let mut columns = Vec::new();
-        for (stripe_index, segments) in shard.list_open_stripes(relation) {
-            for &index in stripes.get(&stripe_index).into_iter().flatten() {
-                columns.extend(segments.iter().filter_map(|rows| {
+        for (stripe_index, segments) in self.shard.list_open_stripes(self.relation) {
+            let attribute_indexes = self.stripes.get(&stripe_index).into_iter().flatten();
+            for rows in segments {
+                columns.extend(attribute_indexes.clone().filter_map(|&index| {
                     let index = rows.find_attribute(index)?;
                     (!rows.columns.is_resident(index)).then(|| (rows.columns.clone(), index, None))
                 }));
             }
         }
-        let batch_size = match self.scan_history.is_warm.load(Ordering::Relaxed) {
-            true => (self.pool.get_thread_count()).div_ceil(BACKGROUND_THREAD_DIVISOR),
-            false => COLD_BATCH_COLUMN_COUNT,
-        };
-        (columns.chunks(batch_size))
-            .for_each(|batch| self.shards.resources.store.load_columns(batch));
+        columns
     }
 }

@@ -89,7 +89,7 @@ fn read_warm_bases(shard: &Shard, files: &PinnedFiles, rebases: &[Rebase]) -> Ve
     if bases.len() < rebases.len() {
         shard.sleep_unless_stopped(FAILURE_RETRY_DELAY);
     }
-    shard.resources.store.load_columns(&columns);
+    shard.resources.store.load_columns(&columns, usize::MAX);
     bases
 }
 

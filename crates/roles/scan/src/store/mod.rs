@@ -71,6 +71,9 @@ pub struct ColumnStore {
 
 type DiskTask = Box<dyn FnOnce() + Send>;
 
+/// A column's group and index, and the time at which a scan last used its rows, if one has.
+pub type ColumnLoad = (Arc<ColumnGroup>, usize, Option<Instant>);
+
 /// A column's last use, group and index.
 type Candidate = (Option<Instant>, Weak<ColumnGroup>, usize);
 
@@ -259,7 +262,7 @@ impl ColumnStore {
                 let batch = batch
                     .iter()
                     .filter_map(|(group, index)| Some((group.upgrade()?, *index, None)));
-                store.load_columns(&Vec::from_iter(batch));
+                store.load_columns(&Vec::from_iter(batch), usize::MAX);
                 std::thread::sleep(start_time.elapsed() * WARMING_PAUSE_FACTOR);
             }
             store.is_warming.store(false, Ordering::Relaxed);
@@ -270,30 +273,37 @@ impl ColumnStore {
         }
     }
 
-    /// Loads those of `columns` that fit in free memory, and waits for them. Each has its index and
-    /// the time at which a scan last used its rows, if one has.
-    pub fn load_columns(&self, columns: &[(Arc<ColumnGroup>, usize, Option<Instant>)]) {
+    /// Loads those of `columns` that fit in free memory, and waits for them. Up to `thread_count`
+    /// threads decode. Consecutive columns of one group can share a request.
+    pub fn load_columns(&self, columns: &[ColumnLoad], thread_count: usize) {
         for batch in columns.chunks(LOAD_BATCH_COLUMN_COUNT) {
             let mut free_bytes = self
                 .get_load_limit()
                 .saturating_sub(self.get_cached_bytes());
             let mut loads = Vec::new();
-            for &(ref group, index, use_time) in batch {
-                if let Some(time) = use_time {
-                    group.use_column(index, time);
+            for group_columns in batch.chunk_by(|left, right| Arc::ptr_eq(&left.0, &right.0)) {
+                let (group, mut indexes) = (&group_columns[0].0, Vec::new());
+                for &(_, index, use_time) in group_columns {
+                    if let Some(time) = use_time {
+                        group.use_column(index, time);
+                    }
+                    let byte_count = group.get_summary(index).byte_count;
+                    if !group.is_resident(index) && byte_count <= free_bytes {
+                        free_bytes -= byte_count;
+                        indexes.push(index);
+                    }
                 }
-                let byte_count = group.get_summary(index).byte_count;
-                if !group.is_resident(index) && byte_count <= free_bytes {
-                    free_bytes -= byte_count;
-                    loads.push((group, index, group.request_columns(&[index]).remove(0)));
-                }
+                let reads = group.request_columns(&indexes).into_iter().zip(indexes);
+                loads.extend(reads.map(|(reads, index)| (group, index, reads)));
             }
             // The scan that needs a column reports its error.
             for read in loads.iter().flat_map(|(_, _, reads)| reads) {
                 let _ = read.wait_for_result();
             }
+            let min_length = loads.len().div_ceil(thread_count);
+            let loads = loads.into_par_iter().with_min_len(min_length);
             self.decode_pool.install(|| {
-                loads.into_par_iter().for_each(|(group, index, reads)| {
+                loads.for_each(|(group, index, reads)| {
                     if let Ok(column) = group.finish_reads(index, &reads) {
                         group.admit_column(index, column);
                     }
