@@ -19,7 +19,7 @@ use crate::credentials::add_credentials;
 use crate::responses::{ClassifyingClient, validate_content};
 use crate::retry::{Attempt, AttemptError};
 use crate::uplink::Uplink;
-use crate::{BucketError, RetryPolicy};
+use crate::{BucketError, DownloadLimiter, DownloadPermit, RetryPolicy};
 
 const RUNTIME_THREAD_COUNT: usize = 2;
 
@@ -50,6 +50,7 @@ pub struct Bucket {
     pub(crate) retry_policy: RetryPolicy,
     pub(crate) uplink: Arc<Uplink>,
     download_permits: Arc<Semaphore>,
+    download_limiter: Option<Arc<DownloadLimiter>>,
 }
 
 impl Bucket {
@@ -93,6 +94,7 @@ impl Bucket {
             retry_policy: RetryPolicy::default(),
             uplink: Arc::new(Uplink::new()),
             download_permits: Arc::new(Semaphore::new(MAX_DOWNLOAD_MIB)),
+            download_limiter: None,
         })
     }
 
@@ -119,6 +121,15 @@ impl Bucket {
         }
     }
 
+    /// Returns a handle to the same objects whose blocking reads of ranges wait for `limiter`.
+    #[must_use]
+    pub fn with_download_limiter(&self, limiter: Arc<DownloadLimiter>) -> Bucket {
+        Bucket {
+            download_limiter: Some(limiter),
+            ..self.clone()
+        }
+    }
+
     pub fn get_object(&self, name: &str) -> Result<Bytes, BucketError> {
         self.runtime
             .block_on(self.download_bytes(name, GetOptions::default()))
@@ -126,8 +137,7 @@ impl Bucket {
 
     /// Returns fewer bytes than `range` has if the object ends inside it.
     pub fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, BucketError> {
-        self.runtime
-            .block_on(self.download_with_permit(name, range))
+        Ok(self.get_ranges([(name, range)].into_iter(), 1)?.remove(0))
     }
 
     /// Like [`Self::get_range`] for each of `ranges`, with `concurrency` requests at a time. It starts no thread.
@@ -136,8 +146,10 @@ impl Bucket {
         ranges: impl Iterator<Item = (&'a str, Range<u64>)>,
         concurrency: usize,
     ) -> Result<Vec<Bytes>, BucketError> {
+        // A call waits for one permit at a time, so a large one delays no other by all of its ranges.
         let downloads = futures::stream::iter(ranges)
-            .map(|(name, range)| self.download_with_permit(name, range))
+            .then(|(name, range)| async move { (self.acquire_permit(&range).await, name, range) })
+            .map(|(permit, name, range)| self.download_with_permit(name, range, permit))
             .buffered(concurrency.max(1));
         self.runtime.block_on(downloads.try_collect())
     }
@@ -155,11 +167,20 @@ impl Bucket {
             .await
     }
 
+    async fn acquire_permit(&self, range: &Range<u64>) -> Option<DownloadPermit<'_>> {
+        let (limiter, byte_count) = (self.download_limiter.as_ref()?, range.end - range.start);
+        Some(limiter.acquire_permit(byte_count as usize).await)
+    }
+
     async fn download_with_permit(
         &self,
         name: &str,
         range: Range<u64>,
+        permit: Option<DownloadPermit<'_>>,
     ) -> Result<Bytes, BucketError> {
+        if let Some(permit) = permit {
+            return permit.run_download(self.download_range(name, range)).await;
+        }
         // Ranges below 1 MiB, which page reads wait for, take no permit.
         let _permit = match ((range.end - range.start) >> 20).min(MAX_DOWNLOAD_MIB as u64) {
             0 => None,

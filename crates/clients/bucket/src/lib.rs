@@ -3,6 +3,7 @@
 mod check;
 mod client;
 mod credentials;
+mod download_limiter;
 mod error;
 mod record;
 mod record_encoding;
@@ -13,6 +14,7 @@ mod uplink;
 pub use bytes::Bytes;
 pub use check::PROBE_OBJECT_NAME;
 pub use client::{Bucket, ObjectInfo};
+pub use download_limiter::{DownloadLimiter, DownloadPermit};
 pub use error::BucketError;
 pub use record::{RecordUpdate, RecordVersion, Versioned};
 pub use record_encoding::{Record, decode_postcard, decode_tagged};

@@ -18,11 +18,12 @@ mod toast;
 
 use std::sync::Arc;
 
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, DownloadLimiter};
 use lakeshared_config::NodeContext;
 use lakeshared_expression::services::{FUNCTION_SERVICE, TOAST_SERVICE};
 use lakeshared_lake::{ArchiveReader, FileCache};
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
+use nix::sys::resource::{Resource, getrlimit};
 
 use crate::functions::FunctionPool;
 use crate::image::{ImageResources, PartReader};
@@ -36,6 +37,8 @@ use crate::store::{ColumnStore, StoreLimits};
 
 /// Log files take this much of `file_cache_mib`, or a quarter. Images take the rest.
 const MAX_LOG_CACHE_MIB: u64 = 8192;
+/// Each download has its own connection, so they also get at most a quarter of the descriptors.
+const MAX_DOWNLOAD_COUNT: u64 = 1024;
 
 /// Runs the node until it fails or the process is terminated.
 pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow::Result<()> {
@@ -69,7 +72,10 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
     let store = ColumnStore::open(&node.data_directory.join("columns"), limits)?;
     store.start_eviction()?;
     let log_cache_mib = MAX_LOG_CACHE_MIB.min(settings.file_cache_mib / 4);
-    let cache = FileCache::open(bucket.clone(), &cache_directory, log_cache_mib << 20)?;
+    // Images have a limiter of their own, so that neither kind of read queues behind the other.
+    let log_downloads = Arc::new(create_download_limiter()?);
+    let log_bucket = bucket.with_download_limiter(log_downloads.clone());
+    let cache = FileCache::open(log_bucket, &cache_directory, log_cache_mib << 20)?;
     let parts = Arc::new(PartReader::start(
         Bucket::connect(&node.config.object_store)?,
         store.clone(),
@@ -80,6 +86,7 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
     let resources = ShardResources {
         config: node.config.clone(),
         archives: ArchiveReader::new(bucket.clone()),
+        log_downloads,
         log_indexes: LogIndexes::new(cache.clone(), store.get_limits().memory_bytes),
         images: OpenImages::new(ImageResources {
             store: store.clone(),
@@ -99,6 +106,11 @@ pub fn run_node(node: &NodeContext, purge_free_memory: PurgeFunction) -> anyhow:
     let shards = ShardSet::start(node, resources)?;
     pin::start_pin_renewal(node, bucket, shards.clone())?;
     QueryServer::new(node, shards, storage_probe)?.serve(listener)
+}
+
+fn create_download_limiter() -> nix::Result<DownloadLimiter> {
+    let download_count = MAX_DOWNLOAD_COUNT.min(getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4);
+    Ok(DownloadLimiter::new(download_count as usize))
 }
 
 /// Returns the bytes of a setting for which 0 means a quarter of the machine's memory.

@@ -1,7 +1,6 @@
 //! Segments whose columns are read from a Parquet image on demand.
 
 mod disk_cache;
-mod download_limiter;
 mod packed_column;
 mod parts;
 

@@ -7,23 +7,19 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use crossbeam_channel::Sender;
 use foldhash::{HashMap, HashSet};
-use lakeshared_bucket::{Bucket, BucketError};
+use lakeshared_bucket::{Bucket, BucketError, DownloadLimiter};
 use lakeshared_lake::FileRef;
 use lakeshared_parquet_image::{ImageError, ImagePart, ImageReader, SummarizedImage};
 use lakeshared_scheduler::{ThreadClass, set_thread_class};
 use lakeshared_types::catch_panic;
-use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::disk_cache::{DiskCache, ImageKey, PartKey};
-use super::download_limiter::DownloadLimiter;
 use super::packed_column::PackedColumn;
 use crate::store::{ColumnStore, Encoding, LoadError, PartRead, Tier};
 
-/// Each download has its own connection, so they also get at most a quarter of the descriptors.
-const MAX_DOWNLOAD_COUNT: u64 = 1024;
 /// A thread receives, decrypts and verifies about 1 GB a second.
 const CORES_PER_NETWORK_THREAD: usize = 4;
 /// Packing is outside the scheduler's control, so it gets only a part of the decoding threads.
@@ -139,10 +135,9 @@ impl PartReader {
             .max_blocking_threads(2 * MAX_CONVERSION_COUNT)
             .enable_all()
             .build()?;
-        let download_count = MAX_DOWNLOAD_COUNT.min(getrlimit(Resource::RLIMIT_NOFILE)?.0 / 4);
         let state = ReaderState {
             bucket,
-            downloads: DownloadLimiter::new(download_count as usize),
+            downloads: crate::create_download_limiter()?,
             conversion_permits: Semaphore::new(MAX_CONVERSION_COUNT),
             packing_permits: Semaphore::new(
                 store
@@ -420,12 +415,11 @@ impl ReaderState {
         is_needed: impl FnOnce() -> bool,
     ) -> Result<Vec<Bytes>, LoadError> {
         let byte_count = (range.end - range.start) as usize;
-        let download = self.download_parts(image, range, parts);
-        let result = self
-            .downloads
-            .run_download(byte_count, is_needed, download)
-            .await;
-        result.unwrap_or_else(|| Err(LoadError::Unavailable("the read was cancelled".to_owned())))
+        let permit = self.downloads.acquire_permit(byte_count).await;
+        if !is_needed() {
+            return Err(LoadError::Unavailable("the read was cancelled".to_owned()));
+        }
+        (permit.run_download(self.download_parts(image, range, parts))).await
     }
 
     async fn download_parts(

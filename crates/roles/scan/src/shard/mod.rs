@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use lakeshared_bucket::Bucket;
+use lakeshared_bucket::{Bucket, DownloadLimiter};
 use lakeshared_config::ClusterConfig;
 use lakeshared_lake::{ArchiveReader, FileCache, Manifest};
 use lakeshared_log_client::{AppliedLsn, LsnRequester};
@@ -66,6 +66,8 @@ pub struct ShardResources {
     pub parts: Arc<PartReader>,
     pub ingest_threads: IngestThreads,
     pub load_slots: LoadSlots,
+    /// That of `cache`.
+    pub log_downloads: Arc<DownloadLimiter>,
     pub log_indexes: LogIndexes,
     pub store: Arc<ColumnStore>,
 }

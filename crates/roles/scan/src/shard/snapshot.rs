@@ -118,16 +118,22 @@ impl Shard {
         request: SnapshotRequest<'_>,
         mut limit: WaitLimit<'_>,
     ) -> Result<ShardSnapshot, ScanError> {
-        let mut min_missing_count = usize::MAX;
+        let (mut min_missing_count, mut last_download_count) = (usize::MAX, 0);
         while !pending.as_ref().is_some_and(PendingSnapshot::is_complete) {
             let mut state = self.state.lock();
             let snapshot = pending.as_ref().map(|pending| &pending.snapshot);
             let missing_count = snapshot.map_or(Ok(None), TableSnapshot::count_missing_stripes)?;
+            let download_count = self.resources.log_downloads.count_saturated_downloads();
             match missing_count {
                 Some(0) => break,
-                // A load that makes progress is faster than the row path, however long it takes.
-                Some(count) if count < min_missing_count && self.is_last_resort(limit) => {
-                    (limit, min_missing_count) = (limit.restart(), count);
+                // A load that makes progress, or that waits for a saturated link, is faster than the
+                // row path, however long it takes.
+                Some(count)
+                    if (count < min_missing_count || download_count > last_download_count)
+                        && self.is_last_resort(limit) =>
+                {
+                    (limit, min_missing_count) = (limit.restart(), count.min(min_missing_count));
+                    last_download_count = download_count;
                 }
                 _ => {}
             }

@@ -3,10 +3,11 @@
 //! On a saturated link, downloads time out and start over, until almost none finishes. See
 //! `journal/scale-out.md`.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 const MIN_LIMIT_BYTES: usize = 2 << 20;
 const INITIAL_LIMIT_BYTES: usize = 8 << 20;
@@ -22,6 +23,25 @@ pub struct DownloadLimiter {
     connection_permits: Semaphore,
     byte_permits: Semaphore,
     limit_bytes: Mutex<usize>,
+    saturated_count: AtomicU64,
+}
+
+/// Dropping it leaves the limit unchanged.
+pub struct DownloadPermit<'a> {
+    limiter: &'a DownloadLimiter,
+    bytes: SemaphorePermit<'a>,
+    _connection: SemaphorePermit<'a>,
+}
+
+impl DownloadPermit<'_> {
+    /// The duration of `download` adjusts the limit.
+    pub async fn run_download<T>(self, download: impl Future<Output = T>) -> T {
+        let (start_time, byte_count) = (Instant::now(), self.bytes.num_permits());
+        let result = download.await;
+        self.bytes.forget();
+        (self.limiter).finish_download(byte_count, start_time.elapsed());
+        result
+    }
 }
 
 impl DownloadLimiter {
@@ -30,34 +50,32 @@ impl DownloadLimiter {
             connection_permits: Semaphore::new(max_download_count),
             byte_permits: Semaphore::new(INITIAL_LIMIT_BYTES),
             limit_bytes: Mutex::new(INITIAL_LIMIT_BYTES),
+            saturated_count: AtomicU64::new(0),
         }
     }
 
-    /// Downloads start in the order of the calls. Returns `None` if `is_needed` is false by then.
-    pub async fn run_download<T>(
-        &self,
-        byte_count: usize,
-        is_needed: impl FnOnce() -> bool,
-        download: impl Future<Output = T>,
-    ) -> Option<T> {
+    /// Permits are granted in the order of the calls.
+    pub async fn acquire_permit(&self, byte_count: usize) -> DownloadPermit<'_> {
         let byte_count = byte_count.clamp(MIN_DOWNLOAD_BYTES, MIN_LIMIT_BYTES);
-        let permits = self
-            .byte_permits
-            .acquire_many(byte_count as u32)
-            .await
-            .ok()?;
-        let _permit = self.connection_permits.acquire().await.ok()?;
-        let start_time = is_needed().then(Instant::now)?;
-        let result = download.await;
-        permits.forget();
-        self.finish_download(byte_count, start_time.elapsed());
-        Some(result)
+        let bytes = self.byte_permits.acquire_many(byte_count as u32).await;
+        let connection = self.connection_permits.acquire().await;
+        DownloadPermit {
+            limiter: self,
+            bytes: bytes.expect("the semaphore is never closed"),
+            _connection: connection.expect("the semaphore is never closed"),
+        }
+    }
+
+    /// Returns the number of downloads that have ended while the limit was reached.
+    pub fn count_saturated_downloads(&self) -> u64 {
+        self.saturated_count.load(Ordering::Relaxed)
     }
 
     /// Replaces the forgotten permits of a download with none, as many, or more.
     fn finish_download(&self, byte_count: usize, duration: Duration) {
-        let mut limit_bytes = self.limit_bytes.lock();
+        let mut limit_bytes = (self.limit_bytes.lock()).unwrap_or_else(PoisonError::into_inner);
         let is_saturated = self.byte_permits.available_permits() == 0;
+        (self.saturated_count).fetch_add(is_saturated.into(), Ordering::Relaxed);
         let factor = match duration {
             _ if duration > 2 * TARGET_DURATION => 0.0,
             _ if is_saturated => TARGET_DURATION
@@ -74,7 +92,37 @@ impl DownloadLimiter {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
+    use crate::Bucket;
+
+    #[test]
+    fn ranges_of_a_limited_bucket_wait_for_permits_and_take_turns_by_call() {
+        const RANGE_BYTES: u64 = MIN_LIMIT_BYTES as u64;
+        let limiter = Arc::new(DownloadLimiter::new(1));
+        let bucket = (Bucket::create_in_memory().unwrap()).with_download_limiter(limiter.clone());
+        let content = vec![7; MIN_LIMIT_BYTES];
+        bucket.put_object("log", content.clone().into()).unwrap();
+        let acquire_permit = || (bucket.runtime).block_on(limiter.acquire_permit(usize::MAX));
+        let first_permit = acquire_permit();
+        std::thread::scope(|scope| {
+            let ranges = std::iter::repeat_n(("log", 0..RANGE_BYTES), 10);
+            let call = scope.spawn(|| bucket.get_ranges(ranges, 10).unwrap());
+            while limiter.byte_permits.available_permits()
+                > INITIAL_LIMIT_BYTES - 2 * MIN_LIMIT_BYTES
+            {
+                std::thread::yield_now();
+            }
+            // With a waiter for each of its ranges, the call would have taken all bytes.
+            let bytes = (limiter.byte_permits).try_acquire_many(2 * RANGE_BYTES as u32);
+            assert!(bytes.is_ok() && !call.is_finished());
+            drop((bytes, first_permit));
+            assert!(call.join().unwrap().iter().all(|actual| *actual == content));
+        });
+        let limit_bytes = *limiter.limit_bytes.lock().unwrap();
+        assert_eq!(limiter.byte_permits.available_permits(), limit_bytes);
+    }
 
     #[test]
     fn limit_fills_the_link_without_long_downloads() {
