@@ -138,6 +138,8 @@ def restart_scan_node(cluster: Cluster, cpus: list[int], keeps_disk: bool) -> No
     directory = cluster.get_node("scan1").data_directory
     measure_scan_disk(cluster)
     cluster.kill_nodes("scan1")
+    # The node would load these columns before the scan.
+    (directory / "scanned-columns").unlink(missing_ok=True)
     for path in [*directory.glob("images/*"), *directory.glob("files/*")]:
         if not keeps_disk:
             path.unlink()

@@ -57,8 +57,14 @@ def cluster(start_module_cluster):
 
 
 def restart_scan_node(cluster, empty_disks):
+    """The node loads no column before the next scan."""
     cluster.kill_nodes("scan1", empty_disks=empty_disks)
+    get_column_list_path(cluster).unlink(missing_ok=True)
     cluster.start()
+
+
+def get_column_list_path(cluster):
+    return cluster.get_node("scan1").data_directory / "scanned-columns"
 
 
 def read_cache_files(cluster):
@@ -142,6 +148,41 @@ def test_only_needed_columns_are_fetched_and_the_disk_keeps_them(cluster):
     wait_until(lambda: get_disk_bytes() >= fetched_bytes, "the column is on the disk")
     restart_scan_node(cluster, empty_disks=False)
     assert get_tier_bytes() == [0, fetched_bytes, 0]
+
+
+def test_only_node_decodes_its_scanned_columns_after_a_restart(cluster):
+    def count_warm_starts():
+        return cluster.read_log("scan1").count("decoded the columns")
+
+    # It also reads tuple addresses, which break the ties.
+    sql = "SELECT amount FROM payments WHERE amount <> 0 ORDER BY paid_on DESC, amount % 2 LIMIT 5"
+    restart_scan_node(cluster, empty_disks=True)
+    explain_scan(cluster, sql)
+    path = get_column_list_path(cluster)
+    # A list that was built during the scan can lack columns, so this waits for a second change.
+    for other_sql in ["SELECT max(c0) FROM edges", "SELECT max(c1) FROM edges"]:
+        path.unlink(missing_ok=True)
+        explain_scan(cluster, other_sql)
+        wait_until(path.exists, "the node has saved its list of columns")
+    cluster.kill_nodes("scan1")
+    start_count = count_warm_starts()
+    cluster.start()
+    wait_until(lambda: count_warm_starts() > start_count, "the node is warm")
+    node = explain_scan(cluster, sql)
+    assert (node["Disk Bytes"], node["Object Store Bytes"]) == (0, 0)
+
+
+def test_scanned_stripes_get_the_columns_of_selective_scans_of_other_partitions(cluster):
+    def get_table_bytes():
+        return cluster.wait_for_report_field("scan1", "scan")["table_memory_bytes"]
+
+    cluster.query("CREATE TABLE later_payments AS SELECT * FROM payments LIMIT 100")
+    cluster.flush(image_all_stripes=True)
+    restart_scan_node(cluster, empty_disks=True)
+    explain_scan(cluster, "SELECT max(paid_on) FROM payments")
+    explain_scan(cluster, "SELECT sum(amount) FROM later_payments")
+    wait_until(lambda: get_table_bytes() > 4 * ROW_COUNT, "the node has decoded the amounts")
+    assert get_table_bytes() < 32 * ROW_COUNT, "no scan has used the memos"
 
 
 def test_columns_that_exceed_the_memory_are_packed_on_the_disk(cluster, request):

@@ -88,7 +88,7 @@ impl QueryServer {
             context,
             is_cancelled,
         };
-        let mut cluster = QueryCluster::new(self, query, control);
+        let mut cluster = QueryCluster::new(self, query, &query.plan, control);
         cluster.state_request = Some(request);
         let result =
             catch_panic(|| coordinate_query(&query.plan, &mut cluster, context, &mut |_| Ok(())));

@@ -8,7 +8,7 @@ use lakeshared_engine::{
     CachePurpose, CallEvent, CallResult, Cluster, OutputStore, PoolLoad, QueryCache, StateRequest,
     Strategy, Topology, Work,
 };
-use lakeshared_plan::Query;
+use lakeshared_plan::{Plan, Query};
 use lakeshared_types::failover::{HedgeBudget, NodeHealth};
 
 use super::QueryServer;
@@ -22,6 +22,8 @@ pub struct QueryCluster<'a> {
     server: &'a Arc<QueryServer>,
     control: QueryControl<'a>,
     query: &'a Query,
+    /// What runs. Unlike the plan of `query`, it reads the tuple addresses that break ties.
+    plan: &'a Plan,
     /// `None` stands for this node.
     peers: Vec<Option<Arc<Peer>>>,
     calls: CallSet,
@@ -31,11 +33,17 @@ pub struct QueryCluster<'a> {
 }
 
 impl<'a> QueryCluster<'a> {
-    pub fn new(server: &'a Arc<QueryServer>, query: &'a Query, control: QueryControl<'a>) -> Self {
+    pub fn new(
+        server: &'a Arc<QueryServer>,
+        query: &'a Query,
+        plan: &'a Plan,
+        control: QueryControl<'a>,
+    ) -> Self {
         QueryCluster {
             server,
             control,
             query,
+            plan,
             peers: Vec::new(),
             calls: CallSet::new(server.peers.get_runtime()),
             local_outputs: Vec::new(),
@@ -59,7 +67,7 @@ impl Cluster for QueryCluster<'_> {
                 "restarting a query, because a scan node lost its intermediate rows or lacked memory"
             );
             let state_request = self.state_request.take();
-            *self = QueryCluster::new(self.server, self.query, self.control);
+            *self = QueryCluster::new(self.server, self.query, self.plan, self.control);
             self.state_request = state_request;
         }
         let (name, config) = (&self.server.node.name, &self.server.node.config);
@@ -75,7 +83,7 @@ impl Cluster for QueryCluster<'_> {
                 |node: &NodeConfig| node_names.iter().position(|name| *name == node.name);
             nodes.into_iter().filter_map(find_index).collect()
         };
-        let copy_count = self.server.count_plan_copies(&self.query.plan);
+        let copy_count = self.server.count_plan_copies(self.plan);
         let list_followers = |shard| match copy_count {
             ALL_COPIES => placement.list_shard_followers(Role::Scan, shard),
             _ => rank_followers(&placement, shard),

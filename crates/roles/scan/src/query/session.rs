@@ -236,7 +236,7 @@ impl Session {
                 self.send_response(&ScanResponse::SilentPeers(silent_peers))?;
             }
             let plan = lakeshared_engine::break_ties_by_identity(query.plan.clone())?;
-            let mut cluster = QueryCluster::new(server, query, control);
+            let mut cluster = QueryCluster::new(server, query, &plan, control);
             coordinate_query(&plan, &mut cluster, &context, &mut send_batch)
         });
         result.map_or_else(ScanResponse::Failed, ScanResponse::Done)

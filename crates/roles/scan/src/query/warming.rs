@@ -1,8 +1,10 @@
 //! Decodes the stripes and columns that other scan nodes have scanned, so that any node can take any
-//! query.
+//! query. While memory is ample, each scanned stripe also gets the columns that scans have used in
+//! other stripes of its table or of its sibling partitions, for selective queries with new
+//! parameters.
 //!
 //! A node that starts is *cold* until it has done so once, or for a few seconds. It then gets work
-//! only as a last resort.
+//! only as a last resort. Meanwhile its own list from before the restart counts as a peer's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -19,13 +21,15 @@ use parking_lot::Mutex;
 use super::QueryServer;
 use super::calls::{PeerMessage, PeerResponse};
 use super::peer::Peer;
+use super::report_file::{ReportFile, ScannedStripes};
 use super::residency::{ALL_COPIES, CopyCounts, rank_followers};
-use crate::shard::{Shard, SnapshotRequest, USE_LIFETIME, WaitLimit};
-use crate::store::ColumnLoad;
+use super::scanned_tables::{ScannedTable, list_missing_columns};
+use crate::shard::{SnapshotRequest, USE_LIFETIME, WaitLimit};
 use crate::table::{RowFilter, SealedRows};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const COLD_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const ROUNDS_PER_SAVE: usize = 8;
 const MAX_COLD_TIME: Duration = Duration::from_secs(4);
 /// A node that serves queries decodes with at most this part of its cores.
 const BACKGROUND_THREAD_DIVISOR: usize = 4;
@@ -42,8 +46,16 @@ pub type ColumnId = (RelationId, usize);
 pub struct ScanReport {
     /// The columns of the node's queries, with the copies that its memory allows.
     copy_counts: CopyCounts,
-    /// For each column, the indexes of the stripes in which the node has scanned it.
-    stripes: BTreeMap<ColumnId, Bitmap>,
+    stripes: ScannedStripes,
+}
+
+impl ScanReport {
+    fn from_stripes(stripes: ScannedStripes) -> ScanReport {
+        ScanReport {
+            copy_counts: stripes.keys().map(|&column| (column, ALL_COPIES)).collect(),
+            stripes,
+        }
+    }
 }
 
 /// Selects the bases of some stripes, and no rows.
@@ -67,8 +79,8 @@ impl RowFilter for StripeFilter<'_> {
 pub struct ScanHistory {
     /// Of the queries that this node has coordinated.
     scan_times: Mutex<BTreeMap<ColumnId, Instant>>,
-    /// The latest report of each peer, by its name.
-    peer_reports: Mutex<BTreeMap<String, ScanReport>>,
+    /// The latest report of each peer and of this node, by its name.
+    reports: Mutex<BTreeMap<String, ScanReport>>,
     /// What this node's memory allows.
     copy_counts: Mutex<CopyCounts>,
     is_warm: AtomicBool,
@@ -91,7 +103,7 @@ impl ScanHistory {
     pub fn list_cluster_columns(&self) -> BTreeSet<ColumnId> {
         let mut columns = BTreeSet::from_iter(self.list_own_columns().into_keys());
         columns.extend(
-            self.peer_reports
+            self.reports
                 .lock()
                 .values()
                 .flat_map(|report| report.copy_counts.keys()),
@@ -118,7 +130,7 @@ impl ScanHistory {
 
     /// Returns the fewest copies that any node allows for one of `columns`, or `None` if one is new.
     pub fn count_copies(&self, columns: &[ColumnId]) -> Option<usize> {
-        let (copy_counts, reports) = (self.copy_counts.lock(), self.peer_reports.lock());
+        let (copy_counts, reports) = (self.copy_counts.lock(), self.reports.lock());
         columns.iter().try_fold(ALL_COPIES, |min_count, column| {
             let peer_counts = reports
                 .values()
@@ -132,20 +144,27 @@ impl ScanHistory {
             || (self.start_time.get()).is_some_and(|time| time.elapsed() >= MAX_COLD_TIME)
     }
 
-    /// Returns the attribute indexes that peers have scanned in each stripe.
-    fn list_peer_stripes(&self) -> BTreeMap<(RelationId, u32), Vec<usize>> {
-        let mut column_stripes = BTreeMap::<ColumnId, BTreeSet<usize>>::new();
-        for (&column, stripes) in
-            (self.peer_reports.lock().values()).flat_map(|report| &report.stripes)
+    /// Returns the stripes that any node has scanned.
+    fn merge_reports(&self) -> ScannedStripes {
+        let mut merged = ScannedStripes::new();
+        for (&column, stripes) in (self.reports.lock().values()).flat_map(|report| &report.stripes)
         {
-            column_stripes
-                .entry(column)
-                .or_default()
-                .extend(stripes.iter_ones());
+            let indexes = merged.entry(column).or_default();
+            while indexes.len() < stripes.len() {
+                indexes.push(false);
+            }
+            stripes
+                .iter_ones()
+                .for_each(|index| indexes.set(index, true));
         }
+        merged
+    }
+
+    /// Returns the attribute indexes that nodes have scanned in each stripe.
+    fn list_scanned_stripes(&self) -> BTreeMap<(RelationId, u32), Vec<usize>> {
         let mut stripes = BTreeMap::<_, Vec<_>>::new();
-        for ((relation, attribute_index), indexes) in column_stripes {
-            for index in indexes {
+        for ((relation, attribute_index), indexes) in self.merge_reports() {
+            for index in indexes.iter_ones() {
                 stripes
                     .entry((relation, index as u32))
                     .or_default()
@@ -161,17 +180,32 @@ impl QueryServer {
     pub(super) fn run_warming(&self) {
         let history = &self.scan_history;
         history.start_time.get_or_init(Instant::now);
+        let mut file = ReportFile::new(&self.node.data_directory);
+        let saved_report = ScanReport::from_stripes(file.read_stripes().unwrap_or_default());
+        (history.reports.lock()).insert(self.node.name.clone(), saved_report);
         for round in 0.. {
+            if history.is_warm.load(Ordering::Relaxed) {
+                let stripes = self.build_scan_report().stripes;
+                let report = ScanReport {
+                    stripes,
+                    ..ScanReport::default()
+                };
+                (history.reports.lock()).insert(self.node.name.clone(), report);
+                if round % ROUNDS_PER_SAVE == 0 {
+                    file.write_stripes(&history.merge_reports());
+                }
+            }
             let placement = self.node.config.get_placement();
             let mut peers = self.peers.list_idle_peers(&placement);
-            (history.peer_reports.lock())
-                .retain(|name, _| peers.iter().any(|peer| peer.node.name == *name));
+            history.reports.lock().retain(|name, _| {
+                *name == self.node.name || peers.iter().any(|peer| peer.node.name == *name)
+            });
             if history.is_warm() && !peers.is_empty() {
                 peers = vec![peers.swap_remove(round % peers.len())];
             }
             for peer in peers {
                 let report = self.fetch_report(&peer);
-                (history.peer_reports.lock()).insert(peer.node.name.clone(), report);
+                (history.reports.lock()).insert(peer.node.name.clone(), report);
             }
             self.update_copy_counts();
             let shards = self.shards.list_shards();
@@ -235,7 +269,7 @@ impl QueryServer {
 
     /// A cold node has many batches in progress, because each waits for the object store.
     fn warm_stripes(&self) {
-        let (tables, store) = (self.list_peer_tables(), &self.shards.resources.store);
+        let (tables, store) = (self.list_scanned_tables(), &self.shards.resources.store);
         let core_count = self.pool.get_thread_count();
         let (batch_count, thread_count) = match self.scan_history.is_warm.load(Ordering::Relaxed) {
             true => (1, core_count.div_ceil(BACKGROUND_THREAD_DIVISOR)),
@@ -251,18 +285,23 @@ impl QueryServer {
         let Ok(_) = map_concurrently(&batches, batch_count, |(table, indexes)| {
             Ok::<_, Infallible>(self.open_stripes(table, indexes))
         });
-        let columns = Vec::from_iter(tables.iter().flat_map(PeerTable::list_missing_columns));
-        let batches = Vec::from_iter(columns.chunks(BATCH_COLUMN_COUNT));
-        let Ok(_) = map_concurrently(&batches, batch_count, |batch| {
-            store.load_columns(batch, thread_count);
+        let columns = list_missing_columns(&tables);
+        let scanned_batches =
+            (columns.scanned.chunks(BATCH_COLUMN_COUNT)).map(|batch| (batch, true));
+        let other_batches = (columns.others.chunks(BATCH_COLUMN_COUNT)).map(|batch| (batch, false));
+        let batches = Vec::from_iter(scanned_batches.chain(other_batches));
+        let Ok(_) = map_concurrently(&batches, batch_count, |&(batch, was_scanned)| {
+            if was_scanned || store.has_ample_memory() {
+                store.load_columns(batch, thread_count);
+            }
             Ok::<_, Infallible>(())
         });
     }
 
     /// Leaves out the columns of which this node holds no copy.
-    fn list_peer_tables(&self) -> Vec<PeerTable> {
+    fn list_scanned_tables(&self) -> Vec<ScannedTable> {
         let (config, mut tables) = (&self.node.config, BTreeMap::<_, BTreeMap<_, _>>::new());
-        for ((relation, index), attribute_indexes) in self.scan_history.list_peer_stripes() {
+        for ((relation, index), attribute_indexes) in self.scan_history.list_scanned_stripes() {
             let fork = relation.with_fork(Fork::Main);
             let shard_id = config
                 .get_shard_layout()
@@ -272,7 +311,7 @@ impl QueryServer {
                 .or_default()
                 .insert(index, attribute_indexes);
         }
-        let (placement, mut peer_tables) = (config.get_placement(), Vec::new());
+        let (placement, mut scanned_tables) = (config.get_placement(), Vec::new());
         for ((shard_id, relation), mut stripes) in tables {
             let followers = rank_followers(&placement, shard_id).into_iter();
             let rank = followers
@@ -285,16 +324,16 @@ impl QueryServer {
                 attribute_indexes.retain(|index| kept_indexes.contains(index));
                 !attribute_indexes.is_empty()
             });
-            peer_tables.extend(self.shards.get_shard(shard_id).map(|shard| PeerTable {
+            scanned_tables.extend(self.shards.get_shard(shard_id).map(|shard| ScannedTable {
                 shard,
                 relation,
                 stripes,
             }));
         }
-        peer_tables
+        scanned_tables
     }
 
-    fn open_stripes(&self, table: &PeerTable, indexes: &[u32]) -> Option<()> {
+    fn open_stripes(&self, table: &ScannedTable, indexes: &[u32]) -> Option<()> {
         let (store, is_cancelled) = (&self.shards.resources.store, AtomicBool::new(false));
         let max_overhead_bytes = store.get_limits().memory_bytes / OVERHEAD_MEMORY_DIVISOR;
         if !store.has_free_memory() || store.get_overhead_bytes() > max_overhead_bytes {
@@ -308,37 +347,5 @@ impl QueryServer {
         let limit = WaitLimit::new(self.node.config.scan.freshness_timeout, &is_cancelled);
         let pending = table.shard.start_snapshot(request, limit).ok()?;
         (table.shard.finish_snapshot(pending, request, limit).ok()).map(drop)
-    }
-}
-
-/// What peers have scanned of one table in one shard.
-struct PeerTable {
-    shard: Arc<Shard>,
-    relation: RelationId,
-    /// The attribute indexes for each stripe index.
-    stripes: BTreeMap<u32, Vec<usize>>,
-}
-
-impl PeerTable {
-    fn list_closed_stripes(&self) -> Vec<u32> {
-        let mut indexes = BTreeSet::from_iter(self.stripes.keys().copied());
-        for (index, _) in self.shard.list_open_stripes(self.relation) {
-            indexes.remove(&index);
-        }
-        Vec::from_iter(indexes)
-    }
-
-    fn list_missing_columns(&self) -> Vec<ColumnLoad> {
-        let mut columns = Vec::new();
-        for (stripe_index, segments) in self.shard.list_open_stripes(self.relation) {
-            let attribute_indexes = self.stripes.get(&stripe_index).into_iter().flatten();
-            for rows in segments {
-                columns.extend(attribute_indexes.clone().filter_map(|&index| {
-                    let index = rows.find_attribute(index)?;
-                    (!rows.columns.is_resident(index)).then(|| (rows.columns.clone(), index, None))
-                }));
-            }
-        }
-        columns
     }
 }

@@ -14,9 +14,6 @@ use crate::table::{LoadedStripe, Rebase};
 /// Bounds the columns that are in memory twice.
 const MAX_WARM_STRIPE_COUNT: usize = 8;
 const MAX_STRIPE_COUNT: usize = 256;
-/// While less than this part of the table memory is in use, all columns of new images are loaded, so
-/// that no first scan of recently written rows waits for the object store.
-const AMPLE_MEMORY_DIVISOR: usize = 2;
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// Returns whether it has rebased a stripe.
@@ -42,9 +39,8 @@ pub fn rebase_stripes(shard: &Shard) -> bool {
 fn plan_rebases(shard: &Shard) -> (PinnedFiles, Vec<Rebase>) {
     let mut state = shard.state.lock();
     let (files, min_use_time) = (state.pin_files(), Instant::now().checked_sub(USE_LIFETIME));
-    let store = &shard.resources.store;
-    let loads_all_columns =
-        store.get_memory_bytes() < store.get_limits().memory_bytes / AMPLE_MEMORY_DIVISOR;
+    // Then no first scan of recently written rows waits for the object store.
+    let loads_all_columns = shard.resources.store.has_ample_memory();
     let (directory, mut rebases) = (&files.directory, Vec::new());
     for (_, table) in state.catalog.list_tables() {
         table.remove_stored_state(directory);

@@ -37,6 +37,7 @@ const WORKING_SET_TIME: Duration = Duration::from_secs(600);
 const LISTING_PAUSE_FACTOR: u32 = 20;
 /// Bounds the memory of the reads of `load_columns`.
 const LOAD_BATCH_COLUMN_COUNT: usize = 256;
+const AMPLE_MEMORY_DIVISOR: usize = 2;
 const WARMING_BATCH_COLUMN_COUNT: usize = 16;
 /// Warming pauses for this many times the duration of each load.
 const WARMING_PAUSE_FACTOR: u32 = 3;
@@ -182,6 +183,11 @@ impl ColumnStore {
     /// Tells whether loads can take another tenth of the memory.
     pub fn has_free_memory(&self) -> bool {
         self.get_memory_bytes() + self.limits.memory_bytes / 10 < self.get_load_limit()
+    }
+
+    /// Tells whether columns may be loaded that no scan has used yet.
+    pub fn has_ample_memory(&self) -> bool {
+        self.get_memory_bytes() < self.limits.memory_bytes / AMPLE_MEMORY_DIVISOR
     }
 
     /// Tells whether evicting columns is not enough to stay within the limits.
