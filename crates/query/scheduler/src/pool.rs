@@ -12,7 +12,7 @@ use lakeshared_plan::DEFAULT_ROLE_SHARE;
 use lakeshared_types::abort_on_panic;
 use parking_lot::{Condvar, Mutex};
 
-use crate::kernel::{ThreadClass, set_thread_class};
+use crate::kernel::{ThreadClass, set_thread_class, set_worker_slice};
 use crate::load::{PoolLoad, SlowdownMeter};
 use crate::run_queue::RunQueue;
 use crate::slice::{TIME_SLICE, run_in_slot};
@@ -307,6 +307,7 @@ impl Dispatcher {
                     None => continue,
                 }
             };
+            set_worker_slice(usage.estimate_cost());
             let (is_unfinished, report) = run_in_slot(
                 self,
                 thread,
