@@ -106,6 +106,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Loads that outlast retention, and loads of many partitions](scan-loads.md)
 - [Where a scan node keeps table data](scan-memory.md)
 - [Scan nodes that are partly cut off](scan-node-connectivity.md)
+- [The kernel's slices of scan workers](kernel-slices.md)
+- [Warming a scan node](warming.md)
 - [Which scan nodes run a query](scan-placement.md)
 - [Calls between scan nodes, and one coordinator](scan-rpc.md)
 - [How a scan node decides which rows are visible](scan-visibility.md)

@@ -96,4 +96,7 @@ All nodes started empty under 128 to 192 clients, and the store's machine sent 7
 | A limit on the bytes, lowered by failures too | 18,000 orphaned sockets. This run had log files to replay, and their reads have no such limit |
 | The same build, with all stripes imaged and no writes | No failed query and 24 orphaned sockets. 510 queries started in the first 18 s, and 5,070 in the next |
 
-The limit probably belongs in the object store client, where it would cover every read.
+The limiter has since moved to the object store client, and reads of log files have an instance of their own, so that they never queue behind columns. A call waits for one
+permit at a time, and a scan's timeout restarts whenever a download ends at the limit. One empty node then summed a table with 43 MiB of log files through a proxy
+that shared 1 MB/s among all connections. Before, the scan failed after 46 s with "still loading". Now it answered after 47 s, with 393 connections instead of 493.
+That is one run each, and does not separate the limit from the timeout. Sixteen nodes were not run again.

@@ -217,6 +217,37 @@ def test_columns_that_exceed_the_memory_are_packed_on_the_disk(cluster, request)
         check_answer("SELECT * FROM edges ORDER BY block")
 
 
+def test_equality_selects_rows_of_wide_columns_that_exceed_the_memory(start_cluster):
+    cluster = start_cluster(
+        "--scan-nodes=1", "--config=scan.table_memory_mib=2", "--set=autovacuum=off"
+    )
+    cluster.query("""
+        CREATE TABLE loans AS
+        SELECT id, nullif(id * 7 % 500, 3) AS dealer_id, id / 100.0 AS balance,
+               CASE WHEN id % 11 > 0 THEN md5(id::text) END AS name, md5((id % 9)::text) AS label
+        FROM generate_series(1, 200000) id;
+        DELETE FROM loans WHERE id % 13 = 0""")
+    cluster.flush(image_all_stripes=True)
+    restart_scan_node(cluster, empty_disks=True)
+    cluster.query("""
+        DELETE FROM loans WHERE id % 97 = 0;
+        UPDATE loans SET dealer_id = 7 WHERE id % 4001 = 0;
+        ALTER TABLE loans ADD due int DEFAULT 5""")
+    queries = [
+        template.format(dealer_id)
+        for dealer_id in [0, 3, 7, 499]
+        for template in [
+            "SELECT *, ctid FROM loans WHERE dealer_id = {} ORDER BY id",
+            "SELECT count(*), count(name), max(label) FROM loans WHERE dealer_id = {}",
+            "SELECT name FROM loans WHERE dealer_id = {} AND id > 900 ORDER BY name, id LIMIT 5",
+            "SELECT name, label FROM loans WHERE id = {} + 70000",
+        ]
+    ]
+    with cluster.connect() as connection:
+        connection.execute("SET lakeshared.aggregate_cache = off")
+        assert compare_scan_paths(connection, {sql: sql for sql in queries}) == []
+
+
 def test_idle_sessions_take_no_threads(cluster):
     def count_session_threads():
         names = []

@@ -123,6 +123,57 @@ impl ImageColumn<'_> {
         })
     }
 
+    /// Returns the `selected_rows` of `decode_row_group`, which are ascending. It decompresses only
+    /// their pages, unless the column needs a conversion or has overflow values.
+    pub fn decode_selected_rows(
+        &self,
+        row_group: usize,
+        contents: &[Bytes],
+        selected_rows: &[u32],
+    ) -> Result<Column> {
+        let rows = &self.summary.get_row_groups()[row_group];
+        let class = StorageClass::from_descriptor(self.descriptor);
+        let mut builder = ColumnBuilder::with_capacity(class, selected_rows.len());
+        let is_plain =
+            |stored: &&StoredColumn| !stored.has_overflow && !self.needs_conversion(rows);
+        let Some(stored) = self.stored.as_ref().filter(is_plain) else {
+            let column = self.decode_row_group(row_group, contents)?;
+            builder.append_rows(&column, selected_rows.iter().map(|&row| row as usize));
+            return Ok(builder.finish());
+        };
+        let mut stored_rows = selected_rows.to_vec();
+        if self.needs_rows(rows) {
+            let live_rows = self.summary.decode_live_rows(row_group, &contents[0])?;
+            (stored_rows.iter_mut()).for_each(|row| *row = live_rows.get_indexes()[*row as usize]);
+        }
+        let pages = locate_pages(contents.last().expect("a part is missing"), row_group, rows)?;
+        let column = self.describe_file_column(stored.codec)?;
+        let has_large_page = pages.iter().any(|page| is_large_page(page.payload));
+        with_decoder(has_large_page, |decoder| {
+            let (mut remaining_rows, mut end_row) = (&stored_rows[..], 0);
+            for page in &pages {
+                if page.kind == PageKind::Dictionary {
+                    decode_whole_page(decoder, &column, page, Vec::new())?;
+                    continue;
+                }
+                let (first_row, page_rows);
+                (first_row, end_row) = (end_row, end_row + page.row_count as u32);
+                let count = remaining_rows.partition_point(|&row| row < end_row);
+                (page_rows, remaining_rows) = remaining_rows.split_at(count);
+                let Some((&min_row, &max_row)) = page_rows.first().zip(page_rows.last()) else {
+                    continue;
+                };
+                let range = (min_row - first_row) as usize..(max_row - first_row) as usize + 1;
+                let mut values = PlainColumn::new(column.codec.get_physical_type());
+                decoder.decode_page(&column, page.kind, page.payload, range, &mut values)?;
+                let indexes = Vec::from_iter(page_rows.iter().map(|row| row - min_row));
+                let data = stored.codec.restore_column(values, &[]);
+                data.select_rows(&indexes).append_to(&mut builder);
+            }
+            Ok(builder.finish())
+        })
+    }
+
     fn describe_file_column(&self, codec: Codec) -> Result<FileColumn> {
         let version = self.summary.header.format_version;
         match codec.is_valid() {

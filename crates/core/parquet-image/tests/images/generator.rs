@@ -345,6 +345,23 @@ pub fn read_values(image: &SummarizedImage, index: usize, column: &ColumnDescrip
         Value::Bytes(bytes) => Some(normalize_header(bytes, column)),
     };
     let columns = decode_column(image, index, column).unwrap();
+    let stored_column = image.summary.open_column(index, column).unwrap();
+    let contents = stored_column.list_parts();
+    let contents = Vec::from_iter(contents.map(|part| image.read_part(&part).unwrap()));
+    for (row_group, all_values) in columns.iter().enumerate() {
+        for step in [1, 7, 2500] {
+            let rows = (step / 3..all_values.get_row_count() as u32).step_by(step as usize);
+            let rows = Vec::from_iter(rows);
+            let selected =
+                (stored_column.decode_selected_rows(row_group, &contents, &rows)).unwrap();
+            let actual = (0..selected.get_row_count()).map(|row| selected.get_value(row));
+            let expected = rows.iter().map(|&row| all_values.get_value(row as usize));
+            assert!(
+                actual.map(convert_value).eq(expected.map(convert_value)),
+                "{column:?}"
+            );
+        }
+    }
     let values = (columns.iter())
         .flat_map(|column| (0..column.get_row_count()).map(|row| column.get_value(row)));
     values.map(convert_value).collect()

@@ -22,6 +22,7 @@ use self::parts::ImageFile;
 pub use self::parts::PartReader;
 use crate::store::{
     ColumnGroup, ColumnSource, ColumnStore, ColumnSummary, Encoding, LoadError, PartRead,
+    gather_rows,
 };
 use crate::table::{Address, HiddenColumn, SealedRows};
 
@@ -273,8 +274,7 @@ impl ColumnSource for RowGroupColumns {
             return unpack_row_group(&read.wait_for_result()?, self.row_group)
                 .ok_or_else(|| self.file.report_damage("a cached column is malformed"));
         }
-        let contents: Result<Vec<_>, _> = reads.iter().map(|read| read.wait_for_result()).collect();
-        let contents = &contents?;
+        let contents = &wait_for_contents(reads)?;
         let attributes = &self.descriptor.columns;
         let result = match attributes.get(index) {
             Some(descriptor) => (self.summary.open_column(index, descriptor))
@@ -286,4 +286,24 @@ impl ColumnSource for RowGroupColumns {
         };
         result.map_err(|error| self.file.report_damage(error))
     }
+
+    fn decode_rows(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+        rows: &[u32],
+    ) -> Result<Column, LoadError> {
+        let is_parquet = reads.iter().all(|read| read.encoding == Encoding::Parquet);
+        let Some(descriptor) = self.descriptor.columns.get(index).filter(|_| is_parquet) else {
+            return Ok(gather_rows(&self.decode_column(index, reads)?, rows));
+        };
+        let contents = &wait_for_contents(reads)?;
+        (self.summary.open_column(index, descriptor))
+            .and_then(|column| column.decode_selected_rows(self.row_group, contents, rows))
+            .map_err(|error| self.file.report_damage(error))
+    }
+}
+
+fn wait_for_contents(reads: &[Arc<PartRead>]) -> Result<Vec<Bytes>, LoadError> {
+    reads.iter().map(|read| read.wait_for_result()).collect()
 }

@@ -159,6 +159,7 @@ fn read_segment(
     }
     let deferred = (!missing_indexes.is_empty()).then(|| {
         stream.add_segment(StreamSegment {
+            selection: None,
             group: rows.columns.clone(),
             columns: std::mem::take(&mut columns),
             missing_indexes,

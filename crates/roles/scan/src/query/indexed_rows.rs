@@ -22,6 +22,14 @@ pub struct Equality {
     pub word: i64,
 }
 
+impl Equality {
+    /// Tells whether the column's range in the segment is wide enough to exclude most rows.
+    pub fn may_be_selective(self, snapshot: &SegmentSnapshot, columns: &[ScanColumn]) -> bool {
+        (snapshot.rows.get_zone_map(&columns[self.position]))
+            .is_some_and(|bounds| bounds.get_span() >= MIN_ROWS_PER_CANDIDATE as u64)
+    }
+}
+
 #[derive(Debug)]
 pub struct Candidates {
     equality: Equality,
@@ -38,8 +46,9 @@ impl Candidates {
         equality: Equality,
     ) -> Option<Candidates> {
         let (rows, column) = (&snapshot.rows, &columns[equality.position]);
-        (rows.get_zone_map(column))
-            .filter(|bounds| bounds.get_span() >= MIN_ROWS_PER_CANDIDATE as u64)?;
+        if !equality.may_be_selective(snapshot, columns) {
+            return None;
+        }
         let index = (rows.columns)
             .use_value_index(rows.columns.get_stored_index(column.attribute_index))?;
         let range = index.find_candidates(equality.word);

@@ -15,6 +15,7 @@ mod peer;
 mod pruning;
 mod report_file;
 mod residency;
+mod row_selection;
 mod scanned_tables;
 mod session;
 mod source;

@@ -15,6 +15,7 @@ use rayon::prelude::*;
 use super::indexed_rows::{Candidates, Equality, IndexedRows};
 use super::lost_columns::{ColumnReads, ReadSegments};
 use super::pruning::SegmentFilter;
+use super::row_selection::RowSelection;
 use super::stream::{ColumnStream, StreamSegment};
 use crate::shard::{PendingSnapshot, Shard, SnapshotRequest, WaitLimit};
 use crate::table::{Origin, SegmentSnapshot};
@@ -140,7 +141,7 @@ impl TableSource for ShardSource<'_> {
         self.row_counts
             .borrow_mut()
             .insert(scan.relation, row_counts);
-        let mut morsels = self.build_morsels(inputs, &scan.columns);
+        let mut morsels = self.build_morsels(inputs, &scan.columns, &filter.list_equalities());
         crate::toast::locate_toast_pointers(&mut morsels, scan.toast, self.lsn);
         Ok(morsels)
     }
@@ -306,7 +307,12 @@ impl<'a> ShardSource<'a> {
         Ok(inputs)
     }
 
-    fn build_morsels(&self, inputs: Vec<SegmentInput>, scan_columns: &[ScanColumn]) -> Vec<Morsel> {
+    fn build_morsels(
+        &self,
+        inputs: Vec<SegmentInput>,
+        scan_columns: &[ScanColumn],
+        equalities: &[Equality],
+    ) -> Vec<Morsel> {
         let mut indexed_rows = IndexedRows::default();
         let mut morsels = Vec::with_capacity(inputs.len());
         for input in inputs {
@@ -325,18 +331,30 @@ impl<'a> ShardSource<'a> {
                 continue;
             }
             morsels.extend(indexed_rows.take_morsel());
+            let mut visibility = snapshot.get_partial_visibility();
             let deferred = (!missing_indexes.is_empty()).then(|| {
                 self.column_reads.record_deferral();
-                self.stream.add_segment(StreamSegment {
+                let mut segment = StreamSegment {
                     group: snapshot.rows.columns.clone(),
                     columns: std::mem::take(&mut columns),
+                    selection: RowSelection::choose(
+                        &snapshot,
+                        scan_columns,
+                        equalities,
+                        &missing_indexes,
+                    ),
                     missing_indexes,
-                })
+                };
+                if segment.selection.is_some() && segment.may_have_external_datums() {
+                    segment.selection = None;
+                }
+                visibility.take_if(|_| segment.selection.is_some());
+                self.stream.add_segment(segment)
             });
             morsels.push(Morsel {
                 row_count: snapshot.rows.row_count,
                 columns: columns.into_iter().flatten().collect(),
-                visibility: snapshot.get_partial_visibility(),
+                visibility,
                 deferred,
             });
         }

@@ -13,7 +13,8 @@ use lakeshared_plan::{ScanError, TierBytes};
 use lakeshared_scheduler::{check_current_query, run_blocking, yield_if_due};
 use parking_lot::Mutex;
 
-use crate::store::{ColumnGroup, ColumnStore, LoadError, PartRead, Tier};
+use super::row_selection::RowSelection;
+use crate::store::{ColumnGroup, ColumnStore, LoadError, PartRead, Tier, gather_rows};
 
 /// At 100 ms for the slowest request, the window allows 2.7 GB or 5,000 requests a second.
 const MAX_WINDOW_BYTES: usize = 256 << 20;
@@ -36,6 +37,16 @@ pub struct StreamSegment {
     pub columns: Vec<Option<Arc<Column>>>,
     /// The index in `group` of each of those.
     pub missing_indexes: Vec<usize>,
+    /// If set, the engine gets only these rows.
+    pub selection: Option<RowSelection>,
+}
+
+impl StreamSegment {
+    pub fn may_have_external_datums(&self) -> bool {
+        (self.columns.iter().flatten()).any(|column| column.has_external_datums())
+            || (self.missing_indexes.iter())
+                .any(|&index| self.group.get_summary(index).may_have_external_datums)
+    }
 }
 
 struct WindowEntry {
@@ -212,43 +223,62 @@ struct DeferredSegment {
     segment: Arc<StreamSegment>,
 }
 
+impl DeferredSegment {
+    /// Returns only `rows`, if they are given, of the column at `index` in the group.
+    fn load_column(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+        rows: Option<&[u32]>,
+    ) -> Result<Arc<Column>, ScanError> {
+        let (stream, group) = (&self.stream, &self.segment.group);
+        let report_error = |error| {
+            group.record_error(index, &error);
+            match group.has_source() || matches!(error, LoadError::Unavailable(_)) {
+                true => stream.record_error(error),
+                false => error.into(),
+            }
+        };
+        for read in reads {
+            wait_for_read(group.get_store(), read, stream.timeout)?.map_err(report_error)?;
+        }
+        yield_if_due();
+        let result = match rows {
+            Some(rows) => group.load_rows(index, reads, rows).map(Arc::new),
+            None => group.load_column(index, reads),
+        };
+        result.map_err(report_error)
+    }
+}
+
 impl DeferredColumns for DeferredSegment {
     fn load_columns(&self) -> Result<Vec<Arc<Column>>, ScanError> {
-        let (stream, segment) = (&self.stream, &self.segment);
-        let reads = stream.window.lock().take_reads(self.index);
-        let mut columns = segment.columns.clone();
-        let missing_columns = columns.iter_mut().filter(|column| column.is_none());
-        for ((column, &index), reads) in missing_columns.zip(&segment.missing_indexes).zip(reads) {
-            let report_error = |error| {
-                segment.group.record_error(index, &error);
-                match segment.group.has_source() || matches!(error, LoadError::Unavailable(_)) {
-                    true => stream.record_error(error),
-                    false => error.into(),
-                }
-            };
-            for read in &reads {
-                wait_for_read(segment.group.get_store(), read, stream.timeout)?
-                    .map_err(report_error)?;
+        let (segment, mut columns) = (&self.segment, self.segment.columns.clone());
+        let reads = self.stream.window.lock().take_reads(self.index);
+        let positions = (0..columns.len()).filter(|&position| segment.columns[position].is_none());
+        let mut loads = Vec::from_iter(positions.zip(segment.missing_indexes.iter().zip(reads)));
+        let mut rows = None;
+        if let Some(selection) = &segment.selection {
+            let key_position = selection.equality.position;
+            for (position, (&index, reads)) in loads.extract_if(.., |load| load.0 == key_position) {
+                columns[position] = Some(self.load_column(index, &reads, None)?);
             }
-            yield_if_due();
-            let result = segment.group.load_column(index, &reads);
-            *column = Some(result.map_err(report_error)?);
+            let key_column = columns[key_position]
+                .as_ref()
+                .expect("the column is loaded");
+            let rows = rows.insert(selection.list_rows(key_column));
+            for column in columns.iter_mut().flatten() {
+                *column = Arc::new(gather_rows(column, rows));
+            }
+        }
+        for (position, (&index, reads)) in loads {
+            columns[position] = Some(self.load_column(index, &reads, rows.as_deref())?);
         }
         Ok(columns.into_iter().flatten().collect())
     }
 
     fn may_have_external_datums(&self) -> bool {
-        let StreamSegment {
-            group,
-            columns,
-            missing_indexes,
-        } = &*self.segment;
-        columns
-            .iter()
-            .flatten()
-            .any(|column| column.has_external_datums())
-            || (missing_indexes.iter())
-                .any(|&index| group.get_summary(index).may_have_external_datums)
+        self.segment.may_have_external_datums()
     }
 }
 
@@ -299,6 +329,7 @@ mod tests {
                 group: ColumnGroup::new(&store, Some(source), std::iter::empty()),
                 columns: vec![None],
                 missing_indexes: vec![0],
+                selection: None,
             });
         }
         for index in indexes {

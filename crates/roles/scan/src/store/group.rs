@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use lakeshared_columnar::{Column, ValueIndex};
+use lakeshared_columnar::{Column, ColumnBuilder, ValueIndex};
 use lakeshared_types::catch_panic;
 use parking_lot::Mutex;
 
@@ -38,6 +38,23 @@ pub trait ColumnSource: Send + Sync {
 
     /// Waits for `reads`, which are those of the column.
     fn decode_column(&self, index: usize, reads: &[Arc<PartRead>]) -> Result<Column, LoadError>;
+
+    /// Like `decode_column`, for only `rows`, which are ascending.
+    fn decode_rows(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+        rows: &[u32],
+    ) -> Result<Column, LoadError> {
+        Ok(gather_rows(&self.decode_column(index, reads)?, rows))
+    }
+}
+
+/// Unlike `Column::select_rows`, it does not keep the datums of the other rows.
+pub fn gather_rows(column: &Column, rows: &[u32]) -> Column {
+    let mut builder = ColumnBuilder::with_capacity(column.get_class(), rows.len());
+    builder.append_rows(column, rows.iter().map(|&row| row as usize));
+    builder.finish()
 }
 
 /// What is known about a column that is not in memory. It is an estimate until the first load.
@@ -247,11 +264,42 @@ impl ColumnGroup {
         reads: &[Arc<PartRead>],
     ) -> Result<Arc<Column>, LoadError> {
         let column = self.finish_reads(index, reads)?;
-        if !self.is_resident(index) {
-            let earlier_use = self.slots[index].lock().earlier_use;
-            self.store.make_room(column.get_byte_size(), earlier_use);
-        }
+        self.make_room(index);
         Ok(self.admit_column(index, column))
+    }
+
+    /// Like `load_column`, but returns only `rows`. It decodes the others only to keep them in memory.
+    pub fn load_rows(
+        &self,
+        index: usize,
+        reads: &[Arc<PartRead>],
+        rows: &[u32],
+    ) -> Result<Column, LoadError> {
+        match &self.source {
+            Some(source) if !self.make_room(index) => {
+                self.run_decoding(index, || source.decode_rows(index, reads, rows))
+            }
+            _ => Ok(gather_rows(&*self.load_column(index, reads)?, rows)),
+        }
+    }
+
+    /// Returns whether the column is resident or fits in memory.
+    fn make_room(&self, index: usize) -> bool {
+        let slot = self.slots[index].lock();
+        let (is_resident, byte_count) = (slot.charge.is_some(), slot.summary.byte_count);
+        let earlier_use = slot.earlier_use;
+        drop(slot);
+        is_resident || self.store.make_room(byte_count, earlier_use)
+    }
+
+    fn run_decoding(
+        &self,
+        index: usize,
+        decode: impl FnOnce() -> Result<Column, LoadError>,
+    ) -> Result<Column, LoadError> {
+        let result =
+            catch_panic(decode).unwrap_or_else(|error| Err(LoadError::Lost(error.to_string())));
+        result.inspect_err(|error| self.record_error(index, error))
     }
 
     /// Makes `column` resident if free memory suffices, and returns the copy to use.
@@ -315,9 +363,7 @@ impl ColumnGroup {
                     .ok_or_else(|| LoadError::Lost("an evicted column is malformed".to_owned()))
             }
         };
-        let result =
-            catch_panic(decode).unwrap_or_else(|error| Err(LoadError::Lost(error.to_string())));
-        let column = result.inspect_err(|error| self.record_error(index, error))?;
+        let column = self.run_decoding(index, decode)?;
         let mut slot = self.slots[index].lock();
         if slot.charge.is_none() {
             slot.summary = ColumnSummary::from_column(&column);

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-pub use self::group::{ColumnGroup, ColumnSource, ColumnSummary, LoadError};
+pub use self::group::{ColumnGroup, ColumnSource, ColumnSummary, LoadError, gather_rows};
 use self::local_file::{LocalDirectory, LocalFile};
 pub use self::part_read::{Encoding, PartRead, Tier};
 
@@ -320,17 +320,18 @@ impl ColumnStore {
 
     /// Evicts columns until one of `byte_count` fits, but only those that no scan has used since its
     /// `earlier_use`. So one pass over other data leaves the working set in memory, and a repeated
-    /// scan of more than the memory keeps the same part there.
-    fn make_room(&self, byte_count: usize, earlier_use: Option<Instant>) {
+    /// scan of more than the memory keeps the same part there. Returns whether it fits.
+    fn make_room(&self, byte_count: usize, earlier_use: Option<Instant>) -> bool {
         while self.get_cached_bytes() + byte_count > self.get_load_limit() {
             let idle_time = earlier_use.map_or(WORKING_SET_TIME, |time| time.elapsed());
             let Some((group, index)) =
                 self.choose_victim(idle_time.clamp(PROTECTION_TIME, WORKING_SET_TIME))
             else {
-                return;
+                return false;
             };
             group.evict_column(index);
         }
+        true
     }
 
     fn choose_victim(&self, min_idle_time: Duration) -> Option<(Arc<ColumnGroup>, usize)> {
