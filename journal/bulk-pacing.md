@@ -46,3 +46,7 @@ A nightly job updates a few thousand rows in each transaction. The first MiB of 
 | A delay after the commit has released its locks | Chosen. Only the batch's client waits |
 
 A batch takes its WAL from the rate while it runs, not at its commit. Otherwise its run time and its delay would add up, and the controller would settle at half of the possible speed.
+
+**This did not bring the p99 beside batches under 20 ms.** In [two pairs of runs](local-writes.md#results) with 5,000 rows in a batch, it was 111 and 296 ms before, and 668 and 81 ms after, at 98,000 to 135,000 rows a second.
+The shared disk wrote 400 to 570 MB/s, and on average 75 to 128 of the 192 clients waited for the log. By inference, the clients' queue then grows while the p99 of that wait is still within the tolerance.
+A controller that also follows the mean wait was not tried, and neither were smaller batches.

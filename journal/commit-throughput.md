@@ -77,3 +77,8 @@ This workload was not used for the tuning above. It first reached 0.60 and 0.87 
 WAL a transaction against 1,550. Two thirds were images of the GIN pending list's last page, copied under the metapage lock, on
 which both systems spend 58% of their time. That one record now has native redo. Three later pairs, on
 1 million customers and with the other changes above, gave 1.62, 0.88 and 1.31.
+
+## The extension's share
+
+In one profile of backends on a loaded machine, without link-time optimization of the Rust code, PostgreSQL had 61% of the samples, the kernel 20% and the extension 9.6%. No function of the extension had over 0.6%.
+The callback that rebuilds the slots' log reader at each transaction event had about 1% with its callees, and is unchanged.
