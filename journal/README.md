@@ -117,6 +117,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [Finding intermittent tests by their margins](test-margins.md)
 - [What TPC-H showed about the operators](tpch-operators.md)
 - [SQL that the planner's authors had not seen](unseen-sql.md)
+- [Further cliffs, and UUID keys](sql-cliffs.md)
 - [Windows, sorts, percentiles and set operations on scan nodes](window-operators.md)
 
 ## Testing and measurements

@@ -151,6 +151,9 @@ QUERIES = [
                     "b.key = a.key AND b.ratio <> a.ratio",
                 ]
             ),
+            "SELECT b.id % 900 FROM items b WHERE b.key = a.key AND b.term > 3 LIMIT 1",
+            "SELECT b.id % 900 FROM items b WHERE b.key = a.key AND b.id > a.id LIMIT 1 OFFSET 2",
+            "SELECT b.id FROM items b WHERE b.key = a.key ORDER BY b.paid_at LIMIT 1 OFFSET 1",
             "SELECT term FROM items b WHERE b.key = a.key GROUP BY 1"
             " ORDER BY count(*) DESC, 1 LIMIT 1",
             "SELECT sum(id) FROM items b WHERE b.grade = a.grade AND b.id < a.id GROUP BY term"
@@ -164,6 +167,7 @@ QUERIES = [
         for subquery in [
             "SELECT b.id FROM items b WHERE b.key = a.key AND b.paid_at < a.paid_at"
             " ORDER BY b.paid_at DESC LIMIT 2",
+            "SELECT b.id % 900 FROM items b WHERE b.key = a.key AND b.term > 1 LIMIT 2",
             "SELECT count(*) FROM items b WHERE b.key = a.key AND b.amount > a.amount",
             "SELECT sum(id) FROM items b WHERE b.key = a.key AND b.id <> a.id GROUP BY grade",
         ]
@@ -172,6 +176,33 @@ QUERIES = [
         f"SELECT {test} (SELECT b.term FROM items b WHERE b.key = a.key GROUP BY 1"
         " HAVING sum(b.id) > 4000), count(*) FROM items a WHERE id % 9 = 1 GROUP BY 1"
         for test in ["EXISTS", "term IN", "term > ALL"]
+    ),
+    *(
+        f"SELECT a.term, count(*) FROM (SELECT * FROM items WHERE id % 23 = 1) a {join} GROUP BY 1"
+        for condition in [
+            "b.id > (SELECT avg(c.id) FROM items c WHERE c.key = a.key)",
+            "a.id * 2 < (SELECT max(c.id) FROM items c WHERE c.term = b.term)",
+            "(a.id < b.id OR EXISTS (SELECT FROM items c WHERE c.id = a.term))",
+        ]
+        for join in [
+            f"LEFT JOIN items b ON b.key = a.key AND {condition}",
+            f"WHERE EXISTS (SELECT FROM items b WHERE b.key = a.key AND {condition})",
+            f"WHERE NOT EXISTS (SELECT FROM items b WHERE b.key = a.key AND {condition})",
+        ]
+    ),
+    "SELECT s.*, count(*) FROM items a, LATERAL (SELECT count(*), max(code) FROM unnest(codes) code"
+    " WHERE code > term) s GROUP BY 1, 2",
+    "SELECT count(*), sum(code) FROM items a LEFT JOIN LATERAL (SELECT code FROM unnest(codes) code"
+    " ORDER BY 1 DESC LIMIT 1) s ON true",
+    "SELECT fees, fees -> term, squares, count(*) FROM items GROUP BY 1, 2, 3",
+    "SELECT count(DISTINCT to_jsonb(amount)), count(DISTINCT (fees, term)),"
+    " count(DISTINCT jsonb_build_array(to_jsonb(amount) #>> '{}', label)),"
+    " count(DISTINCT jsonb_build_object('a', ARRAY[round(amount / 100, id % 30)])) FROM items",
+    "SELECT id, count(*) OVER (PARTITION BY to_jsonb(amount)) FROM items",
+    *(
+        f"SELECT count(*) FROM (SELECT to_jsonb(amount), fees FROM items {operation}"
+        " SELECT to_jsonb(round(amount, 7)), fees FROM items WHERE id % 3 = 0) s"
+        for operation in ["UNION", "EXCEPT ALL", "INTERSECT"]
     ),
 ]
 
@@ -225,6 +256,17 @@ def test_one_scan_returns_the_rows_of_the_row_path(connections, sql):
         "SELECT sum((SELECT term FROM items b WHERE b.key = a.key GROUP BY 1)) FROM items a",
         "SELECT percentile_cont(0.99999) WITHIN GROUP (ORDER BY paid_at - '2024-01-01')::text"
         " FROM items",
+        "SELECT any_value(DISTINCT fees), any_value(DISTINCT span) FROM items WHERE id = 20",
+        "SELECT sum((SELECT id FROM (SELECT * FROM items ORDER BY paid_at) b WHERE b.key = a.key"
+        " LIMIT 1)) FROM items a WHERE id < 20",
+        "SELECT sum((SELECT id FROM items b WHERE b.term = a.term ORDER BY grade"
+        " FETCH FIRST ROW WITH TIES)) FROM items a",
+        "SELECT sum((SELECT -code FROM unnest(codes) code LIMIT 1)) FROM items",
+        "SELECT jsonb_agg(DISTINCT fees)::text FROM items",
+        "SELECT fees::text, count(*) FROM items GROUP BY ROLLUP (fees)",
+        "SELECT count(*) FROM items a JOIN items b ON a.squares = b.squares WHERE b.id < 50",
+        "SELECT count(b.id) FROM items a LEFT JOIN items b ON b.id = a.term"
+        " AND b.id < (SELECT sum(10 / c.term) FROM items c WHERE c.id = a.id)",
         "SELECT count(*) FROM items, generate_series(1, id * 4500000::int8) WHERE id < 2",
     ],
 )

@@ -206,7 +206,8 @@ def test_one_scan_computes_the_query(columnar, pages, sql, expected_pattern):
             "filter: .* more than equalities",
         ),
         (
-            f"SELECT (SELECT amount {OF_BUYER} AND order_id < 99 LIMIT 1) FROM buyers b",
+            f"SELECT (SELECT amount {OF_BUYER} AND order_id < 99 LIMIT least(b.buyer_id, 1))"
+            " FROM buyers b",
             "select list: .* LIMIT",
         ),
         (

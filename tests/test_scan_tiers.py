@@ -95,6 +95,13 @@ def test_pruning_keeps_every_matching_row(cluster):
         ),
         *["early = 7", "early = 8", "late > 1e70", "note > 'b'", "note = repeat('z', 9000)"],
         *["c11", "NOT c11", "c11 IS NOT TRUE", "c2 > c3", "c6 NOT IN (0, NULL)"],
+        *(
+            f"{time} {sign} '{value}'"
+            for time in ["c4::timestamp", "c5::date", "date_trunc('week', c5)"]
+            for sign in ["<", "=", ">="]
+            for value in ["1969-12-29", "2000-01-01"]
+        ),
+        "(c5 AT TIME ZONE 'America/New_York')::date = '1999-12-31'",
     ]
     for index, values in enumerate(EDGE_VALUES.values()):
         column, listed_values = f"c{index}", f"('{values[1]}', '{values[-1]}')"
@@ -115,6 +122,8 @@ def test_pruning_keeps_every_matching_row(cluster):
         ("c0 = 0", 2),
         ("c2 > 1", 1),
         ("c4 = 'infinity'", 1),
+        ("c4 IS NOT NULL AND c4::timestamp > '2000-01-02'", 2),
+        ("c5 IS NOT NULL AND c5::date IN ('1970-01-01', '1980-01-01')", 4),
         ("c7 = 'a'", 1),
         (f"c7 = '{LONG_PREFIX}1'", 2),
         ("c11 IS NOT NULL", 2),

@@ -148,7 +148,7 @@ impl Interner {
         let hash = hasher.hash_one(bytes) as u32;
         let entry = indexes.entry(
             widen_hash(hash),
-            |&(index, _)| list.get(index as usize) == bytes,
+            |&(index, _)| are_bytes_equal(list.get(index as usize), bytes),
             |&(_, hash)| widen_hash(hash),
         );
         match entry {
@@ -159,7 +159,8 @@ impl Interner {
 
     #[inline]
     pub fn find_index(&self, bytes: &[u8]) -> Option<usize> {
-        let is_match = |&(index, _): &(u32, u32)| self.list.get(index as usize) == bytes;
+        let is_match =
+            |&(index, _): &(u32, u32)| are_bytes_equal(self.list.get(index as usize), bytes);
         let hash = widen_hash(self.hasher.hash_one(bytes) as u32);
         Some(self.indexes.find(hash, is_match)?.0 as usize)
     }
@@ -190,6 +191,22 @@ impl Interner {
 
     pub(crate) fn into_list(self) -> DatumList {
         self.list
+    }
+}
+
+/// Compares 4 to 16 bytes by two loads that may overlap, which is faster than a call of `memcmp`.
+#[inline(always)]
+fn are_bytes_equal(left: &[u8], right: &[u8]) -> bool {
+    #[inline(always)]
+    fn are_ends_equal<const LENGTH: usize>(left: &[u8], right: &[u8]) -> bool {
+        left.first_chunk::<LENGTH>() == right.first_chunk()
+            && left.last_chunk::<LENGTH>() == right.last_chunk()
+    }
+    match left.len() {
+        length if length != right.len() => false,
+        4..8 => are_ends_equal::<4>(left, right),
+        8..=16 => are_ends_equal::<8>(left, right),
+        _ => left == right,
     }
 }
 

@@ -90,8 +90,19 @@ pub fn get_sort_key(data_type: DataType, word: i64) -> i64 {
 }
 
 /// Returns the content of a varlena. For a TOAST pointer, it blocks.
-#[inline]
+#[inline(always)]
 pub fn get_payload(value: Value<'_>) -> Result<Cow<'_, [u8]>> {
+    match value {
+        // A one-byte header, other than that of a TOAST pointer.
+        Value::Bytes([header @ 3..=u8::MAX, content @ ..]) if header & 1 == 1 => {
+            Ok(Cow::Borrowed(content))
+        }
+        _ => parse_payload(value),
+    }
+}
+
+#[inline(never)]
+fn parse_payload(value: Value<'_>) -> Result<Cow<'_, [u8]>> {
     let Value::Bytes(datum) = value else {
         return Err(create_invalid_data_error(format!(
             "{value:?} is not a varlena"
@@ -126,10 +137,6 @@ pub fn append_inline_datum(value: Value<'_>, is_varlena: bool, output: &mut Vec<
 pub fn get_content(data_type: DataType, value: Value<'_>) -> Result<Cow<'_, [u8]>> {
     match (data_type, value) {
         (DataType::Uuid, Value::Bytes(bytes)) => Ok(Cow::Borrowed(bytes)),
-        // A one-byte header, other than that of a TOAST pointer.
-        (_, Value::Bytes([header @ 3..=u8::MAX, content @ ..])) if header & 1 == 1 => {
-            Ok(Cow::Borrowed(content))
-        }
         _ => get_payload(value),
     }
 }

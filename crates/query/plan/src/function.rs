@@ -222,6 +222,8 @@ pub enum JsonbFunction {
     ListMembers { is_text_variant: bool },
     /// The cast to `Text`.
     Format,
+    /// Returns `Text` that is the same for two values exactly if they are equal.
+    EncodeKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

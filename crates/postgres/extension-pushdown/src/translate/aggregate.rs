@@ -2,7 +2,7 @@
 
 use lakeshared_plan::{
     Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, DataType, Expression,
-    IntervalTotalFunction, NumberFunction, Plan, RowFunction, ScalarFunction,
+    IntervalTotalFunction, JsonbFunction, NumberFunction, Plan, RowFunction, ScalarFunction,
 };
 use pgrx::pg_sys::{self, Oid};
 
@@ -21,6 +21,8 @@ use super::top_n::check_sort_operator;
 use super::{Translator, Unsupported};
 use crate::nodes::{Expr, insert_unique, read_expressions, read_list};
 
+const JSONB_EQUAL_OPERATOR: Oid = Oid::from_u32(3240);
+
 /// Checks that scan nodes compare values of `operand` as `operator_oid` does in `collation`.
 pub fn check_equality_operator(
     operator_oid: Oid,
@@ -29,8 +31,8 @@ pub fn check_equality_operator(
 ) -> Result<(), Unsupported> {
     check_grouping_operator(operator_oid, operand, collation)?;
     get_padded_length(operand)?;
-    if operand.get_base_type() == pg_sys::INTERVALOID {
-        return Err(build_type_error("this comparison of", pg_sys::INTERVALOID));
+    if let type_oid @ (pg_sys::INTERVALOID | pg_sys::JSONBOID) = operand.get_base_type() {
+        return Err(build_type_error("this comparison of", type_oid));
     }
     Ok(())
 }
@@ -41,7 +43,9 @@ pub fn check_grouping_operator(
     operand: Expr,
     collation: Oid,
 ) -> Result<(), Unsupported> {
-    if get_comparison_operator(operator_oid) != Some(ComparisonOperator::Equal) {
+    if get_comparison_operator(operator_oid) != Some(ComparisonOperator::Equal)
+        && operator_oid != JSONB_EQUAL_OPERATOR
+    {
         return Err(build_operator_error(operator_oid));
     }
     check_groupable(operand, collation)
@@ -49,7 +53,7 @@ pub fn check_grouping_operator(
 
 fn check_groupable(operand: Expr, collation: Oid) -> Result<(), Unsupported> {
     let (data_type, type_oid) = (get_expression_type(operand), operand.get_base_type());
-    if is_opaque(data_type) && type_oid != pg_sys::INTERVALOID {
+    if is_opaque(data_type) && !matches!(type_oid, pg_sys::INTERVALOID | pg_sys::JSONBOID) {
         return Err(build_type_error("comparing values of", type_oid));
     }
     check_equality_collation(data_type, collation)
@@ -62,6 +66,9 @@ pub(super) fn normalize_key(
 ) -> Result<Option<Expression>, Unsupported> {
     if node.get_base_type() == pg_sys::INTERVALOID {
         return Ok(Some(to_sort_key(node, operand.clone()).expression));
+    } else if node.get_base_type() == pg_sys::JSONBOID {
+        let function = ScalarFunction::Jsonb(JsonbFunction::EncodeKey);
+        return Ok(Some(build_call(function, vec![operand.expression.clone()])));
     }
     let has_unknown_length = get_padded_length(node).is_err();
     has_unknown_length
@@ -251,9 +258,15 @@ impl Translator {
                 continue;
             };
             // The key has lost the form of the values, so one of them represents the group.
-            let order = ValueOrder::new(node, pg_sys::C_COLLATION_OID)?;
+            let (function, order) = match node.get_base_type() {
+                pg_sys::JSONBOID => (AggregateFunction::AnyValue, ValueOrder(None)),
+                _ => (
+                    AggregateFunction::Min,
+                    ValueOrder::new(node, pg_sys::C_COLLATION_OID)?,
+                ),
+            };
             let index = add_aggregate(Aggregate {
-                function: AggregateFunction::Min,
+                function,
                 argument: Some(order.encode_key(operand.expression)),
                 is_distinct: false,
                 filter: None,
@@ -460,6 +473,12 @@ impl Translator {
                 }
                 (AggregateKind::IntervalTotal { .. }, _) => {
                     return Err(Unsupported::new("a sum of DISTINCT intervals"));
+                }
+                (AggregateKind::Direct(AggregateFunction::AnyValue), Some(_)) => {
+                    return Err(build_type_error(
+                        "any_value of DISTINCT",
+                        argument.get_base_type(),
+                    ));
                 }
                 _ => {}
             }

@@ -12,7 +12,6 @@ use super::grouper::GroupIds;
 use crate::Result;
 
 const NO_VALUE: u32 = u32::MAX;
-const PAIR_CACHE_LENGTH: usize = 512;
 
 pub struct AnyValues {
     data_type: DataType,
@@ -43,17 +42,8 @@ impl AnyValues {
         vector: &Vector,
     ) -> Result<()> {
         self.indexes.resize(group_count, NO_VALUE);
-        // A direct-mapped cache of the pairs of a group and an integer that have been compared.
-        let mut compared_pairs = [(usize::MAX, 0); PAIR_CACHE_LENGTH];
-        for row in rows.iter_ones() {
-            let pair @ (group, integer) = (groups.get(row), vector.values[row]);
-            let slot = (group * 37).wrapping_add(integer as usize) % PAIR_CACHE_LENGTH;
-            if std::mem::replace(&mut compared_pairs[slot], pair) == pair
-                && vector.display_scales.is_none()
-            {
-                continue;
-            }
-            let (index, value) = (&mut self.indexes[group], vector.get_value(row));
+        groups.visit_new_values(rows, vector, |group, value| {
+            let index = &mut self.indexes[group];
             let current = match *index {
                 NO_VALUE => Value::Null,
                 index => self.values.get_value(index as usize),
@@ -62,8 +52,8 @@ impl AnyValues {
                 *index = self.values.get_row_count() as u32;
                 self.values.push_value(value);
             }
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     pub fn build_column(&self, groups: Range<usize>) -> Column {

@@ -77,9 +77,8 @@ impl Extremum {
                 );
             }
             self.datums.resize(group_count, Datum::Null);
-            return rows
-                .iter_ones()
-                .try_for_each(|row| self.add_datum(groups.get(row), vector.get_value(row)));
+            return groups
+                .visit_new_values(rows, vector, |group, value| self.add_datum(group, value));
         }
         let (data_type, inversion) = (self.data_type, self.get_inversion());
         let mut ranks = if is_float(data_type) {

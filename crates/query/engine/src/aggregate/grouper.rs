@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use lakeshared_columnar::{Bitmap, Bounds};
+use lakeshared_columnar::{Bitmap, Bounds, Value};
 use lakeshared_expression::batch::BatchColumn;
 use lakeshared_expression::kernels::{
     build_mask, collect_indexes, fill_masked, gather_values, map_values, subtract_rows, zip_values,
@@ -21,7 +21,9 @@ use super::representatives::Representatives;
 use super::wide_keys::WideKeyNumbering;
 use crate::Result;
 use crate::chunk::{Chunk, ChunkBuilder};
-use crate::keys::{DictionaryCache, KeyEncoder, KeyTable, has_distinct_entries, split_uuids};
+use crate::keys::{
+    DictionaryCache, KeyEncoder, KeyTable, UuidNumbering, has_distinct_entries, split_uuids,
+};
 
 /// Real groups start at 1. Unselected rows go to this one, so that kernels need no mask.
 pub const DISCARD_GROUP: u32 = 0;
@@ -56,6 +58,29 @@ impl GroupIds {
         }
     }
 
+    /// Like `visit_rows`, but can skip a row with the group and the value of an earlier one.
+    #[inline]
+    pub fn visit_new_values(
+        &self,
+        rows: &Bitmap,
+        vector: &Vector,
+        mut visit: impl FnMut(usize, Value<'_>) -> Result<()>,
+    ) -> Result<()> {
+        const CACHE_LENGTH: usize = 512;
+        // A direct-mapped cache of the pairs of a group and an integer that have been visited.
+        let mut visited_pairs = [(usize::MAX, 0); CACHE_LENGTH];
+        for row in rows.iter_ones() {
+            let pair @ (group, integer) = (self.get(row), vector.values[row]);
+            let slot = (group * 37).wrapping_add(integer as usize) % CACHE_LENGTH;
+            if std::mem::replace(&mut visited_pairs[slot], pair) != pair
+                || vector.display_scales.is_some()
+            {
+                visit(group, vector.get_value(row))?;
+            }
+        }
+        Ok(())
+    }
+
     #[inline]
     pub fn get(&self, row: usize) -> usize {
         match self {
@@ -69,6 +94,8 @@ pub struct Grouper {
     encoders: Vec<(KeyEncoder, DictionaryCache, Option<WideKeyNumbering>)>,
     /// The indexes of the `uuid` keys that are their own two words, because few seemed to repeat.
     split_uuid_indexes: Vec<usize>,
+    /// One for each key, if that is a `uuid`.
+    uuid_numberings: Vec<Option<UuidNumbering>>,
     table: GroupTable,
     representatives: Vec<Representatives>,
     dense_array: Option<DenseArray>,
@@ -128,6 +155,9 @@ impl Grouper {
             split_uuid_indexes: (0..key_types.len())
                 .filter(|&index| key_types[index] == DataType::Uuid)
                 .collect(),
+            uuid_numberings: (key_types.iter())
+                .map(|&data_type| (data_type == DataType::Uuid).then(UuidNumbering::default))
+                .collect(),
             table,
             representatives: (key_types.iter().enumerate())
                 .filter(|&(_, &data_type)| has_representations(data_type))
@@ -184,6 +214,9 @@ impl Grouper {
             + key_chunk_bytes
             + key_builder.get_byte_size()
             + encoder_bytes
+            + (self.uuid_numberings.iter().flatten())
+                .map(UuidNumbering::get_byte_size)
+                .sum::<usize>()
             + dense_bytes
             + (self.representatives.iter())
                 .map(Representatives::get_byte_size)
@@ -212,6 +245,9 @@ impl Grouper {
         {
             if self.split_uuid_indexes.contains(&index) {
                 words.extend(split_uuids(&key.get_vector()));
+                continue;
+            } else if let Some(numbering) = &mut self.uuid_numberings[index] {
+                words.push(numbering.assign_numbers(&key.get_vector(), selection));
                 continue;
             }
             // The meaning of the words cannot change once a group exists.

@@ -25,6 +25,8 @@ use crate::chunk::{Chunk, ChunkBuilder};
 use crate::pipeline::FilteredMorsel;
 
 const MAX_TABLE_GROUP_COUNT: usize = 1 << 17;
+/// The same with a `uuid` key, whose rows cost a merge more than a table outside the cache.
+const MAX_UUID_TABLE_GROUP_COUNT: usize = 1 << 18;
 
 /// The hash tables of all threads get this fraction of the available memory. A table can double
 /// with one batch.
@@ -40,7 +42,7 @@ const EXPECTED_ROW_COUNT: usize = 2 * BATCH_ROW_COUNT;
 
 /// A table should be bypassed if all rows of its thread leave fewer than this many in each group.
 const MIN_ROWS_PER_GROUP: usize = 8;
-/// The same for wide decimal keys, which a merge must encode and parse again.
+/// The same for `uuid` and wide decimal keys, which a merge must copy and encode again.
 const MIN_ROWS_PER_WIDE_GROUP: usize = 2;
 
 /// Rows whose keys expand to more than this on average never bypass the table, because each step of a
@@ -133,14 +135,19 @@ impl<'a> PartialAggregator<'a> {
         }
     }
 
+    fn has_uuid_key(&self) -> bool {
+        (self.grouping.keys.iter()).any(|key| key.data_type == DataType::Uuid)
+    }
+
     /// Tells whether the table has more groups than its rows would if each group were to get
     /// `MIN_ROWS_PER_GROUP` of the expected rows, in random order.
     fn predicts_few_duplicates(&self) -> bool {
         let (row_count, group_count) = (self.table_row_count, self.table.get_group_count());
-        let min_row_count = match self.grouping.keys.iter().any(Scalar::is_likely_wide) {
-            true => MIN_ROWS_PER_WIDE_GROUP,
-            false => MIN_ROWS_PER_GROUP,
-        };
+        let min_row_count =
+            match self.has_uuid_key() || self.grouping.keys.iter().any(Scalar::is_likely_wide) {
+                true => MIN_ROWS_PER_WIDE_GROUP,
+                false => MIN_ROWS_PER_GROUP,
+            };
         let max_group_count = (self.expected_row_count / min_row_count + 1) as f64;
         row_count >= BATCH_ROW_COUNT / 2
             && group_count * 2 > row_count
@@ -197,7 +204,11 @@ impl<'a> PartialAggregator<'a> {
         let can_bypass =
             self.table.count_key_content_bytes() <= self.table_row_count * MAX_BYPASSED_KEY_BYTES;
         self.is_bypass_predicted = can_bypass && self.predicts_few_duplicates();
-        if group_count < MAX_TABLE_GROUP_COUNT
+        let max_group_count = match self.has_uuid_key() {
+            true => MAX_UUID_TABLE_GROUP_COUNT,
+            false => MAX_TABLE_GROUP_COUNT,
+        };
+        if group_count < max_group_count
             && !self.is_bypass_predicted
             && self.table.get_byte_size() < thread_bytes / TABLE_MEMORY_DIVISOR
         {

@@ -8,7 +8,9 @@ use std::hash::BuildHasher;
 use foldhash::quality::RandomState;
 use lakeshared_columnar::{Bitmap, Bounds, DatumList};
 use lakeshared_expression::batch::split_into_batches;
-use lakeshared_expression::kernels::{collect_indexes, gather_values};
+use lakeshared_expression::kernels::{
+    build_zipped_mask, collect_indexes, fill_masked, gather_scattered, gather_values, map_values,
+};
 use lakeshared_expression::scalar::Scalar;
 use lakeshared_expression::value::get_content;
 use lakeshared_expression::vector::Vector;
@@ -21,7 +23,7 @@ use super::parallel::{compute_offsets, concatenate_slices, gather_rows};
 use super::sort::{KeyRun, build_index};
 use crate::Result;
 use crate::chunk::Chunk;
-use crate::keys::shorten_key;
+use crate::keys::{read_uuids, shorten_key};
 
 /// One work item checks this many slots for collisions.
 const CHECK_SLOT_COUNT: usize = 16_384;
@@ -59,15 +61,29 @@ struct ChunkEntries {
 impl KeyReader {
     /// Returns the hash and the entry of `content`. The entry of a long text has no indexes.
     #[inline]
-    fn read_key(&self, content: &[u8]) -> (i64, Entry) {
-        let entry = match <[u8; 16]>::try_from(content) {
-            Ok(bytes) if self.data_type == DataType::Uuid => Entry::from_le_bytes(bytes),
-            _ if content.len() < 16 => {
-                read_short_text(content) | (content.len() as u128) << TAG_SHIFT
-            }
-            _ => return (self.hasher.hash_one(content) as i64, LONG_TAG << TAG_SHIFT),
-        };
+    fn read_text(&self, content: &[u8]) -> (i64, Entry) {
+        if content.len() >= size_of::<Entry>() {
+            return (self.hasher.hash_one(content) as i64, LONG_TAG << TAG_SHIFT);
+        }
+        let entry = read_short_text(content) | (content.len() as u128) << TAG_SHIFT;
         (self.hasher.hash_one(entry) as i64, entry)
+    }
+
+    /// Returns a hash and an entry for each row of `vector`. Those outside `rows` are unspecified.
+    fn read_keys(&self, vector: &Vector, rows: &Bitmap) -> Result<(Vec<i64>, Vec<Entry>)> {
+        if self.data_type == DataType::Uuid {
+            let entries: Vec<Entry> = map_values(&read_uuids(vector), bytemuck::cast);
+            let hashes = entries
+                .iter()
+                .map(|entry| self.hasher.hash_one(entry) as i64);
+            return Ok((hashes.collect(), entries));
+        }
+        let (mut hashes, mut entries) = (vec![0; rows.len()], vec![0; rows.len()]);
+        for row in rows.iter_ones() {
+            let text = get_content(self.data_type, vector.get_value(row))?;
+            (hashes[row], entries[row]) = self.read_text(&text);
+        }
+        Ok((hashes, entries))
     }
 
     fn is_long(&self, entry: Entry) -> bool {
@@ -81,9 +97,17 @@ impl KeyReader {
             &Bitmap::new(chunk.row_count, true),
             |batch| {
                 let vector = key.evaluate(&batch, &batch.selection)?;
-                for row in vector.get_valid_rows(&batch.selection).iter_ones() {
+                let rows = vector.get_valid_rows(&batch.selection);
+                if self.data_type == DataType::Uuid {
+                    let (hashes, entries) = self.read_keys(&vector, &rows)?;
+                    let rows = collect_indexes(&rows);
+                    output.hashes.extend(gather_values(&hashes, &rows));
+                    output.entries.extend(gather_values(&entries, &rows));
+                    return Ok(());
+                }
+                for row in rows.iter_ones() {
                     let content = get_content(self.data_type, vector.get_value(row))?;
-                    let (hash, mut entry) = self.read_key(&content);
+                    let (hash, mut entry) = self.read_text(&content);
                     if self.is_long(entry) {
                         let key_index = output
                             .long_keys
@@ -196,30 +220,45 @@ impl ByteKeyIndex {
         self.index.get_byte_size() + size_of_val(self.entries.as_slice()) + long_key_bytes
     }
 
+    /// Removes the rows whose text differs from that of their stored entry.
+    fn compare_texts(
+        &self,
+        vector: &Vector,
+        (entries, stored_entries): (&[Entry], &[Entry]),
+        rows: &mut Bitmap,
+    ) -> Result<()> {
+        for row in collect_indexes(rows).into_iter().map(|row| row as usize) {
+            let is_equal = match self.get_long_key(stored_entries[row]) {
+                Some(stored_key) => {
+                    let text = get_content(self.keys.data_type, vector.get_value(row))?;
+                    stored_key == &*shorten_key(&text, self.keys.uses_digests)
+                }
+                None => stored_entries[row] == entries[row],
+            };
+            rows.set(row, is_equal);
+        }
+        Ok(())
+    }
+
     /// Removes the rows whose key is absent from `rows`, which are not NULL in `vector`, and returns
     /// the slots of the others.
     pub fn look_up(&self, vector: &Vector, rows: &mut Bitmap) -> Result<Vector> {
-        let get_key = |row| get_content(self.keys.data_type, vector.get_value(row));
-        let (mut hashes, mut entries) = (vec![0; rows.len()], vec![0; rows.len()]);
-        for row in rows.iter_ones() {
-            (hashes[row], entries[row]) = self.keys.read_key(&get_key(row)?);
-        }
-        let slots = self.index.find_slots(&hashes, rows);
-        let candidates = collect_indexes(rows);
-        let stored_entries = gather_values(&self.entries, &gather_values(&slots, &candidates));
-        for (row, stored_entry) in candidates.into_iter().zip(stored_entries) {
-            let row = row as usize;
-            let is_equal = match self.get_long_key(stored_entry) {
-                Some(stored_key) => {
-                    stored_key == &*shorten_key(&get_key(row)?, self.keys.uses_digests)
-                }
-                None => stored_entry == entries[row],
-            };
-            if !is_equal {
-                rows.set(row, false);
+        let (hashes, entries) = self.keys.read_keys(vector, rows)?;
+        let mut slots = self.index.find_slots(&hashes, rows);
+        fill_masked(&mut slots, rows, false, 0);
+        if rows.has_ones() {
+            let stored_entries = gather_scattered(&self.entries, &slots, |entry| entry);
+            if self.long_keys.iter().all(DatumList::is_empty) {
+                rows.intersect(&build_zipped_mask(
+                    &entries,
+                    &stored_entries,
+                    |left, right| left == right,
+                ));
+            } else {
+                self.compare_texts(vector, (&entries, &stored_entries), rows)?;
             }
         }
-        let words = slots.into_iter().map(i64::from).collect();
+        let words = map_values(&slots, i64::from);
         Ok(Vector::from_bounded_words(
             words,
             Bounds::new(0, self.entries.len() as i64),

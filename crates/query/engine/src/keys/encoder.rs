@@ -9,7 +9,7 @@ use foldhash::quality::FixedState;
 use lakeshared_columnar::{Bitmap, Bounds, DatumList, Interner, Interpretation, MAX_SCALE, Value};
 use lakeshared_expression::batch::Batch;
 use lakeshared_expression::decimal::Decimal128;
-use lakeshared_expression::kernels::map_values;
+use lakeshared_expression::kernels::{gather_scattered, map_values};
 use lakeshared_expression::numeric::Numeric;
 use lakeshared_expression::scalar::{Scalar, evaluate_scalars};
 use lakeshared_expression::value::{get_content, get_power_of_ten};
@@ -21,7 +21,7 @@ use super::table::mix_words;
 use crate::Result;
 
 /// The words of a dictionary with at most this many entries are cached between batches.
-const MAX_CACHED_DICTIONARY_LEN: usize = 16_384;
+pub const MAX_CACHED_DICTIONARY_LEN: usize = 16_384;
 
 /// A numeric is its own word if its mantissa at the encoder's scale lies within these bounds. The
 /// words of interned numerics are above them.
@@ -150,26 +150,27 @@ fn hash_values(data_type: DataType, vector: &Rc<Vector>) -> Result<Rc<Vector>> {
     Ok(encode_vector(data_type, 0, vector, &rows, cache, hash_bytes)?.replace_nulls_with_zero())
 }
 
+/// Returns the `uuid` of each row. That of a NULL row is unspecified.
+pub fn read_uuids(vector: &Vector) -> Vec<[i64; 2]> {
+    match &vector.interpretation {
+        Interpretation::Datums(datums) if datums.get_buffers().0.len() == datums.len() * 16 => {
+            let (uuids, _) = datums.get_buffers().0.as_chunks::<16>();
+            let entries = map_values(&vector.values, |entry| entry as u32);
+            gather_scattered(uuids, &entries, bytemuck::cast)
+        }
+        // A NULL row can refer to an empty entry.
+        interpretation => map_values(&vector.values, |entry| {
+            match interpretation.get_value(entry) {
+                Value::Bytes(bytes) => bytemuck::try_pod_read_unaligned(bytes).unwrap_or([0; 2]),
+                _ => [0; 2],
+            }
+        }),
+    }
+}
+
 /// Returns the two words of each `uuid`.
 pub fn split_uuids(vector: &Vector) -> [Rc<Vector>; 2] {
-    let pairs =
-        match &vector.interpretation {
-            Interpretation::Datums(datums) if datums.get_buffers().0.len() == datums.len() * 16 => {
-                let (uuids, _) = datums.get_buffers().0.as_chunks::<16>();
-                Vec::from_iter(
-                    (vector.values.iter()).map(|&entry| bytemuck::cast(uuids[entry as usize])),
-                )
-            }
-            // A NULL row can refer to an empty entry.
-            interpretation => Vec::from_iter(vector.values.iter().map(|&entry| {
-                match interpretation.get_value(entry) {
-                    Value::Bytes(bytes) => {
-                        bytemuck::try_pod_read_unaligned(bytes).unwrap_or([0_i64; 2])
-                    }
-                    _ => [0; 2],
-                }
-            })),
-        };
+    let pairs = read_uuids(vector);
     [0, 1].map(|index| {
         Rc::new(Vector::from_words(
             map_values(

@@ -15,6 +15,8 @@ const NO_INDEX: u32 = u32::MAX;
 const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 const PREFETCH_DISTANCE: usize = 16;
+/// More words than this exceed the second cache level, so a probe also prefetches its stored key.
+const MAX_CACHED_WORD_COUNT: usize = 1 << 15;
 
 /// Mixes each of `words` into its hash. The high bits are the best.
 pub fn mix_words(hashes: &[u64], words: &[i64]) -> Vec<u64> {
@@ -144,10 +146,22 @@ impl KeyTable {
         self.words.resize((first_index + key_count) * width, 0);
         let (words, slots) = (self.words.as_mut_slice(), self.slots.as_mut_slice());
         let (mask, mut len) = (slots.len() - 1, first_index);
+        let is_large = first_index * width > MAX_CACHED_WORD_COUNT;
         let (mut indexes, mut new_positions) = (vec![0; key_count], vec![0; key_count]);
         for (position, index) in indexes.iter_mut().enumerate() {
-            if let Some(&later_hash) = hashes.get(position + PREFETCH_DISTANCE) {
+            if let Some(&later_hash) = hashes.get(position + 2 * PREFETCH_DISTANCE) {
                 prefetch(&slots[(later_hash >> 32) as usize & mask]);
+            }
+            if is_large && let Some(&later_hash) = hashes.get(position + PREFETCH_DISTANCE) {
+                let [first, second] =
+                    [0, 1].map(|step| slots[((later_hash >> 32) as usize + step) & mask]);
+                let is_first = first.hash == (later_hash >> 32) as u32;
+                let index = std::hint::select_unpredictable(is_first, first.index, second.index);
+                let start = (index as usize).min(len) * width;
+                if let Some(key @ [first_word, ..]) = words.get(start..start + width) {
+                    prefetch(first_word);
+                    prefetch(&key[width - 1]);
+                }
             }
             // The key is stored as if it were new, which saves a branch that is hard to predict.
             for (word, column) in words[len * width..][..width].iter_mut().zip(columns) {

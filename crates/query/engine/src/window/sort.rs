@@ -1,16 +1,19 @@
 //! Sorts rows by normalized keys: unsigned integers with the order of the values, and few bits.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 use std::rc::Rc;
 
-use lakeshared_columnar::{Column, Interpretation};
+use foldhash::fast::RandomState;
+use lakeshared_columnar::{Column, Interpretation, Value};
+use lakeshared_expression::function::get_order_key_bytes;
 use lakeshared_expression::kernels::{
     build_zipped_mask, fill_masked, gather_values, map_values, run_vectorized, zip_values,
 };
 use lakeshared_expression::value::{compare_values, get_content};
 use lakeshared_expression::vector::{Rows, Vector};
 use lakeshared_plan::{DataType, SortKey};
-use lakeshared_scheduler::{ExecutionContext, map_items};
+use lakeshared_scheduler::{ExecutionContext, map_items, yield_if_due};
 
 use crate::Result;
 use crate::ties::has_ordered_integers;
@@ -24,6 +27,8 @@ const YIELD_INTERVAL: usize = 4096;
 /// One work item assigns this many entries to their ranges.
 const SLICE_LENGTH: usize = 32_768;
 const SAMPLES_PER_RANGE: usize = 16;
+/// A hash table of this many values stays in the cache, and needs no memory grant.
+const MAX_MERGED_VALUE_COUNT: usize = 8192;
 
 pub struct RowOrder {
     pub rows: Vec<u32>,
@@ -86,21 +91,60 @@ pub fn normalize_column(
     Ok(keys)
 }
 
-/// The first eight bytes and all bytes by which a value is compared, if any, and one of its rows.
-type DistinctValue<'a> = ((u64, Cow<'a, [u8]>), usize);
+/// The first 16 bytes and all bytes by which a value is compared, if any, and one of its rows.
+type DistinctValue<'a> = ((u128, Cow<'a, [u8]>), usize);
+
+/// Returns bytes that have the order of `value`, if there are any.
+fn get_ordered_bytes(data_type: DataType, value: Value<'_>) -> Result<Option<Cow<'_, [u8]>>> {
+    Ok(match data_type {
+        DataType::Text | DataType::Uuid => Some(get_content(data_type, value)?),
+        DataType::OrderKey => match get_content(data_type, value)? {
+            Cow::Borrowed(payload) => get_order_key_bytes(payload)?.map(Cow::Borrowed),
+            Cow::Owned(_) => None,
+        },
+        _ => None,
+    })
+}
+
+/// Gives rows with identical datums the entry of the first of them, so that fewer values are sorted.
+/// It stops if the first rows rarely repeat.
+fn merge_equal_entries(vector: &Vector, entries: &mut [u32]) {
+    const PROBE_ROW_COUNT: usize = 1024;
+    const MIN_PROBE_HIT_COUNT: usize = 32;
+    let Interpretation::Datums(datums) = &vector.interpretation else {
+        return;
+    };
+    if datums.len() * 8 < entries.len() {
+        return;
+    }
+    let mut first_entries = HashMap::<&[u8], u32, RandomState>::default();
+    for (row, entry) in entries.iter_mut().enumerate() {
+        if row == PROBE_ROW_COUNT && row - first_entries.len() < MIN_PROBE_HIT_COUNT
+            || first_entries.len() > MAX_MERGED_VALUE_COUNT
+        {
+            return;
+        } else if row.is_multiple_of(YIELD_INTERVAL) {
+            yield_if_due();
+        }
+        let datum = datums.get(vector.values[row] as usize);
+        *entry = *first_entries.entry(datum).or_insert(*entry);
+    }
+}
 
 /// Returns the dense rank of each value. It compares each dictionary entry, not each row.
 fn rank_values(vector: &Vector, data_type: DataType, context: &ExecutionContext) -> Result<Vector> {
     let min_entry = vector.bounds.min;
-    let entries = map_values(&vector.values, move |entry| (entry - min_entry) as u32);
+    let mut entries = map_values(&vector.values, move |entry| (entry - min_entry) as u32);
+    merge_equal_entries(vector, &mut entries);
     let mut ranks = vec![0; vector.bounds.get_span() as usize + 1];
-    let has_bytes = matches!(data_type, DataType::Text | DataType::Uuid);
+    let mut has_bytes = true;
     let (mut reservation, mut content_bytes) = (context.create_reservation(), 0);
     let mut values: Vec<DistinctValue<'_>> = Vec::new();
     for (row, &entry) in entries.iter().enumerate() {
         if vector.is_valid(row) && std::mem::replace(&mut ranks[entry as usize], 1) == 0 {
-            let content = has_bytes.then(|| get_content(data_type, vector.get_value(row)));
-            let (content, mut prefix) = (content.transpose()?.unwrap_or_default(), [0; 8]);
+            let content = get_ordered_bytes(data_type, vector.get_value(row))?;
+            has_bytes &= content.is_some();
+            let (content, mut prefix) = (content.unwrap_or_default(), [0; 16]);
             let length = content.len().min(prefix.len());
             prefix[..length].copy_from_slice(&content[..length]);
             if let Cow::Owned(bytes) = &content {
@@ -113,7 +157,7 @@ fn rank_values(vector: &Vector, data_type: DataType, context: &ExecutionContext)
                     }
                 })?;
             }
-            values.push(((u64::from_be_bytes(prefix), content), row));
+            values.push(((u128::from_be_bytes(prefix), content), row));
         }
     }
     let (mut comparison_count, mut status) = (0usize, Ok(()));

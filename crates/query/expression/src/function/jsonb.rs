@@ -19,7 +19,7 @@ use super::{MAX_BATCH_RESULT_BYTES, check_result_size, push_varlena_parts};
 use crate::Result;
 use crate::error::{check_depth, create_invalid_data_error, create_sql_error};
 use crate::numeric::Numeric;
-use crate::value::{get_content, get_payload};
+use crate::value::get_payload;
 use crate::vector::Vector;
 
 /// The child count of a header, and the length or end offset of an entry.
@@ -66,7 +66,7 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
         (ListElements | ListTexts | ListKeys | ListMembers { .. }, [OpaqueBytes]) => {
             Some(OpaqueBytes)
         }
-        (Format, [OpaqueBytes]) => Some(Text),
+        (Format | EncodeKey, [OpaqueBytes]) => Some(Text),
         (HasKey, [OpaqueBytes, Text]) | (Contains, [OpaqueBytes, OpaqueBytes]) => Some(Bool),
         _ => None,
     }
@@ -76,7 +76,7 @@ pub fn get_result_type(function: JsonbFunction, types: &[DataType]) -> Option<Da
 pub fn can_refuse(function: JsonbFunction) -> bool {
     matches!(
         function,
-        GetText | GetPathText | ListTexts | Contains | Format
+        GetText | GetPathText | ListTexts | Contains | Format | EncodeKey
     )
 }
 
@@ -90,6 +90,12 @@ pub fn apply(
     let child = match (function, values.get(1)) {
         (ListKeys, _) => return root.push_keys(output),
         (ListMembers { is_text_variant }, _) => return root.push_members(is_text_variant, output),
+        (EncodeKey, _) => {
+            let mut key = Vec::with_capacity(payload.len());
+            root.append_key(&mut key, 0)?;
+            super::push_varlena(&key, output);
+            return Ok(());
+        }
         (Format, _) => {
             let mut text = Vec::with_capacity(payload.len());
             match root.header & HEADER_SCALAR {
@@ -149,7 +155,7 @@ pub fn extract_fields(
     let key = get_payload(key)?;
     let result_type = if function == Get { OpaqueBytes } else { Text };
     let push_field = |row, output: &mut ColumnBuilder| {
-        let payload = get_content(OpaqueBytes, documents.get_value(row))?;
+        let payload = get_payload(documents.get_value(row))?;
         let field = Container::parse(&payload)?.get_field(&key)?;
         push_child(field, function == GetText, output)?;
         check_result_size(output.get_byte_size(), MAX_BATCH_RESULT_BYTES)
@@ -374,6 +380,37 @@ impl<'a> Container<'a> {
             ]);
         }
         list.finish_array(output);
+        Ok(())
+    }
+
+    /// Appends the header, and then the kind and the content of each child, with numbers at their least
+    /// scale. The bytes are no prefix of those of another container.
+    fn append_key(&self, key: &mut Vec<u8>, depth: usize) -> Result<()> {
+        check_depth(depth)?;
+        key.extend_from_slice(&self.header.to_le_bytes());
+        for child in self.list_children(0) {
+            let child = child?;
+            let mut append_content = |content: &[u8]| {
+                key.extend_from_slice(&(child.kind | content.len() as u32).to_le_bytes());
+                key.extend_from_slice(content);
+            };
+            match child.kind {
+                KIND_CONTAINER => {
+                    append_content(&[]);
+                    Container::parse(child.data)?.append_key(key, depth + 1)?;
+                }
+                KIND_NUMERIC => child.use_payload(true, |parts| {
+                    let mut text = parts[0];
+                    if text.contains(&b'.') {
+                        while let [rest @ .., b'0'] = text {
+                            text = rest;
+                        }
+                    }
+                    append_content(text.strip_suffix(b".").unwrap_or(text))
+                })?,
+                _ => append_content(child.data),
+            }
+        }
         Ok(())
     }
 

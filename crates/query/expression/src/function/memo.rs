@@ -29,6 +29,10 @@ const BYPASS_FACTOR: usize = 32;
 /// Clearing this many slots of a window costs about as much as hashing one row.
 const WINDOW_SLOTS_PER_ROW: u64 = 32;
 
+/// The rows of a segment rarely share the entries of a longer list of datums.
+const MAX_SHARED_DICTIONARY_LEN: usize = 16_384;
+const MAX_SHORT_VARLENA_BYTES: usize = 512;
+
 static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// The results of one function, in a table for each thread that evaluates it.
@@ -74,6 +78,26 @@ impl Memo {
         };
         self.idle_tables.lock().push(table);
         Ok(results)
+    }
+
+    /// Tells whether a lookup would hash the varlenas of most `rows` of `key`, all of which are short
+    /// and stored uncompressed.
+    pub fn hashes_short_varlenas(key: &Vector, rows: &Bitmap) -> bool {
+        let Interpretation::Datums(datums) = &key.interpretation else {
+            return false;
+        };
+        // Later batches can find the entries of a list that a column or a table of results also holds.
+        let is_shared = Arc::strong_count(datums) > 1;
+        let has_few_repeats = datums.len() > MAX_SHARED_DICTIONARY_LEN
+            || (!is_shared && 2 * datums.len() > rows.count_ones());
+        let is_short = |row: usize| match datums.get(key.values[row] as usize) {
+            datum @ [header, ..] => {
+                let is_plain = (header & 1 == 1 && *header != 1) || header & 3 == 0;
+                is_plain && datum.len() <= MAX_SHORT_VARLENA_BYTES
+            }
+            [] => true,
+        };
+        has_few_repeats && rows.iter_ones().all(is_short)
     }
 
     /// Tells whether a lookup of `key` needs no hashing.

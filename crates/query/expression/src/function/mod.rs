@@ -27,14 +27,14 @@ use lakeshared_collation::check_locale;
 use lakeshared_columnar::{Bitmap, ColumnBuilder, DatumList, Interpretation, Value};
 use lakeshared_pgformat::varlena::MAX_SHORT_PAYLOAD_LENGTH;
 use lakeshared_plan::{
-    DataType, ErrorFunction, FastPath, IntervalTotalFunction, NumberFunction, RowFunction,
-    ScalarFunction, SortOrder, TextFunction, TimeFunction,
+    DataType, ErrorFunction, FastPath, IntervalTotalFunction, JsonbFunction, NumberFunction,
+    RowFunction, ScalarFunction, SortOrder, TextFunction, TimeFunction,
 };
 
 pub use self::array::{visit_array_elements, visit_element_values};
 pub(crate) use self::memo::Memo;
 pub(crate) use self::number::convert_numeric_to_float;
-pub use self::order::{compare_order_keys, interpolate_interval_keys};
+pub use self::order::{compare_order_keys, get_order_key_bytes, interpolate_interval_keys};
 pub use self::position::{approximate_value, has_buckets};
 use self::text::TextState;
 pub(crate) use self::time_format::find_format_unit;
@@ -249,8 +249,36 @@ impl Call {
         Ok(Rc::new(results))
     }
 
+    /// Tells whether the function takes varlenas, and less time for short ones than a lookup of them.
+    fn is_cheaper_than_hashing(&self) -> bool {
+        use JsonbFunction::{Get, GetPath, GetPathText, GetText, HasKey};
+        use TextFunction::*;
+        match &self.function {
+            ScalarFunction::Jsonb(Get | GetText | GetPath | GetPathText | HasKey) => true,
+            ScalarFunction::Postgres(function) => function.fast_path == Some(FastPath::ParseNumber),
+            ScalarFunction::Text(function) => matches!(
+                function,
+                Length
+                    | Concatenate
+                    | Join
+                    | Substring
+                    | Left
+                    | Right
+                    | Position
+                    | StartsWith
+                    | Trim { .. }
+                    | MapCharacters(_)
+            ),
+            _ => false,
+        }
+    }
+
     fn evaluate_distinct_rows(&self, arguments: &[Rc<Vector>], rows: &Bitmap) -> Result<Vector> {
-        if self.varying_indexes.is_empty() {
+        let is_hashed_by_row =
+            |&index: &usize| Memo::hashes_short_varlenas(&arguments[index], rows);
+        if self.varying_indexes.is_empty()
+            || (self.is_cheaper_than_hashing() && self.varying_indexes.iter().any(is_hashed_by_row))
+        {
             return self.evaluate_each_row(arguments, rows);
         }
         let keys: Vec<&Vector> = self

@@ -82,6 +82,14 @@ pub fn apply(
     Ok(())
 }
 
+/// Returns the part of a key's `payload` that is compared as bytes, or `None` if a locale orders it.
+pub fn get_order_key_bytes(payload: &[u8]) -> Result<Option<&[u8]>> {
+    Ok(match parse_key(payload)? {
+        Key::Ranked { rank, .. } => Some(rank),
+        Key::Text { kind, text, .. } => (kind == KIND_C_TEXT).then(|| text.to_bytes()),
+    })
+}
+
 /// Compares the payloads of two keys of one `SortOrder`.
 pub fn compare_order_keys(left: &[u8], right: &[u8]) -> Result<Ordering> {
     match (parse_key(left)?, parse_key(right)?) {

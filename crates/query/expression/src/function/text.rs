@@ -87,16 +87,15 @@ fn find_substring<'t>(
     integer: i64,
     length: Option<i64>,
 ) -> Result<&'t str> {
-    let count_characters = || text.chars().count() as i64;
     let (start, end) = match function {
         _ if length.is_some_and(|length| length < 0) => {
             let message = "negative substring length not allowed";
             return Err(create_sql_error("22011", message));
         }
-        Left if integer < 0 => (0, count_characters() + integer),
+        Left if integer < 0 => (0, count_characters(text) + integer),
         Left => (0, integer),
         Right if integer < 0 => (-integer, i64::MAX),
-        Right => (count_characters() - integer, i64::MAX),
+        Right => (count_characters(text) - integer, i64::MAX),
         _ => (
             integer - 1,
             length.map_or(i64::MAX, |length| integer - 1 + length),
@@ -114,15 +113,12 @@ pub fn slice_rows(
     let texts = &arguments[0];
     Ok(match (function, arguments.len()) {
         (Substring | Left | Right, _) => {
-            let mut datum = Vec::new();
             // Parts often repeat, and later operators are faster on the builder's dictionary.
             Some(Vector::try_from_rows(Text, rows, |row, output| {
                 let text = get_text(texts.get_value(row))?;
                 let length = arguments.get(2).map(|lengths| lengths.values[row]);
                 let part = find_substring(function, &text, arguments[1].values[row], length)?;
-                datum.clear();
-                append_packed(&mut datum, part.as_bytes());
-                output.push_datum_bytes(&datum);
+                push_varlena(part.as_bytes(), output);
                 check_result_size(output.get_byte_size(), MAX_BATCH_RESULT_BYTES)
             })?)
         }
@@ -169,7 +165,6 @@ pub fn apply(
         _ => None,
     });
     let (integer, length) = (integers.next().unwrap_or(0), integers.next());
-    let count_characters = |text: &str| text.chars().count() as i64;
     let mut push_text = |text: &str| push_varlena(text.as_bytes(), output);
     match function {
         Concatenate | Join | Md5 => {
@@ -380,6 +375,14 @@ fn get_text(value: Value<'_>) -> Result<Cow<'_, str>> {
             .map_err(|error| error.utf8_error()),
     };
     text.map_err(create_invalid_data_error)
+}
+
+#[inline]
+fn count_characters(text: &str) -> i64 {
+    match text.is_ascii() {
+        true => text.len() as i64,
+        false => text.chars().count() as i64,
+    }
 }
 
 /// Returns the characters with zero-based indexes in `start..end`.

@@ -215,8 +215,6 @@ pub fn shift_times(
     time_zone: &ZoneRules,
     arguments: &[Rc<Vector>],
 ) -> Option<Vector> {
-    /// A local time that is this far from a transition is neither skipped nor repeated.
-    const MARGIN_SECONDS: i64 = 8 * SECONDS_PER_DAY;
     let interval = Interval::from_value(arguments[1].get_value(0))
         .ok()
         .filter(|interval| interval.months == 0)?;
@@ -235,9 +233,9 @@ pub fn shift_times(
         .and(create_timestamp(last, 0))
         .ok()?;
     let has_one_offset = time_zone
-        .find_offset(first - MARGIN_SECONDS)
+        .find_offset(first - ZoneRules::MARGIN_SECONDS)
         .1
-        .contains(&(last + MARGIN_SECONDS));
+        .contains(&(last + ZoneRules::MARGIN_SECONDS));
     (day_shift == 0 || has_one_offset).then(|| {
         let values = map_values(&arguments[0].values, move |time| time + shift);
         Vector::from_bounded_words(values, Bounds::new(min + shift, max + shift), None)

@@ -64,10 +64,8 @@ pub fn convert_time_zone(
     operand: &Vector,
     active: &Bitmap,
 ) -> Result<Vector> {
-    if source_type == DataType::TimestampTz
-        && let Some(local_times) = add_common_offset(time_zone, operand)
-    {
-        return Ok(local_times);
+    if let Some(times) = shift_by_common_offset(source_type, time_zone, operand) {
+        return Ok(times);
     }
     // Adjacent rows often have the same offset.
     let (mut offset, mut seconds) = (0, 0..0);
@@ -87,21 +85,35 @@ pub fn convert_time_zone(
     })
 }
 
-/// Returns `None` unless all `times` have one UTC offset and a valid local time.
-fn add_common_offset(time_zone: &ZoneRules, times: &Vector) -> Option<Vector> {
+/// Returns `None` unless all `times` have one UTC offset and a valid result.
+fn shift_by_common_offset(
+    source_type: DataType,
+    time_zone: &ZoneRules,
+    times: &Vector,
+) -> Option<Vector> {
     let Bounds { min, max } = Bounds::from_values(&times.values);
     let [min_second, max_second] = [min, max].map(|time| get_second(DataType::TimestampTz, time));
-    let (offset, seconds) = time_zone.find_offset(min_second);
+    let (sign, margin) = match source_type {
+        DataType::TimestampTz => (1, 0),
+        _ if is_finite(source_type, min) && is_finite(source_type, max) => {
+            (-1, ZoneRules::MARGIN_SECONDS)
+        }
+        _ => return None,
+    };
+    let (offset, seconds) = time_zone.find_offset(min_second - margin);
+    let offset = sign * offset;
     let is_valid = |second| create_timestamp(second + offset, 0).is_ok();
     let shift = offset * MICROS_PER_SECOND;
-    (seconds.contains(&max_second) && is_valid(min_second) && is_valid(max_second)).then(|| {
-        let values = map_values(&times.values, move |time| time + shift);
-        Vector::from_bounded_words(
-            values,
-            Bounds::new(min + shift, max + shift),
-            times.validity.clone(),
-        )
-    })
+    (seconds.contains(&(max_second + margin)) && is_valid(min_second) && is_valid(max_second)).then(
+        || {
+            let values = map_values(&times.values, move |time| time + shift);
+            Vector::from_bounded_words(
+                values,
+                Bounds::new(min + shift, max + shift),
+                times.validity.clone(),
+            )
+        },
+    )
 }
 
 #[inline]

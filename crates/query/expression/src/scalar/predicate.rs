@@ -18,7 +18,7 @@ use crate::decimal::{Decimals, WideDecimals};
 use crate::kernels::{
     build_zipped_mask, fill_masked, intersect_validity, subtract_rows, try_filter_rows,
 };
-use crate::value::{compare_values, is_float};
+use crate::value::{compare_values, get_content, is_float};
 use crate::vector::{Vector, combine_validity};
 
 #[derive(Debug)]
@@ -321,6 +321,18 @@ pub fn compare_vectors(
             &left.to_sort_keys(data_type).values,
             &right.to_sort_keys(data_type).values,
         ),
+        DataType::Text | DataType::Uuid
+            if matches!(
+                operator,
+                ComparisonOperator::Equal | ComparisonOperator::NotEqual
+            ) =>
+        {
+            try_filter_rows(&valid_rows, |row| {
+                let is_equal = get_content(data_type, left.get_value(row))?
+                    == get_content(data_type, right.get_value(row))?;
+                Ok(is_equal == (operator == ComparisonOperator::Equal))
+            })?
+        }
         _ => try_filter_rows(&valid_rows, |row| {
             compare_values(data_type, left.get_value(row), right.get_value(row))
                 .map(|ordering| is_satisfied(operator, ordering))

@@ -13,6 +13,9 @@ const SECONDS_PER_CYCLE: i64 = DAYS_PER_400_YEARS * SECONDS_PER_DAY;
 pub struct ZoneRules(TimeZone);
 
 impl ZoneRules {
+    /// A local time that is this far from a transition is neither skipped nor repeated.
+    pub const MARGIN_SECONDS: i64 = 8 * SECONDS_PER_DAY;
+
     pub fn new(time_zone: TimeZone) -> ZoneRules {
         ZoneRules(time_zone)
     }

@@ -21,6 +21,7 @@ mod session;
 mod source;
 mod stall_meter;
 mod stream;
+mod time_conversions;
 mod warming;
 
 use std::net::TcpListener;

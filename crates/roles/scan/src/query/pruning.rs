@@ -7,6 +7,7 @@ use lakeshared_plan::{ComparisonOperator, DataType, Expression, ScanColumn};
 use lakeshared_types::{Datum, TableDescriptor};
 
 use super::indexed_rows::Equality;
+use super::time_conversions::{compute_time_bounds, is_converted_column};
 use crate::image::get_address_bounds;
 use crate::table::{RowFilter, SealedRows};
 
@@ -17,11 +18,11 @@ pub struct SegmentFilter<'a> {
 
 impl<'a> SegmentFilter<'a> {
     /// Uses only the predicates before the first that can raise an error, which skipping a segment
-    /// could hide.
+    /// could hide. Whether the conversion of a time can depends on the bounds of its column.
     pub fn new(columns: &'a [ScanColumn], predicates: &'a [Expression]) -> SegmentFilter<'a> {
         let count = predicates
             .iter()
-            .take_while(|predicate| is_infallible(predicate))
+            .take_while(|predicate| is_infallible(predicate, &is_converted_column))
             .count();
         SegmentFilter {
             columns,
@@ -34,6 +35,19 @@ impl<'a> SegmentFilter<'a> {
         &self,
         describe_column: impl Fn(&ScanColumn, Option<KeyKind>) -> Option<Operand>,
     ) -> bool {
+        let describe_time_column = |index: usize| {
+            let column = self.columns.get(index)?;
+            let kind = is_ordered_by_word(column.data_type).then_some(KeyKind::Word)?;
+            let (min, max) = describe_column(column, Some(kind))?
+                .keys
+                .to_words()?
+                .into_inner();
+            (min <= max).then(|| (column.data_type, Bounds::new(min, max)))
+        };
+        let describe_conversion = |expression: &Expression| {
+            let (_, bounds) = compute_time_bounds(expression, &describe_time_column)?;
+            Operand::from_bounds(Some(KeyKind::Word), bounds)
+        };
         let describe_operand = |expression: &Expression| match expression {
             Expression::Column(index) => (self.columns.get(*index))
                 .and_then(|column| describe_column(column, select_key_kind(column.data_type)))
@@ -41,9 +55,12 @@ impl<'a> SegmentFilter<'a> {
             Expression::Constant { data_type, value } => {
                 Operand::from_constant(select_key_kind(*data_type), value)
             }
-            _ => Operand::UNKNOWN,
+            _ => describe_conversion(expression).unwrap_or(Operand::UNKNOWN),
         };
-        (self.predicates.iter()).all(|predicate| may_yield(predicate, true, &describe_operand))
+        let is_bounded = |expression: &Expression| describe_conversion(expression).is_some();
+        (self.predicates.iter())
+            .take_while(|predicate| is_infallible(predicate, &is_bounded))
+            .all(|predicate| may_yield(predicate, true, &describe_operand))
     }
 
     fn may_match_summary(&self, summary: &ImageSummary, row_group: Option<usize>) -> bool {
@@ -85,7 +102,10 @@ impl<'a> SegmentFilter<'a> {
             },
             _ => None,
         };
-        self.predicates.iter().filter_map(get_equality).collect()
+        (self.predicates.iter())
+            .take_while(|predicate| is_infallible(predicate, &|_| false))
+            .filter_map(get_equality)
+            .collect()
     }
 }
 
@@ -190,15 +210,20 @@ fn get_constant_word(expression: &Expression) -> Option<i64> {
     }
 }
 
-fn is_infallible(expression: &Expression) -> bool {
+/// `is_infallible_operand` decides for the expressions other than tests, columns and constants.
+fn is_infallible(
+    expression: &Expression,
+    is_infallible_operand: &impl Fn(&Expression) -> bool,
+) -> bool {
+    let test_operand = |operand: &Expression| is_infallible(operand, is_infallible_operand);
     match expression {
         Expression::Column(_) | Expression::Constant { .. } => true,
-        Expression::Compare { left, right, .. } => is_infallible(left) && is_infallible(right),
-        Expression::And(operands) | Expression::Or(operands) => operands.iter().all(is_infallible),
+        Expression::Compare { left, right, .. } => test_operand(left) && test_operand(right),
+        Expression::And(operands) | Expression::Or(operands) => operands.iter().all(test_operand),
         Expression::Not(operand)
         | Expression::IsNull(operand)
-        | Expression::InList { operand, .. } => is_infallible(operand),
-        _ => false,
+        | Expression::InList { operand, .. } => test_operand(operand),
+        _ => is_infallible_operand(expression),
     }
 }
 

@@ -6,7 +6,8 @@ use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, SubPlan};
 
 use super::extremes::{Extremes, estimate_collision_rate, reduce_to_extremes};
-use super::query::{finish_query, list_init_plan_parameters};
+use super::outer_rows::describe_outer_rows;
+use super::query::{describe_query_source, finish_query, list_init_plan_parameters};
 use super::subplan::{Lowered, allocate_range_index};
 use super::window::{add_limit_window, partition_windows};
 use super::{build_condition, build_subquery_source, estimate_distinct_count};
@@ -17,9 +18,27 @@ use crate::planner::Root;
 use crate::source::{Condition, Input, Source, SubquerySource};
 use crate::translate::Unsupported;
 
+/// Describes the `FROM` and `WHERE` clauses of `subroot`, which runs as `plan` for each row of `outer`.
+/// Returns them without their correlated conditions, and those.
+pub fn describe_inner_rows(
+    subroot: Root,
+    plan: &mut SubPlan,
+    outer: &Source,
+) -> Result<(Source, Vec<Condition>), Unsupported> {
+    match describe_query_source(subroot) {
+        Ok(mut source) => {
+            // SAFETY: The list holds parameter IDs.
+            let parameter_ids = unsafe { read_integers(plan.parParam) };
+            let conditions = remove_correlated_conditions(&mut source, &parameter_ids);
+            Ok((source, conditions))
+        }
+        Err(reason) => describe_outer_rows(subroot, plan, outer).ok_or(reason),
+    }
+}
+
 /// Removes and returns the conditions that contain one of `parameter_ids`, except those whose rows
 /// do not reach the output of `source` directly. A policy stays, since other expressions follow it.
-pub fn remove_correlated_conditions(source: &mut Source, parameter_ids: &[i32]) -> Vec<Condition> {
+fn remove_correlated_conditions(source: &mut Source, parameter_ids: &[i32]) -> Vec<Condition> {
     let is_correlated = |condition: &mut Condition| {
         !condition.is_policy && condition.clause.contains_parameter(parameter_ids)
     };
@@ -205,7 +224,7 @@ impl Subquery {
             .take_if(|_| !self.conditions.is_empty())
             .is_some()
         {
-            add_limit_window(self.subroot, &mut fragment)?;
+            add_limit_window(self.subroot, &mut fragment, true)?;
         }
         self.restore_join_conditions(&mut fragment.source);
         let mut inner_values = Vec::new();

@@ -8,11 +8,11 @@ use super::condition::{get_clause, get_selectivity, is_policy, list_sorted_condi
 use super::extremes::{estimate_collision_rate, reduce_to_extremes};
 use super::lateral::{describe_lateral_join, is_lateral_subquery};
 use super::local::{describe_join_input, list_local_origins};
-use super::subplan::SubplanScope;
+use super::subplan::{SubplanScope, is_subplan, lower_expression};
 use super::unnest::{describe_unnest, find_expansion};
 use super::{Description, build_condition, describe_input, estimate_distinct_count};
 use crate::node_builders::{build_coalesce, build_comparison, build_constant};
-use crate::nodes::{Pointer, read_expressions, read_list};
+use crate::nodes::{Expr, Pointer, read_expressions, read_list};
 use crate::planner::local_plan::estimate_local_cost;
 use crate::planner::state::{add_join_note, read_state};
 use crate::planner::volatility::reject_volatile_functions;
@@ -77,7 +77,7 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
         // SAFETY: Both lists hold `RestrictInfo` nodes.
         reject_volatile_functions(root, unsafe { read_list(list) }.into_iter().map(get_clause))?;
     }
-    let probe = describe_join_input(root, inputs.outer_rel)?;
+    let mut probe = describe_join_input(root, inputs.outer_rel)?;
     if is_lateral_subquery(inputs.inner_rel) {
         // SAFETY: Every relation has a target, which lists expressions.
         let columns = unsafe { read_expressions((*inputs.inner_rel.read().reltarget).exprs) };
@@ -98,10 +98,20 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
         // PostgreSQL also computes their join.
         describe_input(root, inputs.outer_rel)?;
     }
-    let (probe_indexes, build_indexes) = (probe.list_range_indexes(), build.list_range_indexes());
-    let range_indexes = [&probe_indexes[..], &build_indexes].concat();
     // SAFETY: The list holds `RestrictInfo` nodes.
     let restrictions = unsafe { list_sorted_conditions(root, inputs.restrict_list) };
+    let mut clauses = Vec::from_iter(restrictions.iter().copied().map(get_clause));
+    for (clause, &restriction) in clauses.iter_mut().zip(&restrictions) {
+        let decides_match = match inputs.kind {
+            JoinKind::Inner | JoinKind::Full => false,
+            kind => kind == JoinKind::Semi || !is_where_condition(rel, restriction),
+        };
+        if decides_match && clause.contains(is_subplan) {
+            *clause = lower_match_subplans(root, [&mut probe, &mut build], *clause)?;
+        }
+    }
+    let (probe_indexes, build_indexes) = (probe.list_range_indexes(), build.list_range_indexes());
+    let range_indexes = [&probe_indexes[..], &build_indexes].concat();
     let is_key = |condition: &Condition| {
         (condition.find_probe_operand(&probe_indexes, &build_indexes)).is_some()
     };
@@ -115,11 +125,8 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
                 .iter()
                 .any(|input| !input.list_shared_ctes().is_empty())
     };
-    for &restriction in &restrictions {
-        if !is_subset(
-            &get_clause(restriction).list_range_indexes(),
-            &range_indexes,
-        ) {
+    for (&restriction, clause) in restrictions.iter().zip(clauses) {
+        if !is_subset(&clause.list_range_indexes(), &range_indexes) {
             return Err(Unsupported::new(
                 "a column of a semi join's inner side above the join",
             ));
@@ -132,12 +139,10 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
             ));
         }
         let condition =
-            super::replace_placeholders(root, &[&probe, &build], get_clause(restriction)).and_then(
-                |clause| {
-                    let count_distinct = |operand| estimate_distinct_count(root, operand);
-                    build_condition(clause, get_selectivity(root, restriction), count_distinct)
-                },
-            );
+            super::replace_placeholders(root, &[&probe, &build], clause).and_then(|clause| {
+                let count_distinct = |operand| estimate_distinct_count(root, operand);
+                build_condition(clause, get_selectivity(root, restriction), count_distinct)
+            });
         match inputs.kind {
             // Like PostgreSQL's hash join, this tests the keys first.
             JoinKind::Inner => match condition {
@@ -207,6 +212,31 @@ fn describe_pair(root: Root, rel: Rel, inputs: &JoinInputs) -> Result<Descriptio
             .try_for_each(|&restriction| check_join_key(get_clause(restriction)).map(drop))?;
     }
     Ok(description)
+}
+
+/// Joins the subqueries of the join condition `clause` to the input on which they all depend. Returns
+/// the condition with their results.
+fn lower_match_subplans(
+    root: Root,
+    inputs: [&mut Source; 2],
+    clause: Expr,
+) -> Result<Expr, Unsupported> {
+    let clause = super::replace_placeholders(root, &[inputs[0], inputs[1]], clause)?;
+    let subplans = clause.find_all(is_subplan).into_iter();
+    let range_indexes = Vec::from_iter(subplans.flat_map(|node| node.list_range_indexes()));
+    let input = (inputs.into_iter())
+        .find(|input| is_subset(&range_indexes, &input.list_range_indexes()))
+        .ok_or_else(|| Unsupported::new("a subquery that depends on both inputs of this join"))?;
+    let lowered = lower_expression(root, input.clone(), clause)?;
+    // PostgreSQL runs the subquery only for the pairs that pass the other conditions.
+    let count_local_inputs = |source| list_local_origins(source).count();
+    if lowered.can_raise_error && count_local_inputs(&lowered.source) > count_local_inputs(input) {
+        return Err(Unsupported::new(
+            "a subquery of a join condition with an input from PostgreSQL that can raise an error",
+        ));
+    }
+    *input = lowered.source;
+    Ok(lowered.expression)
 }
 
 /// For `a IS NOT DISTINCT FROM b`, returns `COALESCE(a, c) = COALESCE(b, c)` with a constant `c`.

@@ -7,10 +7,10 @@ use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, BoolExprType, PlannerParamItem, RTEKind, SubPlan};
 
 use super::condition::{is_policy, list_sorted_conditions};
-use super::correlation::{Subquery, remove_correlated_conditions};
+use super::correlation::{Subquery, describe_inner_rows};
 use super::join::{describe_condition, is_where_condition};
 use super::outer_values::decorrelate_subquery;
-use super::query::{describe_query_clauses, describe_query_source};
+use super::query::describe_query_clauses;
 use super::subplan::SubplanScope;
 use super::table::get_alias;
 use super::{Description, JoinInputs, build_condition};
@@ -36,7 +36,7 @@ pub fn describe_lateral_join(
     probe: Source,
 ) -> Result<Description, Unsupported> {
     let inner_rel = inputs.inner_rel;
-    let mut subquery = describe_lateral_subquery(root, inner_rel)?;
+    let mut subquery = describe_lateral_subquery(root, inner_rel, &probe)?;
     let having_index = add_default_outputs(&mut subquery.fragment)?;
     let has_one_row = !subquery.fragment.default_outputs.is_empty();
     let kind = if has_one_row {
@@ -99,7 +99,11 @@ pub fn describe_lateral_join(
     }
 }
 
-fn describe_lateral_subquery(root: Root, rel: Rel) -> Result<Subquery, Unsupported> {
+fn describe_lateral_subquery(
+    root: Root,
+    rel: Rel,
+    outer: &Source,
+) -> Result<Subquery, Unsupported> {
     // SAFETY: The subquery has been planned, and the list has the outer values that it reads.
     let (subroot, parameters) = unsafe {
         (
@@ -111,7 +115,7 @@ fn describe_lateral_subquery(root: Root, rel: Rel) -> Result<Subquery, Unsupport
         .iter()
         .map(|parameter| parameter.read().paramId)
         .collect();
-    let plan = SubPlan {
+    let mut plan = SubPlan {
         // SAFETY: The list starts empty and holds integers.
         parParam: (parameter_ids.iter()).fold(null_mut(), |list, &id| unsafe {
             pg_sys::lappend_int(list, id)
@@ -119,12 +123,11 @@ fn describe_lateral_subquery(root: Root, rel: Rel) -> Result<Subquery, Unsupport
         args: build_list(parameters.iter().map(|parameter| parameter.read().item)),
         ..SubPlan::default()
     };
-    let mut source = describe_query_source(subroot)?;
-    let conditions = remove_correlated_conditions(&mut source, &parameter_ids);
+    let (source, conditions) = describe_inner_rows(subroot, &mut plan, outer)?;
     if conditions.is_empty() {
         return Err(Unsupported::new("this lateral reference"));
     }
-    let fragment = describe_query_clauses(subroot, source)?;
+    let fragment = describe_query_clauses(subroot, source, true)?;
     Ok(Subquery {
         root,
         subroot,

@@ -107,7 +107,7 @@ pub fn describe_query(root: Root) -> Result<Fragment, Unsupported> {
     {
         return Err(Unsupported::new("set-returning functions"));
     }
-    let mut fragment = describe_query_clauses(root, describe_from_clause(root)?)?;
+    let mut fragment = describe_query_clauses(root, describe_from_clause(root)?, false)?;
     // The check of the fragment rejects any other set-returning call.
     if fragment.grouping.is_none()
         && let Some(pair) = lower_set_call(root, &mut fragment.source, &fragment.outputs)?
@@ -249,8 +249,13 @@ pub fn describe_windows(
     }
 }
 
-/// Describes the clauses of the planned query level `root` above `source`.
-pub fn describe_query_clauses(root: Root, source: Source) -> Result<Fragment, Unsupported> {
+/// Describes the clauses of the planned query level `root` above `source`. If `is_correlated`, the
+/// caller has removed conditions on an outer row, and applies the clauses for each such row.
+pub fn describe_query_clauses(
+    root: Root,
+    source: Source,
+    is_correlated: bool,
+) -> Result<Fragment, Unsupported> {
     // SAFETY: `parse` is the query.
     let (query, outputs) = unsafe {
         (
@@ -275,7 +280,7 @@ pub fn describe_query_clauses(root: Root, source: Source) -> Result<Fragment, Un
         fragment.top_n = top_n
             .filter(|top_n| top_n.offset.is_none() && top_n.limit.get_tag() == NodeTag::T_Const);
         if fragment.top_n.is_none() {
-            add_limit_window(root, &mut fragment)?;
+            add_limit_window(root, &mut fragment, is_correlated)?;
         }
     }
     if let (Some(grouping), []) = (&mut fragment.grouping, &fragment.windows[..]) {

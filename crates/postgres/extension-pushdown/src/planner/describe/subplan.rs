@@ -9,11 +9,10 @@ use std::cell::Cell;
 use lakeshared_plan::JoinKind;
 use pgrx::pg_sys::{self, BoolExprType, NodeTag, SubLinkType, SubPlan};
 
-use super::correlation::{Subquery, SubqueryJoin, remove_correlated_conditions};
+use super::correlation::{Subquery, SubqueryJoin, describe_inner_rows};
 use super::local::{describe_local_query, list_local_origins};
-use super::outer_rows::describe_outer_rows;
 use super::outer_values::decorrelate_subquery;
-use super::query::{describe_query_clauses, describe_query_source, find_top_relation};
+use super::query::{describe_query_clauses, find_top_relation};
 use crate::node_builders::{
     build_count_or_zero, build_logical_operator, build_null_boolean, build_null_test,
 };
@@ -218,15 +217,12 @@ fn lower_subplan(root: Root, mut plan: SubPlan, source: Source) -> Result<Lowere
     let subroot = get_subplan_root(root, plan.plan_id);
     // SAFETY: The list holds parameter IDs.
     let parameter_ids = unsafe { read_integers(plan.parParam) };
-    let inner_rows = match describe_query_source(subroot) {
-        Ok(mut inner_source) => {
-            let conditions = remove_correlated_conditions(&mut inner_source, &parameter_ids);
-            Ok((inner_source, conditions))
-        }
-        Err(reason) => describe_outer_rows(subroot, &mut plan, &source).ok_or(reason),
-    };
+    let inner_rows = describe_inner_rows(subroot, &mut plan, &source);
     let description = inner_rows.and_then(|(inner_source, conditions)| {
-        Ok((describe_query_clauses(subroot, inner_source)?, conditions))
+        Ok((
+            describe_query_clauses(subroot, inner_source, !conditions.is_empty())?,
+            conditions,
+        ))
     });
     let (fragment, conditions) = description.or_else(|reason| {
         let is_list = parameter_ids.is_empty() && plan.subLinkType != SubLinkType::EXPR_SUBLINK;
@@ -302,12 +298,14 @@ fn lower_aggregate(mut subquery: Subquery, source: Source) -> Result<Lowered, Un
 fn lower_lookup(mut subquery: Subquery, source: Source) -> Result<Lowered, Unsupported> {
     let subroot = subquery.subroot;
     let is_unique = find_top_relation(subroot).is_some_and(|rel| is_single_row(subroot, rel));
-    let limit = subquery
-        .fragment
-        .top_n
-        .as_ref()
-        .and_then(|top_n| super::window::read_integer(top_n.limit));
-    if !is_unique && limit != Some(1) {
+    // SAFETY: `parse` is the query, whose limit is null or an expression.
+    let limit = unsafe {
+        let query = &*subroot.read().parse;
+        let has_limit = !query.limitCount.is_null()
+            && query.limitOption == pg_sys::LimitOption::LIMIT_OPTION_COUNT;
+        has_limit.then(|| Expr::new(query.limitCount))
+    };
+    if !is_unique && limit.and_then(super::window::read_integer) != Some(1) {
         return Err(Unsupported::new(
             "a scalar subquery without an aggregate or a unique key",
         ));

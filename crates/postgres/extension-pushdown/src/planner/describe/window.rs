@@ -10,6 +10,7 @@ use crate::fragment::{Fragment, SortClause};
 use crate::node_builders::{build_comparison, build_constant};
 use crate::nodes::{Expr, Pointer, insert_unique, read_list};
 use crate::planner::Root;
+use crate::source::Input;
 use crate::translate::{Unsupported, check_grouping_operator, get_comparison_operator};
 use crate::window::{Bound, Window, WindowCall};
 
@@ -192,8 +193,13 @@ pub fn build_row_number() -> WindowCall {
     }
 }
 
-/// Adds the `ORDER BY`, `LIMIT` and `OFFSET` clauses of `root`.
-pub fn add_limit_window(root: Root, fragment: &mut Fragment) -> Result<(), Unsupported> {
+/// Adds the `ORDER BY`, `LIMIT` and `OFFSET` clauses of `root`. Without `ORDER BY`, a window reads
+/// all rows where PostgreSQL stops early, which pays only if `is_correlated`.
+pub fn add_limit_window(
+    root: Root,
+    fragment: &mut Fragment,
+    is_correlated: bool,
+) -> Result<(), Unsupported> {
     // SAFETY: `parse` is the query, whose limit and offset are null or expressions.
     let (query, clauses, counts) = unsafe {
         let query = &*root.read().parse;
@@ -205,8 +211,14 @@ pub fn add_limit_window(root: Root, fragment: &mut Fragment) -> Result<(), Unsup
         );
         (query, describe_sort_clauses(root, query.sortClause), counts)
     };
+    // A query can rely on the order of a function's rows, of a sorted subquery or of `UNION ALL`.
+    let mut reads_only_tables = fragment.windows.is_empty();
+    (fragment.source).walk(&mut |source| {
+        reads_only_tables &= matches!(source.input, Input::Table(_) | Input::Join(_))
+    });
+    let lacks_order = clauses.is_empty() && !(is_correlated && reads_only_tables);
     let ((Some(count @ 0..=MAX_LIMIT), Some(offset @ 0..=MAX_LIMIT)), false) =
-        (counts, clauses.is_empty())
+        (counts, lacks_order)
     else {
         return Err(Unsupported::new(format!(
             "a subquery's LIMIT or OFFSET that is variable, is above {MAX_LIMIT} or has no ORDER BY"

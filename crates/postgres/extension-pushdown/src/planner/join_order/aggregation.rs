@@ -133,14 +133,12 @@ fn mark_input(
             insert_unique(&mut columns, var);
         }
     }
+    // `ANALYZE` underestimates the values of a skewed foreign key, but not those of the key it references.
     let count_groups = |key: Expr| {
         (join.conditions.iter()).find_map(|condition| {
-            let index = condition
-                .clause
-                .get_operands()?
-                .iter()
-                .position(|&operand| operand == key)?;
-            Some(condition.key_operands.as_ref()?[index].distinct_count)
+            let [left, right] = condition.key_operands.as_ref()?;
+            let has_key = condition.clause.get_operands()?.contains(&key);
+            has_key.then(|| left.distinct_count.max(right.distinct_count))
         })
     };
     let reduces_rows = |group_count: f64| {
