@@ -42,6 +42,9 @@ def run_main_job(cluster: Cluster, arguments: argparse.Namespace) -> int:
         print_problems(
             f"{writes.checks.check_count} checks of freshness and reconciliation", problems
         )
+        if arguments.check == "duckdb":
+            # DuckDB's copy needs their memory.
+            cluster.kill_nodes(*(node.name for node in cluster.list_nodes("scan")))
         sample_problems = sample.list_problems() if arguments.check != "none" else []
         print_problems(f"{len(sample.answers)} answers checked", sample_problems)
     failed_query_count = sum(bool(execution.error) for execution in run.executions)
