@@ -7,3 +7,39 @@ snapshot, an update of every loan and the loss of each kind of node? What grows 
 
 The run needs 32 cores that do nothing else. Separate machines were no option: the available ones have 8 cores, and their writer
 [peaks near 13,000 commits a second](component-benchmarks.md#the-analyst-mix).
+
+## Fitting it on one machine
+
+The machine has 32 vCPUs, 62 GiB of memory, and two file systems with 23 and 8 GiB free. Storage nodes upload about 20 MB/s at this rate,
+so the default retention would take 80 GB. A reader's snapshot keeps every upload after its LSN, whatever the retention: 25 GiB in 20 minutes.
+
+| Attempt | Result |
+|---|---|
+| Load with every node on the disk | The disk wrote 400 MB/s. The log nodes missed their pings for 5 s, and the load failed with "no majority of log nodes is reachable" |
+| Load with the logs and caches in tmpfs, and move the logs to the disk afterwards | 301 s. Kept |
+| Start right after the load | The bucket had 15 GiB, half of it log files. `flush --image` left 8 GiB. Kept |
+| Storage caches of 3,000 MiB on the logs' disk | The disk wrote 240 to 300 MB/s, and three of seven intervals of 30 s had a commit p99 of 1.0 to 1.3 s at 4 to 7% of steal time |
+| The caches in tmpfs | 120 MB/s, and 5 to 9 ms at 2 to 6%. Kept |
+| A bucket of 34 GiB at the end of the snapshot | A script moved older objects to the second file system and to tmpfs, behind symbolic links. The test store serves those, but does not list them |
+| DuckDB's copy beside the scan nodes | 5.7 GiB of memory remained. The benchmark now ends the scan nodes first |
+
+Reading the benchmark for this also showed that it ignored a changed answer of the long snapshot, and printed nothing before its end.
+
+## The rehearsal
+
+Commit 40adfae ran for 31 minutes at 9.8 queries a second, with the 20-minute snapshot and all five events. None of 18,250 queries failed, and 964
+reconciliations and 49 sampled answers were right. The host took 2 to 53% of the application's CPU time, and the commit p99 followed that:
+
+| Steal time in 30 s, without an event or an earlier backlog | Commits/s | Commit p99 |
+|---|---|---|
+| Under 3% | 40,000 | 4 to 8 ms |
+| 4 to 10% | 40,000 | 9 to 200 ms |
+| 25% and more | 11,000 to 34,000 | A growing backlog |
+
+A latency counts from the scheduled start, so one slow minute also spoils those in which the clients catch up.
+
+| Selective template | p50, ms | Cause |
+|---|---|---|
+| `payoff_quote`, `payment_history` | 269, 250 | Index pages come from the object store, because the storage caches are smaller than the data. With them cached, 12 of 17 ms went to the partition that is being written |
+| `held_out_hourly_cash_reconciliation` | 171 | `CAST(paid_at AS date) = ...` pruned nothing, and scanned 318 million rows |
+| `large_payments` | 138 | It takes 3 ms when repeated, so probably its columns were evicted, and the file cache of 256 MiB lacked them |

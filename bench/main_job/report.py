@@ -19,10 +19,11 @@ PANELS = {
     "p99, ms": ["commit p99", *(f"{name} p99" for name in CLASS_WEIGHTS)],
     "memory, MiB": [f"{role} MiB" for role in MEASURED_ROLES],
     "CPU": ["scan cores"],
+    "CPU taken by the host, %": ["stolen %"],
     "rows": ["tail rows", "dead rows"],
     "bucket": ["objects", "bucket MiB"],
 }
-UNPLOTTED_NAMES = ["queries/s", "failed", "wait p99", "vacuums", "stolen %"]
+UNPLOTTED_NAMES = ["queries/s", "failed", "wait p99", "vacuums"]
 COLUMN_NAMES = ["second", *(name for names in PANELS.values() for name in names), *UNPLOTTED_NAMES]
 
 
@@ -77,7 +78,7 @@ def plot_intervals(
     intervals: Sequence[Interval], events: Sequence[Event], start_time: float, directory: Path
 ) -> None:
     minutes = [(interval.end_time - start_time) / 60 for interval in intervals]
-    figure = Figure(figsize=(10, 12), layout="constrained")
+    figure = Figure(figsize=(10, 14), layout="constrained")
     for index, (label, names) in enumerate(PANELS.items(), 1):
         axes = figure.add_subplot(len(PANELS), 1, index, xlabel="minute", ylabel=label)
         for name in names:
