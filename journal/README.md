@@ -77,6 +77,8 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 
 - [Which query pays for a cached state](aggregate-cache-admission.md)
 - [An aggregate cache that applies changes](aggregate-cache-changes.md)
+- [States that different queries share](aggregate-cache-sharing.md)
+- [Omitting updates of other columns](aggregate-cache-signed-changes.md)
 - [The aggregate cache](aggregate-cache.md)
 - [Making a shard cheap](cheap-shards.md)
 - [What a restored or imported cluster keeps of its source](cluster-copies.md)

@@ -29,12 +29,17 @@ use crate::coordinator::joins::Join;
 use crate::coordinator::lowering::{Coordinator, list_plan_types};
 use crate::coordinator::stage::Relation;
 
+/// The groups that the partitions add take at most this fraction of the template's mean scan.
+const ADDED_TIME_DIVISOR: u32 = 2;
+
 /// A definition without a range, whose groups are the sums of those of its partitions.
 struct PartitionedDefinition {
     definition: Definition,
     /// The side of each join above the partitions.
     path: Vec<usize>,
     partitions: Vec<Plan>,
+    /// Whether no key of the query depends on the time, so that a group is likely in all partitions.
+    repeats_groups: bool,
 }
 
 /// Returns the scans of partitions that supply the column of `source` at `index`, and the path to
@@ -117,6 +122,10 @@ impl PartitionedDefinition {
             let (path, partitions) = find_partitions(&query.source, start.column_index)?;
             let (end, key) = bounds()
                 .find_map(|end| Some((end, start.find_range_key(end, partitions.len())?)))?;
+            let mut repeats_groups = true;
+            for key in &query.keys {
+                key.visit_columns(&mut |index| repeats_groups &= index != start.column_index);
+            }
             let mut definition = query.clone();
             (definition.predicates).retain(|predicate| {
                 ![Some(start), Some(end)].contains(&TimeBound::from_predicate(predicate))
@@ -127,6 +136,7 @@ impl PartitionedDefinition {
                 definition,
                 path,
                 partitions,
+                repeats_groups,
             })
         })
     }
@@ -167,7 +177,14 @@ impl Lookup<'_> {
         drop(record);
         let (template, partition_count) = (*self.template.record.lock(), split.partitions.len());
         let is_small = template.last_scan.is_some_and(|(scan_time, group_count)| {
-            (group_count * partition_count) as u64 <= self.get_max_row_count(scan_time)
+            let added_count =
+                group_count * partition_count.saturating_sub(1) * usize::from(split.repeats_groups);
+            let added_time = cache
+                .policy
+                .lifting_time_per_group
+                .mul_f64(added_count as f64);
+            added_time <= (scan_time / ADDED_TIME_DIVISOR).max(cache.policy.min_time_limit)
+                && (group_count * partition_count) as u64 <= self.get_max_row_count(scan_time)
                 && template.last_result_bytes * partition_count
                     <= self.get_max_state_bytes(coordinator)
         });
