@@ -83,3 +83,4 @@ With one of the two nodes killed, no query failed, and each of eight repeated qu
 | Of a variation | 67; 63; 67 | 63; 67; 63 |
 
 **The cache saves 38% of the CPU time, but gives no clear gain in the p99, and doubles that of windows.** The cause is unknown.
+[Later work](aggregate-cache-signed-changes.md) found likely ones.
