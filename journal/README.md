@@ -150,7 +150,7 @@ Entries describe the code of their time. [The manual](../README.md#documentation
 - [A stored value blocked every later `ALTER SYSTEM`](bug-alter-system-stored-value.md)
 - [A prepared plan under `as_of` read the wrong tables](bug-as-of-cached-plan.md)
 - [A cursor read current rows with the privileges of an earlier LSN](bug-as-of-cursor-privileges.md)
-- [Partly open: a role change fails an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
+- [Open: a role change fails an as_of cursor on a truncated table](bug-as-of-cursor-role-change.md)
 - [A change of as_of with an open cursor ended the session](bug-as-of-ends-session.md)
 - [A delayed transaction blocked point reads](bug-backpressure-blocks-reads.md)
 - [Any role could fill the log disks](bug-backpressure-bypass.md)

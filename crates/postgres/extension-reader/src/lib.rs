@@ -29,7 +29,6 @@ mod open_relations;
 mod privileges;
 mod relation_maps;
 mod retention;
-mod role_rows;
 mod settings;
 mod shared;
 mod smgr;

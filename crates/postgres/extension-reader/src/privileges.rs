@@ -12,7 +12,7 @@ use lakeshared_types::Lsn;
 use pgrx::pg_sys::{Oid, SysCacheIdentifier};
 use pgrx::prelude::*;
 
-use crate::{current_privileges, role_rows, settings, temp_tables, view};
+use crate::{current_privileges, settings, temp_tables, view};
 
 const ACCESS_FACTS_QUERY: &str = concat!(include_str!("access_facts.sql"), "\0");
 /// The catalog caches that decide whether a role is a superuser or may set a parameter.
@@ -69,7 +69,11 @@ pub(crate) fn is_superuser() -> bool {
 }
 
 fn are_roles_equal(first: Lsn, second: Lsn) -> bool {
-    view::are_caches_equal(&ROLE_CACHES, first, second)
+    view::list_invalidations(first, second).is_some_and(|messages| {
+        // SAFETY: the union consists of integers.
+        let mut cache_ids = messages.iter().map(|message| unsafe { message.id });
+        !cache_ids.any(|id| u32::try_from(id).is_ok_and(|id| ROLE_CACHES.contains(&id)))
+    })
 }
 
 fn get_identity() -> [Oid; 2] {
@@ -82,12 +86,7 @@ pub(crate) fn move_to_earlier_view(lsn: Lsn, fresh_lsn: Lsn) {
     check_identity(fresh_lsn);
     let approval = Approval::new(lsn, fresh_lsn);
     let checked_lsn = approval.find_checked_lsn(AS_OF_APPROVAL.get());
-    let is_approved = checked_lsn.is_some_and(|checked_lsn| {
-        are_roles_equal(checked_lsn, fresh_lsn)
-            || view::is_settled_at(lsn)
-                && view::has_snapshot()
-                && role_rows::keeps_parameter_grants(approval.user, checked_lsn, fresh_lsn)
-    });
+    let is_approved = checked_lsn.is_some_and(|lsn| are_roles_equal(lsn, fresh_lsn));
     if !is_approved {
         view::move_view(fresh_lsn);
         check_parameter_grant(settings::AS_OF_NAME, approval.user);

@@ -46,11 +46,6 @@ pub(crate) fn get_view_lsn() -> Lsn {
     lsn
 }
 
-/// Returns whether the view is at `lsn`, and no error has interrupted its move there.
-pub(crate) fn is_settled_at(lsn: Lsn) -> bool {
-    VIEW_LSN.get() == lsn && !ARE_CACHES_STALE.get()
-}
-
 pub(crate) fn has_hold() -> bool {
     HELD_LSN.get().or(ARCHIVE_LSN.get()).is_some()
 }
@@ -198,19 +193,6 @@ pub(crate) fn list_invalidations(
 
 pub(crate) fn are_catalogs_equal(first: Lsn, second: Lsn) -> bool {
     list_invalidations(first, second).is_some_and(|messages| messages.is_empty())
-}
-
-/// Returns whether no entry of the catalog caches `cache_ids` can differ between the two LSNs.
-pub(crate) fn are_caches_equal(
-    cache_ids: &[pg_sys::SysCacheIdentifier::Type],
-    first: Lsn,
-    second: Lsn,
-) -> bool {
-    list_invalidations(first, second).is_some_and(|messages| {
-        // SAFETY: the union consists of integers.
-        let mut ids = messages.iter().map(|message| unsafe { message.id });
-        !ids.any(|id| u32::try_from(id).is_ok_and(|id| cache_ids.contains(&id)))
-    })
 }
 
 /// Returns `None` if the messages are lost or a catalog was rewritten.
