@@ -44,6 +44,91 @@ The additions are behind `--extended` and `--upgrade`, so the fixed-seed tests k
 | Unlogged table | A logged counter, changed in the same transaction, determines its rows | A counter in the client, which an unknown outcome makes ambiguous |
 | Proxy | Each transaction asks for its server, so `single_writer` and `majority` apply | |
 | Subscription | A second database of the same cluster, so each fault hits both ends | A stock server in a further namespace |
-| Pin expiry | Deleting the pin of an isolated reader, which is what a fast clock on a storage node does. One scenario waits the real ten minutes | A setting for the lifetime |
+| Pin expiry | Deleting the pin of an isolated reader, which is what a fast clock on a storage node does. One scenario waits the real ten minutes, but [has not completed](#reports) | A setting for the lifetime |
 
 At first all reads after an expiry failed on a catalog page, and so never reached a table. Each session now runs its query once before the snapshot.
+
+The first run found that a node started as root gave PostgreSQL the `HOME` of root, so a subscription could not connect over TLS. 73fb9fb fixes that.
+Seeds 3001 and 3003 to 3006 then injected 393 faults on development builds, without a violation.
+
+## The run on 0d27e93
+
+The release build ran on a 32-vCPU machine beside the whole test suite, at load averages of up to 289. `NEXT` is the tree of `make seeded-bugs`, built from fe244e5.
+That commit differs only in a comparison of roles under `as_of`.
+
+    build/venv/bin/python -m faults DIR --first-seed SEED --runs 1 OPTIONS
+
+| Seed | Options | Faults | Violations |
+|---|---|---|---|
+| 4001 | `--extended --operator --upgrade NEXT --scenario-count 20` | 143 | 0 |
+| 4002 | `--extended --operator` | 108 | 0 |
+| 4003 | `--extended --upgrade NEXT --scenario-count 20` | 144 | 0 |
+| 4004 | `--extended` | 96 | 0 |
+| 4005, second run | `--extended --scenarios combine_faults fail_proxy switch_writer --scenario-count 55` | 153 | 0 |
+| 4006 | `--extended --repair --scenario-count 1` | 6 | 0 |
+| 4007 | `--extended --operator --scenarios combine_faults replace_sharded_nodes replace_log_node --scenario-count 42` | 144 | 0 |
+| 4008 | `--extended --scenarios combine_faults delete_reader_pin lose_power_everywhere cut_links_to_role --scenario-count 52` | 133 | 0 |
+| 4009 | `--operator --repair --scenario-count 1` | 6 | 0 |
+| 4010 | As 4001 | 169 | 0 |
+| Total | | 1,102 | 0 |
+
+Three further runs are not counted. Two ended in a [timeout](#reports). Seed 4011 was stopped to free the machine, and its history was not checked.
+
+| Faults | Counts |
+|---|---|
+| Processes | 110 `terminate`, 100 `kill`, 91 `power_loss`, 85 `pause`, 22 `partial_pause` |
+| Network | 100 `partition`, 74 inbound, 71 outbound, 68 partial, 44 from the log, 7 from the store, 4 from another role |
+| Disks | 88 `empty_disk`, 58 `rolled_back_disk`, 57 `full_disk`, 54 `corrupt_files`, 43 `initial_disk` |
+| Object store | 14 `blocked_uploads`, 12 `failing_uploads` |
+
+| Exercised | Counts |
+|---|---|
+| Writes | 952,073 acknowledged, 655 with an unknown outcome, 6,971 prepared; 2,374 schema changes |
+| Successful reads | 106,730 through the proxy, 13,822 of own writes, 12,745 with subqueries, 5,691 of the unlogged table, 3,578 `as_of`, 2,038 cursors |
+| Of copies | 599 of snapshots, 60 of branches, 15 of backups |
+| Changes | 3 upgrades, 5 doublings, 16 placement changes, 10 replaced log nodes, 250 automatic checkpoints |
+| Reads after the deletion of a pin | 28 exact, 55 failed, and 27 whose session or transaction was no longer usable |
+
+A failover took at most 2.85 s, and the first write after the end of faults at most 4.04 s. The slowest recovery was that of `as_of` reads, 25 s.
+
+The workload is light, and its tables are small. It does not reach the aggregate cache's merged states, which need 2^17 rows, or the early checkpoint after 64 MiB of WAL a second.
+
+### Reports
+
+Neither run reached its final reads, so `final_states` failed and the rules that need a final state were skipped. The others reported only the timeout.
+
+| Seed | Report | Cause | Change |
+|---|---|---|---|
+| 4005, after 11 faults | The writer did not exit within 120 s of SIGTERM | The store was paused, so the writer retried the upload of its unlogged table and kept the lease. The manual allows 5 minutes, and the scenario keeps the store paused until the exit | `--extended` sets `writer.shutdown_timeout = 30s`, from the second run of 4005 and seed 4010 on. No rule changed, and a second model checked the change. The README lists the outage |
+| 4012, `--scenarios outlast_reader_pin` | Garbage collection did not resume | The pin kept every file, and the store's 2 GiB disk was full after four minutes | None. The scenario needs a larger `DISK_BYTES`, so the real expiry is unmeasured |
+
+### Seeded bugs
+
+Each ran once on `NEXT`, with the seed and scenarios of `tests/test_history_seeded_bugs.py`.
+
+| Bug | Expected rule | Its reports |
+|---|---|---|
+| `early_acknowledgement` | `majority` | 313 |
+| `no_lease_check` | `lsn_freshness` | 460 |
+| `no_freshness_wait` | `freshness` | 339 |
+| `stale_aggregate_cache` | `snapshot_contents` | 546 |
+| `unordered_visibility` | `snapshot_order` | 35 |
+| `no_manifest_fencing` | `manifest_order` | 56 |
+| `gc_ignores_pins` | `snapshot_retention` | 38 |
+
+No seeded bug targets the new clients. Constructed histories violate `unlogged_tables`.
+
+## Changed tests
+
+| Test | Replacement | Verdict |
+|---|---|---|
+| `test_multixacts_take_bounded_memory` | The original limit, and checks of the spill file | As strict |
+| `test_history_five_log_nodes.py` | The original retention of 3 s. A command's pin expires after 5 s, and the checker no longer deletes it | As strict. Snapshots and backups still succeed under faults: 23 and 7 in a run of 64 faults |
+| `test_main_job.py` | The original window for errors after the writer's loss. The freshness client polls its idle connection | As strict |
+| Power loss | `umount` is retried after the file system's shutdown | As strict: the unsynced writes are already dropped |
+
+## Two failures without a message
+
+`test_cursor_returns_each_row_once_after_cache_files_are_lost` and `test_cached_pages_do_not_return_after_a_truncation` had each failed once, and the output was lost.
+Each passed 21 of 21 runs, at load averages of 66 to 139. The first also passed 6 runs that corrupted the files late, slowly, or during fetches. It fails its last
+assertion, with correct rows, if the table has been imaged, since no local file then exists. Nothing showed that this happens by itself, so both causes are unknown.
