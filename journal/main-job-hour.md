@@ -43,3 +43,6 @@ A latency counts from the scheduled start, so one slow minute also spoils those 
 | `payoff_quote`, `payment_history` | 269, 250 | Index pages come from the object store, because the storage caches are smaller than the data. With them cached, 12 of 17 ms went to the partition that is being written |
 | `held_out_hourly_cash_reconciliation` | 171 | `CAST(paid_at AS date) = ...` pruned nothing, and scanned 318 million rows |
 | `large_payments` | 138 | It takes 3 ms when repeated, so probably its columns were evicted, and the file cache of 256 MiB lacked them |
+
+A second rehearsal, of dafb1d5 for nine minutes on a quieter host, had scan file caches of 1,536 MiB. `large_payments` fell to 23 ms. The commit p99 was 3.1 ms before
+the scans, 4.5 to 7.2 ms beside them in intervals without a failover or over 4% of steal time, and 68 ms during the update of every loan, which took 166 s.

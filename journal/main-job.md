@@ -96,3 +96,14 @@ From empty disks, the same query reads 3,175 MiB of Parquet. DuckDB takes 428 ms
 `cold queries` ran once more at a2d5190, with 30 million loans, on a host that withheld CPU time. First scans took 1.9 to 2.5 s, and later ones without
 a disk 354 ms, beside 201 ms for DuckDB. At 14,015 commits/s, the mean speedup was 2.2, and that of `reconciliation` **0.7**. The cache made the
 three eligible queries 0.6, 2.1 and 1.8 times as fast. **Neither run shows that bandwidth, and not latency, limits a cold scan.**
+
+## Warming, kernel slices and pruning, on 80 million rows
+
+`--short --check none --loans 10000000 --payments 70000000 --clients 200 --seconds 60 --retention=1m`, alternately on an idle 32-vCPU machine, at 20 queries a second. Cells are p99 in ms.
+
+| Build | All scans | Selective | Aggregates | Joins | Commits before scans | Beside them | After them |
+|---|---|---|---|---|---|---|---|
+| 40adfae | 160; 168; 170 | 87; 93; 77 | 121; 109; 116 | 206; 263; 276 | 698; 4.8; 7.6 | 14; 44; 30 | 6.0; 8.7; 10.5 |
+| bfbec0b | 184; 139; 179 | 84; 70; 80 | 116; 102; 104 | 403; 187; 257 | 5.6; 5.7; 5.8 | 14; 6.3; 8.1 | 9.3; 6.2; 6.8 |
+
+**The scan p99 did not improve:** its median rose by 7%, and the ranges overlap. Commits beside scans were faster, but the host also withheld less time in two of those runs.
