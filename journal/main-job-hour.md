@@ -46,3 +46,24 @@ A latency counts from the scheduled start, so one slow minute also spoils those 
 
 A second rehearsal, of dafb1d5 for nine minutes on a quieter host, had scan file caches of 1,536 MiB. `large_payments` fell to 23 ms. The commit p99 was 3.1 ms before
 the scans, 4.5 to 7.2 ms beside them in intervals without a failover or over 4% of steal time, and 68 ms during the update of every loan, which took 166 s.
+
+## The hour
+
+[The manual](../docs/benchmarks.md#one-hour) has the figures of 0d27e93. dafb1d5 had loaded its data.
+
+| Choice | Reason |
+|---|---|
+| Each loss twice | The last event then starts at minute 54 of the scans instead of 50. The checked snapshot follows it, and four more minutes of its uploads might not have fitted |
+| 9,216 MiB of table memory | With 10,240, only 7.5 GiB remained during the update of every loan |
+| 100 analysts | The rehearsals' rate. The selective limit was missed at that rate already, so no search for the highest one was made |
+
+Pruning through the cast cut `held_out_hourly_cash_reconciliation` from 96 ms in the second rehearsal to 16. The first minute of scans still had a p99 of 1.4 to 3.5 s: a scan node
+had 1.3 GiB before it, and 10.2 after. The cluster had never been scanned, so there was no list of columns to warm.
+
+Unexplained:
+
+- The second failover. Prewarming 769,361 pages took 22 s, with the writer's disk cache off and 13% of steal time. The first one, at 0.1%, recovered within its 31 s.
+- The start had a backlog of 20 s, at 12% of steal time. The last two rehearsals had none, at under 2%.
+- The selective p99 is 193 ms even without the two lookups and the minutes with events. Table memory was full, and no profile was taken.
+- The join p99 of a minute rose from about 1.2 to 2.5 s, while the payments grew by 40%.
+- The bucket's growth without a snapshot. Log files are the suspect, since they may reach half of a shard's size. The hour does not show their bound.
