@@ -107,3 +107,14 @@ three eligible queries 0.6, 2.1 and 1.8 times as fast. **Neither run shows that 
 | bfbec0b | 184; 139; 179 | 84; 70; 80 | 116; 102; 104 | 403; 187; 257 | 5.6; 5.7; 5.8 | 14; 6.3; 8.1 | 9.3; 6.2; 6.8 |
 
 **The scan p99 did not improve:** its median rose by 7%, and the ranges overlap. Commits beside scans were faster, but the host also withheld less time in two of those runs.
+
+## 0d27e93 beside the release
+
+`--short --check none`, alternately on an idle 32-vCPU machine. Steal time reached 4.4% and 2.6% in the first pair, and 1.1% afterwards. Cells are p99 in ms.
+
+| Build | All scans | Selective | Joins | Windows | Freshness wait | Commits before scans | Beside them | After them |
+|---|---|---|---|---|---|---|---|---|
+| 5f2ef75 | 172; 124; 124 | 70; 38; 45 | 260; 165; 190 | 336; 121; 130 | 30; 15; 15 | 232; 6.7; 11 | 767; 187; 9.7 | 12; 85; 24 |
+| 0d27e93 | 74; 71; 79 | 30; 25; 23 | 106; 90; 99 | 128; 78; 96 | 6.0; 5.3; 5.8 | 5.7; 4.8; 65 | 246; 9.6; 6.1 | 8.4; 5.0; 5.9 |
+
+The ratio of the scan p99, 0.60, is that of 56976f1. Only the selective class has gained since, from 37 ms.

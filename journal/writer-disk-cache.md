@@ -74,3 +74,14 @@ A cold writer has the last row's rate until it has fetched its cache again, whic
 
 `bench.storage failover` ran twice on an otherwise idle 32-vCPU machine, with a ledger of 1 GB, shared buffers of a sixteenth of it, and **all files on tmpfs**. The first commit came after 2.7 and 2.8 s, and 90% of 75,000 and 80,500 commits/s
 after 5 s. There is no run without the standby's cache, and none on a disk. At this size, a cold cache would also fill within seconds.
+
+## With the cache's files evicted from memory
+
+`bench.storage headroom --loans 5000000 --seconds 5 --rounds 1 --writer-ratios 2 --evict-writer-files` ran once for each build on an idle 32-vCPU Intel Xeon. Cells are commits/s with skewed and uniform keys.
+
+| Build | In shared buffers | From the disk cache |
+|---|---|---|
+| 40adfae, without LTO | 77,900; 89,900 | 28,200; 12,100 |
+| 0d27e93 | 99,900; 104,400 | 27,000; 13,100 |
+
+The rate from the disk cache did not change.
