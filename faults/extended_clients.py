@@ -24,9 +24,6 @@ EXTENDED_OPTIONS = [
     "--set=min_wal_size=32MB",
     "--set=checkpoint_timeout=30s",
     "--set=log_checkpoints=on",
-    # A stopping writer retries the upload of unlogged tables for this long, and a fault of the
-    # store lasts until the writer has exited. The default exceeds the checker's timeout of 120 s.
-    "--config=writer.shutdown_timeout=30s",
     "--set=wal_retrieve_retry_interval=500ms",
 ]
 SUBSCRIBER_DATABASE = "subscriber"

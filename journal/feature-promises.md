@@ -99,7 +99,7 @@ Neither run reached its final reads, so `final_states` failed and the rules that
 
 | Seed | Report | Cause | Change |
 |---|---|---|---|
-| 4005, after 11 faults | The writer did not exit within 120 s of SIGTERM | The store was paused, so the writer retried the upload of its unlogged table and kept the lease. The manual allows 5 minutes, and the scenario keeps the store paused until the exit | `--extended` sets `writer.shutdown_timeout = 30s`, from the second run of 4005 and seed 4010 on. No rule changed, and a second model checked the change. The README lists the outage |
+| 4005, after 11 faults | The writer did not exit within 120 s of SIGTERM | The store was paused, so the writer retried the upload of its unlogged table and kept the lease. The manual allows 5 minutes, and the scenario keeps the store paused until the exit | The second run of 4005 and seeds from 4010 on had `writer.shutdown_timeout = 30s`. That hid the outage, so `--extended` has the default again, and can fail in this way until the writer is fixed. The README lists the outage |
 | 4012, `--scenarios outlast_reader_pin` | Garbage collection did not resume | The pin kept every file, and the store's 2 GiB disk was full after four minutes | None. The scenario needs a larger `DISK_BYTES`, so the real expiry is unmeasured |
 
 ### Seeded bugs
