@@ -144,8 +144,7 @@ def test_prepared_statements_follow_their_client(cluster, connect):
     counts = query_every_backend(connect, "SELECT count(*) FROM pg_prepared_statements")
     assert set(counts.values()) == {(0,)}
     cluster.query("ALTER TABLE rates ALTER rate TYPE real")
-    session.send_query_prepared(b"rate", [b"1"])
-    assert b"result type has changed" in session.get_result().error_message
+    assert b"must not change result type" in session.exec_prepared(b"rate", [b"1"]).error_message
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,7 @@ pub mod fuzzing;
 mod handshake;
 mod recent_terms;
 mod server;
+pub mod session_move;
 mod tls;
 mod tool_login;
 

@@ -34,6 +34,9 @@ unsafe extern "C-unwind" fn verify_client(
             return null_mut();
         };
         crate::compiled_code::install_plugin();
+        if value.ends_with(lakeshared_net::session_move::VERSION_SUFFIX) {
+            crate::session_move::install_hooks();
+        }
         *uses_tls = client.uses_tls;
         client.address.to_string().as_pg_cstr()
     }

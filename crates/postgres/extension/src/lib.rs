@@ -7,6 +7,7 @@ mod function_owner;
 mod health;
 mod json_log;
 mod library_use;
+mod session_move;
 mod session_state;
 mod snapshot_setting;
 mod status;
@@ -14,6 +15,8 @@ mod tool_sessions;
 mod transaction_status;
 
 use lakeshared_config::{LogFormat, NodeContext, Role};
+// `pg_guard` on an `extern` block needs this path.
+use pgrx::pg_sys::ffi;
 use pgrx::prelude::*;
 
 pgrx::pg_module_magic!();

@@ -2,7 +2,7 @@
 //! holding session state unless it is known to have none.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, c_char};
 
 use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard, pg_sys};
@@ -28,6 +28,8 @@ pub(crate) enum LibraryUse {
 
 thread_local! {
     static USES_BY_NAME: RefCell<BTreeMap<String, LibraryUse>> = const { RefCell::new(BTreeMap::new()) };
+    /// As statements have named them.
+    static REQUESTED_PATHS: RefCell<BTreeSet<String>> = const { RefCell::new(BTreeSet::new()) };
 }
 
 unsafe extern "C-unwind" {
@@ -56,15 +58,38 @@ unsafe extern "C-unwind" fn record_use(path: *const c_char, function_name: *cons
             true => LibraryUse::Preloaded,
             false => LibraryUse::Requested,
         };
-    let name = path
-        .rsplit('/')
-        .next()
-        .unwrap_or_default()
-        .trim_end_matches(".so");
+    // An absolute path can differ between servers.
+    if library_use == LibraryUse::Requested && !path.starts_with('/') {
+        REQUESTED_PATHS.with_borrow_mut(|paths| paths.insert(path.to_string()));
+    }
+    let name = get_library_name(&path);
     USES_BY_NAME.with_borrow_mut(|uses| {
         let recorded_use = uses.entry(name.to_owned()).or_insert(library_use);
         *recorded_use = library_use.max(*recorded_use);
     });
+}
+
+fn get_library_name(path: &str) -> &str {
+    let file_name = path.rsplit('/').next().unwrap_or_default();
+    file_name.trim_end_matches(".so")
+}
+
+/// Returns the libraries that statements have requested and PostgreSQL has loaded.
+pub(crate) fn list_loaded_paths() -> Vec<CString> {
+    // SAFETY: the buffer has the size that PostgreSQL needs for the paths, each with a null byte.
+    let buffer = unsafe {
+        let mut buffer = vec![0u8; pg_sys::EstimateLibraryStateSpace()];
+        pg_sys::SerializeLibraryState(buffer.len(), buffer.as_mut_ptr().cast());
+        buffer
+    };
+    let loaded_paths = String::from_utf8_lossy(&buffer);
+    let loaded_names = BTreeSet::from_iter(loaded_paths.split('\0').map(get_library_name));
+    REQUESTED_PATHS.with_borrow(|paths| {
+        (paths.iter())
+            .filter(|path| loaded_names.contains(get_library_name(path)))
+            .flat_map(|path| CString::new(path.as_str()))
+            .collect()
+    })
 }
 
 /// Returns the greatest use of a library that can hold session state.

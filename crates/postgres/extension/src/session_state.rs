@@ -1,8 +1,10 @@
-//! The settings with which a proxy learns whether a session can move, and completes `DISCARD ALL`.
+//! Decides whether a session can move, and completes `DISCARD ALL`. A proxy of the previous release does
+//! both through the settings here.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_void};
 use std::mem::offset_of;
+use std::ptr::null_mut;
 
 use lakeshared_config::ProxySettings;
 use pgrx::pg_sys::GucSource::{PGC_S_DEFAULT, PGC_S_SESSION};
@@ -11,6 +13,10 @@ use pgrx::{GucContext, GucFlags, GucRegistry, GucSetting, pg_guard};
 
 use crate::compiled_code::{discard_compiled_code, has_unrecorded_function};
 use crate::library_use::{LibraryUse, find_stateful_use};
+
+/// `pg_depend`, its index on the referenced object, and the number of `refclassid`.
+const DEPENDENCY_CATALOG: [Oid; 2] = [Oid::from_u32(2608), Oid::from_u32(2674)];
+const REFERENCED_CLASS_ATTRIBUTE: pg_sys::AttrNumber = 4;
 
 /// PostgreSQL needs a variable, but shows the result of `show_session_state`.
 static SESSION_STATE: GucSetting<Option<CString>> = GucSetting::<Option<CString>>::new(None);
@@ -67,27 +73,17 @@ extern "C-unwind" fn show_session_state() -> *const c_char {
 
 /// Includes custom settings, which `pg_settings` omits. Returns `None` if the session cannot move.
 fn list_state_entries() -> Option<Vec<Vec<u8>>> {
-    let library_use = find_stateful_use();
-    if library_use == Some(LibraryUse::Requested)
-        || has_process_state()
-        || has_temporary_schema()
-        || has_advisory_lock()
-    {
+    if !can_move() {
         return None;
     }
     let mut entries = Vec::new();
-    // SAFETY: the variable belongs to this thread. Local buffers keep `temp_buffers` from changing.
-    if library_use.is_some() || has_unrecorded_function() || unsafe { pg_sys::NLocBuffer } > 0 {
+    if !is_sharable() {
         entries.push(ProxySettings::UNSHARABLE_ENTRY.into());
     }
     for pointer in list_settings() {
         // SAFETY: no setting has been removed since `list_settings`, and each name is a C string.
         let (setting, name) = unsafe { (&*pointer, CStr::from_ptr((*pointer).name).to_bytes()) };
-        // `seed` and the settings of one transaction have `GUC_NO_RESET`. `is_superuser` follows the role.
-        if setting.source == PGC_S_SESSION
-            && setting.flags as u32 & pg_sys::GUC_NO_RESET == 0
-            && name != b"is_superuser"
-        {
+        if is_session_setting(setting) {
             entries.push((setting.context == PGC_USERSET).then(|| name.to_vec())?);
         } else if is_unset_placeholder(setting) {
             entries.push([ProxySettings::UNSET_PREFIX, name].concat());
@@ -96,7 +92,33 @@ fn list_state_entries() -> Option<Vec<Vec<u8>>> {
     Some(entries)
 }
 
-fn list_settings() -> Vec<*mut config_generic> {
+/// It does not consider settings, statements, cursors and `LISTEN`. A transaction must be open.
+pub(crate) fn can_move() -> bool {
+    !(find_stateful_use() == Some(LibraryUse::Requested)
+        || has_process_state()
+        || has_advisory_lock()
+        || has_temporary_object())
+}
+
+/// Returns false if the backend can have state that nothing resets.
+pub(crate) fn is_sharable() -> bool {
+    // SAFETY: the variable belongs to this thread. Local buffers keep `temp_buffers` from changing.
+    let has_local_buffers = unsafe { pg_sys::NLocBuffer } > 0;
+    !(find_stateful_use().is_some()
+        || has_unrecorded_function()
+        || has_local_buffers
+        || find_temporary_schema().is_some())
+}
+
+/// `seed` and the settings of one transaction have `GUC_NO_RESET`. `is_superuser` follows the role.
+pub(crate) fn is_session_setting(setting: &config_generic) -> bool {
+    setting.source == PGC_S_SESSION
+        && setting.flags as u32 & pg_sys::GUC_NO_RESET == 0
+        // SAFETY: each name is a C string.
+        && unsafe { CStr::from_ptr(setting.name) } != c"is_superuser"
+}
+
+pub(crate) fn list_settings() -> Vec<*mut config_generic> {
     let mut count = 0;
     // SAFETY: PostgreSQL returns `count` pointers.
     unsafe {
@@ -106,7 +128,7 @@ fn list_settings() -> Vec<*mut config_generic> {
 }
 
 /// Such a custom setting reads as an empty string, whereas one that was never set does not exist.
-fn is_unset_placeholder(setting: &config_generic) -> bool {
+pub(crate) fn is_unset_placeholder(setting: &config_generic) -> bool {
     setting.flags as u32 & pg_sys::GUC_CUSTOM_PLACEHOLDER != 0
         && (setting.source, setting.reset_source) == (PGC_S_DEFAULT, PGC_S_DEFAULT)
         && setting.stack.is_null()
@@ -132,6 +154,18 @@ unsafe extern "C-unwind" fn complete_discard(
             return false;
         }
         pg_sys::PreventInTransactionBlock(true, c"SET lakeshared.complete_discard".as_ptr());
+        discard_remaining_state();
+    }
+    true
+}
+
+/// Discards what `DISCARD ALL` keeps.
+///
+/// # Safety
+/// A transaction must be open, and no query may be running.
+pub(crate) unsafe fn discard_remaining_state() {
+    // SAFETY: the caller's guarantee excludes other users of the placeholders.
+    unsafe {
         for setting in list_settings() {
             if is_unset_placeholder(&*setting) {
                 RemovePlaceholderVariable(setting);
@@ -139,7 +173,6 @@ unsafe extern "C-unwind" fn complete_discard(
         }
         discard_compiled_code();
     }
-    true
 }
 
 /// Returns whether the session has a random seed, a replication origin, a running backup or a temporary
@@ -159,11 +192,52 @@ fn has_process_state() -> bool {
     }
 }
 
-fn has_temporary_schema() -> bool {
+fn find_temporary_schema() -> Option<Oid> {
     let (mut schema, mut toast_schema) = (Oid::INVALID, Oid::INVALID);
     // SAFETY: the function only copies two variables.
     unsafe { pg_sys::GetTempNamespaceState(&mut schema, &mut toast_schema) };
-    schema != Oid::INVALID
+    (schema != Oid::INVALID).then_some(schema)
+}
+
+/// Each object in a schema depends on it.
+fn has_temporary_object() -> bool {
+    let mut is_found = false;
+    if let Some(schema) = find_temporary_schema() {
+        let oids = [pg_sys::NamespaceRelationId, schema];
+        scan_by_oids(
+            DEPENDENCY_CATALOG,
+            REFERENCED_CLASS_ATTRIBUTE,
+            oids,
+            |_, _| is_found = true,
+        );
+    }
+    is_found
+}
+
+/// Visits each row of a catalog that has `oids` in two consecutive columns. A transaction must be open.
+pub(crate) fn scan_by_oids(
+    [table_oid, index_oid]: [Oid; 2],
+    first_attribute: pg_sys::AttrNumber,
+    oids: [Oid; 2],
+    mut visit_row: impl FnMut(pg_sys::HeapTuple, pg_sys::TupleDesc),
+) {
+    let lock_mode = pg_sys::AccessShareLock as pg_sys::LOCKMODE;
+    let mut keys = [pg_sys::ScanKeyData::default(); 2];
+    // SAFETY: the keys outlive the scan, and an abort of the transaction ends it.
+    unsafe {
+        for ((key, attribute), oid) in keys.iter_mut().zip(first_attribute..).zip(oids) {
+            let (strategy, function) = (pg_sys::BTEqualStrategyNumber, pg_sys::F_OIDEQ);
+            pg_sys::ScanKeyInit(key, attribute, strategy as _, function.into(), oid.into());
+        }
+        let table = pg_sys::table_open(table_oid, lock_mode);
+        let scan =
+            pg_sys::systable_beginscan(table, index_oid, true, null_mut(), 2, keys.as_mut_ptr());
+        while let Some(row) = pg_sys::systable_getnext(scan).as_mut() {
+            visit_row(row, (*table).rd_att);
+        }
+        pg_sys::systable_endscan(scan);
+        pg_sys::table_close(table, lock_mode);
+    }
 }
 
 /// `pg_locks` would copy the locks of every process.

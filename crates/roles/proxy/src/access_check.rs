@@ -37,13 +37,13 @@ pub(crate) async fn check_access(
     proxy: &Proxy,
     server: &Server,
     startup_message: &[u8],
-    catalog_state: &str,
+    memberships: &str,
 ) -> Result<()> {
     let AccessCheck {
         admitted_logins,
         permits,
     } = &server.access_check;
-    let hash = compute_hash(&[startup_message, catalog_state.as_bytes()].concat());
+    let hash = compute_hash(&[startup_message, memberships.as_bytes()].concat());
     let key = (*server.reload_time.lock(), hash);
     if admitted_logins.lock().contains(&key) {
         return Ok(());

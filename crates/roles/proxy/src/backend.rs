@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::BytesMut;
+use lakeshared_net::session_move::{LoginState, MESSAGE_TYPE};
 use postgres_protocol::message::{backend, frontend};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify};
-use tokio_postgres::fallible_iterator::FallibleIterator;
 
 use crate::Proxy;
-use crate::channel::{Channel, MAX_MESSAGE_BYTES, Message, Stream, split_string};
+use crate::channel::{Channel, MAX_MESSAGE_BYTES, Message, Stream, split_string, write_message};
 use crate::error::{INVALID_AUTHORIZATION, ProxyError, Result, build_error, build_protocol_error};
 use crate::login::Login;
 use crate::scram::{ClientExchange, MECHANISM};
@@ -21,8 +21,8 @@ use crate::servers::Server;
 
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The columns as text. A null value is empty.
-pub(crate) type Row = Vec<Vec<u8>>;
+/// The last ParameterStatus message for each name.
+pub(crate) type Parameters = BTreeMap<Vec<u8>, Vec<u8>>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CancelKey {
@@ -62,38 +62,58 @@ pub(crate) struct Backend {
     pub(crate) channel: Channel,
     pub(crate) login: Arc<Login>,
     pub(crate) cancel_key: CancelKey,
-    /// The server's `reload_time` before the login.
-    pub(crate) reload_time: SystemTime,
-    /// The last ParameterStatus message for each name.
-    pub(crate) parameters: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// False for a server of the previous release.
+    pub(crate) can_confirm_state: bool,
+    pub(crate) parameters: Parameters,
 }
 
 impl Backend {
+    /// `login_state` is that of the session that moves to the connection.
     pub(crate) async fn connect(
         proxy: &Proxy,
         server: &Server,
         login: &Arc<Login>,
+        login_state: Option<&LoginState>,
     ) -> Result<Backend> {
-        let reload_time = *server.reload_time.lock();
         let (channel, peer_address) = open_channel(proxy, server).await?;
         let mut backend = Backend {
             channel,
             login: login.clone(),
-            reload_time,
             cancel_key: CancelKey {
                 address: peer_address,
                 process_id: 0,
                 secret_key: 0,
             },
-            parameters: BTreeMap::new(),
+            can_confirm_state: false,
+            parameters: Parameters::new(),
         };
         backend
             .channel
             .output
             .extend_from_slice(&login.startup_message);
         backend.authenticate_role().await?;
-        backend.receive_rows().await?;
-        Ok(backend)
+        loop {
+            let message = backend.channel.receive_message().await?;
+            record_parameter(&mut backend.parameters, &message);
+            if message.get_type() == MESSAGE_TYPE {
+                backend.can_confirm_state = true;
+                backend.write_move_message(&login_state);
+                continue;
+            }
+            match decode_message(&message)? {
+                backend::Message::ReadyForQuery(_) => return Ok(backend),
+                backend::Message::BackendKeyData(body) => {
+                    (backend.cancel_key.process_id, backend.cancel_key.secret_key) =
+                        (body.process_id(), body.secret_key());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub(crate) fn write_move_message(&mut self, value: &impl serde::Serialize) {
+        let body = postcard::to_stdvec(value).expect("the types are encodable");
+        write_message(&mut self.channel.output, MESSAGE_TYPE, &[&body]);
     }
 
     async fn authenticate_role(&mut self) -> Result<()> {
@@ -135,50 +155,26 @@ impl Backend {
         }
     }
 
-    /// Must see each message that passes to the client.
-    pub(crate) fn record_parameter(&mut self, message: &Message) {
-        if message.get_type() == backend::PARAMETER_STATUS_TAG {
-            let (name, _) = split_string(message.get_body());
-            self.parameters.insert(name.to_vec(), message.0.to_vec());
-        }
-    }
-
-    /// Sends the output, and returns the rows that precede the next ReadyForQuery. The connection
-    /// stays usable after an SQL error.
-    pub(crate) async fn receive_rows(&mut self) -> Result<Vec<Row>> {
-        self.receive_rows_and_notifications(&mut BytesMut::new())
-            .await
-    }
-
-    /// Also appends each NotificationResponse to `notifications`.
-    pub(crate) async fn receive_rows_and_notifications(
+    /// Sends the output, and returns the messages that precede the next ReadyForQuery. It appends each
+    /// NotificationResponse to `notifications`. The connection stays usable after an SQL error.
+    pub(crate) async fn receive_reply(
         &mut self,
         notifications: &mut BytesMut,
-    ) -> Result<Vec<Row>> {
-        let (mut rows, mut first_error) = (Vec::new(), None);
+    ) -> Result<Vec<Message>> {
+        let (mut messages, mut first_error) = (Vec::new(), None);
         loop {
             let message = match self.channel.receive_message().await {
                 Ok(message) => message,
                 Err(error) => return Err(first_error.unwrap_or(error)),
             };
-            self.record_parameter(&message);
-            match decode_message(&message) {
-                Ok(backend::Message::ReadyForQuery(_)) => return first_error.map_or(Ok(rows), Err),
-                Ok(backend::Message::DataRow(body)) => {
-                    let values = body
-                        .ranges()
-                        .map(|range| Ok(body.buffer()[range.unwrap_or_default()].to_vec()));
-                    rows.push(values.collect()?);
+            record_parameter(&mut self.parameters, &message);
+            match message.get_type() {
+                backend::READY_FOR_QUERY_TAG => return first_error.map_or(Ok(messages), Err),
+                backend::NOTIFICATION_RESPONSE_TAG => notifications.extend_from_slice(&message.0),
+                backend::ERROR_RESPONSE_TAG => {
+                    first_error.get_or_insert(ProxyError::from_response(&message));
                 }
-                Ok(backend::Message::BackendKeyData(body)) => {
-                    (self.cancel_key.process_id, self.cancel_key.secret_key) =
-                        (body.process_id(), body.secret_key());
-                }
-                Ok(backend::Message::NotificationResponse(_)) => {
-                    notifications.extend_from_slice(&message.0)
-                }
-                Ok(_) => {}
-                Err(error) => first_error = first_error.or(Some(error)),
+                _ => messages.push(message),
             }
         }
     }
@@ -187,6 +183,13 @@ impl Backend {
     pub(crate) async fn close_session(mut self) {
         frontend::terminate(&mut self.channel.output);
         let _ = tokio::time::timeout(Duration::ZERO, self.channel.flush_output()).await;
+    }
+}
+
+pub(crate) fn record_parameter(parameters: &mut Parameters, message: &Message) {
+    if message.get_type() == backend::PARAMETER_STATUS_TAG {
+        let (name, _) = split_string(message.get_body());
+        parameters.insert(name.to_vec(), message.0.to_vec());
     }
 }
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use postgres_protocol::message::backend::Header;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 
 use crate::error::{Result, build_protocol_error};
 
@@ -120,14 +120,19 @@ impl Channel {
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
+    /// Sends the output, and then the end of the stream.
+    pub(crate) fn poll_finish(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_flush(context))?;
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+
     pub(crate) async fn flush_output(&mut self) -> io::Result<()> {
         poll_fn(|context| self.poll_flush(context)).await
     }
 
-    /// Sends the output, and then the end of the stream, without which a TLS client reports an error.
+    /// A TLS client reports an error if the connection closes without this.
     pub(crate) async fn finish_output(&mut self) -> io::Result<()> {
-        self.flush_output().await?;
-        self.stream.shutdown().await
+        poll_fn(|context| self.poll_finish(context)).await
     }
 
     /// Also sends the output meanwhile.

@@ -1,11 +1,14 @@
 //! The errors that end a client's connection.
 
+use std::borrow::Cow;
+
 use bytes::BytesMut;
 
 use crate::channel::{Message, write_message};
 
 pub(crate) const PROTOCOL_VIOLATION: &str = "08P01";
 pub(crate) const CONNECTION_FAILURE: &str = "08006";
+pub(crate) const UNKNOWN_OUTCOME: &str = "08007";
 pub(crate) const INVALID_AUTHORIZATION: &str = "28000";
 pub(crate) const CANNOT_CONNECT_NOW: &str = "57P03";
 pub(crate) const TOO_MANY_CONNECTIONS: &str = "53300";
@@ -29,18 +32,22 @@ pub(crate) fn build_protocol_error(subject: &str) -> ProxyError {
     build_error(PROTOCOL_VIOLATION, format!("invalid {subject}"))
 }
 
+/// `message` is an ErrorResponse.
+fn find_field<'a>(message: &'a Message, code: &[u8]) -> Cow<'a, str> {
+    let mut fields = message.get_body().split(|&byte| byte == 0);
+    let field = fields.find_map(|field| field.strip_prefix(code));
+    String::from_utf8_lossy(field.unwrap_or_default())
+}
+
+/// Returns whether the server closes the connection after `message`.
+pub(crate) fn is_fatal_error(message: &Message) -> bool {
+    message.get_type() == b'E' && find_field(message, b"V") == "FATAL"
+}
+
 impl ProxyError {
     /// `message` is an ErrorResponse.
     pub(crate) fn from_response(message: &Message) -> ProxyError {
-        let find_field = |code: &[u8]| {
-            let mut fields = message.get_body().split(|&byte| byte == 0);
-            String::from_utf8_lossy(
-                fields
-                    .find_map(|field| field.strip_prefix(code))
-                    .unwrap_or_default(),
-            )
-        };
-        build_error(&find_field(b"C"), find_field(b"M"))
+        build_error(&find_field(message, b"C"), find_field(message, b"M"))
     }
 
     /// Returns whether a later attempt to get a server connection can succeed.

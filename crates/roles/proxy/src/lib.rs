@@ -7,6 +7,7 @@ mod access_check;
 mod backend;
 mod channel;
 mod error;
+mod legacy_state;
 mod login;
 mod pool;
 mod scram;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lakeshared_config::Role;
 use lakeshared_net::ForwardedClient;
+use lakeshared_net::session_move::VERSION_SUFFIX;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -37,31 +38,37 @@ const ACCESS_PARAMETERS: [&str; 4] = [
     "replication",
     ForwardedClient::PARAMETER_NAME,
 ];
-/// The second column describes what a server checks or applies only at a login. A login trigger makes
-/// it unique, because `DISCARD ALL` would undo the trigger's settings.
+/// The second column has what a login resolves and applies, and the third what else access rules can
+/// depend on. That is unique for a member of over 1,000 roles, whom the query does not list.
 const ROLE_QUERY: &str = "
-    SELECT rolpassword, concat(
-        (role.oid, rolsuper, rolconnlimit),
-        (SELECT array_agg((other.oid, other.rolname, pg_has_role(role.oid, other.oid, 'SET'),
-                pg_has_role(role.oid, other.oid, 'USAGE')) ORDER BY other.oid)
-            FROM pg_authid other WHERE pg_has_role(role.oid, other.oid, 'MEMBER')),
-        (SELECT array_agg(acl::text ORDER BY oid) FROM pg_parameter_acl acl),
-        (SELECT array_agg(setconfig::text ORDER BY setdatabase, setrole)
-            FROM pg_db_role_setting WHERE setrole IN (0, role.oid)),
-        (SELECT (datallowconn AND has_database_privilege(role.oid, oid, 'CONNECT'), oid, datconnlimit,
-                CASE WHEN dathasloginevt THEN gen_random_uuid() END)
-            FROM pg_database WHERE datname = $2::name))
-    FROM pg_authid role
+    SELECT rolpassword,
+        concat((role.oid, database.oid), (SELECT array_agg(setconfig::text ORDER BY setdatabase, setrole)
+            FROM pg_db_role_setting WHERE setrole IN (0, role.oid) AND setdatabase IN (0, database.oid))),
+        (WITH RECURSIVE memberships (oid) AS (SELECT role.oid UNION SELECT roleid FROM memberships,
+                LATERAL (SELECT roleid FROM pg_auth_members WHERE member = memberships.oid LIMIT 1001) grants)
+            SELECT CASE WHEN count(*) > 1000 THEN gen_random_uuid()::text
+                ELSE array_agg(pg_get_userbyid(oid) ORDER BY oid)::text END
+            FROM (TABLE memberships LIMIT 1001) listed)
+    FROM pg_authid role LEFT JOIN pg_database database ON datname = $2::name
     WHERE rolname = $1::name AND rolcanlogin AND coalesce(rolvaliduntil > now(), true)";
 
-/// Clients share a server connection only if all of this is equal.
+/// Clients share a server connection only if all of this is equal, and the server agrees.
 #[derive(PartialEq, Eq, Hash)]
 pub(crate) struct Login {
     /// It includes the client's address.
     pub(crate) startup_message: Vec<u8>,
+    pub(crate) user: String,
+    pub(crate) database: String,
     pub(crate) keys: RoleKeys,
     pub(crate) is_replication: bool,
-    catalog_state: String,
+    pub(crate) defaults: String,
+}
+
+/// The columns of `ROLE_QUERY`.
+pub(crate) struct RoleFacts {
+    verifier: Option<Verifier>,
+    pub(crate) defaults: String,
+    memberships: String,
 }
 
 type Parameters<'a> = BTreeMap<&'a [u8], &'a [u8]>;
@@ -186,7 +193,7 @@ async fn authenticate_client(
         );
         write_message(&mut client.output, b'v', &[&version, &count, &names]);
     }
-    let origin_value = origin.format_parameter(proxy.config.list_secrets());
+    let origin_value = origin.format_parameter(proxy.config.list_secrets()) + VERSION_SUFFIX;
     parameters.insert(
         ForwardedClient::PARAMETER_NAME.as_bytes(),
         origin_value.as_bytes(),
@@ -203,14 +210,14 @@ async fn authenticate_client(
     let mut access_parameters = parameters.clone();
     access_parameters.retain(|name, _| ACCESS_PARAMETERS.map(str::as_bytes).contains(name));
     let access_message = &build_startup_message(&access_parameters);
-    let (verifier, catalog_state) = retry_on_servers(proxy, role, |server| async move {
-        let (verifier, catalog_state) = fetch_role(&server, user, database).await?;
-        check_access(proxy, &server, access_message, &catalog_state).await?;
-        Ok((verifier, catalog_state))
+    let facts = retry_on_servers(proxy, role, |server| async move {
+        let facts = fetch_role(&server, user, database).await?;
+        check_access(proxy, &server, access_message, &facts.memberships).await?;
+        Ok(facts)
     })
     .await?;
-    let verifier =
-        verifier.unwrap_or_else(|| Verifier::build_mock(user, &proxy.config.cluster_secret.0));
+    let verifier = (facts.verifier)
+        .unwrap_or_else(|| Verifier::build_mock(user, &proxy.config.cluster_secret.0));
     let exchange = exchange_proofs(
         client,
         verifier,
@@ -229,10 +236,18 @@ async fn authenticate_client(
 
     Ok(Login {
         startup_message: build_startup_message(&parameters),
+        user: user.to_string(),
+        database: database.to_string(),
         keys,
-        is_replication: find_text("replication").is_some(),
-        catalog_state,
+        is_replication: find_text("replication").is_some_and(|value| !is_false(&value)),
+        defaults: facts.defaults,
     })
+}
+
+/// PostgreSQL also accepts each unambiguous prefix of a Boolean value.
+fn is_false(value: &str) -> bool {
+    let value = value.to_ascii_lowercase();
+    value != "o" && (["false", "no", "off", "0"].iter()).any(|word| word.starts_with(&value))
 }
 
 fn build_startup_message(parameters: &Parameters) -> Vec<u8> {
@@ -250,11 +265,7 @@ fn build_startup_message(parameters: &Parameters) -> Vec<u8> {
     .concat()
 }
 
-async fn fetch_role(
-    server: &Server,
-    user: &str,
-    database: &str,
-) -> Result<(Option<Verifier>, String)> {
+pub(crate) async fn fetch_role(server: &Server, user: &str, database: &str) -> Result<RoleFacts> {
     let build_failure =
         |cause: &str| build_error(CONNECTION_FAILURE, format!("cannot read the role: {cause}"));
     let client = server
@@ -267,10 +278,11 @@ async fn fetch_role(
         .await;
     let rows = result.map_err(|error| build_failure(&error.to_string()))?;
     let get_text = |index| rows.first()?.try_get::<_, &str>(index).ok();
-    Ok((
-        get_text(0).and_then(Verifier::parse),
-        get_text(1).unwrap_or_default().to_owned(),
-    ))
+    Ok(RoleFacts {
+        verifier: get_text(0).and_then(Verifier::parse),
+        defaults: get_text(1).unwrap_or_default().to_owned(),
+        memberships: get_text(2).unwrap_or_default().to_owned(),
+    })
 }
 
 /// Returns `None` if the client's proof is wrong.

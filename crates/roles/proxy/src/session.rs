@@ -4,25 +4,31 @@
 
 use std::future::poll_fn;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::ErrorKind;
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use lakeshared_config::Role;
+use lakeshared_net::session_move;
 use tokio::time::{sleep, timeout};
 
 use crate::Proxy;
-use crate::backend::{Backend, CancelTarget};
-use crate::channel::{Channel, write_message};
+use crate::backend::{Backend, CancelTarget, Parameters, record_parameter};
+use crate::channel::{Channel, Message, write_message};
 use crate::error::{
-    CANNOT_CONNECT_NOW, CONNECTION_FAILURE, ProxyError, Result, TOO_MANY_CONNECTIONS, build_error,
+    CANNOT_CONNECT_NOW, CONNECTION_FAILURE, ProxyError, Result, TOO_MANY_CONNECTIONS,
+    UNKNOWN_OUTCOME, build_error, is_fatal_error,
 };
 use crate::login::Login;
-use crate::pool::Slot;
+use crate::pool::{Slot, Waiter};
 use crate::servers::{Server, ServerState};
-use crate::session_state::{Settings, export_state, import_settings};
+use crate::session_state::{SavedState, export_state, restore_session};
 use crate::tracker::Tracker;
 
+/// After this time, a waiter no longer depends on the client whose export has not ended.
+const EXPORT_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Repeats `operation` on a server of `role` after each transient error, for `proxy.wait_timeout`.
@@ -70,7 +76,19 @@ struct Attachment {
 
 enum Event {
     IdlenessChanged,
+    /// The client expects no further reply.
+    Finished,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ClientInput {
+    Open,
+    /// The client has sent Terminate.
     Terminated,
+    /// Its stream has ended.
+    Closed,
+    /// So has the proxy's stream to the server.
+    Forwarded,
 }
 
 struct Session<'a> {
@@ -81,7 +99,10 @@ struct Session<'a> {
     login_hash: u64,
     cancel_target: Arc<CancelTarget>,
     /// As of the last time that the session left a server connection.
-    settings: Settings,
+    state: SavedState,
+    /// Those that the client has received.
+    parameters: Parameters,
+    input: ClientInput,
     tracker: Tracker,
 }
 
@@ -104,7 +125,9 @@ pub(crate) async fn run_session(
         login_hash: BuildHasherDefault::<DefaultHasher>::new().hash_one(&login),
         login: login.into(),
         cancel_target,
-        settings: Settings::new(),
+        state: SavedState::New,
+        parameters: Parameters::new(),
+        input: ClientInput::Open,
         tracker: Tracker::default(),
     };
     let result = session.serve_requests(key).await;
@@ -115,17 +138,14 @@ pub(crate) async fn run_session(
 impl Session<'_> {
     async fn serve_requests(&mut self, cancel_key: u64) -> Result<()> {
         let mut attachment = self.attach_server().await?;
-        let output = &mut self.client.output;
-        attachment
-            .backend
-            .parameters
-            .values()
-            .for_each(|message| output.extend_from_slice(message));
-        write_message(output, b'K', &[&cancel_key.to_be_bytes()]);
-        write_message(output, b'Z', &[b"I"]);
+        write_message(&mut self.client.output, b'K', &[&cancel_key.to_be_bytes()]);
+        write_message(&mut self.client.output, b'Z', &[b"I"]);
         while self.use_attachment(attachment).await? {
             let message = loop {
-                let message = self.client.receive_message().await?;
+                let message = match self.client.receive_message().await {
+                    Err(ProxyError::Io(_)) => return Ok(()),
+                    result => result?,
+                };
                 match message.get_type() {
                     b'X' => return Ok(()),
                     // The rest of a COPY that has failed.
@@ -133,14 +153,20 @@ impl Session<'_> {
                     _ => break message,
                 }
             };
-            attachment = self.attach_server().await?;
-            self.tracker
-                .forward_request(&message, &mut attachment.backend.channel.output);
+            attachment = self.attach_server().await.map_err(|error| match &error {
+                ProxyError::Sql(sqlstate, cause) if !error.is_transient() => {
+                    let message =
+                        format!("the session cannot move to another server connection: {cause}");
+                    build_error(sqlstate, message)
+                }
+                _ => error,
+            })?;
+            self.forward_request(&message, &mut attachment.backend);
         }
-        Ok(())
+        Ok(self.client.flush_output().await?)
     }
 
-    async fn attach_server(&self) -> Result<Attachment> {
+    async fn attach_server(&mut self) -> Result<Attachment> {
         let attachment = tokio::select! {
             result = Box::pin(retry_on_servers(self.proxy, self.role, |server| self.connect_to_server(server))) => result?,
             () = self.cancel_target.wait_cancellation.notified() => {
@@ -148,29 +174,25 @@ impl Session<'_> {
             }
         };
         *self.cancel_target.key.lock().await = Some(attachment.backend.cancel_key);
+        self.report_parameters(&attachment.backend);
         Ok(attachment)
     }
 
     async fn connect_to_server(&self, server: Arc<Server>) -> Result<Attachment> {
-        let (slot, mut previous_backend) = tokio::select! {
+        let (slot, previous_backend) = tokio::select! {
             grant = server.pool.acquire_slot(self.login_hash) => grant,
             () = self.proxy.servers.wait_for_alternative(&server), if self.role == Role::Reader => {
                 return Err(build_error(TOO_MANY_CONNECTIONS, "the reader has no free connection"));
             }
         };
-        if let Some(backend) = previous_backend.take_if(|backend| {
-            backend.login != self.login
-                || backend.reload_time != *server.reload_time.lock()
-                || self.login.is_replication
-        }) {
-            backend.close_session().await;
-        }
-        let is_reused = previous_backend.is_some();
-        let mut backend = match previous_backend {
-            Some(backend) => backend,
-            None => Backend::connect(self.proxy, &server, &self.login).await?,
-        };
-        import_settings(&mut backend, is_reused, &self.settings).await?;
+        let backend = restore_session(
+            self.proxy,
+            &server,
+            &self.login,
+            &self.state,
+            previous_backend,
+        )
+        .await?;
         Ok(Attachment {
             server,
             backend,
@@ -178,8 +200,29 @@ impl Session<'_> {
         })
     }
 
-    /// Returns true once the session has left the connection, or false if the client has terminated.
+    /// Sends the client each value that the server has reported only to the proxy, as after a reload.
+    fn report_parameters(&mut self, backend: &Backend) {
+        for (name, message) in &backend.parameters {
+            if self.parameters.get(name) != Some(message) {
+                self.client.output.extend_from_slice(message);
+                self.parameters.insert(name.clone(), message.clone());
+            }
+        }
+    }
+
+    /// Returns true once the session has left the connection, or false if it has ended.
     async fn use_attachment(&mut self, attachment: Attachment) -> Result<bool> {
+        match self.serve_attachment(attachment).await {
+            // Any pending request can have committed.
+            Err(error) if self.tracker.has_pending_request() => Err(build_error(
+                UNKNOWN_OUTCOME,
+                format!("the outcome of the session's last request is unknown: {error}"),
+            )),
+            result => result,
+        }
+    }
+
+    async fn serve_attachment(&mut self, attachment: Attachment) -> Result<bool> {
         let Attachment {
             server,
             mut backend,
@@ -189,7 +232,7 @@ impl Session<'_> {
         let mut is_pinned = self.login.is_replication;
         loop {
             let (state, is_idle) = (*states.borrow_and_update(), self.tracker.is_idle());
-            let waiter = match state {
+            let mut waiter = match state {
                 ServerState::Replaced => {
                     return Err(build_error(
                         CONNECTION_FAILURE,
@@ -206,47 +249,81 @@ impl Session<'_> {
                             is_pinned = self.login.is_replication;
                             continue;
                         }
-                        Event::Terminated => break,
+                        Event::Finished => break,
                     },
                     _ = states.changed() => continue,
                 },
             };
             // The client gets its last reply without waiting for the export.
             let _ = poll_fn(|context| Poll::Ready(self.client.poll_flush(context))).await?;
-            let exported_state = tokio::select! {
-                result = export_state(&mut backend, &mut self.client.output), if !self.login.is_replication => match result {
-                    Err(ProxyError::Sql(..)) => None,
-                    result => result?,
-                },
-                _ = states.wait_for(|state| *state == ServerState::Replaced || self.login.is_replication) => None,
+            *self.cancel_target.key.lock().await = None;
+            let export = tokio::select! {
+                result = self.export_session(&mut backend, &mut waiter) => result?,
+                _ = states.wait_for(|state| *state == ServerState::Replaced) => {
+                    return Err(build_error(CONNECTION_FAILURE, "another writer has taken over"));
+                }
             };
-            let Some(exported_state) = exported_state else {
-                waiter.ok_or_else(|| {
-                    build_error(
-                        "57P01",
-                        "the server is stopping, and the session has state that cannot move",
-                    )
-                })?;
-                self.tracker.add_missing_statements(Vec::new());
+            self.report_parameters(&backend);
+            let Some((saved_state, is_reusable)) = export else {
+                if state == ServerState::Draining {
+                    let message =
+                        "the server is stopping, and the session has state that cannot move";
+                    return Err(build_error("57P01", message));
+                }
+                *self.cancel_target.key.lock().await = Some(backend.cancel_key);
                 is_pinned = true;
                 continue;
             };
-            self.settings = exported_state.settings;
-            self.tracker
-                .add_missing_statements(exported_state.statements);
-            *self.cancel_target.key.lock().await = None;
+            self.state = saved_state;
             match waiter {
-                Some(waiter) if exported_state.is_unsharable => {
+                Some(waiter) if is_reusable => waiter.pass_slot(slot, Some(backend)),
+                Some(waiter) => {
                     backend.close_session().await;
                     waiter.pass_slot(slot, None);
                 }
-                Some(waiter) => waiter.pass_slot(slot, Some(backend)),
                 None => backend.close_session().await,
             }
             return Ok(true);
         }
-        backend.channel.flush_output().await?;
+        let _ = timeout(Duration::ZERO, backend.channel.flush_output()).await;
         Ok(false)
+    }
+
+    /// Returns `waiter` to its queue if the export is slow.
+    async fn export_session(
+        &mut self,
+        backend: &mut Backend,
+        waiter: &mut Option<Waiter>,
+    ) -> Result<Option<(SavedState, bool)>> {
+        if self.login.is_replication {
+            return Ok(None);
+        }
+        let unnamed_query = self.tracker.get_unnamed_query();
+        let mut export = pin!(export_state(
+            backend,
+            unnamed_query,
+            &mut self.client.output
+        ));
+        let result = match timeout(EXPORT_WAIT_TIMEOUT, &mut export).await {
+            Ok(result) => result,
+            Err(_) => {
+                *waiter = None;
+                export.await
+            }
+        };
+        match result {
+            Err(ProxyError::Sql(..)) => Ok(None),
+            result => result,
+        }
+    }
+
+    fn forward_request(&mut self, message: &Message, backend: &mut Backend) {
+        self.tracker.record_request(message);
+        match message.get_type() {
+            // The server would take it for the proxy's. It rejects this type as it would the client's.
+            session_move::MESSAGE_TYPE => write_message(&mut backend.channel.output, 0, &[]),
+            _ => backend.channel.output.extend_from_slice(&message.0),
+        }
     }
 
     /// Moves messages in both directions, so that neither peer can block the other's replies.
@@ -259,35 +336,70 @@ impl Session<'_> {
         loop {
             let mut has_progress = false;
             while !self.client.is_output_full()
-                && let Poll::Ready(message) = backend.channel.poll_message(context)?
+                && let Poll::Ready(result) = backend.channel.poll_message(context)
             {
-                backend.record_parameter(&message);
-                if self.tracker.accept_reply(&message)? {
-                    self.client.output.extend_from_slice(&message.0);
+                if result.is_err() && self.input != ClientInput::Open {
+                    return Poll::Ready(Ok(Event::Finished));
+                }
+                let message = result?;
+                record_parameter(&mut backend.parameters, &message);
+                record_parameter(&mut self.parameters, &message);
+                self.tracker.record_reply(&message);
+                self.client.output.extend_from_slice(&message.0);
+                if is_fatal_error(&message) {
+                    return Poll::Ready(Ok(Event::Finished));
                 }
                 has_progress = true;
+            }
+            if self.input != ClientInput::Open && !self.tracker.has_pending_request() {
+                return Poll::Ready(Ok(Event::Finished));
             }
             if self.tracker.is_idle() != was_idle {
                 return Poll::Ready(Ok(Event::IdlenessChanged));
             }
-            while !backend.channel.is_output_full()
-                && let Poll::Ready(message) = self.client.poll_message(context)?
-            {
-                self.tracker
-                    .forward_request(&message, &mut backend.channel.output);
-                if message.get_type() == b'X' {
-                    return Poll::Ready(Ok(Event::Terminated));
-                }
-                has_progress = true;
-            }
+            has_progress |= self.forward_requests(backend, context)?;
             for channel in [&mut *self.client, &mut backend.channel] {
                 let was_full = channel.is_output_full();
                 let _ = channel.poll_flush(context)?;
                 has_progress |= was_full && !channel.is_output_full();
             }
+            // `client_connection_check_interval` needs the end of the stream.
+            if self.input == ClientInput::Closed && backend.channel.poll_finish(context).is_ready()
+            {
+                self.input = ClientInput::Forwarded;
+            }
             if !has_progress {
                 return Poll::Pending;
             }
         }
+    }
+
+    /// Returns whether the client has sent anything.
+    fn forward_requests(
+        &mut self,
+        backend: &mut Backend,
+        context: &mut Context<'_>,
+    ) -> Result<bool> {
+        let mut has_progress = false;
+        while matches!(self.input, ClientInput::Open | ClientInput::Terminated)
+            && !backend.channel.is_output_full()
+            && let Poll::Ready(result) = self.client.poll_message(context)
+        {
+            match result {
+                Err(ProxyError::Io(error)) if error.kind() == ErrorKind::UnexpectedEof => {
+                    self.input = ClientInput::Closed
+                }
+                Err(error) => return Err(error),
+                Ok(_) if self.input == ClientInput::Terminated => {}
+                Ok(message) => {
+                    self.forward_request(&message, backend);
+                    if message.get_type() == b'X' {
+                        self.input = ClientInput::Terminated;
+                    }
+                }
+            }
+            has_progress = true;
+        }
+        Ok(has_progress)
     }
 }
